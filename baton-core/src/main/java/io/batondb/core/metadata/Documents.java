@@ -1,0 +1,69 @@
+package io.batondb.core.metadata;
+
+import io.batondb.core.port.RoleStore;
+import io.batondb.protocol.BatonException;
+import io.batondb.protocol.Json;
+import io.batondb.protocol.cluster.Role;
+import io.batondb.protocol.cluster.RoleRecord;
+import io.batondb.protocol.cluster.ServerInfo;
+import io.batondb.protocol.cluster.Topology;
+import io.batondb.protocol.schema.Catalog;
+import java.util.List;
+import java.util.TreeMap;
+
+/** The paths of the role store's documents, and the transactions that create them. */
+public final class Documents {
+  public static final String ROLES = "roles";
+  public static final String TOPOLOGY = "topology";
+  public static final String CATALOG = "catalog";
+  public static final String LOADS = "loads";
+  public static final String LINKS = "links";
+  public static final String HISTORY = "history";
+
+  private Documents() {}
+
+  /**
+   * Returns the transaction that creates a pair, or a single cluster if all {@code servers} name
+   * one cluster. It conflicts if the store already holds one.
+   *
+   * @throws BatonException if the arguments do not describe a valid pair
+   */
+  public static List<RoleStore.Operation> createPair(
+      String pairId,
+      String pairName,
+      String activeCluster,
+      List<ServerInfo> servers,
+      int partitionCount) {
+    Topology topology = Placement.createTopology(pairId, servers, partitionCount);
+    if (!topology.placement().containsKey(activeCluster)) {
+      throw BatonException.invalid(
+          "active=%s is not one of the clusters %s", activeCluster, topology.placement().keySet());
+    }
+    var roles = new TreeMap<String, Role>();
+    topology
+        .placement()
+        .keySet()
+        .forEach(name -> roles.put(name, name.equals(activeCluster) ? Role.ACTIVE : Role.STANDBY));
+    return List.of(
+        put(ROLES, 0, new RoleRecord(pairId, pairName, 1, 1, roles, null)),
+        put(TOPOLOGY, 0, topology),
+        put(CATALOG, 0, new Catalog(pairId, 1, 1, List.of())));
+  }
+
+  /** Returns the operation that creates {@code link} in the source's role store. */
+  public static RoleStore.Operation createLink(InboundLink link) {
+    return put(LINKS + "/" + link.name(), 0, link);
+  }
+
+  public static RoleStore.Put put(String path, long expectedVersion, Object document) {
+    return new RoleStore.Put(path, expectedVersion, Json.encode(document));
+  }
+
+  public static String getLoadPath(int tableId, String loadId) {
+    return LOADS + "/" + tableId + "-" + loadId;
+  }
+
+  public static String getHistoryPath(String switchoverId) {
+    return HISTORY + "/" + switchoverId;
+  }
+}

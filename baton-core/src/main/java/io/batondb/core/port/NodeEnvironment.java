@@ -1,0 +1,19 @@
+package io.batondb.core.port;
+
+import io.batondb.protocol.runtime.Scheduler;
+import io.batondb.protocol.runtime.Transport;
+import io.batondb.raft.LogStore;
+import java.util.function.LongSupplier;
+
+/**
+ * Everything outside a server's state machine.
+ *
+ * @param cpuMicros the CPU time that the process has used
+ */
+public record NodeEnvironment(
+    Scheduler scheduler,
+    Transport transport,
+    LogStore logStore,
+    RowStore rowStore,
+    RoleStore roleStore,
+    LongSupplier cpuMicros) {}

@@ -1,0 +1,58 @@
+package io.batondb.core.port;
+
+import io.batondb.protocol.schema.RowPage;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The rows of all partitions of one server. For each key it keeps the mutation with the highest
+ * (version, position), so writes are idempotent and commute.
+ *
+ * <p>It has no log of its own. After a crash it holds at least the writes that preceded the last
+ * durable {@link #saveStates}, and possibly later ones.
+ *
+ * <p>All methods are called on the server's owner thread and never block. Callbacks run on that
+ * thread, never inside the call that registered them. An I/O failure ends the process.
+ */
+public interface RowStore {
+  /**
+   * Returns the state of {@code partition} that was durable at start-up, or null if none was saved.
+   */
+  byte @Nullable [] getRecoveredState(int partition);
+
+  /** Stores {@code batches}. Every later read and snapshot sees them. */
+  void write(int partition, List<RowBatch> batches);
+
+  /** Reads a page. It sees every earlier write, and may see later ones. */
+  void read(int partition, RowQuery query, Consumer<RowPage> onRead);
+
+  /** Returns a view of {@code partition} with exactly the earlier writes. */
+  Snapshot openSnapshot(int partition);
+
+  /**
+   * Makes every earlier write durable, and then {@code states}, atomically. A partition without an
+   * entry keeps its previous state. At most one call is in progress.
+   */
+  void saveStates(Map<Integer, byte[]> states, Runnable onDurable);
+
+  /**
+   * Returns whether enough has been written since the last {@link #saveStates} that it should be
+   * called again.
+   */
+  boolean isSaveDue();
+
+  /**
+   * Returns whether the buffers are full. The caller then stops writing, which bounds their memory.
+   */
+  boolean isOverloaded();
+
+  /** An unchanging view of one partition. */
+  interface Snapshot {
+    void read(RowQuery query, Consumer<RowPage> onRead);
+
+    /** Releases the view once the reads in progress have finished. */
+    void release();
+  }
+}

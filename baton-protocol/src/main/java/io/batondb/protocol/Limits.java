@@ -1,0 +1,20 @@
+package io.batondb.protocol;
+
+/** The limits that every interface enforces. */
+public final class Limits {
+  public static final int MAX_KEY_BYTES = 1 << 10;
+  public static final int MAX_ROW_BYTES = 1 << 20;
+  public static final int MAX_REQUEST_BYTES = 16 << 20;
+  public static final int MAX_PAGE_ROWS = 10_000;
+
+  /** A page ends with the row at which it reaches this size. */
+  public static final int MAX_PAGE_BYTES = 1 << 20;
+
+  /** How many unconfirmed requests of one producer a partition keeps receipts for. */
+  public static final int PRODUCER_WINDOW = 32;
+
+  public static final int MAX_PARTITION_COUNT = 4096;
+  public static final int MAX_CHUNK_COUNT = 1_000_000;
+
+  private Limits() {}
+}

@@ -1,0 +1,83 @@
+package io.batondb.protocol.cluster;
+
+import java.util.List;
+import java.util.SortedMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The state of a pair, as one server gathered it from all the others.
+ *
+ * @param fenced whether the owner is ActiveToStandby and has committed the fence in every partition
+ * @param writable whether a cluster is Active and every partition there has been activated in this
+ *     epoch
+ * @param lagMillis the worst partition's lag, or null if any partition's lag is unknown
+ * @param lagBytes the uncompressed stream bytes that the Standby lacks, or null if unknown
+ * @param switchoverBlockers why a switchover cannot start now; empty if it can
+ * @param links the inbound links that this cluster pushes to another pair
+ */
+public record PairStatus(
+    String pairId,
+    String pairName,
+    long epoch,
+    SortedMap<String, ClusterStatus> clusters,
+    boolean fenced,
+    boolean writable,
+    @Nullable Long lagMillis,
+    @Nullable Long lagBytes,
+    @Nullable Switchover switchover,
+    List<String> switchoverBlockers,
+    List<LinkStatus> links,
+    List<LoadRecord> loads) {
+
+  /** One cluster. {@code partitions} has the partitions whose leader answered. */
+  public record ClusterStatus(
+      Role role, List<ServerStatus> servers, List<PartitionStatus> partitions) {}
+
+  /**
+   * One server.
+   *
+   * @param epoch the epoch of the server's latest role record, or 0 if it did not answer
+   * @param cpuMicros the CPU time that the server's process has used
+   */
+  public record ServerStatus(
+      String name,
+      String address,
+      String httpUrl,
+      boolean reachable,
+      boolean controller,
+      boolean roleStoreConnected,
+      long epoch,
+      int leaderCount,
+      long cpuMicros) {}
+
+  /**
+   * One partition, as its leader has applied it.
+   *
+   * @param epoch the epoch of the last role record in the stream
+   * @param owner the cluster that the last role record names, or null if there is none
+   * @param fenced whether the last role record is a fence
+   * @param lagMillis the age of the oldest record that the other cluster has not confirmed; null if
+   *     unknown or if this cluster is not the owner
+   * @param error why replication has stopped
+   */
+  public record PartitionStatus(
+      int partition,
+      String leader,
+      long term,
+      long position,
+      long epoch,
+      @Nullable String owner,
+      boolean fenced,
+      @Nullable Long lagMillis,
+      @Nullable Long lagBytes,
+      @Nullable String error) {}
+
+  /**
+   * One inbound link, seen from its source.
+   *
+   * @param pendingPositions the stream positions that the target's Active has not confirmed, or
+   *     null if unknown
+   * @param errors why the link has stalled
+   */
+  public record LinkStatus(String name, @Nullable Long pendingPositions, List<String> errors) {}
+}

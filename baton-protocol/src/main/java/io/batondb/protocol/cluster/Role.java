@@ -1,0 +1,22 @@
+package io.batondb.protocol.cluster;
+
+import com.fasterxml.jackson.annotation.JsonValue;
+
+/** The role of one cluster of a pair. */
+public enum Role {
+  ACTIVE("Active"),
+  ACTIVE_TO_STANDBY("ActiveToStandby"),
+  STANDBY("Standby");
+
+  private final String displayName;
+
+  Role(String displayName) {
+    this.displayName = displayName;
+  }
+
+  @JsonValue
+  @Override
+  public String toString() {
+    return displayName;
+  }
+}

@@ -1,0 +1,40 @@
+package io.batondb.protocol.cluster;
+
+import com.fasterxml.jackson.annotation.JsonProperty;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The result of a switchover. It is stored in the same transaction as the role record that ends the
+ * switchover.
+ *
+ * @param epoch the epoch after the change
+ * @param active the Active cluster after the change
+ * @param pauseMillis how long the deciding controller saw ActiveToStandby before it began the final
+ *     compare-and-set, plus that operation's duration where the controller lived to measure it
+ * @param watermark the position of the fence in each partition; empty unless completed
+ * @param reason why the switchover was rolled back or not started
+ */
+public record RoleChange(
+    Switchover request,
+    Outcome outcome,
+    long epoch,
+    String active,
+    long pauseMillis,
+    List<Watermark> watermark,
+    @Nullable String reason,
+    long finishedAtMillis) {
+
+  /** How a switchover ended. */
+  public enum Outcome {
+    @JsonProperty("completed")
+    COMPLETED,
+    @JsonProperty("rolledBack")
+    ROLLED_BACK,
+    @JsonProperty("notStarted")
+    NOT_STARTED
+  }
+
+  /** The stream position of the fence in one partition. */
+  public record Watermark(int partition, long position) {}
+}

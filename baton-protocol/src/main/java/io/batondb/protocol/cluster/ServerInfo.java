@@ -1,0 +1,10 @@
+package io.batondb.protocol.cluster;
+
+/**
+ * One storage server.
+ *
+ * @param id positive and unique in the pair
+ * @param address {@code host:port} of the binary protocol
+ */
+public record ServerInfo(
+    int id, String name, String cluster, String zone, String address, String httpUrl) {}

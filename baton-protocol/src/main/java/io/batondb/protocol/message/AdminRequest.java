@@ -1,0 +1,78 @@
+package io.batondb.protocol.message;
+
+import io.batondb.protocol.cluster.LoadRecord;
+import io.batondb.protocol.cluster.PairStatus;
+import io.batondb.protocol.cluster.RoleChange;
+import io.batondb.protocol.cluster.Switchover;
+import io.batondb.protocol.schema.Column;
+import io.batondb.protocol.schema.TableSchema;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A request that any server of either cluster answers. Each is idempotent, so it can be retried on
+ * another server.
+ */
+public sealed interface AdminRequest extends Message {
+  /**
+   * Returns the {@link Catalog} from the role store, or the server's copy if the role store is
+   * unreachable.
+   */
+  record GetCatalog() implements AdminRequest {}
+
+  /** Returns the {@link Catalog} with the table. CONFLICT if it exists with another schema. */
+  record CreateTable(String name, TableSchema schema) implements AdminRequest {}
+
+  /** Returns the {@link Catalog} with the column. CONFLICT if it exists with another type. */
+  record AddColumn(int tableId, Column column) implements AdminRequest {}
+
+  /** Returns the {@link Catalog} without the table. */
+  record DropTable(int tableId) implements AdminRequest {}
+
+  /**
+   * Returns a {@link StatusResponse}. Takes up to a second if a server is silent. Needs no role
+   * store.
+   */
+  record GetStatus() implements AdminRequest {}
+
+  /**
+   * Records the switchover in the role record and returns a {@link SwitchoverResponse}. The
+   * controllers take it from there. CONFLICT if the epoch is not {@code expectedEpoch} or another
+   * switchover is in progress.
+   */
+  record StartSwitchover(Switchover switchover, long expectedEpoch) implements AdminRequest {}
+
+  /**
+   * Returns a {@link SwitchoverResponse} as soon as the switchover has an outcome, or after a
+   * second without one.
+   */
+  record AwaitSwitchover(String switchoverId) implements AdminRequest {}
+
+  /**
+   * Ends the switchover unless it has an outcome already, and returns a {@link SwitchoverResponse}
+   * with the outcome.
+   */
+  record AbortSwitchover(String switchoverId) implements AdminRequest {}
+
+  /**
+   * Creates the load unless it exists, and returns a {@link LoadResponse} with the stored record.
+   */
+  record OpenLoad(int tableId, String loadId, long rowVersion) implements AdminRequest {}
+
+  /** Returns a {@link LoadResponse}, or NOT_FOUND. */
+  record GetLoad(int tableId, String loadId) implements AdminRequest {}
+
+  /**
+   * Closes the load and returns a {@link LoadResponse}. CONFLICT if it was closed with another
+   * chunk count.
+   */
+  record CompleteLoad(int tableId, String loadId, long chunkCount) implements AdminRequest {}
+
+  /** The response to {@link GetStatus}. */
+  record StatusResponse(PairStatus status) implements Message {}
+
+  /** The state of a switchover. {@code result} is null while it is in progress. */
+  record SwitchoverResponse(@Nullable RoleChange result) implements Message {}
+
+  /** The stored record of a load. */
+  record LoadResponse(LoadRecord load) implements Message {}
+}

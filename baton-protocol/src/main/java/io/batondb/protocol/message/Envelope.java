@@ -1,0 +1,10 @@
+package io.batondb.protocol.message;
+
+/**
+ * A request, or the response to it, with the id that pairs them. Every request gets exactly one
+ * response unless the connection closes. Responses may come in any order. Messages without an
+ * envelope are notifications.
+ *
+ * @param requestId unique per connection
+ */
+public record Envelope(long requestId, Message body) implements Message {}

@@ -1,0 +1,19 @@
+package io.batondb.protocol.message;
+
+import io.batondb.protocol.BatonException;
+import io.batondb.protocol.ErrorCode;
+
+/**
+ * The response to a failed request. Without an envelope, it says why the server is closing the
+ * connection.
+ *
+ * @param epoch the epoch of the server's latest role record
+ * @param detail for NOT_LEADER, the leader's server id or 0; for SEQUENCE_GAP, the producer's
+ *     cursor; for UNKNOWN_PRODUCER, the partition's time in milliseconds, which a new producer id
+ *     can use; else 0
+ */
+public record Failure(ErrorCode code, String message, long epoch, long detail) implements Message {
+  public BatonException toException() {
+    return new BatonException(code, message);
+  }
+}

@@ -1,0 +1,7 @@
+package io.batondb.protocol.message;
+
+/** A request that a replica of one partition answers. */
+public sealed interface PartitionRequest extends Message
+    permits WriteRequest, ReadRequest, CursorRequest, CheckpointRequest, CheckpointRead {
+  int partition();
+}

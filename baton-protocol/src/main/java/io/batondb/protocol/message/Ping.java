@@ -1,0 +1,4 @@
+package io.batondb.protocol.message;
+
+/** A request that the server answers with an equal message. It detects a silent connection. */
+public record Ping() implements Message {}

@@ -1,0 +1,54 @@
+package io.batondb.protocol.message;
+
+import java.nio.charset.StandardCharsets;
+import java.util.UUID;
+import java.util.random.RandomGenerator;
+
+/**
+ * The identity of a writer. Each partition keeps one cursor per producer.
+ *
+ * @param high for {@link Kind#CLIENT}, the creation time in milliseconds; else half of a hash
+ */
+public record ProducerId(Kind kind, long high, long low) {
+  /** The write path. The ordinal is stored in the stream, so constants are only ever appended. */
+  public enum Kind {
+    /** A client library instance or a server's HTTP gateway. */
+    CLIENT,
+    /** An HTTP caller that sends {@code Baton-Producer}. */
+    NAMED,
+    LOAD,
+    INBOUND;
+
+    /**
+     * Returns whether the producer supplies row versions, and yields to applications under
+     * pressure.
+     */
+    public boolean isBulk() {
+      return this == LOAD || this == INBOUND;
+    }
+  }
+
+  public static ProducerId forClient(long createdAtMillis, RandomGenerator random) {
+    return new ProducerId(Kind.CLIENT, createdAtMillis, random.nextLong());
+  }
+
+  public static ProducerId forName(String name) {
+    return hashName(Kind.NAMED, name);
+  }
+
+  public static ProducerId forLoad(int tableId, String loadId) {
+    return hashName(Kind.LOAD, tableId + "/" + loadId);
+  }
+
+  public static ProducerId forInboundLink(
+      String sourcePairId, int sourcePartition, int sourceTableId, int targetTableId) {
+    return hashName(
+        Kind.INBOUND,
+        sourcePairId + "/" + sourcePartition + "/" + sourceTableId + "/" + targetTableId);
+  }
+
+  private static ProducerId hashName(Kind kind, String name) {
+    UUID hash = UUID.nameUUIDFromBytes(name.getBytes(StandardCharsets.UTF_8));
+    return new ProducerId(kind, hash.getMostSignificantBits(), hash.getLeastSignificantBits());
+  }
+}

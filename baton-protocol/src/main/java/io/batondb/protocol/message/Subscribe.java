@@ -1,0 +1,14 @@
+package io.batondb.protocol.message;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The first message of a client's connection. The server sends the role record, topology and
+ * catalog unless the client has them already, and a {@link LeaderUpdate}; then it sends each again
+ * when it changes. A server of another pair sends a {@link Failure} and closes.
+ *
+ * @param pairId null until the client has learned it
+ */
+public record Subscribe(
+    @Nullable String pairId, long roleVersion, long topologyVersion, long catalogVersion)
+    implements Message {}

@@ -1,0 +1,28 @@
+package io.batondb.protocol.runtime;
+
+import io.batondb.protocol.message.Message;
+
+/**
+ * An ordered, bidirectional message channel. Closing it may lose any suffix of the messages in each
+ * direction.
+ */
+public interface Connection {
+  /**
+   * Queues {@code message}, which must not be modified afterwards. The transport flushes once per
+   * event loop iteration. Does nothing if the connection is closed. Never calls the listener
+   * directly. The transport closes a connection whose send queue exceeds a fixed limit.
+   */
+  void send(Message message);
+
+  /**
+   * Returns false while the send queue is above its high watermark, or once the connection is
+   * closed.
+   */
+  boolean isWritable();
+
+  /**
+   * Sends what is queued, without waiting for the peer, and closes. The listener gets {@code
+   * onClose} later.
+   */
+  void close();
+}

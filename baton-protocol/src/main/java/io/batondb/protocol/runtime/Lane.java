@@ -1,0 +1,16 @@
+package io.batondb.protocol.runtime;
+
+/**
+ * The kind of traffic on a connection. Each kind has its own socket, so control never queues behind
+ * data.
+ */
+public enum Lane {
+  /** Requests of clients, loaders and inbound links, and their responses. */
+  CLIENT,
+  /** Small messages between servers: role records, reports and stream progress. */
+  CONTROL,
+  /** Raft messages inside one cluster. */
+  RAFT,
+  /** Stream records between the clusters. Compressed. */
+  STREAM
+}

@@ -1,0 +1,43 @@
+package io.batondb.protocol.runtime;
+
+import java.time.Duration;
+import java.util.concurrent.Executor;
+import java.util.random.RandomGenerator;
+
+/**
+ * The owner thread of a state machine, with its clocks and its random source. Only {@link #execute}
+ * may be called from another thread.
+ */
+public interface Scheduler extends Executor {
+  /**
+   * Returns a monotonic time with an arbitrary, non-negative origin. It also advances while the
+   * process is paused.
+   */
+  long getNanoTime();
+
+  /**
+   * Returns the wall clock in microseconds since 1970. It may jump, and may differ between
+   * machines.
+   */
+  long getWallMicros();
+
+  RandomGenerator getRandom();
+
+  /** Runs {@code task} on the owner thread, after the events that are already queued. */
+  @Override
+  void execute(Runnable task);
+
+  /** Runs {@code task} on the owner thread after {@code delay}. */
+  Cancellable schedule(Duration delay, Runnable task);
+
+  /** Returns the wall clock in milliseconds since 1970. */
+  default long getWallMillis() {
+    return getWallMicros() / 1000;
+  }
+
+  /** A scheduled task. */
+  interface Cancellable {
+    /** Prevents the task from running. Has no effect once it has run. */
+    void cancel();
+  }
+}

@@ -1,0 +1,49 @@
+package io.batondb.protocol.schema;
+
+/**
+ * Operations on encoded row keys that need no schema.
+ *
+ * <p>A row key is the length of the partition key (unsigned 16 bits, big-endian), the partition
+ * key, and the sort key columns in an encoding whose unsigned byte order is their sort order.
+ */
+public final class RowKeys {
+  private static final int LENGTH_BYTES = 2;
+
+  private RowKeys() {}
+
+  /**
+   * Returns the length of the part of the key at {@code offset} that all rows of its partition key
+   * share.
+   */
+  public static int getPrefixLength(byte[] data, int offset) {
+    return LENGTH_BYTES + (((data[offset] & 0xff) << 8) | (data[offset + 1] & 0xff));
+  }
+
+  /**
+   * Returns the hash of the partition key: FNV-1a with the SplitMix64 finalizer. Part of the
+   * storage format.
+   */
+  public static long hashPartitionKey(byte[] data, int offset) {
+    long hash = 0xcbf29ce484222325L;
+    int end = offset + getPrefixLength(data, offset);
+    for (int index = offset + LENGTH_BYTES; index < end; index++) {
+      hash = (hash ^ (data[index] & 0xff)) * 0x100000001b3L;
+    }
+    return mixBits(hash);
+  }
+
+  /**
+   * Returns the partition of the key at {@code offset}: the high bits of its hash, so a partition
+   * is a hash range.
+   */
+  public static int getPartition(byte[] data, int offset, int partitionCount) {
+    return (int) (((hashPartitionKey(data, offset) >>> 32) * partitionCount) >>> 32);
+  }
+
+  /** The SplitMix64 finalizer: a bijection in which every input bit affects every output bit. */
+  public static long mixBits(long value) {
+    long mixed = (value ^ (value >>> 30)) * 0xbf58476d1ce4e5b9L;
+    mixed = (mixed ^ (mixed >>> 27)) * 0x94d049bb133111ebL;
+    return mixed ^ (mixed >>> 31);
+  }
+}
