@@ -1,0 +1,166 @@
+package io.batondb.protocol.schema;
+
+import io.batondb.protocol.BatonException;
+import io.batondb.protocol.Diagnostics;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import java.nio.charset.StandardCharsets;
+import java.time.Instant;
+import java.time.OffsetDateTime;
+import java.time.ZonedDateTime;
+import java.time.temporal.ChronoUnit;
+import java.util.Arrays;
+
+/**
+ * Converts one non-null value to a field: bytes whose unsigned lexicographic order is the order of
+ * the values. Keys and row values frame the same fields differently.
+ */
+final class FieldCodec {
+  static final int VARIABLE_WIDTH = -1;
+
+  private static final VarHandle LONGS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
+  private static final long MICROS_PER_SECOND = 1_000_000;
+  private static final Instant MIN_TIMESTAMP = toInstant(Long.MIN_VALUE);
+  private static final Instant MAX_TIMESTAMP = toInstant(Long.MAX_VALUE);
+  private static final long MAX_EXACT_DOUBLE = 1L << 53;
+
+  private FieldCodec() {}
+
+  /** Returns the length of every field of {@code type}, or {@link #VARIABLE_WIDTH}. */
+  static int getWidth(ColumnType type) {
+    return switch (type) {
+      case TEXT, BLOB -> VARIABLE_WIDTH;
+      case BOOLEAN -> 1;
+      case BIGINT, DOUBLE, TIMESTAMP -> Long.BYTES;
+    };
+  }
+
+  /** Returns the field of {@code value}. For a blob, that is the caller's own array. */
+  static byte[] encode(Column column, Object value, boolean isKey) {
+    return switch (column.type()) {
+      case TEXT -> encodeText(column, castValue(column, value, String.class));
+      case BLOB -> castValue(column, value, byte[].class);
+      case BOOLEAN -> new byte[] {(byte) (castValue(column, value, Boolean.class) ? 1 : 0)};
+      case BIGINT -> encodeLong(toLong(column, value));
+      case TIMESTAMP -> encodeLong(toMicros(column, value));
+      case DOUBLE -> encodeLong(toOrderedBits(toDouble(column, value), isKey));
+    };
+  }
+
+  /** Returns the value of a field that {@link #isValid} accepts. */
+  static Object decode(ColumnType type, byte[] data, int start, int end) {
+    return switch (type) {
+      case TEXT -> new String(data, start, end - start, StandardCharsets.UTF_8);
+      case BLOB -> Arrays.copyOfRange(data, start, end);
+      case BOOLEAN -> data[start] != 0;
+      case BIGINT -> decodeLong(data, start);
+      case TIMESTAMP -> toInstant(decodeLong(data, start));
+      case DOUBLE -> fromOrderedBits(decodeLong(data, start));
+    };
+  }
+
+  /** Returns whether {@link #encode} can return {@code data[start, end)}. */
+  static boolean isValid(ColumnType type, byte[] data, int start, int end, boolean isKey) {
+    return switch (type) {
+      case TEXT -> Utf8.isWellFormed(data, start, end);
+      case BLOB -> true;
+      case BOOLEAN -> end - start == 1 && (data[start] & ~1) == 0;
+      case BIGINT, TIMESTAMP -> end - start == Long.BYTES;
+      case DOUBLE -> end - start == Long.BYTES && isCanonicalDouble(decodeLong(data, start), isKey);
+    };
+  }
+
+  private static boolean isCanonicalDouble(long orderedBits, boolean isKey) {
+    return toOrderedBits(fromOrderedBits(orderedBits), isKey) == orderedBits;
+  }
+
+  private static byte[] encodeText(Column column, String text) {
+    if (Utf8.hasUnpairedSurrogate(text)) {
+      throw createError(column, text, "has an unpaired surrogate");
+    }
+    return text.getBytes(StandardCharsets.UTF_8);
+  }
+
+  private static byte[] encodeLong(long value) {
+    byte[] field = new byte[Long.BYTES];
+    LONGS.set(field, 0, value ^ Long.MIN_VALUE);
+    return field;
+  }
+
+  private static long decodeLong(byte[] data, int offset) {
+    return (long) LONGS.get(data, offset) ^ Long.MIN_VALUE;
+  }
+
+  /** Returns bits that order as signed integers. All NaNs are one, as are both zeros in a key. */
+  private static long toOrderedBits(double value, boolean isKey) {
+    long bits = Double.doubleToLongBits(isKey && value == 0 ? 0.0 : value);
+    return bits < 0 ? bits ^ Long.MAX_VALUE : bits;
+  }
+
+  private static double fromOrderedBits(long bits) {
+    return Double.longBitsToDouble(bits < 0 ? bits ^ Long.MAX_VALUE : bits);
+  }
+
+  private static long toLong(Column column, Object value) {
+    return isInteger(value) ? ((Number) value).longValue() : castValue(column, value, Long.class);
+  }
+
+  private static boolean isInteger(Object value) {
+    return value instanceof Long
+        || value instanceof Integer
+        || value instanceof Short
+        || value instanceof Byte;
+  }
+
+  private static double toDouble(Column column, Object value) {
+    if (isInteger(value)) {
+      long integer = ((Number) value).longValue();
+      if (integer > MAX_EXACT_DOUBLE || integer < -MAX_EXACT_DOUBLE) {
+        throw createError(column, value, "is an integer beyond 2^53; pass a Double");
+      }
+      return (double) integer;
+    }
+    return value instanceof Float number
+        ? number.doubleValue()
+        : castValue(column, value, Double.class);
+  }
+
+  private static long toMicros(Column column, Object value) {
+    Instant instant;
+    if (value instanceof OffsetDateTime time) {
+      instant = time.toInstant();
+    } else if (value instanceof ZonedDateTime time) {
+      instant = time.toInstant();
+    } else {
+      instant = castValue(column, value, Instant.class);
+    }
+    if (instant.isBefore(MIN_TIMESTAMP) || instant.isAfter(MAX_TIMESTAMP)) {
+      throw createError(column, value, "is outside " + MIN_TIMESTAMP + " to " + MAX_TIMESTAMP);
+    }
+    // Near the minimum the product overflows, and the sum wraps back to the exact result.
+    return instant.getEpochSecond() * MICROS_PER_SECOND + instant.getNano() / 1000;
+  }
+
+  private static Instant toInstant(long micros) {
+    return Instant.EPOCH.plus(micros, ChronoUnit.MICROS);
+  }
+
+  private static <T> T castValue(Column column, Object value, Class<T> expectedClass) {
+    if (!expectedClass.isInstance(value)) {
+      throw createError(
+          column,
+          value,
+          "has class %s, expected %s"
+              .formatted(value.getClass().getSimpleName(), expectedClass.getSimpleName()));
+    }
+    return expectedClass.cast(value);
+  }
+
+  private static BatonException createError(Column column, Object value, String reason) {
+    return BatonException.invalid(
+        "column %s (%s): value %s %s",
+        column.name(), column.type(), Diagnostics.describeValue(value), reason);
+  }
+}

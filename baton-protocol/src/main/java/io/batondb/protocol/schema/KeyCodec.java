@@ -1,0 +1,154 @@
+package io.batondb.protocol.schema;
+
+import io.batondb.protocol.BatonException;
+import io.batondb.protocol.ErrorCode;
+import io.batondb.protocol.Limits;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Frames the key columns as {@link RowKeys} describes. A text or blob in the sort key has each
+ * {@code 00} escaped as {@code 00 FF} and ends with {@code 00 01}, so a value sorts before its
+ * extensions whatever column follows.
+ */
+final class KeyCodec {
+  private static final byte ESCAPED_ZERO = (byte) 0xff;
+  private static final byte TERMINATOR = 1;
+
+  private final Column[] columns;
+  private final int[] indexes;
+
+  KeyCodec(RowLayout layout) {
+    indexes = layout.keyIndexes;
+    columns = layout.getColumns(indexes).toArray(new Column[0]);
+  }
+
+  /** Encodes the first {@code columnCount} key columns of {@code values}, a whole row's array. */
+  byte[] encode(@Nullable Object[] values, int columnCount) {
+    byte[][] fields = new byte[columnCount][];
+    long length = Short.BYTES;
+    for (int position = 0; position < columnCount; position++) {
+      Object value = values[indexes[position]];
+      if (value == null) {
+        throw BatonException.invalid("key column %s is missing or null", columns[position].name());
+      }
+      fields[position] = FieldCodec.encode(columns[position], value, true);
+      length += isEscaped(position) ? getEscapedLength(fields[position]) : fields[position].length;
+    }
+    validateLength(length);
+    ByteBuffer key = ByteBuffer.allocate((int) length).putShort((short) fields[0].length);
+    for (int position = 0; position < columnCount; position++) {
+      if (isEscaped(position)) {
+        putEscaped(fields[position], key);
+      } else {
+        key.put(fields[position]);
+      }
+    }
+    return key.array();
+  }
+
+  /**
+   * Validates the key in {@code data[start, end)}.
+   *
+   * @param values receives the decoded columns, unless it is null
+   */
+  void parse(byte[] data, int start, int end, @Nullable Object @Nullable [] values) {
+    validateLength(end - start);
+    if (end - start < Short.BYTES) {
+      throw createMalformedError(0);
+    }
+    int offset = start + Short.BYTES;
+    for (int position = 0; position < columns.length; position++) {
+      if (isEscaped(position)) {
+        offset = parseEscaped(position, data, offset, end, values);
+        continue;
+      }
+      ColumnType type = columns[position].type();
+      int length =
+          position == 0
+              ? RowKeys.getPrefixLength(data, start) - Short.BYTES
+              : FieldCodec.getWidth(type);
+      if (length > end - offset || !FieldCodec.isValid(type, data, offset, offset + length, true)) {
+        throw createMalformedError(position);
+      }
+      if (values != null) {
+        values[indexes[position]] = FieldCodec.decode(type, data, offset, offset + length);
+      }
+      offset += length;
+    }
+    if (offset != end) {
+      throw BatonException.invalid(
+          "malformed key: %d bytes follow the last key column", end - offset);
+    }
+  }
+
+  private int parseEscaped(
+      int position, byte[] data, int start, int end, @Nullable Object @Nullable [] values) {
+    ColumnType type = columns[position].type();
+    ByteBuffer field = values == null ? null : ByteBuffer.allocate(end - start);
+    int offset = start;
+    // A zero byte is a whole UTF-8 character, so the segments between zeros are valid on their own.
+    while (true) {
+      int zero = offset;
+      while (zero < end && data[zero] != 0) {
+        zero++;
+      }
+      if (zero + 1 >= end
+          || (data[zero + 1] != TERMINATOR && data[zero + 1] != ESCAPED_ZERO)
+          || !FieldCodec.isValid(type, data, offset, zero, true)) {
+        throw createMalformedError(position);
+      }
+      if (field != null) {
+        field.put(data, offset, zero + 1 - offset);
+      }
+      offset = zero + 2;
+      if (data[zero + 1] == TERMINATOR) {
+        break;
+      }
+    }
+    if (values != null && field != null) {
+      values[indexes[position]] = FieldCodec.decode(type, field.array(), 0, field.position() - 1);
+    }
+    return offset;
+  }
+
+  private boolean isEscaped(int position) {
+    return position > 0
+        && FieldCodec.getWidth(columns[position].type()) == FieldCodec.VARIABLE_WIDTH;
+  }
+
+  private static long getEscapedLength(byte[] field) {
+    long length = field.length + 2L;
+    for (byte value : field) {
+      length += value == 0 ? 1 : 0;
+    }
+    return length;
+  }
+
+  private static void putEscaped(byte[] field, ByteBuffer key) {
+    for (byte value : field) {
+      key.put(value);
+      if (value == 0) {
+        key.put(ESCAPED_ZERO);
+      }
+    }
+    key.put((byte) 0).put(TERMINATOR);
+  }
+
+  private void validateLength(long length) {
+    if (length > Limits.MAX_KEY_BYTES) {
+      throw new BatonException(
+          ErrorCode.TOO_LARGE,
+          "key columns %s encode to %d bytes, above the limit of %d"
+              .formatted(
+                  Arrays.stream(columns).map(Column::name).toList(), length, Limits.MAX_KEY_BYTES));
+    }
+  }
+
+  private BatonException createMalformedError(int position) {
+    return BatonException.invalid(
+        "malformed key: column %s is not a canonical %s",
+        columns[position].name(), columns[position].type());
+  }
+}

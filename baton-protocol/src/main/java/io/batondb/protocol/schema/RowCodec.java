@@ -1,0 +1,161 @@
+package io.batondb.protocol.schema;
+
+import io.batondb.protocol.BatonException;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Encodes and decodes the rows of one table. Immutable and thread-safe.
+ *
+ * <p>A row is a map from column name to value, or an array in the order of {@link
+ * TableSchema#columns}. A value is null or of {@link ColumnType#getValueClass}. The encoder also
+ * accepts the smaller integer classes for a bigint, those and {@code Float} for a double, and
+ * {@code OffsetDateTime} and {@code ZonedDateTime} for a timestamp, which it truncates to
+ * microseconds.
+ *
+ * <p>Equal keys have equal encodings. Bad input throws a {@link BatonException}: TOO_LARGE for a
+ * {@link Limits limit}, else INVALID_REQUEST.
+ */
+public final class RowCodec {
+  private final TableSchema schema;
+  private final RowLayout layout;
+  private final KeyCodec keyCodec;
+  private final ValueCodec valueCodec;
+
+  /** Validates {@code schema}. */
+  public RowCodec(TableSchema schema) {
+    this.schema = schema;
+    layout = new RowLayout(schema);
+    keyCodec = new KeyCodec(layout);
+    valueCodec = new ValueCodec(layout);
+  }
+
+  public TableSchema getSchema() {
+    return schema;
+  }
+
+  /** Returns the index of column {@code name} in the schema, or throws if there is none. */
+  public int getColumnIndex(String name) {
+    return layout.getIndex(name);
+  }
+
+  /** Returns the partition key column, followed by the sort key columns. */
+  public List<Column> getKeyColumns() {
+    return layout.getColumns(layout.keyIndexes);
+  }
+
+  /** Encodes the key columns of {@code row}, which may hold other columns of the table too. */
+  public byte[] encodeKey(Map<String, ?> row) {
+    return encodeKey(toArray(row));
+  }
+
+  /** Encodes the key columns of {@code values}, which has one element per column. */
+  public byte[] encodeKey(@Nullable Object[] values) {
+    validateLength(values);
+    return keyCodec.encode(values, layout.keyIndexes.length);
+  }
+
+  /** Encodes the non-key columns of {@code row}. An absent column is null. */
+  public byte[] encodeValue(Map<String, ?> row) {
+    return valueCodec.encode(toArray(row));
+  }
+
+  /** Encodes the non-key columns of {@code values}, which has one element per column. */
+  public byte[] encodeValue(@Nullable Object[] values) {
+    validateLength(values);
+    return valueCodec.encode(values);
+  }
+
+  /**
+   * Returns a range of the rows with {@code partitionKey}. Each bound lists values of the leading
+   * sort key columns, and an empty list is unbounded. {@code reverse} does not swap the bounds.
+   */
+  public RowRange createRange(
+      Object partitionKey, List<?> fromInclusive, List<?> toExclusive, boolean reverse) {
+    return new RowRange(
+        encodePrefix(partitionKey, List.of()),
+        fromInclusive.isEmpty() ? null : encodePrefix(partitionKey, fromInclusive),
+        toExclusive.isEmpty() ? null : encodePrefix(partitionKey, toExclusive),
+        reverse);
+  }
+
+  private byte[] encodePrefix(Object partitionKey, List<?> sortValues) {
+    if (sortValues.size() >= layout.keyIndexes.length) {
+      throw BatonException.invalid(
+          "the bound has %d values, but sortKey=%s", sortValues.size(), schema.sortKey());
+    }
+    @Nullable Object[] values = new Object[layout.columns.length];
+    values[layout.keyIndexes[0]] = partitionKey;
+    for (int position = 0; position < sortValues.size(); position++) {
+      values[layout.keyIndexes[position + 1]] = sortValues.get(position);
+    }
+    return keyCodec.encode(values, sortValues.size() + 1);
+  }
+
+  /** Returns {@link #decodeValues} as a new map with every column, in schema order. */
+  public Map<String, @Nullable Object> decodeRow(byte[] data, RowBlock.Reader reader) {
+    return toMap(decodeValues(data, reader));
+  }
+
+  /**
+   * Decodes the mutation at {@code reader} into one element per column. The non-key columns of a
+   * delete are null. Columns that were appended after this codec's schema are ignored.
+   *
+   * @param data the array of the reader's block
+   */
+  public @Nullable Object[] decodeValues(byte[] data, RowBlock.Reader reader) {
+    @Nullable Object[] values = new Object[layout.columns.length];
+    parseMutation(data, reader, values);
+    return values;
+  }
+
+  /**
+   * Checks, without allocation, that the mutation at {@code reader} can be decoded, has a canonical
+   * key and no columns beyond this schema, and is within the limits.
+   */
+  public void validate(byte[] data, RowBlock.Reader reader) {
+    if (parseMutation(data, reader, null)) {
+      throw BatonException.invalid(
+          "malformed row: it has more than the schema's %d columns", layout.columns.length);
+    }
+  }
+
+  private boolean parseMutation(
+      byte[] data, RowBlock.Reader reader, @Nullable Object @Nullable [] values) {
+    if (reader.isDelete() && reader.getValueLength() != 0) {
+      throw BatonException.invalid(
+          "malformed delete: valueLength=%d, expected 0", reader.getValueLength());
+    }
+    int valueOffset = reader.getValueOffset();
+    keyCodec.parse(data, reader.getKeyOffset(), valueOffset, values);
+    return valueCodec.parse(data, valueOffset, valueOffset + reader.getValueLength(), values);
+  }
+
+  /** Returns the values of {@code row} by column index, or throws for an unknown column. */
+  public @Nullable Object[] toArray(Map<String, ?> row) {
+    @Nullable Object[] values = new Object[layout.columns.length];
+    for (Map.Entry<String, ?> entry : row.entrySet()) {
+      values[layout.getIndex(entry.getKey())] = entry.getValue();
+    }
+    return values;
+  }
+
+  /** Returns {@code values} as a new map with every column, in schema order. */
+  public Map<String, @Nullable Object> toMap(@Nullable Object[] values) {
+    validateLength(values);
+    Map<String, @Nullable Object> row = new LinkedHashMap<>(values.length * 2);
+    for (int index = 0; index < values.length; index++) {
+      row.put(layout.columns[index].name(), values[index]);
+    }
+    return row;
+  }
+
+  private void validateLength(@Nullable Object[] values) {
+    if (values.length != layout.columns.length) {
+      throw BatonException.invalid(
+          "the row has %d values, expected columnCount=%d", values.length, layout.columns.length);
+    }
+  }
+}
