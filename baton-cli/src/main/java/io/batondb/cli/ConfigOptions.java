@@ -1,0 +1,23 @@
+package io.batondb.cli;
+
+import java.nio.file.Path;
+import picocli.CommandLine.Option;
+
+/** The {@code --config} mixin of every command that connects to a pair. */
+public final class ConfigOptions {
+  @Option(
+      names = "--config",
+      paramLabel = "FILE",
+      defaultValue = "${env:BATON_CONFIG:-.baton/client.yaml}",
+      description = "The client configuration. Default: $BATON_CONFIG, else .baton/client.yaml.")
+  Path path = Path.of("");
+
+  public Path getPath() {
+    return path;
+  }
+
+  /** Reads the file; see {@link ClientConfig#read}. */
+  public ClientConfig readConfig() {
+    return ClientConfig.read(path);
+  }
+}

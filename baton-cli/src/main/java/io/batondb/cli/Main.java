@@ -1,0 +1,98 @@
+package io.batondb.cli;
+
+import java.io.FileDescriptor;
+import java.io.FileOutputStream;
+import java.io.PrintWriter;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.ServiceLoader;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.ScopeType;
+
+/** The entry point of {@code baton}. */
+@Command(
+    name = "baton",
+    description = "BatonDB: an Active and a Standby cluster with a lossless switchover.",
+    synopsisSubcommandLabel = "COMMAND")
+public final class Main {
+  private static final List<Class<?>> BUILT_IN_COMMANDS = List.of();
+
+  @Option(
+      names = {"-h", "--help"},
+      usageHelp = true,
+      scope = ScopeType.INHERIT,
+      description = "Prints this help.")
+  boolean helpRequested;
+
+  private Main() {}
+
+  public static void main(String[] arguments) {
+    // System.out hides write errors, so a command could not notice a closed pipe or a full disk.
+    var out =
+        new PrintWriter(new FileOutputStream(FileDescriptor.out), true, StandardCharsets.UTF_8);
+    var err = new PrintWriter(System.err, true, StandardCharsets.UTF_8);
+    System.exit(execute(out, err, arguments));
+  }
+
+  /** Runs one command in this process and returns its {@link ExitStatus}. */
+  public static int execute(PrintWriter out, PrintWriter err, String... arguments) {
+    var commandLine = new CommandLine(new Main());
+    selectCommands(arguments).forEach(commandLine::addSubcommand);
+    int exitStatus =
+        commandLine
+            .registerConverter(Duration.class, Durations::parse)
+            .setCaseInsensitiveEnumValuesAllowed(true)
+            .setExpandAtFiles(false)
+            .setOut(out)
+            .setErr(err)
+            .setParameterExceptionHandler((exception, _) -> reportWrongUsage(exception))
+            .setExecutionExceptionHandler((exception, _, _) -> reportFailure(exception, err))
+            .execute(arguments);
+    if (out.checkError() && exitStatus == ExitStatus.OK) {
+      err.println("baton: cannot write to standard output");
+      exitStatus = ExitStatus.FAILED;
+    }
+    err.flush();
+    return exitStatus;
+  }
+
+  /** Returns only the requested command if there is one, because building a model is slow. */
+  private static List<Class<?>> selectCommands(String[] arguments) {
+    var commands = new ArrayList<>(BUILT_IN_COMMANDS);
+    ServiceLoader.load(Subcommand.class).stream()
+        .forEach(provider -> commands.add(provider.type()));
+    for (Class<?> command : commands) {
+      if (arguments.length > 0
+          && command.getAnnotation(Command.class).name().equals(arguments[0])) {
+        return List.of(command);
+      }
+    }
+    return commands;
+  }
+
+  private static int reportWrongUsage(ParameterException exception) {
+    CommandLine command = exception.getCommandLine();
+    if (!command.getSubcommands().isEmpty() && command.getUnmatchedArguments().isEmpty()) {
+      command.usage(command.getErr());
+    }
+    command
+        .getErr()
+        .printf(
+            "baton: %s (see '%s --help')%n",
+            exception.getMessage(), command.getCommandSpec().qualifiedName());
+    return ExitStatus.WRONG_USAGE;
+  }
+
+  private static int reportFailure(Exception exception, PrintWriter err) {
+    err.println("baton: " + Failures.describe(exception));
+    if (System.getenv("BATON_DEBUG") != null) {
+      exception.printStackTrace(err);
+    }
+    return ExitStatus.FAILED;
+  }
+}

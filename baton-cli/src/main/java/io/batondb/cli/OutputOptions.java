@@ -1,0 +1,41 @@
+package io.batondb.cli;
+
+import io.batondb.protocol.Json;
+import java.io.PrintWriter;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Spec;
+
+/** The {@code --json} mixin, and a command's output: results on stdout, progress on stderr. */
+public final class OutputOptions {
+  @Option(names = "--json", description = "Prints one JSON value on stdout.")
+  boolean json;
+
+  @Spec(Spec.Target.MIXEE)
+  CommandSpec command = CommandSpec.create();
+
+  public boolean isJson() {
+    return json;
+  }
+
+  /** Prints {@code jsonValue} on one line under {@code --json}, else {@code text}. */
+  public void printResult(Object jsonValue, String text) {
+    getOut().println(json ? Json.MAPPER.writeValueAsString(jsonValue) : text.stripTrailing());
+  }
+
+  public void printProgress(String text) {
+    command.commandLine().getErr().println(text);
+  }
+
+  public PrintWriter getOut() {
+    return command.commandLine().getOut();
+  }
+
+  /** Ends the command with {@link ExitStatus#WRONG_USAGE} unless {@code valid}. */
+  public void requireUsage(boolean valid, String message) {
+    if (!valid) {
+      throw new ParameterException(command.commandLine(), message);
+    }
+  }
+}
