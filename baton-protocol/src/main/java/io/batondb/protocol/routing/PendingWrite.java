@@ -1,0 +1,58 @@
+package io.batondb.protocol.routing;
+
+import io.batondb.protocol.BatonException;
+import io.batondb.protocol.message.WriteResponse;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** A write in the window of a {@link ProducerPipeline}, with what is known about its attempts. */
+final class PendingWrite {
+  /** The {@code previous} that the producer supplied. A client's pipeline derives its own. */
+  final long previous;
+
+  final long sequence;
+  final PartitionWrite write;
+  final long deadlineNanos;
+  final Consumer<? super WriteResponse> onResponse;
+  final Consumer<? super BatonException> onFailure;
+
+  /** The attempt whose failure decides what happens next, or 0 if the write must be sent. */
+  long currentAttemptId;
+
+  int unansweredCount;
+
+  /** Whether an attempt has ended with OUTCOME_UNKNOWN. */
+  boolean indeterminate;
+
+  /** The acknowledgement, kept until all earlier writes have left the window. */
+  @Nullable WriteResponse response;
+
+  PendingWrite(
+      long previous,
+      long sequence,
+      PartitionWrite write,
+      long deadlineNanos,
+      Consumer<? super WriteResponse> onResponse,
+      Consumer<? super BatonException> onFailure) {
+    this.previous = previous;
+    this.sequence = sequence;
+    this.write = write;
+    this.deadlineNanos = deadlineNanos;
+    this.onResponse = onResponse;
+    this.onFailure = onFailure;
+  }
+
+  /** Returns false only if every attempt was refused, so that none can ever take effect. */
+  boolean mayBeApplied() {
+    return indeterminate || unansweredCount > 0;
+  }
+
+  /** Returns {@code cause} if the write is certainly not applied, else OUTCOME_UNKNOWN. */
+  BatonException qualifyFailure(BatonException cause) {
+    return mayBeApplied() ? Router.createOutcomeUnknown(cause) : cause;
+  }
+
+  PendingWrite copyWithoutAttempts() {
+    return new PendingWrite(previous, sequence, write, deadlineNanos, onResponse, onFailure);
+  }
+}

@@ -1,0 +1,280 @@
+package io.batondb.protocol.routing;
+
+import io.batondb.protocol.ErrorCode;
+import io.batondb.protocol.Limits;
+import io.batondb.protocol.message.Envelope;
+import io.batondb.protocol.message.Failure;
+import io.batondb.protocol.message.LeaderUpdate;
+import io.batondb.protocol.message.Message;
+import io.batondb.protocol.message.Ping;
+import io.batondb.protocol.message.ReadRequest;
+import io.batondb.protocol.message.Subscribe;
+import io.batondb.protocol.message.WriteRequest;
+import io.batondb.protocol.runtime.Connection;
+import io.batondb.protocol.runtime.ConnectionListener;
+import io.batondb.protocol.runtime.Lane;
+import io.batondb.protocol.runtime.Scheduler;
+import io.batondb.protocol.runtime.Transport;
+import io.batondb.protocol.schema.Catalog;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A subscribed connection to one address, which reconnects by itself and pairs responses with
+ * requests.
+ *
+ * <p>Silence has two stages. After about two seconds the server is <em>unresponsive</em>, and
+ * requests that have a choice avoid it. The connection closes only when even a slow link would have
+ * delivered something. Silence is counted in ticks, so a pause of this process is not mistaken for
+ * it.
+ */
+final class ServerConnection implements ConnectionListener {
+  static final Duration TICK_INTERVAL = Duration.ofMillis(500);
+
+  private static final int BUSY_PING_TICKS = 2;
+  private static final int IDLE_PING_TICKS = 20;
+  private static final int UNRESPONSIVE_TICKS = 2;
+  private static final int CLOSE_TICKS = 16;
+  private static final int SLOW_LINK_BYTES_PER_TICK = 32 << 10;
+  private static final int MAX_TIMEOUT_DOUBLING_COUNT = 4;
+  private static final int ESTIMATED_ROW_BYTES = 256;
+  private static final Duration MIN_RECONNECT_DELAY = Duration.ofMillis(100);
+  private static final Duration MAX_RECONNECT_DELAY = Duration.ofSeconds(2);
+  private static final long MIN_DIAL_INTERVAL_NANOS = Duration.ofMillis(200).toNanos();
+  private static final Ping PING = new Ping();
+
+  /** The owner of the connection. */
+  interface Host {
+    Subscribe createSubscription();
+
+    /** Returns why {@code message} shows that the server belongs to another pair, or null. */
+    @Nullable String findMismatch(Message message);
+
+    /** Receives a push, or a catalog that came as a response. */
+    void onPush(Message message);
+
+    /** Called when the connection is established or lost, or its responsiveness changes. */
+    void onStateChange();
+  }
+
+  private record Attempt(int transferBytes, Consumer<Message> onResponse) {}
+
+  private final String address;
+  private final Scheduler scheduler;
+  private final Transport transport;
+  private final Host host;
+  private final Backoff reconnectBackoff;
+  private final Map<Long, Attempt> attempts = new LinkedHashMap<>();
+  private @Nullable Connection connection;
+  private boolean established;
+  private boolean closed;
+  private int sessionCount;
+  private long nextRequestId;
+  private long dialNanos;
+  private long roundTripNanos = Long.MAX_VALUE;
+  private boolean pingInFlight;
+  private int silentTicks;
+  private int pingSilentTicks;
+  private int timeoutDoublingCount;
+  private String problem = "has not answered";
+
+  ServerConnection(String address, Scheduler scheduler, Transport transport, Host host) {
+    this.address = address;
+    this.scheduler = scheduler;
+    this.transport = transport;
+    this.host = host;
+    reconnectBackoff = new Backoff(scheduler, MIN_RECONNECT_DELAY, MAX_RECONNECT_DELAY);
+  }
+
+  /** Returns whether the server has accepted the subscription. Only then are requests sent. */
+  boolean isEstablished() {
+    return established;
+  }
+
+  boolean isResponsive() {
+    return established && pingSilentTicks < UNRESPONSIVE_TICKS;
+  }
+
+  int getSessionCount() {
+    return sessionCount;
+  }
+
+  /** Returns the shortest round trip so far, or {@link Long#MAX_VALUE}. */
+  long getRoundTripNanos() {
+    return roundTripNanos;
+  }
+
+  /** Returns why the connection is not responsive. */
+  String describeProblem() {
+    return "address=%s %s".formatted(address, established ? "is silent" : problem);
+  }
+
+  void connect() {
+    reconnectBackoff.cancel();
+    dialNanos = scheduler.getNanoTime();
+    silentTicks = 0;
+    pingSilentTicks = 0;
+    connection = transport.connect(address, Lane.CLIENT, this);
+    connection.send(host.createSubscription());
+  }
+
+  /** Skips the reconnect backoff, because there is evidence that the server is up. */
+  void expediteReconnect() {
+    if (reconnectBackoff.isWaiting()
+        && scheduler.getNanoTime() - dialNanos >= MIN_DIAL_INTERVAL_NANOS) {
+      connect();
+    }
+  }
+
+  /** Sends {@code request}. If the connection is lost, the response is OUTCOME_UNKNOWN. */
+  void send(Message request, Consumer<Message> onResponse) {
+    if (connection == null || !established) {
+      throw new IllegalStateException("cannot send: " + describeProblem());
+    }
+    if (attempts.isEmpty()) {
+      silentTicks = 0;
+    }
+    attempts.put(++nextRequestId, new Attempt(estimateTransferBytes(request), onResponse));
+    connection.send(new Envelope(nextRequestId, request));
+  }
+
+  private static int estimateTransferBytes(Message request) {
+    if (request instanceof WriteRequest write) {
+      return write.batch().getEncodedSize();
+    }
+    return request instanceof ReadRequest read
+        ? Math.min(read.limit(), Limits.MAX_PAGE_BYTES / ESTIMATED_ROW_BYTES) * ESTIMATED_ROW_BYTES
+        : 0;
+  }
+
+  /** Must be called every {@link #TICK_INTERVAL}. */
+  void checkSilence() {
+    if (connection == null) {
+      return;
+    }
+    silentTicks++;
+    if (established && !pingInFlight) {
+      reconnectBackoff.reset();
+      if (attempts.isEmpty()) {
+        timeoutDoublingCount = 0;
+      }
+      if (silentTicks >= (attempts.isEmpty() ? IDLE_PING_TICKS : BUSY_PING_TICKS)) {
+        sendPing();
+      }
+    } else if (++pingSilentTicks >= getCloseTicks()) {
+      // If the link is slower than assumed, the resent requests get more time.
+      if (attempts.size() > 1 && timeoutDoublingCount < MAX_TIMEOUT_DOUBLING_COUNT) {
+        timeoutDoublingCount++;
+      }
+      disconnect("was silent for %d ms".formatted(pingSilentTicks * TICK_INTERVAL.toMillis()));
+    } else if (established && pingSilentTicks == UNRESPONSIVE_TICKS) {
+      host.onStateChange();
+    }
+  }
+
+  private int getCloseTicks() {
+    if (!established) {
+      return CLOSE_TICKS;
+    }
+    int largestBytes = attempts.values().stream().mapToInt(Attempt::transferBytes).max().orElse(0);
+    return (CLOSE_TICKS + largestBytes / SLOW_LINK_BYTES_PER_TICK) << timeoutDoublingCount;
+  }
+
+  private void sendPing() {
+    pingInFlight = true;
+    long sendNanos = scheduler.getNanoTime();
+    send(
+        PING,
+        response -> {
+          pingInFlight = false;
+          if (response instanceof Ping) {
+            roundTripNanos = Math.min(roundTripNanos, scheduler.getNanoTime() - sendNanos);
+          }
+        });
+  }
+
+  @Override
+  public void onMessage(Connection source, Message message) {
+    if (!source.equals(connection)) {
+      return;
+    }
+    boolean wasResponsive = isResponsive();
+    silentTicks = 0;
+    pingSilentTicks = 0;
+    if (message instanceof Envelope envelope) {
+      receiveResponse(envelope);
+    } else if (message instanceof Failure failure) {
+      disconnect("refused the connection: " + failure.message());
+    } else {
+      receivePush(message);
+    }
+    if (!wasResponsive && isResponsive()) {
+      host.onStateChange();
+    }
+  }
+
+  private void receiveResponse(Envelope envelope) {
+    if (envelope.body() instanceof Catalog) {
+      // The view must have the catalog before the caller acts on the response.
+      receivePush(envelope.body());
+    }
+    Attempt attempt = attempts.remove(envelope.requestId());
+    if (attempt != null) {
+      attempt.onResponse().accept(envelope.body());
+    }
+  }
+
+  private void receivePush(Message message) {
+    // The LeaderUpdate is the last part of the answer to Subscribe.
+    if (!established && message instanceof LeaderUpdate) {
+      established = true;
+      sessionCount++;
+      sendPing();
+    }
+    String mismatch = host.findMismatch(message);
+    if (mismatch == null) {
+      host.onPush(message);
+    } else {
+      disconnect(mismatch);
+    }
+  }
+
+  @Override
+  public void onClose(Connection source) {
+    if (source.equals(connection)) {
+      disconnect(established ? "closed the connection" : "is unreachable");
+    }
+  }
+
+  /** Disconnects and does not reconnect. */
+  void close() {
+    closed = true;
+    reconnectBackoff.cancel();
+    disconnect("is no longer used");
+  }
+
+  private void disconnect(String reason) {
+    if (connection == null) {
+      return;
+    }
+    connection.close();
+    connection = null;
+    problem = reason;
+    boolean wasEstablished = established;
+    established = false;
+    if (!closed) {
+      reconnectBackoff.scheduleRetry(this::connect);
+    }
+    List<Attempt> lostAttempts = List.copyOf(attempts.values());
+    attempts.clear();
+    var failure = new Failure(ErrorCode.OUTCOME_UNKNOWN, describeProblem(), 0, 0);
+    lostAttempts.forEach(attempt -> attempt.onResponse().accept(failure));
+    if (wasEstablished) {
+      host.onStateChange();
+    }
+  }
+}
