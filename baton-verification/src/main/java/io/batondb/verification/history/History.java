@@ -1,0 +1,143 @@
+package io.batondb.verification.history;
+
+import io.batondb.protocol.message.Consistency;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A thread-safe record of the writes and reads that a test sent to one pair, and of their answers.
+ *
+ * <p>A key is any string that identifies a row, table included. Each put has a unique value, which
+ * the test stores in a column of the row. A null value stands for a delete, or for an absent row.
+ *
+ * <pre>{@code
+ * Write write = writer.beginPut(key);
+ * write.acknowledge(client.put(table, createRow(key, write.getValue())), null);
+ *
+ * long invokedAt = history.getTime();
+ * history.recordRead(invokedAt, key, readValue(key), Consistency.STRONG);
+ *
+ * history.recordFinalContents("east", exportValues("east"));
+ * history.verify();
+ * }</pre>
+ */
+public final class History {
+  private static final int MAX_REPORTED_VIOLATIONS = 10;
+
+  private final LongSupplier clock;
+  private final AtomicLong lastTime = new AtomicLong();
+  private final Map<String, Writer> writers = new ConcurrentSkipListMap<>();
+  private final Queue<Read> reads = new ConcurrentLinkedQueue<>();
+  private final Map<Long, String> epochOwners = new ConcurrentHashMap<>();
+  private final Map<String, Map<String, String>> finalContents = new ConcurrentSkipListMap<>();
+  private final Queue<Violation> recordedViolations = new ConcurrentLinkedQueue<>();
+
+  /** Creates a history whose times are nanoseconds since this call. */
+  public History() {
+    long originNanos = System.nanoTime();
+    clock = () -> System.nanoTime() - originNanos;
+  }
+
+  /** Creates a history whose times come from {@code clock}, which is non-negative and monotonic. */
+  public History(LongSupplier clock) {
+    this.clock = clock;
+  }
+
+  /** Returns a time above every time returned before, so no two events are simultaneous. */
+  public long getTime() {
+    return lastTime.accumulateAndGet(clock.getAsLong(), (last, now) -> Math.max(last + 1, now));
+  }
+
+  /**
+   * Creates a writer: a source of writes that must take effect in the order in which it begins
+   * them. Use one per thread, and one per load, created before the load opens.
+   *
+   * @param name unique in this history
+   */
+  public Writer createWriter(String name, WritePath path) {
+    var writer = new Writer(this, name, path);
+    if (writers.putIfAbsent(name, writer) != null) {
+      throw new IllegalArgumentException("a writer with name=%s exists".formatted(name));
+    }
+    return writer;
+  }
+
+  /**
+   * Records that a read of the pair has just returned {@code value} for {@code key}. Record a range
+   * read as one read per key of the range, absent keys included. Do not record a failed read.
+   *
+   * @param invokedAt the result of {@link #getTime} before the request was sent
+   */
+  public void recordRead(
+      long invokedAt, String key, @Nullable String value, Consistency consistency) {
+    reads.add(new Read(key, value, invokedAt, getTime(), consistency, null));
+  }
+
+  /**
+   * Records that a role record or a switchover's result names {@code cluster} for {@code epoch}.
+   */
+  public void recordEpochOwner(long epoch, String cluster) {
+    String previousOwner = epochOwners.putIfAbsent(epoch, cluster);
+    if (previousOwner != null && !previousOwner.equals(cluster)) {
+      recordViolation(
+          Violation.Rule.SINGLE_OWNER,
+          "epoch=%d belongs to both %s and %s".formatted(epoch, previousOwner, cluster));
+    }
+  }
+
+  /**
+   * Records the value of every live row of {@code cluster}, read after all writers have stopped and
+   * inbound links and replication have caught up.
+   */
+  public void recordFinalContents(String cluster, Map<String, String> valuesByKey) {
+    finalContents.put(cluster, new HashMap<>(valuesByKey));
+  }
+
+  void recordViolation(Violation.Rule rule, String message) {
+    recordedViolations.add(new Violation(rule, message));
+  }
+
+  /** Returns every write, grouped by writer, in the order in which each writer began them. */
+  public List<Write> getWrites() {
+    return writers.values().stream().flatMap(writer -> writer.getWrites().stream()).toList();
+  }
+
+  public int getReadCount() {
+    return reads.size();
+  }
+
+  /** Returns the violations, in O(n log n) time. Call it once nothing is being recorded. */
+  public List<Violation> findViolations() {
+    List<Write> writes = getWrites();
+    var violations = new ArrayList<>(recordedViolations);
+    violations.addAll(ReceiptChecker.findViolations(writes));
+    violations.addAll(ContentChecker.findViolations(writes, reads, finalContents));
+    return violations;
+  }
+
+  /**
+   * Checks the history. Call it once nothing is being recorded.
+   *
+   * @throws AssertionError with the first violations, if there are any
+   */
+  public void verify() {
+    List<Violation> violations = findViolations();
+    if (!violations.isEmpty()) {
+      throw new AssertionError(
+          violations.stream()
+              .limit(MAX_REPORTED_VIOLATIONS)
+              .map(Violation::toString)
+              .collect(Collectors.joining("\n", "violationCount=" + violations.size() + "\n", "")));
+    }
+  }
+}

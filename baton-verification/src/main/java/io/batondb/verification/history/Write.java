@@ -1,0 +1,154 @@
+package io.batondb.verification.history;
+
+import io.batondb.protocol.Receipt;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One put or delete of one row, with all its retries. It is thread-safe. Its outcome is unknown
+ * until an answer is recorded.
+ */
+public final class Write {
+  /** The time of an event that has not happened. */
+  static final long NEVER = Long.MAX_VALUE;
+
+  /** What the writer knows about a write. */
+  public enum Outcome {
+    UNKNOWN,
+    ACKNOWLEDGED,
+    /** No attempt had an effect, and none can have one later. */
+    REFUSED
+  }
+
+  private final Writer writer;
+  private final int index;
+  private final String key;
+  private final boolean delete;
+  private final long invokedAt;
+  private Outcome outcome = Outcome.UNKNOWN;
+  private long returnedAt = NEVER;
+  private @Nullable Receipt receipt;
+  private long version;
+
+  Write(Writer writer, int index, String key, boolean delete, long invokedAt) {
+    this.writer = writer;
+    this.index = index;
+    this.key = key;
+    this.delete = delete;
+    this.invokedAt = invokedAt;
+  }
+
+  /**
+   * Records an acknowledgement. Call it again for each retry that is acknowledged too.
+   *
+   * @param rowReceipt has the position of this row, not that of its batch; its position and version
+   *     may be 0 for a duplicate
+   * @param cluster the cluster that answered; null if unknown, or if an earlier attempt may have
+   *     been applied, because the new Active answers a duplicate with the original's epoch
+   */
+  public synchronized void acknowledge(Receipt rowReceipt, @Nullable String cluster) {
+    markAcknowledged();
+    if (rowReceipt.position() == 0) {
+      return;
+    }
+    if (receipt == null) {
+      receipt = rowReceipt;
+      version = rowReceipt.version();
+      if (cluster != null && writer.getPath() != WritePath.INBOUND) {
+        writer.getHistory().recordEpochOwner(rowReceipt.epoch(), cluster);
+      }
+    } else if (!receipt.equals(rowReceipt)) {
+      writer
+          .getHistory()
+          .recordViolation(
+              Violation.Rule.EXACTLY_ONCE,
+              "%s was acknowledged again with %s".formatted(this, rowReceipt));
+    }
+  }
+
+  /**
+   * Records that the load has saved the chunk with this row.
+   *
+   * @param rowVersion the load's row version, or 0 if unknown, which weakens the check
+   */
+  public synchronized void acknowledgeLoaded(long rowVersion) {
+    markAcknowledged();
+    version = rowVersion;
+  }
+
+  private void markAcknowledged() {
+    if (outcome != Outcome.ACKNOWLEDGED) {
+      outcome = Outcome.ACKNOWLEDGED;
+      returnedAt = writer.getHistory().getTime();
+    }
+  }
+
+  /**
+   * Records that every attempt so far was definitely refused. It has no effect on an acknowledged
+   * write, and a later retry may still be acknowledged.
+   */
+  public synchronized void refuse() {
+    if (outcome == Outcome.UNKNOWN) {
+      outcome = Outcome.REFUSED;
+      returnedAt = writer.getHistory().getTime();
+    }
+  }
+
+  public Writer getWriter() {
+    return writer;
+  }
+
+  public String getKey() {
+    return key;
+  }
+
+  public boolean isDelete() {
+    return delete;
+  }
+
+  /** Returns the unique value of a put. For a delete, it is only a name. */
+  public String getValue() {
+    return writer.getName() + "#" + index;
+  }
+
+  public synchronized Outcome getOutcome() {
+    return outcome;
+  }
+
+  /** Returns the receipt, or null if no acknowledgement had one with a position. */
+  public synchronized @Nullable Receipt getReceipt() {
+    return receipt;
+  }
+
+  public long getInvokedAt() {
+    return invokedAt;
+  }
+
+  /** Returns the time of the outcome, or {@link Long#MAX_VALUE} while it is unknown. */
+  public synchronized long getReturnedAt() {
+    return returnedAt;
+  }
+
+  /** Returns the number of writes that the writer began before this one. */
+  int getIndex() {
+    return index;
+  }
+
+  /** Returns the row version, or 0 if unknown. */
+  synchronized long getVersion() {
+    return version;
+  }
+
+  @Override
+  public synchronized String toString() {
+    return "%s %s(key=%s, id=%s, %s, time=%d..%s, %s)"
+        .formatted(
+            writer.getPath(),
+            delete ? "delete" : "put",
+            key,
+            getValue(),
+            outcome,
+            invokedAt,
+            returnedAt == NEVER ? "" : returnedAt,
+            receipt == null ? "version=" + version : receipt);
+  }
+}
