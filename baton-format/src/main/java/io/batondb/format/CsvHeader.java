@@ -1,0 +1,101 @@
+package io.batondb.format;
+
+import io.batondb.protocol.BatonException;
+import io.batondb.protocol.Diagnostics;
+import io.batondb.protocol.schema.Column;
+import io.batondb.protocol.schema.ColumnType;
+import io.batondb.protocol.schema.RowCodec;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Maps the fields of a CSV file to columns, and parses records accordingly. Thread-safe. */
+final class CsvHeader {
+  /** A field without a name, as spreadsheets write after the last column. It must stay empty. */
+  private static final int UNNAMED = -1;
+
+  private final List<Column> columns;
+  private final ReadOptions options;
+  private final ValueText valueText;
+  private final int[] columnIndexes;
+
+  /** Whether the header has spaces around its names, so spaces around text may be padding too. */
+  private final boolean padded;
+
+  CsvHeader(String[] names, RowCodec codec, ReadOptions options, ValueText valueText) {
+    this.columns = codec.getSchema().columns();
+    this.options = options;
+    this.valueText = valueText;
+    columnIndexes = Arrays.stream(names).mapToInt(name -> findColumn(name.strip())).toArray();
+    padded = Arrays.stream(names).anyMatch(CsvHeader::hasPadding);
+    Set<Column> found = new HashSet<>();
+    for (int index : columnIndexes) {
+      if (index != UNNAMED && !found.add(columns.get(index))) {
+        throw BatonException.invalid("the header has column %s twice", columns.get(index).name());
+      }
+    }
+    for (Column key : codec.getKeyColumns()) {
+      if (!found.contains(key)) {
+        throw BatonException.invalid("the header lacks key column %s", key.name());
+      }
+    }
+  }
+
+  private int findColumn(String name) {
+    if (name.isEmpty()) {
+      return UNNAMED;
+    }
+    for (int index = 0; index < columns.size(); index++) {
+      if (columns.get(index).name().equalsIgnoreCase(name)) {
+        return index;
+      }
+    }
+    throw BatonException.invalid(
+        "the header has unknown column %s; the table has %s. If lines precede the header, load with --skip-lines",
+        Diagnostics.describeValue(name), columns.stream().map(Column::name).toList());
+  }
+
+  static boolean hasPadding(String text) {
+    return text.strip().length() != text.length();
+  }
+
+  /** Returns the values of a record by column index. */
+  @Nullable Object[] parseValues(CsvFields fields) {
+    String[] texts = fields.texts();
+    if (texts.length != columnIndexes.length) {
+      throw BatonException.invalid(
+          "the record has %d fields, but the header has %d", texts.length, columnIndexes.length);
+    }
+    @Nullable Object[] values = new Object[columns.size()];
+    for (int field = 0; field < texts.length; field++) {
+      int index = columnIndexes[field];
+      if (index != UNNAMED) {
+        values[index] = parseField(columns.get(index), texts[field], fields.quoted()[field]);
+      } else if (!texts[field].isBlank()) {
+        throw BatonException.invalid(
+            "field %d has value %s but no name in the header",
+            field + 1, Diagnostics.describeValue(texts[field]));
+      }
+    }
+    return values;
+  }
+
+  private @Nullable Object parseField(Column column, String text, boolean quoted) {
+    if (quoted) {
+      boolean hasEmptyValue = column.type() == ColumnType.TEXT || column.type() == ColumnType.BLOB;
+      return text.isBlank() && !hasEmptyValue ? null : valueText.parse(column, text);
+    }
+    String value = column.type() != ColumnType.TEXT || options.trimText() ? text.strip() : text;
+    if (padded && hasPadding(value)) {
+      throw ValueText.createError(
+          column,
+          text,
+          "has surrounding spaces, as the header does; load with --trim to remove them, or quote the value");
+    }
+    return value.isEmpty() || value.equals(options.nullText())
+        ? null
+        : valueText.parse(column, value);
+  }
+}

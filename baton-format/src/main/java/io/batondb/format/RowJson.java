@@ -1,0 +1,130 @@
+package io.batondb.format;
+
+import io.batondb.protocol.BatonException;
+import io.batondb.protocol.Diagnostics;
+import io.batondb.protocol.Json;
+import io.batondb.protocol.schema.Column;
+import io.batondb.protocol.schema.ColumnType;
+import io.batondb.protocol.schema.RowCodec;
+import java.time.Instant;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * Converts the rows of one table to and from JSON objects. Immutable and thread-safe.
+ *
+ * <p>A value has its natural JSON type, or is a string that {@link ValueText} parses: timestamps,
+ * blobs and non-finite doubles are written that way. A text column accepts only strings.
+ */
+public final class RowJson {
+  private final RowCodec codec;
+  private final List<Column> columns;
+  private final ValueText valueText;
+
+  public RowJson(RowCodec codec) {
+    this(codec, ValueText.DEFAULT);
+  }
+
+  RowJson(RowCodec codec, ValueText valueText) {
+    this.codec = codec;
+    this.columns = codec.getSchema().columns();
+    this.valueText = valueText;
+  }
+
+  /** Returns {@code row} with values that any JSON mapper writes in the documented form. */
+  public static Map<String, @Nullable Object> toJsonObject(Map<String, ?> row) {
+    Map<String, @Nullable Object> object = LinkedHashMap.newLinkedHashMap(row.size());
+    row.forEach((name, value) -> object.put(name, toJsonValue(value)));
+    return object;
+  }
+
+  /** Returns {@code row} as a JSON object on one line. */
+  public static String formatRow(Map<String, ?> row) {
+    return Json.MAPPER.writeValueAsString(toJsonObject(row));
+  }
+
+  static @Nullable Object toJsonValue(@Nullable Object value) {
+    return switch (value) {
+      case null -> null;
+      case Instant _, byte[] _ -> ValueText.format(value);
+      case Double number when !Double.isFinite(number) -> ValueText.format(value);
+      default -> value;
+    };
+  }
+
+  /** Parses a text that holds exactly one row object. Absent columns are null. */
+  public Map<String, @Nullable Object> parseRow(String json) {
+    return codec.toMap(parseValues(json));
+  }
+
+  /** Converts a row object that is part of a parsed document. Absent columns are null. */
+  public Map<String, @Nullable Object> parseRow(JsonNode node) {
+    try (JsonParser parser = Json.MAPPER.treeAsTokens(node)) {
+      return codec.toMap(readValues(parser));
+    }
+  }
+
+  /** Like {@link #parseRow(String)}, but returns the values by column index. */
+  public @Nullable Object[] parseValues(String json) {
+    try (JsonParser parser = Json.MAPPER.createParser(json)) {
+      @Nullable Object[] values = readValues(parser);
+      if (parser.nextToken() != null) {
+        throw BatonException.invalid("expected one JSON object, but more follows it");
+      }
+      return values;
+    } catch (JacksonException error) {
+      String position =
+          error.getLocation() == null ? "" : " at character " + error.getLocation().getColumnNr();
+      throw BatonException.invalid("invalid JSON%s: %s", position, error.getOriginalMessage());
+    }
+  }
+
+  private @Nullable Object[] readValues(JsonParser parser) {
+    if (parser.nextToken() != JsonToken.START_OBJECT) {
+      throw BatonException.invalid(
+          "expected a row as a JSON object, found %s",
+          Diagnostics.describeValue(parser.getString()));
+    }
+    @Nullable Object[] values = new Object[columns.size()];
+    boolean[] isPresent = new boolean[columns.size()];
+    for (String name = parser.nextName(); name != null; name = parser.nextName()) {
+      int index = codec.getColumnIndex(name);
+      if (isPresent[index]) {
+        throw BatonException.invalid("column %s appears twice in the row", name);
+      }
+      isPresent[index] = true;
+      values[index] = readValue(columns.get(index), parser);
+    }
+    return values;
+  }
+
+  private @Nullable Object readValue(Column column, JsonParser parser) {
+    JsonToken token = parser.nextToken();
+    ColumnType type = column.type();
+    if (token == JsonToken.VALUE_NULL) {
+      return null;
+    }
+    if (token.isBoolean() && type == ColumnType.BOOLEAN) {
+      return parser.getBooleanValue();
+    }
+    if (token.isNumeric() && (type == ColumnType.BIGINT || type == ColumnType.DOUBLE)) {
+      // A JSON number never has a decimal comma, whatever the options say.
+      return ValueText.DEFAULT.parse(column, parser.getString());
+    }
+    if (token == JsonToken.VALUE_STRING || (token.isNumeric() && type == ColumnType.TIMESTAMP)) {
+      return valueText.parse(column, parser.getString());
+    }
+    String actualType =
+        token.isNumeric() ? "number" : token.isBoolean() ? "boolean" : "array or object";
+    throw ValueText.createError(
+        column,
+        parser.getString(),
+        "is a JSON " + actualType + ", which this type does not accept");
+  }
+}

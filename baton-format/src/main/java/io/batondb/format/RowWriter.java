@@ -1,0 +1,78 @@
+package io.batondb.format;
+
+import de.siegmar.fastcsv.writer.CsvWriter;
+import de.siegmar.fastcsv.writer.LineDelimiter;
+import de.siegmar.fastcsv.writer.QuoteStrategy;
+import io.batondb.protocol.schema.Column;
+import io.batondb.protocol.schema.TableSchema;
+import java.io.BufferedWriter;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.io.Writer;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Writes rows so that {@link RowReader} reads identical rows back. Not thread-safe. I/O errors are
+ * {@link UncheckedIOException}s.
+ */
+public final class RowWriter {
+  private static final QuoteStrategy QUOTE_AMBIGUOUS_FIELDS =
+      new QuoteStrategy() {
+        @Override
+        public boolean quoteEmpty(int lineNumber, int fieldIndex) {
+          return true;
+        }
+
+        @Override
+        public boolean quoteValue(int lineNumber, int fieldIndex, String value) {
+          return CsvHeader.hasPadding(value);
+        }
+      };
+
+  private final Writer output;
+  private final List<String> names;
+  private final @Nullable CsvWriter csvWriter;
+
+  /** Writes the header, if {@code format} has one. {@code output} should encode UTF-8. */
+  public RowWriter(Writer output, TableSchema schema, TextFormat format) {
+    this.output = new BufferedWriter(output, 1 << 16);
+    names = schema.columns().stream().map(Column::name).toList();
+    csvWriter =
+        format == TextFormat.CSV
+            ? CsvWriter.builder()
+                .lineDelimiter(LineDelimiter.LF)
+                .quoteStrategy(QUOTE_AMBIGUOUS_FIELDS)
+                .bufferSize(0)
+                .build(this.output)
+                .writeRecord(names)
+            : null;
+  }
+
+  /** Writes a decoded row. */
+  public void writeRow(Map<String, ?> row) {
+    if (csvWriter != null) {
+      csvWriter.writeRecord(
+          names.stream()
+              .map(row::get)
+              .map(value -> value == null ? null : ValueText.format(value))
+              .toList());
+      return;
+    }
+    try {
+      output.append(RowJson.formatRow(row)).append('\n');
+    } catch (IOException error) {
+      throw new UncheckedIOException(error);
+    }
+  }
+
+  /** Flushes the output. Call it after the last row. */
+  public void flush() {
+    try {
+      output.flush();
+    } catch (IOException error) {
+      throw new UncheckedIOException(error);
+    }
+  }
+}

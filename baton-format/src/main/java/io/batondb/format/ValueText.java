@@ -1,0 +1,141 @@
+package io.batondb.format;
+
+import io.batondb.protocol.BatonException;
+import io.batondb.protocol.Diagnostics;
+import io.batondb.protocol.schema.Column;
+import java.util.Base64;
+import java.util.List;
+import java.util.Locale;
+import java.util.stream.IntStream;
+
+/**
+ * Converts single values to and from text, as in URL segments, command arguments and CSV fields.
+ * Parsing a formatted value returns an equal value. Immutable and thread-safe.
+ */
+public final class ValueText {
+  public static final ValueText DEFAULT = new ValueText(ValueOptions.DEFAULT);
+
+  private final TimestampParser timestampParser;
+  private final boolean decimalComma;
+
+  public ValueText(ValueOptions options) {
+    timestampParser = new TimestampParser(options);
+    decimalComma = options.decimalComma();
+  }
+
+  /** Formats a value of a column's class: a timestamp as ISO 8601 in UTC, a blob as base64. */
+  public static String format(Object value) {
+    return value instanceof byte[] bytes
+        ? Base64.getEncoder().encodeToString(bytes)
+        : value.toString();
+  }
+
+  /**
+   * Parses a value of {@code column}. Surrounding whitespace is significant only in text.
+   *
+   * @throws BatonException with the column, the value and the expected form
+   */
+  public Object parse(Column column, String text) {
+    try {
+      return switch (column.type()) {
+        case TEXT -> text;
+        case BIGINT -> parseBigint(text.strip());
+        case DOUBLE -> parseDouble(text.strip());
+        case BOOLEAN -> parseBoolean(text.strip());
+        case TIMESTAMP -> timestampParser.parse(text.strip());
+        case BLOB -> parseBlob(text.strip());
+      };
+    } catch (IllegalArgumentException error) {
+      throw createError(column, text, String.valueOf(error.getMessage()));
+    }
+  }
+
+  /**
+   * Parses {@code texts} as the values of the leading {@code columns}, such as a part of a key.
+   *
+   * @throws BatonException also if there are more texts than columns
+   */
+  public List<Object> parseAll(List<Column> columns, List<String> texts) {
+    if (texts.size() > columns.size()) {
+      throw BatonException.invalid(
+          "found %d values for the %d columns %s",
+          texts.size(), columns.size(), columns.stream().map(Column::name).toList());
+    }
+    return IntStream.range(0, texts.size())
+        .mapToObj(index -> parse(columns.get(index), texts.get(index)))
+        .toList();
+  }
+
+  static BatonException createError(Column column, String text, String reason) {
+    return BatonException.invalid(
+        "column %s (%s): value %s %s",
+        column.name(), column.type(), Diagnostics.describeValue(text), reason);
+  }
+
+  private static long parseBigint(String text) {
+    try {
+      // Data frames write an integer column that has nulls as 12.0.
+      return Long.parseLong(text, 0, text.length() - (text.endsWith(".0") ? 2 : 0), 10);
+    } catch (NumberFormatException error) {
+      throw new IllegalArgumentException("is not a 64-bit integer in plain digits", error);
+    }
+  }
+
+  private double parseDouble(String text) {
+    if (!hasOnlyCharacters(text, decimalComma ? "0123456789,-+eE" : "0123456789.-+eE")) {
+      return switch (text.toLowerCase(Locale.ROOT)) {
+        case "nan" -> Double.NaN;
+        case "infinity", "+infinity", "inf" -> Double.POSITIVE_INFINITY;
+        case "-infinity", "-inf" -> Double.NEGATIVE_INFINITY;
+        default -> throw createDoubleError(text);
+      };
+    }
+    double value;
+    try {
+      value = Double.parseDouble(decimalComma ? text.replace(',', '.') : text);
+    } catch (NumberFormatException error) {
+      throw createDoubleError(text);
+    }
+    if (Double.isInfinite(value)) {
+      throw new IllegalArgumentException("is out of range");
+    }
+    return value;
+  }
+
+  /** The JDK's parser also accepts Java literals such as {@code 5d}, which in a file is a unit. */
+  private static boolean hasOnlyCharacters(String text, String characters) {
+    for (int index = 0; index < text.length(); index++) {
+      if (characters.indexOf(text.charAt(index)) < 0) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private IllegalArgumentException createDoubleError(String text) {
+    String hint =
+        !decimalComma && text.contains(",")
+            ? "; for a decimal comma, load with --decimal-comma"
+            : "";
+    return new IllegalArgumentException(
+        "is not a number such as %s, without grouping or a unit%s"
+            .formatted(decimalComma ? "1234,5" : "1234.5", hint));
+  }
+
+  private static boolean parseBoolean(String text) {
+    return switch (text.toLowerCase(Locale.ROOT)) {
+      case "true", "t", "yes", "y", "1" -> true;
+      case "false", "f", "no", "n", "0" -> false;
+      default -> throw new IllegalArgumentException("is not true or false");
+    };
+  }
+
+  private static byte[] parseBlob(String text) {
+    boolean isUrlSafe = text.indexOf('-') >= 0 || text.indexOf('_') >= 0;
+    try {
+      return (isUrlSafe ? Base64.getUrlDecoder() : Base64.getDecoder()).decode(text);
+    } catch (IllegalArgumentException error) {
+      throw new IllegalArgumentException("is not base64", error);
+    }
+  }
+}
