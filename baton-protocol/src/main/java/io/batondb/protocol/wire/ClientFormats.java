@@ -1,0 +1,92 @@
+package io.batondb.protocol.wire;
+
+import io.batondb.protocol.cluster.RoleRecord;
+import io.batondb.protocol.cluster.Topology;
+import io.batondb.protocol.message.AdminRequest;
+import io.batondb.protocol.message.CheckpointPage;
+import io.batondb.protocol.message.CheckpointRead;
+import io.batondb.protocol.message.CheckpointRequest;
+import io.batondb.protocol.message.CursorRequest;
+import io.batondb.protocol.message.CursorResponse;
+import io.batondb.protocol.message.Failure;
+import io.batondb.protocol.message.LeaderUpdate;
+import io.batondb.protocol.message.Ping;
+import io.batondb.protocol.message.ReadRequest;
+import io.batondb.protocol.message.ReadResponse;
+import io.batondb.protocol.message.Subscribe;
+import io.batondb.protocol.message.WriteRequest;
+import io.batondb.protocol.message.WriteResponse;
+import io.batondb.protocol.schema.Catalog;
+
+/** The type ids of the client messages. */
+final class ClientFormats {
+  private ClientFormats() {}
+
+  static MessageCodec.Builder addFormats(MessageCodec.Builder builder) {
+    return builder
+        .addBinary(2, Failure.class, ControlFormats::writeFailure, ControlFormats::readFailure)
+        .addBinary(3, Ping.class, (ping, buffer) -> {}, buffer -> new Ping())
+        .addBinary(
+            4, Subscribe.class, ControlFormats::writeSubscribe, ControlFormats::readSubscribe)
+        .addBinary(
+            5,
+            LeaderUpdate.class,
+            ControlFormats::writeLeaderUpdate,
+            ControlFormats::readLeaderUpdate)
+        .addBinary(
+            6, RoleRecord.class, ControlFormats::writeRoleRecord, ControlFormats::readRoleRecord)
+        .addJson(7, Topology.class)
+        .addJson(8, Catalog.class)
+        .addBinary(
+            20,
+            WriteRequest.class,
+            PartitionFormats::writeWriteRequest,
+            PartitionFormats::readWriteRequest)
+        .addBinary(
+            21,
+            WriteResponse.class,
+            PartitionFormats::writeWriteResponse,
+            PartitionFormats::readWriteResponse)
+        .addBinary(
+            22,
+            ReadRequest.class,
+            PartitionFormats::writeReadRequest,
+            PartitionFormats::readReadRequest)
+        .addBinary(
+            23,
+            ReadResponse.class,
+            PartitionFormats::writeReadResponse,
+            PartitionFormats::readReadResponse)
+        .addBinary(
+            24,
+            CursorRequest.class,
+            PartitionFormats::writeCursorRequest,
+            PartitionFormats::readCursorRequest)
+        .addBinary(
+            25,
+            CursorResponse.class,
+            PartitionFormats::writeCursorResponse,
+            PartitionFormats::readCursorResponse)
+        .addJson(26, CheckpointRequest.class)
+        .addJson(27, CheckpointRead.class)
+        .addBinary(
+            28,
+            CheckpointPage.class,
+            PartitionFormats::writeCheckpointPage,
+            PartitionFormats::readCheckpointPage)
+        .addJson(40, AdminRequest.GetCatalog.class)
+        .addJson(41, AdminRequest.CreateTable.class)
+        .addJson(42, AdminRequest.AddColumn.class)
+        .addJson(43, AdminRequest.DropTable.class)
+        .addJson(44, AdminRequest.GetStatus.class)
+        .addJson(45, AdminRequest.StatusResponse.class)
+        .addJson(46, AdminRequest.StartSwitchover.class)
+        .addJson(47, AdminRequest.AwaitSwitchover.class)
+        .addJson(48, AdminRequest.AbortSwitchover.class)
+        .addJson(49, AdminRequest.SwitchoverResponse.class)
+        .addJson(50, AdminRequest.OpenLoad.class)
+        .addJson(51, AdminRequest.GetLoad.class)
+        .addJson(52, AdminRequest.CompleteLoad.class)
+        .addJson(53, AdminRequest.LoadResponse.class);
+  }
+}

@@ -1,0 +1,109 @@
+package io.batondb.protocol.wire;
+
+import static io.batondb.protocol.wire.WireFields.readEnum;
+import static io.batondb.protocol.wire.WireFields.readList;
+import static io.batondb.protocol.wire.WireFields.readNullable;
+import static io.batondb.protocol.wire.WireFields.readString;
+import static io.batondb.protocol.wire.WireFields.writeEnum;
+import static io.batondb.protocol.wire.WireFields.writeList;
+import static io.batondb.protocol.wire.WireFields.writeNullable;
+import static io.batondb.protocol.wire.WireFields.writeString;
+
+import io.batondb.protocol.ErrorCode;
+import io.batondb.protocol.cluster.Role;
+import io.batondb.protocol.cluster.RoleRecord;
+import io.batondb.protocol.cluster.Switchover;
+import io.batondb.protocol.message.Failure;
+import io.batondb.protocol.message.LeaderUpdate;
+import io.batondb.protocol.message.Subscribe;
+import io.netty.buffer.ByteBuf;
+import java.util.TreeMap;
+
+/** The binary encodings of the messages that reach every client during a switchover. */
+final class ControlFormats {
+  private static final ErrorCode[] ERROR_CODES = ErrorCode.values();
+
+  private ControlFormats() {}
+
+  static void writeFailure(Failure failure, ByteBuf buffer) {
+    writeEnum(failure.code(), buffer);
+    writeString(failure.message(), buffer);
+    buffer.writeLong(failure.epoch()).writeLong(failure.detail());
+  }
+
+  static Failure readFailure(ByteBuf buffer) {
+    return new Failure(
+        readEnum(buffer, ERROR_CODES), readString(buffer), buffer.readLong(), buffer.readLong());
+  }
+
+  static void writeSubscribe(Subscribe subscribe, ByteBuf buffer) {
+    writeNullable(subscribe.pairId(), buffer, WireFields::writeString);
+    buffer.writeLong(subscribe.roleVersion()).writeLong(subscribe.topologyVersion());
+    buffer.writeLong(subscribe.catalogVersion());
+  }
+
+  static Subscribe readSubscribe(ByteBuf buffer) {
+    String pairId = readNullable(buffer, WireFields::readString);
+    return new Subscribe(pairId, buffer.readLong(), buffer.readLong(), buffer.readLong());
+  }
+
+  static void writeLeaderUpdate(LeaderUpdate update, ByteBuf buffer) {
+    buffer.writeInt(update.serverId());
+    writeList(
+        update.partitions(),
+        buffer,
+        (leadership, out) -> out.writeInt(leadership.partition()).writeLong(leadership.term()));
+  }
+
+  static LeaderUpdate readLeaderUpdate(ByteBuf buffer) {
+    return new LeaderUpdate(
+        buffer.readInt(),
+        readList(buffer, in -> new LeaderUpdate.Leadership(in.readInt(), in.readLong())));
+  }
+
+  static void writeRoleRecord(RoleRecord record, ByteBuf buffer) {
+    writeString(record.pairId(), buffer);
+    writeString(record.pairName(), buffer);
+    buffer.writeLong(record.version()).writeLong(record.epoch()).writeInt(record.roles().size());
+    record
+        .roles()
+        .forEach((cluster, role) -> {
+          writeString(cluster, buffer);
+          writeString(role.name(), buffer);
+        });
+    writeNullable(record.switchover(), buffer, ControlFormats::writeSwitchover);
+  }
+
+  static RoleRecord readRoleRecord(ByteBuf buffer) {
+    String pairId = readString(buffer);
+    String pairName = readString(buffer);
+    long version = buffer.readLong();
+    long epoch = buffer.readLong();
+    var roles = new TreeMap<String, Role>();
+    for (int remaining = WireFields.readLength(buffer); remaining > 0; remaining--) {
+      roles.put(readString(buffer), Role.valueOf(readString(buffer)));
+    }
+    Switchover switchover = readNullable(buffer, ControlFormats::readSwitchover);
+    return new RoleRecord(pairId, pairName, version, epoch, roles, switchover);
+  }
+
+  private static void writeSwitchover(Switchover switchover, ByteBuf buffer) {
+    writeString(switchover.id(), buffer);
+    writeString(switchover.target(), buffer);
+    buffer.writeLong(switchover.maxPauseMillis()).writeLong(switchover.timeoutMillis());
+    buffer.writeBoolean(switchover.immediate());
+    writeString(switchover.requestedBy(), buffer);
+    buffer.writeLong(switchover.requestedAtMillis());
+  }
+
+  private static Switchover readSwitchover(ByteBuf buffer) {
+    return new Switchover(
+        readString(buffer),
+        readString(buffer),
+        buffer.readLong(),
+        buffer.readLong(),
+        buffer.readBoolean(),
+        readString(buffer),
+        buffer.readLong());
+  }
+}

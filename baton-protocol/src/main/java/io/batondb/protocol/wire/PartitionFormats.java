@@ -1,0 +1,146 @@
+package io.batondb.protocol.wire;
+
+import static io.batondb.protocol.wire.WireFields.readEnum;
+import static io.batondb.protocol.wire.WireFields.readNullable;
+import static io.batondb.protocol.wire.WireFields.writeEnum;
+import static io.batondb.protocol.wire.WireFields.writeNullable;
+
+import io.batondb.protocol.Receipt;
+import io.batondb.protocol.message.Batch;
+import io.batondb.protocol.message.CheckpointPage;
+import io.batondb.protocol.message.Consistency;
+import io.batondb.protocol.message.CursorRequest;
+import io.batondb.protocol.message.CursorResponse;
+import io.batondb.protocol.message.ProducerId;
+import io.batondb.protocol.message.ReadRequest;
+import io.batondb.protocol.message.ReadResponse;
+import io.batondb.protocol.message.WriteRequest;
+import io.batondb.protocol.message.WriteResponse;
+import io.batondb.protocol.schema.RowBlock;
+import io.batondb.protocol.schema.RowPage;
+import io.batondb.protocol.schema.RowRange;
+import io.netty.buffer.ByteBuf;
+import org.jspecify.annotations.Nullable;
+
+/** The binary encodings of writes, reads and cursors. */
+final class PartitionFormats {
+  private static final Consistency[] CONSISTENCIES = Consistency.values();
+  private static final ProducerId.Kind[] PRODUCER_KINDS = ProducerId.Kind.values();
+
+  private PartitionFormats() {}
+
+  static void writeWriteRequest(WriteRequest request, ByteBuf buffer) {
+    buffer
+        .writeInt(request.partition())
+        .writeLong(request.epoch())
+        .writeLong(request.catalogVersion());
+    request.batch().writeTo(buffer);
+  }
+
+  static WriteRequest readWriteRequest(ByteBuf buffer) {
+    return new WriteRequest(
+        buffer.readInt(),
+        buffer.readLong(),
+        buffer.readLong(),
+        Batch.readFrom(buffer, /* shareArray= */ false));
+  }
+
+  static void writeWriteResponse(WriteResponse response, ByteBuf buffer) {
+    Receipt receipt = response.receipt();
+    buffer.writeLong(receipt.epoch()).writeInt(receipt.partition()).writeLong(receipt.position());
+    buffer.writeLong(receipt.version()).writeBoolean(response.duplicate());
+  }
+
+  static WriteResponse readWriteResponse(ByteBuf buffer) {
+    var receipt =
+        new Receipt(buffer.readLong(), buffer.readInt(), buffer.readLong(), buffer.readLong());
+    return new WriteResponse(receipt, buffer.readBoolean());
+  }
+
+  static void writeReadRequest(ReadRequest request, ByteBuf buffer) {
+    buffer
+        .writeInt(request.partition())
+        .writeLong(request.catalogVersion())
+        .writeInt(request.tableId());
+    writeEnum(request.consistency(), buffer);
+    RowRange range = request.range();
+    writeKey(range.prefix(), buffer);
+    writeKey(range.lowerKey(), buffer);
+    writeKey(range.upperKey(), buffer);
+    buffer.writeBoolean(range.reverse()).writeInt(request.limit());
+  }
+
+  static ReadRequest readReadRequest(ByteBuf buffer) {
+    return new ReadRequest(
+        buffer.readInt(),
+        buffer.readLong(),
+        buffer.readInt(),
+        readEnum(buffer, CONSISTENCIES),
+        new RowRange(readKey(buffer), readKey(buffer), readKey(buffer), buffer.readBoolean()),
+        buffer.readInt());
+  }
+
+  static void writeReadResponse(ReadResponse response, ByteBuf buffer) {
+    writePage(response.page(), buffer.writeLong(response.stalenessMillis()));
+  }
+
+  static ReadResponse readReadResponse(ByteBuf buffer) {
+    long stalenessMillis = buffer.readLong();
+    return new ReadResponse(readPage(buffer), stalenessMillis);
+  }
+
+  static void writeCursorRequest(CursorRequest request, ByteBuf buffer) {
+    buffer.writeInt(request.partition());
+    writeEnum(request.producer().kind(), buffer);
+    buffer.writeLong(request.producer().high()).writeLong(request.producer().low());
+    writeEnum(request.consistency(), buffer);
+  }
+
+  static CursorRequest readCursorRequest(ByteBuf buffer) {
+    return new CursorRequest(
+        buffer.readInt(),
+        new ProducerId(readEnum(buffer, PRODUCER_KINDS), buffer.readLong(), buffer.readLong()),
+        readEnum(buffer, CONSISTENCIES));
+  }
+
+  static void writeCursorResponse(CursorResponse response, ByteBuf buffer) {
+    buffer.writeLong(response.sequence()).writeLong(response.clock());
+  }
+
+  static CursorResponse readCursorResponse(ByteBuf buffer) {
+    return new CursorResponse(buffer.readLong(), buffer.readLong());
+  }
+
+  static void writeCheckpointPage(CheckpointPage page, ByteBuf buffer) {
+    buffer.writeInt(page.rowCount()).writeInt(page.byteCount()).writeLong(page.digest());
+    writePage(page.page(), buffer);
+  }
+
+  static CheckpointPage readCheckpointPage(ByteBuf buffer) {
+    return new CheckpointPage(
+        buffer.readInt(), buffer.readInt(), buffer.readLong(), readPage(buffer));
+  }
+
+  // The rows come last, so that the buffer grows once, to its final size.
+  private static void writePage(RowPage page, ByteBuf buffer) {
+    writeKey(page.lastKey(), buffer);
+    RowBlock rows = page.rows();
+    buffer.writeInt(rows.rowCount()).writeInt(rows.length());
+    buffer.writeBytes(rows.data(), rows.offset(), rows.length());
+  }
+
+  private static RowPage readPage(ByteBuf buffer) {
+    byte[] lastKey = readKey(buffer);
+    int rowCount = WireFields.readLength(buffer);
+    byte[] data = WireFields.readBytes(buffer);
+    return new RowPage(new RowBlock(data, 0, data.length, rowCount), lastKey);
+  }
+
+  private static void writeKey(byte @Nullable [] key, ByteBuf buffer) {
+    writeNullable(key, buffer, WireFields::writeBytes);
+  }
+
+  private static byte @Nullable [] readKey(ByteBuf buffer) {
+    return readNullable(buffer, WireFields::readBytes);
+  }
+}

@@ -1,0 +1,57 @@
+package io.batondb.server.config;
+
+import io.batondb.protocol.cluster.ServerInfo;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What {@code init} creates: a pair, or a single cluster if all servers name one cluster.
+ *
+ * @param active the cluster that starts as the Active
+ * @param partitionCount null to let {@code init} propose one
+ * @param addressMap replaces a role store member's address before {@code init} dials it
+ */
+public record PairConfig(
+    String name,
+    String active,
+    @Nullable Integer partitionCount,
+    RoleStoreAccess roleStore,
+    List<Server> servers,
+    Map<String, String> addressMap) {
+  public PairConfig {
+    ConfigChecks.requireName("name", "pair", name);
+    ConfigChecks.requireName("active", "active cluster", active);
+    ConfigChecks.requirePresent("roleStore", roleStore);
+    servers = ConfigChecks.copyNonEmpty("servers", servers);
+    addressMap = ConfigChecks.copyAddressMap(addressMap);
+  }
+
+  /** Returns the servers with their ids, which count from 1 in the order of {@link #servers}. */
+  public List<ServerInfo> createServerInfos() {
+    return IntStream.range(0, servers.size())
+        .mapToObj(index -> servers.get(index).createInfo(index + 1))
+        .toList();
+  }
+
+  /**
+   * One server, with the addresses under which the others reach it.
+   *
+   * @param zone the failure domain; null to treat the server as its own
+   */
+  public record Server(
+      String name, String cluster, @Nullable String zone, String address, String httpAddress) {
+    public Server {
+      ConfigChecks.requireName("name", "server", name);
+      ConfigChecks.requireName("cluster", "cluster", cluster);
+      ConfigChecks.requireAddress("address", address);
+      ConfigChecks.requireAddress("httpAddress", httpAddress);
+    }
+
+    private ServerInfo createInfo(int id) {
+      return new ServerInfo(
+          id, name, cluster, zone == null ? name : zone, address, "http://" + httpAddress);
+    }
+  }
+}

@@ -1,0 +1,5 @@
+/** The YAML configuration files. See docs/configuration.md. */
+@NullMarked
+package io.batondb.server.config;
+
+import org.jspecify.annotations.NullMarked;
