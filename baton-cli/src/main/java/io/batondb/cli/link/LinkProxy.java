@@ -1,0 +1,111 @@
+package io.batondb.cli.link;
+
+import io.batondb.protocol.BatonException;
+import io.netty.bootstrap.Bootstrap;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import java.net.Inet4Address;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+
+/** Forwards TCP connections under the current {@link LinkSettings}. Thread-safe. */
+final class LinkProxy implements AutoCloseable {
+  static final InetAddress LOOPBACK = Inet4Address.ofLiteral("127.0.0.1");
+
+  /** Keeps the kernel from hiding megabytes of backlog from a sender behind a cap or a cut. */
+  private static final int RECEIVE_BUFFER_BYTES = 256 << 10;
+
+  private final EventLoopGroup group;
+  private final Map<EventLoop, LinkWorker> workers = new HashMap<>();
+  private final Transmitter forward = new Transmitter();
+  private final Transmitter reverse = new Transmitter();
+
+  /** Above {@code memoryBudgetBytes} of queued data, only nearly empty connections are read. */
+  LinkProxy(LinkSettings settings, int threadCount, long memoryBudgetBytes) {
+    group =
+        new MultiThreadIoEventLoopGroup(
+            threadCount,
+            Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+    for (var executor : group) {
+      var eventLoop = (EventLoop) executor;
+      workers.put(eventLoop, new LinkWorker(eventLoop, settings, memoryBudgetBytes / threadCount));
+    }
+  }
+
+  /** Listens for connections from the first site to the second, and returns the bound port. */
+  int bindForwardRoute(LinkConfig.Route route) {
+    return bindRoute(route, forward, reverse);
+  }
+
+  /** Listens for connections from the second site to the first, and returns the bound port. */
+  int bindReverseRoute(LinkConfig.Route route) {
+    return bindRoute(route, reverse, forward);
+  }
+
+  /** Returns once every connection follows {@code settings}. */
+  synchronized void applySettings(LinkSettings settings) {
+    forward.clearReservations();
+    reverse.clearReservations();
+    workers.forEach((eventLoop, worker) ->
+        eventLoop.submit(() -> worker.applySettings(settings)).syncUninterruptibly());
+  }
+
+  private int bindRoute(LinkConfig.Route route, Transmitter toTarget, Transmitter toClient) {
+    Bootstrap targetBootstrap =
+        new Bootstrap()
+            .channel(Epoll.isAvailable() ? EpollSocketChannel.class : NioSocketChannel.class)
+            .option(ChannelOption.SO_RCVBUF, RECEIVE_BUFFER_BYTES)
+            .disableResolver()
+            .remoteAddress(LOOPBACK, route.targetPort());
+    var initializer =
+        new ChannelInitializer<>() {
+          @Override
+          protected void initChannel(Channel client) {
+            LinkWorker worker = Objects.requireNonNull(workers.get(client.eventLoop()));
+            new ProxyConnection(
+                    worker,
+                    client,
+                    targetBootstrap,
+                    new Pipe(worker, toTarget),
+                    new Pipe(worker, toClient))
+                .start();
+          }
+        };
+    var binding =
+        new ServerBootstrap()
+            .group(group)
+            .channel(
+                Epoll.isAvailable() ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
+            .option(ChannelOption.SO_REUSEADDR, true)
+            .option(ChannelOption.SO_RCVBUF, RECEIVE_BUFFER_BYTES)
+            .childHandler(initializer)
+            .bind(LOOPBACK, route.listenPort())
+            .awaitUninterruptibly();
+    if (!binding.isSuccess()) {
+      throw BatonException.invalid(
+          "cannot listen on port %d: %s", route.listenPort(), binding.cause().getMessage());
+    }
+    return ((InetSocketAddress) binding.channel().localAddress()).getPort();
+  }
+
+  @Override
+  public void close() {
+    group.shutdownGracefully(0, 5, TimeUnit.SECONDS).syncUninterruptibly();
+  }
+}
