@@ -1,0 +1,71 @@
+package io.batondb.core.load;
+
+import io.batondb.protocol.BatonException;
+import io.batondb.protocol.ErrorCode;
+import io.batondb.protocol.Limits;
+import io.batondb.protocol.schema.RowBlock;
+import io.batondb.protocol.schema.RowKeys;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.zip.CRC32;
+import java.util.zip.CRC32C;
+
+/**
+ * The rows of one chunk, split by partition. Immutable, so any thread may create it.
+ *
+ * @param blocks the rows of each partition, in their original order
+ * @param contentHash a non-zero hash of all rows
+ */
+public record LoadChunk(List<RowBlock> blocks, long contentHash, int rowCount, int byteCount) {
+  /**
+   * Splits {@code rows}, which have no versions of their own.
+   *
+   * @throws BatonException TOO_LARGE if they exceed {@link Limits#MAX_REQUEST_BYTES}
+   */
+  public static LoadChunk split(RowBlock rows, int partitionCount) {
+    if (rows.length() > Limits.MAX_REQUEST_BYTES) {
+      throw new BatonException(
+          ErrorCode.TOO_LARGE,
+          "the chunk's rows have %d bytes; the limit is %d"
+              .formatted(rows.length(), Limits.MAX_REQUEST_BYTES));
+    }
+    int[] partitions = new int[rows.rowCount()];
+    int[] lengths = new int[rows.rowCount()];
+    int[] byteCounts = new int[partitionCount];
+    int[] rowCounts = new int[partitionCount];
+    RowBlock.Reader reader = rows.createReader();
+    for (int row = 0, start = rows.offset(); reader.advance(); start += lengths[row++]) {
+      partitions[row] = RowKeys.getPartition(rows.data(), reader.getKeyOffset(), partitionCount);
+      lengths[row] = reader.getValueOffset() + reader.getValueLength() - start;
+      byteCounts[partitions[row]] += lengths[row];
+      rowCounts[partitions[row]]++;
+    }
+    byte[] data = new byte[rows.length()];
+    int[] offsets = new int[partitionCount];
+    List<RowBlock> blocks = new ArrayList<>(partitionCount);
+    for (int partition = 0, offset = 0;
+        partition < partitionCount;
+        offset += byteCounts[partition++]) {
+      offsets[partition] = offset;
+      blocks.add(new RowBlock(data, offset, byteCounts[partition], rowCounts[partition]));
+    }
+    for (int row = 0, start = rows.offset(); row < lengths.length; start += lengths[row++]) {
+      System.arraycopy(rows.data(), start, data, offsets[partitions[row]], lengths[row]);
+      offsets[partitions[row]] += lengths[row];
+    }
+    return new LoadChunk(List.copyOf(blocks), hashRows(rows), rows.rowCount(), rows.length());
+  }
+
+  /**
+   * CRC-32C and CRC-32 have coprime polynomials, so together they are a 64-bit CRC. Partitions
+   * store it.
+   */
+  private static long hashRows(RowBlock rows) {
+    var high = new CRC32C();
+    high.update(rows.data(), rows.offset(), rows.length());
+    var low = new CRC32();
+    low.update(rows.data(), rows.offset(), rows.length());
+    long hash = high.getValue() << Integer.SIZE | low.getValue();
+    return hash == 0 ? 1 : hash;
+  }
+}

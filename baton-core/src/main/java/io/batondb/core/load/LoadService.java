@@ -1,0 +1,160 @@
+package io.batondb.core.load;
+
+import io.batondb.protocol.BatonException;
+import io.batondb.protocol.ErrorCode;
+import io.batondb.protocol.Limits;
+import io.batondb.protocol.routing.Destination;
+import io.batondb.protocol.routing.PartitionWrite;
+import io.batondb.protocol.routing.Router;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The load operations of the HTTP API. It keeps no state, so each request may go to another server.
+ * All methods run on the router's owner thread, once the router has a view. Each calls exactly one
+ * of its callbacks, possibly before it returns.
+ */
+public final class LoadService {
+  private final Router router;
+
+  /** Creates the service. With a pinned {@code router}, chunks never go to the other cluster. */
+  public LoadService(Router router) {
+    this.router = router;
+  }
+
+  /**
+   * Saves a chunk in every partition, and opens the load if necessary. After a retryable failure, a
+   * part of the chunk may be saved, and it must be sent again.
+   *
+   * @param requiredEpoch see {@link PartitionWrite#requiredEpoch}
+   * @param onSaved gets the load's next chunk
+   * @param onFailure gets a {@link ChunkGapException} if an earlier chunk is missing
+   */
+  public void putChunk(
+      LoadTarget target,
+      long chunkNumber,
+      LoadChunk chunk,
+      long requiredEpoch,
+      long deadlineNanos,
+      LongConsumer onSaved,
+      Consumer<? super BatonException> onFailure) {
+    BatonException refusal =
+        chunkNumber < 1 || chunkNumber > Limits.MAX_CHUNK_COUNT
+            ? BatonException.invalid(
+                "chunk=%d must be from 1 to %d", chunkNumber, Limits.MAX_CHUNK_COUNT)
+            : router.findWriteRefusal(requiredEpoch);
+    if (refusal != null) {
+      onFailure.accept(refusal);
+      return;
+    }
+    var requests = new LoadRequests(router, target, () -> deadlineNanos, onFailure);
+    requests.readCursors(
+        Destination.OWNER_LEADER,
+        cursors -> {
+          if (chunkNumber > cursors.getNextChunk()) {
+            onFailure.accept(new ChunkGapException(target.loadId(), cursors.getNextChunk()));
+            return;
+          }
+          requests.openLoad(
+              cursors,
+              load -> {
+                var writer =
+                    new ChunkWriter(
+                        router,
+                        target,
+                        load,
+                        cursors,
+                        () -> deadlineNanos,
+                        new ChunkWriter.Listener() {
+                          @Override
+                          public void onChunkSaved(long savedNumber, LoadChunk saved) {
+                            if (savedNumber == chunkNumber) {
+                              onSaved.accept(Math.max(chunkNumber + 1, cursors.getNextChunk()));
+                            }
+                          }
+
+                          @Override
+                          public void onFailure(BatonException exception) {
+                            onFailure.accept(exception);
+                          }
+                        });
+                if (cursors.getMinCursor() == 0) {
+                  writer.writeOpeningChunk();
+                }
+                writer.writeChunk(chunkNumber, chunk);
+              });
+        });
+  }
+
+  /**
+   * Reads the progress of a load, on a server of either cluster. It fails with NOT_FOUND if the
+   * load was never opened.
+   */
+  public void getProgress(
+      LoadTarget target,
+      long deadlineNanos,
+      Consumer<LoadProgress> onProgress,
+      Consumer<? super BatonException> onFailure) {
+    var requests = new LoadRequests(router, target, () -> deadlineNanos, onFailure);
+    var owner = new Destination.Leader(Objects.requireNonNull(router.getView()).roles().getOwner());
+    requests.readCursors(
+        owner,
+        cursors -> {
+          if (cursors.getMaxCursor() > 0) {
+            reportProgress(requests, cursors, onProgress);
+          } else {
+            requests.getLoad(_ -> reportProgress(requests, cursors, onProgress));
+          }
+        });
+  }
+
+  /**
+   * Closes a load. It does not wait for the Standby.
+   *
+   * @param expectedChunkCount the number of chunks that the caller has sent, or null for as many as
+   *     are saved
+   * @param onFailure gets a {@link ChunkGapException} if a chunk is missing or only partly saved
+   */
+  public void completeLoad(
+      LoadTarget target,
+      @Nullable Long expectedChunkCount,
+      long deadlineNanos,
+      Consumer<LoadProgress> onProgress,
+      Consumer<? super BatonException> onFailure) {
+    var requests = new LoadRequests(router, target, () -> deadlineNanos, onFailure);
+    requests.readCursors(
+        Destination.OWNER_LEADER,
+        cursors ->
+            requests.getLoad(load -> {
+              long savedCount =
+                  Math.max(
+                      cursors.getMaxCursor() - 1,
+                      Objects.requireNonNullElse(load.chunkCount(), 0L));
+              long chunkCount = Objects.requireNonNullElse(expectedChunkCount, savedCount);
+              if (chunkCount < savedCount) {
+                onFailure.accept(
+                    new BatonException(
+                        ErrorCode.CONFLICT,
+                        "loadId=%s has %d chunks, not chunkCount=%d"
+                            .formatted(target.loadId(), savedCount, chunkCount)));
+              } else if (cursors.getNextChunk() <= chunkCount) {
+                onFailure.accept(new ChunkGapException(target.loadId(), cursors.getNextChunk()));
+              } else {
+                requests.completeLoad(
+                    chunkCount, _ -> reportProgress(requests, cursors, onProgress));
+              }
+            }));
+  }
+
+  private static void reportProgress(
+      LoadRequests requests, LoadCursors cursors, Consumer<LoadProgress> onProgress) {
+    long nextChunk = cursors.getNextChunk();
+    requests.readReplicatedChunk(replicatedChunk ->
+        onProgress.accept(
+            new LoadProgress(
+                nextChunk,
+                replicatedChunk == null ? null : Math.min(replicatedChunk, nextChunk - 1))));
+  }
+}
