@@ -169,7 +169,9 @@ public final class ProducerPipeline {
     PendingWrite pending = window.remove(index);
     windowBytes -= pending.write.rows().length();
     if (window.isEmpty()) {
+      // The next write must not inherit the delay that these writes' failures have built up.
       backoff.cancel();
+      backoff.reset();
       router.getOperations().remove(operation);
     }
     return pending;

@@ -1,0 +1,287 @@
+package io.batondb.client;
+
+import io.batondb.protocol.BatonException;
+import io.batondb.protocol.Receipt;
+import io.batondb.protocol.cluster.PairStatus;
+import io.batondb.protocol.cluster.PairView;
+import io.batondb.protocol.cluster.RoleRecord;
+import io.batondb.protocol.message.AdminRequest;
+import io.batondb.protocol.message.Message;
+import io.batondb.protocol.routing.Destination;
+import io.batondb.protocol.routing.Router;
+import io.batondb.protocol.runtime.Scheduler;
+import io.batondb.protocol.schema.Catalog;
+import io.batondb.protocol.schema.Column;
+import io.batondb.protocol.schema.RowCodec;
+import io.batondb.protocol.schema.RowKeys;
+import io.batondb.protocol.schema.RowRange;
+import io.batondb.protocol.schema.Table;
+import io.batondb.protocol.schema.TableSchema;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The client's logic, without I/O or threads. {@link BatonClient} documents the operations.
+ *
+ * <p>Every method must be called on the thread of the router's scheduler, and every future
+ * completes there, possibly before the method returns. A future fails with a {@link
+ * BatonException}, which {@link Futures#unwrapFailure} extracts. The owner starts and closes the
+ * router, bounds the number of unfinished operations, and leaves the arguments of each unmodified
+ * until it ends.
+ */
+public final class ClientCore {
+  private final Router router;
+  private final Duration timeout;
+  private final TableResolver tables;
+  private final Map<Integer, PartitionWriter> writers = new HashMap<>();
+
+  /** Creates a client whose operations each retry for {@code timeout}. */
+  public ClientCore(Router router, Duration timeout) {
+    this.router = router;
+    this.timeout = timeout;
+    tables = new TableResolver(router);
+  }
+
+  public CompletableFuture<Receipt> put(String table, Map<String, ?> row) {
+    return writeRows(table, List.of(row), TableHandle::encodePut).get(0);
+  }
+
+  public CompletableFuture<Receipt> delete(String table, Map<String, ?> key) {
+    return writeRows(table, List.of(key), TableHandle::encodeDelete).get(0);
+  }
+
+  public CompletableFuture<List<WriteResult>> putAll(
+      String table, List<? extends Map<String, ?>> rows) {
+    return Futures.collectResults(writeRows(table, rows, TableHandle::encodePut));
+  }
+
+  /** Writes mutations that the caller has encoded, and returns a future for each. */
+  public List<CompletableFuture<Receipt>> writeMutations(List<Mutation> mutations) {
+    List<CompletableFuture<Receipt>> results = createResults(mutations.size());
+    submitMutations(mutations::get, results, router.computeDeadline(timeout));
+    return results;
+  }
+
+  private List<CompletableFuture<Receipt>> writeRows(
+      String table,
+      List<? extends Map<String, ?>> rows,
+      BiFunction<TableHandle, Map<String, ?>, Mutation> encodeRow) {
+    List<CompletableFuture<Receipt>> results = createResults(rows.size());
+    long deadlineNanos = router.computeDeadline(timeout);
+    tables.resolveInOrder(
+        new TableResolver.Lookup(
+            table,
+            collectColumns(rows),
+            deadlineNanos,
+            handle ->
+                submitMutations(
+                    index -> encodeRow.apply(handle, rows.get(index)), results, deadlineNanos),
+            exception -> results.forEach(result -> result.completeExceptionally(exception))));
+    return results;
+  }
+
+  private static Set<String> collectColumns(List<? extends Map<String, ?>> rows) {
+    if (rows.size() == 1) {
+      return rows.get(0).keySet();
+    }
+    var columns = new HashSet<String>();
+    rows.forEach(row -> columns.addAll(row.keySet()));
+    return columns;
+  }
+
+  private static List<CompletableFuture<Receipt>> createResults(int count) {
+    var results = new ArrayList<CompletableFuture<Receipt>>(count);
+    for (int index = 0; index < count; index++) {
+      results.add(new CompletableFuture<>());
+    }
+    return results;
+  }
+
+  /** Queues every row before it flushes any, so that a partition's rows share a request. */
+  private void submitMutations(
+      IntFunction<Mutation> getMutation,
+      List<CompletableFuture<Receipt>> results,
+      long deadlineNanos) {
+    var usedWriters = new ArrayList<PartitionWriter>(results.size());
+    for (int index = 0; index < results.size(); index++) {
+      try {
+        Mutation mutation = getMutation.apply(index);
+        PartitionWriter writer =
+            writers.computeIfAbsent(
+                mutation.partition(), partition -> new PartitionWriter(router, partition));
+        writer.enqueueRow(mutation.write(), deadlineNanos, results.get(index));
+        usedWriters.add(writer);
+      } catch (BatonException e) {
+        results.get(index).completeExceptionally(e);
+      }
+    }
+    usedWriters.forEach(PartitionWriter::flushQueue);
+  }
+
+  public CompletableFuture<Optional<Map<String, @Nullable Object>>> get(
+      String table, Map<String, ?> key, ReadOptions options) {
+    return readPage(
+            table,
+            key.keySet(),
+            codec -> createPointRange(codec.encodeKey(key)),
+            options.withLimit(1).withPageToken(null))
+        .thenApply(page -> page.rows().stream().findFirst());
+  }
+
+  private static RowRange createPointRange(byte[] key) {
+    return new RowRange(
+        Arrays.copyOf(key, RowKeys.getPrefixLength(key, 0)),
+        key,
+        Arrays.copyOf(key, key.length + 1),
+        false);
+  }
+
+  public CompletableFuture<Page> query(String table, KeyRange range, ReadOptions options) {
+    return readPage(
+        table,
+        List.of(),
+        codec ->
+            codec.createRange(
+                range.partitionKey(), range.fromInclusive(), range.toExclusive(), range.reverse()),
+        options);
+  }
+
+  public CompletableFuture<Page> scan(String table, ReadOptions options) {
+    return readPage(table, List.of(), codec -> RowRange.ALL, options);
+  }
+
+  private CompletableFuture<Page> readPage(
+      String table,
+      Collection<String> columns,
+      Function<RowCodec, RowRange> createRange,
+      ReadOptions options) {
+    long deadlineNanos = router.computeDeadline(timeout);
+    return resolveTable(table, columns)
+        .thenCompose(handle ->
+            new PageReader(
+                    router,
+                    tables,
+                    handle,
+                    createRange.apply(handle.codec()),
+                    options,
+                    deadlineNanos)
+                .readPage());
+  }
+
+  /**
+   * Returns {@code table}, after fetching the catalog if the view lacks it or any of {@code
+   * columns}. The result may still lack a column. Fails with NOT_FOUND.
+   */
+  public CompletableFuture<TableHandle> resolveTable(String table, Collection<String> columns) {
+    var result = new CompletableFuture<TableHandle>();
+    tables.resolve(
+        new TableResolver.Lookup(
+            table,
+            columns,
+            router.computeDeadline(timeout),
+            result::complete,
+            result::completeExceptionally));
+    return result;
+  }
+
+  public CompletableFuture<Table> createTable(String name, TableSchema schema) {
+    return callForTable(
+        name, new AdminRequest.CreateTable(name, schema), router.computeDeadline(timeout));
+  }
+
+  public CompletableFuture<Table> addColumn(String table, Column column) {
+    long deadlineNanos = router.computeDeadline(timeout);
+    return fetchTable(table, deadlineNanos)
+        .thenCompose(found ->
+            callForTable(table, new AdminRequest.AddColumn(found.id(), column), deadlineNanos));
+  }
+
+  /** Returns the table that was dropped. */
+  public CompletableFuture<Table> dropTable(String table) {
+    long deadlineNanos = router.computeDeadline(timeout);
+    return fetchTable(table, deadlineNanos)
+        .thenCompose(found ->
+            callAdmin(new AdminRequest.DropTable(found.id()), Catalog.class, deadlineNanos)
+                .thenApply(catalog -> found));
+  }
+
+  public CompletableFuture<List<Table>> listTables() {
+    return callAdmin(new AdminRequest.GetCatalog(), Catalog.class, router.computeDeadline(timeout))
+        .thenApply(Catalog::tables);
+  }
+
+  public CompletableFuture<PairStatus> getStatus() {
+    return callAdmin(
+            new AdminRequest.GetStatus(),
+            AdminRequest.StatusResponse.class,
+            router.computeDeadline(timeout))
+        .thenApply(AdminRequest.StatusResponse::status);
+  }
+
+  /**
+   * Passes the current role record to {@code listener}, and then each one with other roles or
+   * another epoch.
+   */
+  public Scheduler.Cancellable addRoleListener(Consumer<RoleRecord> listener) {
+    var filter =
+        new Consumer<PairView>() {
+          private @Nullable RoleRecord previous;
+
+          @Override
+          public void accept(PairView view) {
+            RoleRecord next = view.roles();
+            if (previous == null
+                || previous.epoch() != next.epoch()
+                || !previous.roles().equals(next.roles())) {
+              previous = next;
+              listener.accept(next);
+            }
+          }
+        };
+    Optional.ofNullable(router.getView()).ifPresent(filter);
+    return router.addViewListener(filter);
+  }
+
+  /**
+   * Reads the table from the role store, because the view may still have a dropped table of that
+   * name.
+   */
+  private CompletableFuture<Table> fetchTable(String name, long deadlineNanos) {
+    return callForTable(name, new AdminRequest.GetCatalog(), deadlineNanos);
+  }
+
+  private CompletableFuture<Table> callForTable(
+      String name, AdminRequest request, long deadlineNanos) {
+    return callAdmin(request, Catalog.class, deadlineNanos)
+        .thenApply(catalog ->
+            Optional.ofNullable(catalog.findTable(name))
+                .orElseThrow(() -> TableResolver.createNotFound(name)));
+  }
+
+  private <T extends Message> CompletableFuture<T> callAdmin(
+      AdminRequest request, Class<T> responseType, long deadlineNanos) {
+    var result = new CompletableFuture<T>();
+    router.call(
+        Destination.ANY_SERVER,
+        request,
+        responseType,
+        deadlineNanos,
+        result::complete,
+        result::completeExceptionally);
+    return result;
+  }
+}

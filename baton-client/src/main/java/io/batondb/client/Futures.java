@@ -1,0 +1,49 @@
+package io.batondb.client;
+
+import io.batondb.protocol.BatonException;
+import io.batondb.protocol.Receipt;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import org.jspecify.annotations.Nullable;
+
+/** Helpers for the futures of this library. */
+public final class Futures {
+  private Futures() {}
+
+  /** Returns the exception that a dependent stage has wrapped in {@code failure}. */
+  public static Throwable unwrapFailure(Throwable failure) {
+    return failure instanceof CompletionException && failure.getCause() != null
+        ? failure.getCause()
+        : failure;
+  }
+
+  /** Waits for all {@code receipts}, and returns their outcomes in the same order. */
+  public static CompletableFuture<List<WriteResult>> collectResults(
+      List<CompletableFuture<Receipt>> receipts) {
+    return CompletableFuture.allOf(receipts.toArray(CompletableFuture<?>[]::new))
+        .handle((ignored, failure) ->
+            receipts.stream()
+                .map(receipt -> receipt.handle(Futures::createResult).join())
+                .toList());
+  }
+
+  private static WriteResult createResult(@Nullable Receipt receipt, @Nullable Throwable failure) {
+    return failure == null
+        ? new WriteResult(receipt, null)
+        : new WriteResult(null, (BatonException) unwrapFailure(failure));
+  }
+
+  /**
+   * Completes {@code target} with {@code value}, or with the unwrapped {@code failure} if there is
+   * one.
+   */
+  static <T extends @Nullable Object> void completeFuture(
+      CompletableFuture<T> target, T value, @Nullable Throwable failure) {
+    if (failure == null) {
+      target.complete(value);
+    } else {
+      target.completeExceptionally(unwrapFailure(failure));
+    }
+  }
+}

@@ -1,0 +1,108 @@
+package io.batondb.client;
+
+import io.batondb.protocol.Receipt;
+import io.batondb.protocol.routing.PartitionWrite;
+import io.batondb.protocol.routing.ProducerPipeline;
+import io.batondb.protocol.routing.Router;
+import io.batondb.protocol.schema.RowBlock;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Sends a client's rows to one partition. Rows that wait behind a full window are coalesced into
+ * batches.
+ */
+final class PartitionWriter {
+  private static final long MAX_WINDOW_BYTES = 4 << 20;
+  private static final int MAX_BATCH_BYTES = 256 << 10;
+
+  /** A batch has the deadline of its last row, so this bounds how late its first row can fail. */
+  private static final long MAX_DEADLINE_SPREAD_NANOS = Duration.ofMillis(100).toNanos();
+
+  private record QueuedRow(
+      PartitionWrite write, long deadlineNanos, CompletableFuture<Receipt> result) {}
+
+  private final ProducerPipeline pipeline;
+  private final Deque<QueuedRow> queue = new ArrayDeque<>(1);
+
+  PartitionWriter(Router router, int partition) {
+    pipeline = ProducerPipeline.forClient(router, partition, MAX_WINDOW_BYTES);
+  }
+
+  /** Queues a single-row {@code write} until {@link #flushQueue}. */
+  void enqueueRow(PartitionWrite write, long deadlineNanos, CompletableFuture<Receipt> result) {
+    queue.add(new QueuedRow(write, deadlineNanos, result));
+  }
+
+  /** Submits as many rows as the window takes. The rest follow as it drains. */
+  void flushQueue() {
+    while (!queue.isEmpty() && pipeline.hasCapacity()) {
+      List<QueuedRow> rows = pollBatch();
+      pipeline.submit(
+          combineRows(rows),
+          rows.get(rows.size() - 1).deadlineNanos(),
+          response -> {
+            flushQueue();
+            completeRows(rows, response.receipt());
+          },
+          exception -> {
+            flushQueue();
+            rows.forEach(row -> row.result().completeExceptionally(exception));
+          });
+    }
+  }
+
+  private List<QueuedRow> pollBatch() {
+    QueuedRow first = queue.removeFirst();
+    if (queue.isEmpty()) {
+      return List.of(first);
+    }
+    var rows = new ArrayList<>(List.of(first));
+    int byteCount = first.write().rows().length();
+    while (!queue.isEmpty()
+        && byteCount < MAX_BATCH_BYTES
+        && canShareBatch(first, queue.getFirst())) {
+      QueuedRow next = queue.removeFirst();
+      byteCount += next.write().rows().length();
+      rows.add(next);
+    }
+    return rows;
+  }
+
+  private static boolean canShareBatch(QueuedRow first, QueuedRow next) {
+    return first.write().tableId() == next.write().tableId()
+        && first.write().catalogVersion() == next.write().catalogVersion()
+        && first.write().requiredEpoch() == next.write().requiredEpoch()
+        && next.deadlineNanos() - first.deadlineNanos() <= MAX_DEADLINE_SPREAD_NANOS;
+  }
+
+  private static PartitionWrite combineRows(List<QueuedRow> rows) {
+    PartitionWrite first = rows.get(0).write();
+    if (rows.size() == 1) {
+      return first;
+    }
+    var combined = new RowBlock.Builder();
+    for (QueuedRow row : rows) {
+      RowBlock.Reader reader = row.write().rows().createReader();
+      while (reader.advance()) {
+        combined.add(reader, RowBlock.NO_VERSION);
+      }
+    }
+    return new PartitionWrite(
+        first.tableId(), first.catalogVersion(), combined.build(), 0, 0, first.requiredEpoch());
+  }
+
+  private static void completeRows(List<QueuedRow> rows, Receipt first) {
+    for (int index = 0; index < rows.size(); index++) {
+      rows.get(index)
+          .result()
+          .complete(
+              new Receipt(
+                  first.epoch(), first.partition(), first.position() + index, first.version()));
+    }
+  }
+}

@@ -1,0 +1,37 @@
+package io.batondb.client;
+
+import io.batondb.protocol.routing.PartitionWrite;
+import io.batondb.protocol.schema.RowBlock;
+import io.batondb.protocol.schema.RowCodec;
+import io.batondb.protocol.schema.RowKeys;
+import io.batondb.protocol.schema.Table;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** A table as one version of the catalog defines it. Thread-safe. */
+public record TableHandle(Table table, long catalogVersion, int partitionCount, RowCodec codec) {
+  /** Encodes a put of {@code row}, or throws a {@link BatonException}. */
+  public Mutation encodePut(Map<String, ?> row) {
+    @Nullable Object[] values = codec.toArray(row);
+    return createMutation(codec.encodeKey(values), codec.encodeValue(values));
+  }
+
+  /**
+   * Encodes a delete of the row with the key columns of {@code key}, or throws a {@link
+   * BatonException}.
+   */
+  public Mutation encodeDelete(Map<String, ?> key) {
+    return createMutation(codec.encodeKey(key), null);
+  }
+
+  int getPartition(byte[] key) {
+    return RowKeys.getPartition(key, 0, partitionCount);
+  }
+
+  private Mutation createMutation(byte[] key, byte @Nullable [] value) {
+    var rows = new RowBlock.Builder();
+    rows.add(key, value, RowBlock.NO_VERSION);
+    return new Mutation(
+        getPartition(key), new PartitionWrite(table.id(), catalogVersion, rows.build()));
+  }
+}
