@@ -1,0 +1,84 @@
+package io.batondb.verification.simulation.runtime;
+
+import java.time.Duration;
+import java.time.Instant;
+import org.jspecify.annotations.Nullable;
+
+/** A network address and a wall clock, with at most one running process. */
+public final class Machine {
+  private static final long WALL_ORIGIN_MICROS =
+      Instant.parse("2027-01-01T00:00:00Z").toEpochMilli() * 1000;
+
+  private final Network network;
+  private final String name;
+  private final String site;
+  private @Nullable SimulatedProcess process;
+  private boolean powered = true;
+  private long clockOffsetMicros;
+
+  Machine(Network network, String name, String site) {
+    this.network = network;
+    this.name = name;
+    this.site = site;
+  }
+
+  public String getName() {
+    return name;
+  }
+
+  public String getSite() {
+    return site;
+  }
+
+  public String getAddress() {
+    return name + ":7000";
+  }
+
+  /** Makes the wall clock jump to {@code offset} from the true time. */
+  public void setClockOffset(Duration offset) {
+    clockOffsetMicros = offset.toNanos() / 1000;
+  }
+
+  long getWallMicros() {
+    return WALL_ORIGIN_MICROS + network.getEvents().getNanoTime() / 1000 + clockOffsetMicros;
+  }
+
+  /** Turns the machine on if it is off, and starts a process. */
+  public SimulatedProcess startProcess() {
+    if (process != null) {
+      throw new IllegalStateException("machine=%s already runs a process".formatted(name));
+    }
+    powered = true;
+    process = new SimulatedProcess(network, this);
+    network.resumeStalledConnections();
+    return process;
+  }
+
+  public @Nullable SimulatedProcess findProcess() {
+    return process;
+  }
+
+  /** Ends the process, if there is one. Its peers see their connections close. */
+  public void killProcess() {
+    SimulatedProcess killed = process;
+    process = null;
+    if (killed != null) {
+      killed.terminate();
+    }
+  }
+
+  /** Ends the process, and leaves its peers without an answer until the next one starts. */
+  public void cutPower() {
+    powered = false;
+    killProcess();
+  }
+
+  boolean isPowered() {
+    return powered;
+  }
+
+  @Override
+  public String toString() {
+    return name;
+  }
+}

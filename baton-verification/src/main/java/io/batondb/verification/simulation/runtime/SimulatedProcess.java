@@ -1,0 +1,166 @@
+package io.batondb.verification.simulation.runtime;
+
+import io.batondb.protocol.runtime.Connection;
+import io.batondb.protocol.runtime.ConnectionListener;
+import io.batondb.protocol.runtime.Lane;
+import io.batondb.protocol.runtime.Scheduler;
+import io.batondb.protocol.runtime.Transport;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Queue;
+import java.util.Set;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One process's event loop and sockets. Each iteration of the loop starts after a random delay and
+ * runs the tasks that were ready by then, so batches form and processes interleave.
+ */
+public final class SimulatedProcess implements Scheduler, Transport {
+  private static final long MAX_ITERATION_DELAY_NANOS = 100_000;
+  private static final long MAX_NANO_ORIGIN = 1L << 50;
+
+  private final Network network;
+  private final EventQueue events;
+  private final Machine machine;
+  private final long nanoOrigin;
+  private final Queue<Runnable> readyTasks = new ArrayDeque<>();
+  private final Set<SimulatedConnection> connections = new LinkedHashSet<>();
+  private @Nullable ConnectionListener acceptor;
+  private boolean alive = true;
+  private boolean iterationScheduled;
+  private int pauseCount;
+
+  SimulatedProcess(Network network, Machine machine) {
+    this.network = network;
+    this.machine = machine;
+    events = network.getEvents();
+    nanoOrigin = events.drawChance(0.5) ? 0 : events.getRandom().nextLong(MAX_NANO_ORIGIN);
+  }
+
+  public Machine getMachine() {
+    return machine;
+  }
+
+  public EventQueue getEvents() {
+    return events;
+  }
+
+  public boolean isAlive() {
+    return alive;
+  }
+
+  @Override
+  public long getNanoTime() {
+    return nanoOrigin + events.getNanoTime();
+  }
+
+  @Override
+  public long getWallMicros() {
+    return machine.getWallMicros();
+  }
+
+  @Override
+  public RandomGenerator getRandom() {
+    return events.getRandom();
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    if (alive) {
+      readyTasks.add(task);
+      scheduleIteration();
+    }
+  }
+
+  @Override
+  public Cancellable schedule(Duration delay, Runnable task) {
+    var timer = new DelayedTask(task);
+    events.schedule(delay, () -> execute(timer));
+    return timer;
+  }
+
+  /** Stops the event loop, like SIGSTOP, until the result is cancelled. Pauses may overlap. */
+  public Cancellable pause() {
+    pauseCount++;
+    return () -> {
+      pauseCount--;
+      scheduleIteration();
+    };
+  }
+
+  private void scheduleIteration() {
+    if (!iterationScheduled && pauseCount == 0 && !readyTasks.isEmpty()) {
+      iterationScheduled = true;
+      events.scheduleNanos(getRandom().nextLong(1, MAX_ITERATION_DELAY_NANOS), this::runIteration);
+    }
+  }
+
+  private void runIteration() {
+    try {
+      for (int count = readyTasks.size(); count > 0 && alive && pauseCount == 0; count--) {
+        readyTasks.remove().run();
+      }
+    } catch (RuntimeException e) {
+      throw new AssertionError("the process on machine=%s halted: %s".formatted(machine, e), e);
+    }
+    iterationScheduled = false;
+    scheduleIteration();
+  }
+
+  /** Accepts connections to the machine's address. */
+  public void listen(ConnectionListener listener) {
+    acceptor = listener;
+  }
+
+  @Nullable ConnectionListener findAcceptor() {
+    return acceptor;
+  }
+
+  @Override
+  public Connection connect(String address, Lane lane, ConnectionListener listener) {
+    return SimulatedConnection.open(network, this, network.getMachine(address), lane, listener);
+  }
+
+  /** Returns the open connections, in the order of their creation. */
+  public List<SimulatedConnection> getConnections() {
+    return List.copyOf(connections);
+  }
+
+  void addConnection(SimulatedConnection connection) {
+    connections.add(connection);
+  }
+
+  void removeConnection(SimulatedConnection connection) {
+    connections.remove(connection);
+  }
+
+  void terminate() {
+    alive = false;
+    readyTasks.clear();
+    getConnections().forEach(SimulatedConnection::reset);
+  }
+
+  private static final class DelayedTask implements Runnable, Cancellable {
+    private final Runnable task;
+    private boolean cancelled;
+
+    DelayedTask(Runnable task) {
+      this.task = task;
+    }
+
+    @Override
+    public void run() {
+      if (!cancelled) {
+        task.run();
+      }
+    }
+
+    @Override
+    public void cancel() {
+      cancelled = true;
+    }
+  }
+}

@@ -1,0 +1,90 @@
+package io.batondb.verification.simulation.storage;
+
+import io.batondb.core.port.RowQuery;
+import io.batondb.protocol.Limits;
+import io.batondb.protocol.schema.RowBlock;
+import io.batondb.protocol.schema.RowKeys;
+import io.batondb.protocol.schema.RowPage;
+import io.batondb.protocol.schema.RowRange;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
+/** The rows and tombstones of one partition, in the order of {@link RowRange}. */
+final class PartitionRows {
+  @SuppressWarnings("ArrayRecordComponent") // Only compared, never hashed.
+  private record Key(int tableId, long hash, byte[] data) implements Comparable<Key> {
+    Key(int tableId, byte[] data) {
+      this(tableId, RowKeys.hashPartitionKey(data, 0), data);
+    }
+
+    @Override
+    public int compareTo(Key other) {
+      if (tableId != other.tableId) {
+        return Integer.compare(tableId, other.tableId);
+      }
+      return hash != other.hash
+          ? Long.compareUnsigned(hash, other.hash)
+          : Arrays.compareUnsigned(data, other.data);
+    }
+  }
+
+  private final NavigableMap<Key, StoredRow> rows = new TreeMap<>();
+
+  PartitionRows copy() {
+    var copy = new PartitionRows();
+    copy.rows.putAll(rows);
+    return copy;
+  }
+
+  void mergeRow(StoredRow row) {
+    rows.merge(
+        new Key(row.tableId(), row.key()),
+        row,
+        (stored, added) -> added.outranks(stored) ? added : stored);
+  }
+
+  List<StoredRow> getRows() {
+    return List.copyOf(rows.values());
+  }
+
+  RowPage readPage(RowQuery query) {
+    var page = new RowBlock.Builder();
+    byte[] lastKey = null;
+    for (StoredRow row : selectRows(query.tableId(), query.range())) {
+      if (page.getRowCount() >= query.limit() || page.getByteCount() >= Limits.MAX_PAGE_BYTES) {
+        return new RowPage(page.build(), lastKey);
+      }
+      if (row.value() != null || query.includeTombstones()) {
+        page.add(row.key(), row.value(), row.version());
+        lastKey = row.key();
+      }
+    }
+    return new RowPage(page.build(), null);
+  }
+
+  private List<StoredRow> selectRows(int tableId, RowRange range) {
+    byte[] prefix = range.prefix();
+    Key start = prefix == null ? new Key(tableId, 0, new byte[0]) : new Key(tableId, prefix);
+    Key lower = range.lowerKey() == null ? start : new Key(tableId, range.lowerKey());
+    Key upper = range.upperKey() == null ? null : new Key(tableId, range.upperKey());
+    List<StoredRow> selected =
+        rows.tailMap(start).entrySet().stream()
+            .takeWhile(entry ->
+                entry.getKey().tableId() == tableId
+                    && (prefix == null || startsWith(entry.getKey().data(), prefix)))
+            .filter(entry ->
+                entry.getKey().compareTo(lower) >= 0
+                    && (upper == null || entry.getKey().compareTo(upper) < 0))
+            .map(Map.Entry::getValue)
+            .toList();
+    return range.reverse() ? selected.reversed() : selected;
+  }
+
+  private static boolean startsWith(byte[] key, byte[] prefix) {
+    return key.length >= prefix.length
+        && Arrays.equals(key, 0, prefix.length, prefix, 0, prefix.length);
+  }
+}

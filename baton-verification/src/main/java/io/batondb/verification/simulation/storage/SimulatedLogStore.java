@@ -1,0 +1,98 @@
+package io.batondb.verification.simulation.storage;
+
+import io.batondb.raft.LogEntry;
+import io.batondb.raft.LogStore;
+import io.batondb.raft.LogWrite;
+import io.batondb.raft.RecoveredLog;
+import io.batondb.verification.simulation.runtime.SimulatedProcess;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
+import java.util.function.Consumer;
+
+/** One process's write-ahead log, with group commit. */
+public final class SimulatedLogStore implements LogStore {
+  private record UnsyncedWrite(LogWrite write, Runnable onDurable, long byteCount) {}
+
+  private final SimulatedProcess process;
+  private final SimulatedDisk disk;
+  private final DiskImage imageAtStart;
+  private final Queue<UnsyncedWrite> unsyncedWrites = new ArrayDeque<>();
+  private long pendingBytes;
+
+  public SimulatedLogStore(SimulatedProcess process, SimulatedDisk disk) {
+    this.process = process;
+    this.disk = disk;
+    imageAtStart = disk.getImage().copy();
+  }
+
+  @Override
+  public RecoveredLog getRecoveredLog(int groupId) {
+    return imageAtStart.getLog(groupId).recover();
+  }
+
+  @Override
+  public void write(LogWrite write, Runnable onDurable) {
+    long byteCount = write.entries().stream().mapToLong(entry -> entry.payload().length).sum();
+    pendingBytes += byteCount;
+    unsyncedWrites.add(new UnsyncedWrite(write, onDurable, byteCount));
+    if (unsyncedWrites.size() == 1) {
+      startSync();
+    }
+  }
+
+  private void startSync() {
+    int writeCount = unsyncedWrites.size();
+    disk.startOperation(
+        process,
+        () -> {
+          persistWrites(writeCount);
+          if (!unsyncedWrites.isEmpty()) {
+            startSync();
+          }
+        });
+  }
+
+  private void persistWrites(int writeCount) {
+    for (int count = 0; count < writeCount; count++) {
+      UnsyncedWrite unsynced = unsyncedWrites.remove();
+      disk.getImage().getLog(unsynced.write().groupId()).applyWrite(unsynced.write());
+      pendingBytes -= unsynced.byteCount();
+      process.execute(unsynced.onDurable());
+    }
+  }
+
+  @Override
+  public void read(
+      int groupId, long fromIndex, long toIndex, int maxBytes, Consumer<List<LogEntry>> onRead) {
+    GroupLog log = disk.getImage().getLog(groupId);
+    if (fromIndex > toIndex || toIndex > log.getLastIndex()) {
+      throw new IllegalArgumentException(
+          "fromIndex=%d, toIndex=%d of groupId=%d are not durable: lastIndex=%d"
+              .formatted(fromIndex, toIndex, groupId, log.getLastIndex()));
+    }
+    // A read may be served before or after a concurrent write.
+    List<LogEntry> earlyResult =
+        process.getRandom().nextBoolean() ? log.readEntries(fromIndex, toIndex, maxBytes) : null;
+    disk.startOperation(
+        process,
+        () -> {
+          List<LogEntry> entries =
+              earlyResult != null ? earlyResult : log.readEntries(fromIndex, toIndex, maxBytes);
+          process.execute(() -> onRead.accept(entries));
+        });
+  }
+
+  @Override
+  public long getPendingBytes() {
+    return pendingBytes;
+  }
+
+  /**
+   * Leaves a random prefix of the unsynced writes on the disk. Call it once the process has ended.
+   */
+  public void crash() {
+    persistWrites(process.getRandom().nextInt(unsyncedWrites.size() + 1));
+    unsyncedWrites.clear();
+  }
+}

@@ -1,0 +1,121 @@
+package io.batondb.verification.simulation.storage;
+
+import io.batondb.core.port.RoleStore;
+import io.batondb.protocol.runtime.Scheduler;
+import io.batondb.verification.simulation.runtime.Machine;
+import io.batondb.verification.simulation.runtime.Network;
+import io.batondb.verification.simulation.runtime.SimulatedProcess;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+
+/**
+ * A linearizable role store on one machine. Network conditions on that machine apply to its
+ * sessions.
+ */
+public final class SimulatedRoleStore {
+  private record Revision(long committedAtNanos, RoleStore.Document document) {}
+
+  private record ReadLag(Predicate<Machine> machines, long nanos) {}
+
+  private final Network network;
+  private final Machine machine;
+  private final NavigableMap<String, List<Revision>> revisionsByPath = new TreeMap<>();
+  private final List<Consumer<RoleStore.Document>> observers = new ArrayList<>();
+  private final List<ReadLag> readLags = new ArrayList<>();
+  private int instabilityCount;
+
+  public SimulatedRoleStore(Network network, Machine machine) {
+    this.network = network;
+    this.machine = machine;
+  }
+
+  public Machine getMachine() {
+    return machine;
+  }
+
+  public RoleStore openSession(SimulatedProcess process) {
+    return new RoleStoreSession(this, network, process);
+  }
+
+  /**
+   * Passes every later version of every document to {@code observer}, at the moment of its commit.
+   */
+  public void addObserver(Consumer<RoleStore.Document> observer) {
+    observers.add(observer);
+  }
+
+  /** Makes the watches and reads of {@code machines} trail the commits by {@code lag}. */
+  public Scheduler.Cancellable addReadLag(Predicate<Machine> machines, Duration lag) {
+    var readLag = new ReadLag(machines, lag.toNanos());
+    readLags.add(readLag);
+    return () -> readLags.remove(readLag);
+  }
+
+  long getReadLagNanos(Machine reader) {
+    return readLags.stream()
+        .filter(lag -> lag.machines().test(reader))
+        .mapToLong(ReadLag::nanos)
+        .sum();
+  }
+
+  /** Makes half of all transactions end with UNKNOWN. They apply at once, late or never. */
+  public Scheduler.Cancellable destabilize() {
+    instabilityCount++;
+    return () -> instabilityCount--;
+  }
+
+  boolean isUnstable() {
+    return instabilityCount > 0;
+  }
+
+  /** Applies a transaction at once. */
+  public RoleStore.Outcome applyTransaction(List<RoleStore.Operation> operations) {
+    if (!operations.stream().allMatch(this::hasExpectedVersion)) {
+      return RoleStore.Outcome.CONFLICT;
+    }
+    var documents = new ArrayList<RoleStore.Document>();
+    for (RoleStore.Operation operation : operations) {
+      if (operation instanceof RoleStore.Put put) {
+        documents.add(new RoleStore.Document(put.path(), put.expectedVersion() + 1, put.data()));
+        revisionsByPath
+            .computeIfAbsent(put.path(), _ -> new ArrayList<>())
+            .add(new Revision(network.getEvents().getNanoTime(), documents.getLast()));
+      }
+    }
+    documents.forEach(document -> observers.forEach(observer -> observer.accept(document)));
+    return RoleStore.Outcome.COMMITTED;
+  }
+
+  private boolean hasExpectedVersion(RoleStore.Operation operation) {
+    return switch (operation) {
+      case RoleStore.Check check ->
+          check.expectedVersion() > 0
+              && getDocument(check.path()).version() == check.expectedVersion();
+      case RoleStore.Put put -> getDocument(put.path()).version() == put.expectedVersion();
+    };
+  }
+
+  /** Returns the latest version of a document. */
+  public RoleStore.Document getDocument(String path) {
+    return getDocumentAt(path, Long.MAX_VALUE);
+  }
+
+  /** Returns the version at {@code timeNanos}. What was committed at time 0 is always visible. */
+  RoleStore.Document getDocumentAt(String path, long timeNanos) {
+    return revisionsByPath.getOrDefault(path, List.of()).reversed().stream()
+        .filter(revision -> revision.committedAtNanos() <= Math.max(0, timeNanos))
+        .map(Revision::document)
+        .findFirst()
+        .orElseGet(() -> new RoleStore.Document(path, 0, new byte[0]));
+  }
+
+  Set<String> getPaths() {
+    return revisionsByPath.keySet();
+  }
+}

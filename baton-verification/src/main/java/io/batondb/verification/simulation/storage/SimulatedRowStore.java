@@ -1,0 +1,142 @@
+package io.batondb.verification.simulation.storage;
+
+import io.batondb.core.port.RowBatch;
+import io.batondb.core.port.RowQuery;
+import io.batondb.core.port.RowStore;
+import io.batondb.protocol.schema.RowPage;
+import io.batondb.verification.simulation.runtime.SimulatedProcess;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One process's row store. Only {@link #saveStates} makes rows certainly durable. */
+public final class SimulatedRowStore implements RowStore {
+  private static final int SAVE_DUE_ROW_COUNT = 400;
+
+  /** Sees each row that the server applies, also when it replays its log. */
+  @FunctionalInterface
+  public interface Observer {
+    void onRowApplied(int partition, StoredRow row);
+  }
+
+  private record UnsavedRow(int partition, StoredRow row) {}
+
+  private final SimulatedProcess process;
+  private final SimulatedDisk disk;
+  private final Observer observer;
+  private final DiskImage memory;
+  private final Queue<UnsavedRow> unsavedRows = new ArrayDeque<>();
+  private boolean saving;
+
+  public SimulatedRowStore(SimulatedProcess process, SimulatedDisk disk, Observer observer) {
+    this.process = process;
+    this.disk = disk;
+    this.observer = observer;
+    memory = disk.getImage().copy();
+  }
+
+  @Override
+  public byte @Nullable [] getRecoveredState(int partition) {
+    return memory.getStates().get(partition);
+  }
+
+  @Override
+  public void write(int partition, List<RowBatch> batches) {
+    for (RowBatch batch : batches) {
+      for (StoredRow row : StoredRow.parseBatch(batch)) {
+        observer.onRowApplied(partition, row);
+        memory.getRows(partition).mergeRow(row);
+        unsavedRows.add(new UnsavedRow(partition, row));
+      }
+    }
+  }
+
+  @Override
+  public void read(int partition, RowQuery query, Consumer<RowPage> onRead) {
+    readPage(memory.getRows(partition), query, onRead);
+  }
+
+  private void readPage(PartitionRows rows, RowQuery query, Consumer<RowPage> onRead) {
+    // A read may be served before or after a later write.
+    RowPage earlyResult = process.getRandom().nextBoolean() ? rows.readPage(query) : null;
+    disk.startOperation(
+        process,
+        () -> {
+          RowPage page = earlyResult != null ? earlyResult : rows.readPage(query);
+          process.execute(() -> onRead.accept(page));
+        });
+  }
+
+  @Override
+  public Snapshot openSnapshot(int partition) {
+    PartitionRows rows = memory.getRows(partition).copy();
+    return new Snapshot() {
+      private boolean released;
+
+      @Override
+      public void read(RowQuery query, Consumer<RowPage> onRead) {
+        if (released) {
+          throw new IllegalStateException(
+              "the snapshot of partition=%d is released".formatted(partition));
+        }
+        readPage(rows, query, onRead);
+      }
+
+      @Override
+      public void release() {
+        released = true;
+      }
+    };
+  }
+
+  @Override
+  public void saveStates(Map<Integer, byte[]> states, Runnable onDurable) {
+    if (saving) {
+      throw new IllegalStateException("saveStates is already in progress");
+    }
+    saving = true;
+    int rowCount = unsavedRows.size();
+    disk.startOperation(
+        process,
+        () -> {
+          for (int count = 0; count < rowCount; count++) {
+            persistRow(unsavedRows.remove());
+          }
+          disk.getImage().getStates().putAll(states);
+          process.execute(() -> {
+            saving = false;
+            onDurable.run();
+          });
+        });
+  }
+
+  private void persistRow(UnsavedRow unsaved) {
+    disk.getImage().getRows(unsaved.partition()).mergeRow(unsaved.row());
+  }
+
+  @Override
+  public boolean isSaveDue() {
+    return !saving && unsavedRows.size() >= SAVE_DUE_ROW_COUNT;
+  }
+
+  @Override
+  public boolean isOverloaded() {
+    return saving && disk.isSlow();
+  }
+
+  /** Returns the rows and tombstones that a read of {@code partition} would see now. */
+  public List<StoredRow> getRows(int partition) {
+    return memory.getRows(partition).getRows();
+  }
+
+  /** Leaves a random subset of the unsaved rows on the disk. Call it once the process has ended. */
+  public void crash() {
+    if (process.getRandom().nextBoolean()) {
+      unsavedRows.stream().filter(_ -> process.getRandom().nextBoolean()).forEach(this::persistRow);
+    }
+    unsavedRows.clear();
+  }
+}

@@ -1,0 +1,62 @@
+package io.batondb.verification.simulation.storage;
+
+import io.batondb.core.port.RowBatch;
+import io.batondb.protocol.schema.RowBlock;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One mutation, with the version and the stream position that rank it. {@code value} is null for a
+ * tombstone.
+ */
+@SuppressWarnings("ArrayRecordComponent") // Equality compares the contents.
+public record StoredRow(
+    int tableId, byte[] key, byte @Nullable [] value, long version, long position) {
+  /** Returns the mutations of {@code batch}. */
+  public static List<StoredRow> parseBatch(RowBatch batch) {
+    var rows = new ArrayList<StoredRow>();
+    for (RowBlock.Reader reader = batch.rows().createReader(); reader.advance(); ) {
+      rows.add(
+          new StoredRow(
+              batch.tableId(),
+              reader.copyKey(),
+              reader.copyValue(),
+              reader.getVersion(batch.version()),
+              batch.firstPosition() + rows.size()));
+    }
+    return rows;
+  }
+
+  boolean outranks(StoredRow other) {
+    return version != other.version ? version > other.version : position > other.position;
+  }
+
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof StoredRow row
+        && tableId == row.tableId
+        && version == row.version
+        && position == row.position
+        && Arrays.equals(key, row.key)
+        && Arrays.equals(value, row.value);
+  }
+
+  @Override
+  public int hashCode() {
+    return Long.hashCode(position);
+  }
+
+  @Override
+  public String toString() {
+    return "row(tableId=%d, key=%s, value=%s, version=%d, position=%d)"
+        .formatted(
+            tableId,
+            HexFormat.of().formatHex(key),
+            value == null ? null : HexFormat.of().formatHex(value),
+            version,
+            position);
+  }
+}
