@@ -1,0 +1,75 @@
+package io.batondb.protocol.net;
+
+import io.batondb.protocol.BatonException;
+import io.batondb.protocol.ErrorCode;
+import io.batondb.protocol.Limits;
+import io.batondb.protocol.message.Message;
+import io.batondb.protocol.runtime.Lane;
+import io.batondb.protocol.wire.MessageCodec;
+import io.netty.buffer.ByteBuf;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+
+/** Frames messages with a length and a CRC32C. Thread-safe. See docs/formats/wire.md. */
+final class FrameCodec {
+  static final int HEADER_BYTES = 8;
+
+  private static final int MAX_CLIENT_BODY_BYTES = Limits.MAX_REQUEST_BYTES + Limits.MAX_ROW_BYTES;
+  private static final int MAX_PEER_BODY_BYTES = 64 << 20;
+
+  private final MessageCodec codec;
+
+  FrameCodec(MessageCodec codec) {
+    this.codec = codec;
+  }
+
+  /** Appends the frame of {@code message}. If that throws, {@code buffer} is unchanged. */
+  void encode(Message message, ByteBuf buffer) {
+    int start = buffer.writerIndex();
+    try {
+      codec.encode(message, buffer.writeLong(0));
+    } catch (RuntimeException e) {
+      buffer.writerIndex(start);
+      throw e;
+    }
+    int length = buffer.writerIndex() - start - HEADER_BYTES;
+    buffer.setInt(start, length);
+    buffer.setInt(start + Integer.BYTES, computeChecksum(buffer, start + HEADER_BYTES, length));
+  }
+
+  /**
+   * Consumes one frame, or returns null and consumes nothing if {@code buffer} holds only a part.
+   *
+   * @throws BatonException if the frame is malformed or too large for {@code lane}
+   */
+  @Nullable Message decode(ByteBuf buffer, Lane lane) {
+    if (!buffer.isReadable(HEADER_BYTES)) {
+      return null;
+    }
+    int start = buffer.readerIndex();
+    long length = buffer.getUnsignedInt(start);
+    int limit = lane == Lane.CLIENT ? MAX_CLIENT_BODY_BYTES : MAX_PEER_BODY_BYTES;
+    if (length > limit) {
+      throw new BatonException(
+          ErrorCode.TOO_LARGE,
+          "frame length=%d exceeds limit=%d of lane=%s".formatted(length, limit, lane));
+    }
+    if (!buffer.isReadable(HEADER_BYTES + (int) length)) {
+      return null;
+    }
+    int declared = buffer.getInt(start + Integer.BYTES);
+    int computed = computeChecksum(buffer, start + HEADER_BYTES, (int) length);
+    if (declared != computed) {
+      throw BatonException.invalid(
+          "frame of length=%d has checksum=0x%08x, but its bytes have checksum=0x%08x",
+          length, declared, computed);
+    }
+    return codec.decode(buffer.skipBytes(HEADER_BYTES).readSlice((int) length));
+  }
+
+  private static int computeChecksum(ByteBuf buffer, int index, int length) {
+    var checksum = new CRC32C();
+    checksum.update(buffer.nioBuffer(index, length));
+    return (int) checksum.getValue();
+  }
+}

@@ -1,0 +1,253 @@
+package io.batondb.protocol.net;
+
+import io.batondb.protocol.BatonException;
+import io.batondb.protocol.runtime.Connection;
+import io.batondb.protocol.runtime.ConnectionListener;
+import io.batondb.protocol.runtime.Lane;
+import io.batondb.protocol.runtime.Scheduler;
+import io.batondb.protocol.runtime.Transport;
+import io.batondb.protocol.wire.MessageCodec;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandler;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.WriteBufferWaterMark;
+import io.netty.channel.socket.SocketChannel;
+import io.netty.util.NetUtil;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.Stream;
+
+/**
+ * An owner thread with its {@link Scheduler} and its {@link Transport}. All threads are daemons.
+ *
+ * <p>RAFT and CONTROL sockets are served by the owner loop. CLIENT and STREAM sockets are served by
+ * the I/O loops if there are any, and their messages wait in a bounded inbox.
+ */
+public final class NettyRuntime implements AutoCloseable {
+  private static final long SHUTDOWN_TIMEOUT_SECONDS = 10;
+  private static final int RESOLVER_THREAD_COUNT = 2;
+  private static final WriteBufferWaterMark SOCKET_WATERMARK =
+      new WriteBufferWaterMark(512 << 10, 2 << 20);
+
+  private final FrameCodec frames;
+  private final Map<String, String> addressMap;
+  private final LoopScheduler scheduler;
+  private final IoWorker ownerWorker;
+  private final List<IoWorker> ioWorkers = new ArrayList<>();
+  private final EventLoopGroup ioGroup;
+  private final AtomicInteger nextWorkerIndex = new AtomicInteger();
+  private final ExecutorService resolver;
+
+  private NettyRuntime(
+      String threadName, MessageCodec codec, int ioThreadCount, Map<String, String> addressMap) {
+    frames = new FrameCodec(codec);
+    this.addressMap = Map.copyOf(addressMap);
+    scheduler = new LoopScheduler(new Loop(threadName));
+    var inbox = new Inbox(scheduler);
+    ownerWorker = new IoWorker(scheduler.getLoop(), scheduler, inbox);
+    if (ioThreadCount == 0) {
+      ioGroup = scheduler.getLoop();
+      ioWorkers.add(ownerWorker);
+    } else {
+      ioGroup = Loop.createGroup(threadName + "-io", ioThreadCount);
+      ioGroup.forEach(loop -> ioWorkers.add(new IoWorker((Loop) loop, scheduler, inbox)));
+    }
+    resolver =
+        Executors.newFixedThreadPool(
+            RESOLVER_THREAD_COUNT, new DefaultThreadFactory(threadName + "-resolver", true));
+  }
+
+  /**
+   * Creates a runtime.
+   *
+   * @param ioThreadCount the number of I/O loops; 0 serves all sockets on the owner thread
+   * @param addressMap replaces an address before it is dialed
+   */
+  public static NettyRuntime create(
+      String threadName, MessageCodec codec, int ioThreadCount, Map<String, String> addressMap) {
+    if (ioThreadCount < 0) {
+      throw BatonException.invalid("ioThreadCount=%d must not be negative", ioThreadCount);
+    }
+    return new NettyRuntime(threadName, codec, ioThreadCount, addressMap);
+  }
+
+  /** Returns the owner's scheduler. It drops tasks once the runtime is closed. */
+  public Scheduler getScheduler() {
+    return scheduler;
+  }
+
+  public Transport getTransport() {
+    return this::connect;
+  }
+
+  public EventLoop getOwnerLoop() {
+    return scheduler.getLoop();
+  }
+
+  /** Sets who receives what escapes an owner task or a listener. The default logs it. */
+  public void setFatalHandler(Consumer<Throwable> handler) {
+    scheduler.setFatalHandler(handler);
+  }
+
+  /**
+   * Accepts connections of the binary protocol on {@code address} until the runtime is closed.
+   *
+   * @throws UncheckedIOException if {@code address} cannot be bound
+   */
+  public void listen(String address, ConnectionListener listener) {
+    bind(address, createInitializer(socket -> initializeAccepted(socket, listener)));
+  }
+
+  /**
+   * Binds {@code address} for any protocol and serves its sockets on the I/O loops, or on the owner
+   * loop if there are none. Blocks, so it must not be called on one of the runtime's threads.
+   *
+   * @param initializer the sharable handler that every accepted socket starts with
+   * @throws UncheckedIOException if {@code address} cannot be bound
+   */
+  public Channel bind(String address, ChannelHandler initializer) {
+    ChannelFuture binding =
+        Sockets.createServerBootstrap()
+            .group(ioWorkers.get(0).getLoop(), ioGroup)
+            .childHandler(initializer)
+            .bind(Address.parse("address", address).resolve())
+            .awaitUninterruptibly();
+    if (!binding.isSuccess()) {
+      throw new UncheckedIOException(
+          "cannot listen on address=%s: %s".formatted(address, binding.cause().getMessage()),
+          new IOException(binding.cause()));
+    }
+    return binding.channel();
+  }
+
+  private static ChannelHandler createInitializer(Consumer<SocketChannel> addHandlers) {
+    return new ChannelInitializer<SocketChannel>() {
+      @Override
+      protected void initChannel(SocketChannel socket) {
+        // Every dialed and accepted socket passes here, so a TLS handler belongs here, in front.
+        socket.config().setWriteBufferWaterMark(SOCKET_WATERMARK);
+        addHandlers.accept(socket);
+      }
+    };
+  }
+
+  private void initializeAccepted(SocketChannel socket, ConnectionListener listener) {
+    IoWorker current =
+        ioWorkers.stream()
+            .filter(worker -> worker.getLoop().inEventLoop())
+            .findFirst()
+            .orElseThrow();
+    Function<Lane, IoWorker> selectWorker =
+        lane -> FrameChannel.isOwnerLane(lane) ? ownerWorker : current;
+    String address = String.valueOf(socket.remoteAddress());
+    socket
+        .pipeline()
+        .addLast(
+            new PrefaceHandler(
+                lane -> selectWorker.apply(lane).getLoop(),
+                lane -> {
+                  FrameChannel channel =
+                      new NettyConnection(
+                              address, lane, true, selectWorker.apply(lane), frames, listener)
+                          .getChannel();
+                  channel.startWriting(socket);
+                  return channel;
+                }));
+  }
+
+  private Connection connect(String address, Lane lane, ConnectionListener listener) {
+    IoWorker worker =
+        FrameChannel.isOwnerLane(lane)
+            ? ownerWorker
+            : ioWorkers.get(Math.floorMod(nextWorkerIndex.getAndIncrement(), ioWorkers.size()));
+    var connection = new NettyConnection(address, lane, false, worker, frames, listener);
+    worker.getLoop().runInLoop(() -> dial(address, worker.getLoop(), connection.getChannel()));
+    return connection;
+  }
+
+  private void dial(String address, Loop loop, FrameChannel channel) {
+    if (loop.isShuttingDown()) {
+      channel.closeSocket();
+      return;
+    }
+    ChannelFuture registration =
+        Sockets.createBootstrap()
+            .group(loop)
+            .handler(
+                createInitializer(socket ->
+                    socket.pipeline().addLast(new PrefaceHandler(lane -> loop, lane -> channel))))
+            .register();
+    // On the loop's own thread, registration completes inside the call.
+    if (!registration.isSuccess()) {
+      channel.closeSocket();
+      return;
+    }
+    var socket = (SocketChannel) registration.channel();
+    channel.startWriting(socket);
+    // Always a new task, so that the listener is never called inside connect().
+    resolve(address)
+        .whenComplete((target, error) ->
+            loop.executeUnlessShutDown(() -> {
+              if (error != null) {
+                channel.handleError(error);
+                return;
+              }
+              socket
+                  .connect(target)
+                  .addListener(future -> {
+                    if (!future.isSuccess()) {
+                      channel.handleError(future.cause());
+                    }
+                  });
+            }));
+  }
+
+  private CompletableFuture<InetSocketAddress> resolve(String address) {
+    try {
+      Address target = Address.translate(address, addressMap);
+      boolean literal =
+          NetUtil.isValidIpV4Address(target.host()) || NetUtil.isValidIpV6Address(target.host());
+      return literal
+          ? CompletableFuture.completedFuture(target.resolve())
+          : CompletableFuture.supplyAsync(target::resolve, resolver);
+    } catch (RuntimeException e) {
+      return CompletableFuture.failedFuture(e);
+    }
+  }
+
+  /** Closes all sockets and stops the threads. Waits for them, unless called on one of them. */
+  @Override
+  public void close() {
+    resolver.shutdownNow();
+    List<Loop> loops =
+        Stream.concat(Stream.of(ownerWorker), ioWorkers.stream())
+            .map(IoWorker::getLoop)
+            .distinct()
+            .toList();
+    boolean blocking = loops.stream().noneMatch(Loop::inEventLoop);
+    // The owner stops first, so that the I/O loops still write its last output.
+    for (Loop loop : loops) {
+      loop.executeUnlessShutDown(() ->
+          loop.runAfterIteration(
+              () -> loop.shutdownGracefully(0, SHUTDOWN_TIMEOUT_SECONDS, TimeUnit.SECONDS)));
+      if (blocking) {
+        loop.terminationFuture().awaitUninterruptibly(SHUTDOWN_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+      }
+    }
+  }
+}
