@@ -1,0 +1,110 @@
+package io.batondb.raft;
+
+import java.nio.ByteBuffer;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The content of {@link LogWrite#state()}: the term, the vote and the memberships of the log. The
+ * memberships repeat the log's entries, so that a node recovers without reading any entry.
+ */
+final class PersistentState {
+  private static final byte FORMAT_VERSION = 1;
+
+  /**
+   * The membership at the base, under key 0, and that of each later MEMBERSHIP entry, under its
+   * index.
+   */
+  private final NavigableMap<Long, Membership> memberships = new TreeMap<>();
+
+  private long term;
+  private long votedFor;
+  private boolean modified;
+
+  PersistentState(Membership initial) {
+    memberships.put(0L, initial);
+  }
+
+  PersistentState(int groupId, byte[] encoded) {
+    ByteBuffer input = ByteBuffer.wrap(encoded);
+    byte formatVersion = input.get();
+    if (formatVersion != FORMAT_VERSION) {
+      throw new IllegalStateException(
+          "the Raft state of groupId=%d has formatVersion=%d, expected %d"
+              .formatted(groupId, formatVersion, FORMAT_VERSION));
+    }
+    term = input.getLong();
+    votedFor = input.getLong();
+    while (input.hasRemaining()) {
+      memberships.put(input.getLong(), Membership.readFrom(input));
+    }
+  }
+
+  /** Returns the encoded state if it was modified since the last call. */
+  byte @Nullable [] takeModification() {
+    if (!modified) {
+      return null;
+    }
+    modified = false;
+    int membershipBytes =
+        memberships.values().stream()
+            .mapToInt(membership -> Long.BYTES + membership.encode().length)
+            .sum();
+    ByteBuffer output = ByteBuffer.allocate(1 + 2 * Long.BYTES + membershipBytes);
+    output.put(FORMAT_VERSION).putLong(term).putLong(votedFor);
+    memberships.forEach((index, membership) -> output.putLong(index).put(membership.encode()));
+    return output.array();
+  }
+
+  boolean isModified() {
+    return modified;
+  }
+
+  long getTerm() {
+    return term;
+  }
+
+  /** Returns the member that received this node's vote in the current term, or 0. */
+  long getVotedFor() {
+    return votedFor;
+  }
+
+  void setVote(long newTerm, long newVotedFor) {
+    if (newTerm < term || (newTerm == term && votedFor != 0 && newVotedFor != votedFor)) {
+      throw new IllegalStateException(
+          "newTerm=%d and newVotedFor=%d contradict term=%d and votedFor=%d"
+              .formatted(newTerm, newVotedFor, term, votedFor));
+    }
+    modified |= newTerm != term || newVotedFor != votedFor;
+    term = newTerm;
+    votedFor = newVotedFor;
+  }
+
+  Membership getMembership() {
+    return memberships.lastEntry().getValue();
+  }
+
+  /** Returns the index of the last retained MEMBERSHIP entry, or 0. */
+  long getMembershipIndex() {
+    return memberships.lastKey();
+  }
+
+  Membership getMembershipAt(long index) {
+    return memberships.floorEntry(index).getValue();
+  }
+
+  void addMembership(long index, Membership membership) {
+    memberships.put(index, membership);
+    modified = true;
+  }
+
+  void discardMembershipsAfter(long index) {
+    modified |= memberships.keySet().removeIf(key -> key > index);
+  }
+
+  void setBaseMembership(long baseIndex, Membership membership) {
+    modified |= memberships.keySet().removeIf(key -> key > 0 && key <= baseIndex);
+    modified |= !membership.equals(memberships.put(0L, membership));
+  }
+}

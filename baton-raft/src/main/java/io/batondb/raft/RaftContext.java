@@ -1,0 +1,59 @@
+package io.batondb.raft;
+
+/** The identity, settings, clock and outputs that the parts of one node share. */
+final class RaftContext {
+  final long selfId;
+  final RaftSettings settings;
+  final long heartbeatNanos;
+  final long minElectionNanos;
+  final long maxElectionNanos;
+  private final RaftHost host;
+  private final long startNanos;
+  private boolean flushRequested;
+
+  RaftContext(long selfId, RaftSettings settings, RaftHost host) {
+    if (selfId <= 0) {
+      throw new IllegalArgumentException("selfId=%d must be positive".formatted(selfId));
+    }
+    this.selfId = selfId;
+    this.settings = settings;
+    this.host = host;
+    heartbeatNanos = settings.heartbeatInterval().toNanos();
+    minElectionNanos = settings.minElectionTimeout().toNanos();
+    maxElectionNanos = settings.maxElectionTimeout().toNanos();
+    startNanos = host.getNanoTime();
+  }
+
+  /** Returns the time since the node was created, so that times compare without overflow. */
+  long getNanos() {
+    return host.getNanoTime() - startNanos;
+  }
+
+  /**
+   * Returns whether a heartbeat interval has passed. A quarter is deducted, so that jitter does not
+   * add a whole tick.
+   */
+  boolean isHeartbeatDue(long lastHeartbeatNanos) {
+    return getNanos() - lastHeartbeatNanos >= heartbeatNanos - heartbeatNanos / 4;
+  }
+
+  long drawElectionTimeoutNanos() {
+    return host.getRandom().nextLong(minElectionNanos, maxElectionNanos);
+  }
+
+  void sendMessage(long toMemberId, RaftMessage message) {
+    host.sendMessage(toMemberId, message);
+  }
+
+  void requestFlush() {
+    flushRequested = true;
+    host.requestFlush();
+  }
+
+  /** Returns whether a flush was requested since the last call. */
+  boolean takeFlushRequest() {
+    boolean requested = flushRequested;
+    flushRequested = false;
+    return requested;
+  }
+}

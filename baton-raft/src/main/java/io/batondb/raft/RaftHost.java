@@ -1,0 +1,20 @@
+package io.batondb.raft;
+
+import java.util.random.RandomGenerator;
+
+/**
+ * The services that a {@link RaftNode} needs. No method blocks or calls {@code flush}, {@code tick}
+ * or {@code receive}.
+ */
+public interface RaftHost {
+  /** Returns a monotonic time. It drives timeouts only; safety does not depend on it. */
+  long getNanoTime();
+
+  RandomGenerator getRandom();
+
+  /** Sends {@code message}, which may be lost, duplicated, delayed or reordered. */
+  void sendMessage(long toMemberId, RaftMessage message);
+
+  /** Asks for a later call of {@link RaftNode#flush}. It may be called during a flush. */
+  void requestFlush();
+}

@@ -1,0 +1,292 @@
+package io.batondb.raft;
+
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+
+/**
+ * One member of one Raft group, without I/O or threads. All methods are called on one thread.
+ *
+ * <p>Calls change memory and ask the host for a {@link #flush}, which writes and sends for all of
+ * them together. After a flush the host applies the entries up to {@link #getCommitIndex}. An
+ * {@link IllegalStateException} reports a violated invariant, and the node must not be used
+ * afterwards.
+ */
+public final class RaftNode {
+  /** The result of a {@link #requestReadIndex} that has failed. */
+  public static final long NO_READ_INDEX = -1;
+
+  private final RaftContext context;
+  private final RaftLog log;
+  private final ReadIndexQueue reads = new ReadIndexQueue();
+  private final RoleMachine roles;
+
+  /**
+   * Recovers the group from {@code store}.
+   *
+   * @param initial applies only if the store has no state. It is the same on all founding members,
+   *     and {@link Membership#EMPTY} on a member that joins later.
+   */
+  public RaftNode(
+      int groupId,
+      long selfId,
+      Membership initial,
+      RaftSettings settings,
+      LogStore store,
+      RaftHost host) {
+    context = new RaftContext(selfId, settings, host);
+    log = new RaftLog(groupId, initial, store, context);
+    roles = new RoleMachine(context, log, reads);
+  }
+
+  /** Checks the timeouts. The host calls it twice per heartbeat interval. */
+  public void tick() {
+    roles.tick();
+  }
+
+  public void receive(long fromMemberId, RaftMessage message) {
+    roles.receive(fromMemberId, message);
+  }
+
+  /**
+   * Advances the commit index, submits at most one write, sends at most one append per follower,
+   * and completes reads.
+   */
+  public void flush() {
+    if (context.takeFlushRequest()) {
+      roles.flush();
+    }
+  }
+
+  /**
+   * Starts a pre-vote without waiting for the timeout. It does nothing on a leader or a non-voter.
+   */
+  public void campaign() {
+    roles.startElection(RaftMessage.VoteKind.PRE_VOTE);
+  }
+
+  /** Returns whether this node leads and is not transferring its leadership. */
+  public boolean canPropose() {
+    Leader leader = roles.getLeader();
+    return leader != null && !leader.isTransferring();
+  }
+
+  /**
+   * Appends a command, which needs {@link #canPropose}, and returns its index. {@code payload} is
+   * not copied.
+   */
+  public long propose(byte[] payload) {
+    if (!canPropose()) {
+      throw new IllegalStateException(
+          "memberId=%d cannot propose in term=%d with leaderId=%d"
+              .formatted(context.selfId, getTerm(), getLeaderId()));
+    }
+    return log.appendEntry(LogEntry.Type.COMMAND, payload);
+  }
+
+  /**
+   * Passes to {@code callback}, during a later flush, a committed index that covers everything
+   * committed before this call. It passes {@link #NO_READ_INDEX} if this node does not lead, ceases
+   * to, or has 262,144 pending reads.
+   */
+  public void requestReadIndex(LongConsumer callback) {
+    if (isLeader()) {
+      reads.addRead(callback);
+    } else {
+      reads.failRead(callback);
+    }
+    context.requestFlush();
+  }
+
+  public boolean isLeader() {
+    return roles.getLeader() != null;
+  }
+
+  public long getTerm() {
+    return log.getState().getTerm();
+  }
+
+  /** Returns the leader of the current term, or 0 if none is known. */
+  public long getLeaderId() {
+    return roles.getLeaderId();
+  }
+
+  /**
+   * Returns the highest index known to be committed. It may exceed the durable index, and restarts
+   * at the base.
+   */
+  public long getCommitIndex() {
+    return log.getCommitIndex();
+  }
+
+  public long getLastIndex() {
+    return log.getLastIndex();
+  }
+
+  public long getDurableIndex() {
+    return log.getDurableIndex();
+  }
+
+  /** Returns the index just before the first retained entry. */
+  public long getBaseIndex() {
+    return log.getBaseIndex();
+  }
+
+  /** Returns the point at {@code index}, from the base to the last index. */
+  public LogPoint getLogPoint(long index) {
+    return log.getTerms().getPoint(index);
+  }
+
+  /**
+   * Reads committed entries from {@code fromIndex} to at most {@code toIndex}, and stops at the
+   * latest after the entry at which the payloads reach {@code maxBytes}.
+   *
+   * @param onRead runs inside this call unless the store is read. It receives no entry if {@code
+   *     fromIndex} has been discarded.
+   */
+  public void readEntries(
+      long fromIndex, long toIndex, int maxBytes, Consumer<List<LogEntry>> onRead) {
+    log.readEntries(fromIndex, toIndex, maxBytes, onRead);
+  }
+
+  /** Returns the payload bytes of the entries in memory. */
+  public long getCachedBytes() {
+    return log.getCachedBytes();
+  }
+
+  /** Drops the durable entries up to {@code upToIndex} from memory. */
+  public void evictCache(long upToIndex) {
+    log.evictCache(upToIndex);
+  }
+
+  /**
+   * Refuses proposals and passes the leadership to the voter {@code memberId}, or gives up after
+   * the minimum election timeout. It does nothing unless {@link #canPropose} holds and {@code
+   * memberId} is another voter.
+   */
+  public void transferLeadership(long memberId) {
+    runOnLeader(leader -> leader.transferLeadership(memberId));
+  }
+
+  /**
+   * Returns whether this node leads, and {@code memberId} responds and has all that was committed
+   * at the last heartbeat.
+   */
+  public boolean isCaughtUp(long memberId) {
+    Leader leader = roles.getLeader();
+    return leader != null && leader.isCaughtUp(memberId);
+  }
+
+  /**
+   * Returns whether this node leads and a quorum has responded within the maximum election timeout.
+   */
+  public boolean hasRecentQuorum() {
+    Leader leader = roles.getLeader();
+    return leader != null && leader.hasRecentQuorum();
+  }
+
+  /**
+   * Sends no more entries to {@code memberId} until it responds. {@link RaftHost#sendMessage} may
+   * call this.
+   */
+  public void reportUnreachable(long memberId) {
+    runOnLeader(leader -> leader.reportUnreachable(memberId));
+  }
+
+  /** Returns the last membership in the log, committed or not. */
+  public Membership getMembership() {
+    return log.getState().getMembership();
+  }
+
+  /** Returns the membership as of {@code index}, from the base to the last index. */
+  public Membership getMembershipAt(long index) {
+    log.getTerms().checkIndex(index);
+    return log.getState().getMembershipAt(index);
+  }
+
+  /** Returns whether {@link #getMembership} is not known to be committed. */
+  public boolean hasPendingMembershipChange() {
+    return log.hasPendingMembershipChange();
+  }
+
+  /**
+   * Appends {@code next}, which takes effect at once. A leader that is no voter in it steps down
+   * after the commit. A removed member receives nothing more, so the host has to stop it.
+   *
+   * @return false unless {@link #canPropose} holds, an entry of this term is committed and no
+   *     change is pending
+   * @throws IllegalArgumentException if {@code next} has no voter, or adds or removes more than one
+   */
+  public boolean changeMembership(Membership next) {
+    Leader leader = roles.getLeader();
+    return leader != null && leader.changeMembership(next);
+  }
+
+  /**
+   * Returns the index up to which {@code memberId} durably has this leader's log, or 0 if that is
+   * unknown.
+   */
+  public long getMatchIndex(long memberId) {
+    Leader leader = roles.getLeader();
+    return leader == null ? 0 : leader.getMatchIndex(memberId);
+  }
+
+  /**
+   * Limits {@link #getCompactableIndex} to {@code index}. Only a leader has a limit, which is 0 at
+   * the start of its term.
+   */
+  public void setRetentionLimit(long index) {
+    runOnLeader(leader -> leader.setRetentionLimit(index));
+  }
+
+  /**
+   * Raises {@link #getCompactableIndex} to {@code index}. Only a leader has a floor, which is 0 at
+   * the start of its term.
+   */
+  public void setCompactionFloor(long index) {
+    runOnLeader(leader -> leader.setCompactionFloor(index));
+  }
+
+  /**
+   * Returns max(compaction floor, min(retention limit, all members' match indexes)), as last
+   * announced by the leader. It can decrease, and can exceed the local commit index.
+   */
+  public long getCompactableIndex() {
+    return roles.getCompactableIndex();
+  }
+
+  /**
+   * Discards the entries up to the committed {@code index}, whose effects the host has made
+   * durable.
+   */
+  public void compactLog(long index) {
+    log.compact(index);
+  }
+
+  /**
+   * Returns the members whose next entry this leader has discarded. They still receive heartbeats.
+   */
+  public List<Long> getMembersNeedingSnapshot() {
+    Leader leader = roles.getLeader();
+    return leader == null ? List.of() : leader.getMembersNeedingSnapshot();
+  }
+
+  /**
+   * Continues the log after a snapshot, which the host has made durable before this call.
+   * Replication then resumes by itself. A late or repeated snapshot is harmless: entries after a
+   * matching {@code point} are kept.
+   *
+   * @param point the sender's {@link #getLogPoint} of a committed index
+   * @param membership the sender's {@link #getMembershipAt} of that index
+   */
+  public void restoreSnapshot(LogPoint point, Membership membership, Runnable onDurable) {
+    roles.restoreSnapshot(point, membership, onDurable);
+  }
+
+  private void runOnLeader(Consumer<Leader> action) {
+    Leader leader = roles.getLeader();
+    if (leader != null) {
+      action.accept(leader);
+    }
+  }
+}

@@ -1,0 +1,115 @@
+package io.batondb.raft;
+
+import io.batondb.raft.RaftMessage.AppendAccepted;
+import io.batondb.raft.RaftMessage.AppendRejected;
+import io.batondb.raft.RaftMessage.AppendRequest;
+import java.util.List;
+
+/** Builds the appends of one term, and applies the responses to each member's progress. */
+final class Replicator {
+  private final RaftContext context;
+  private final RaftLog log;
+  private final long term;
+  private long lastSequence;
+
+  Replicator(RaftContext context, RaftLog log) {
+    this.context = context;
+    this.log = log;
+    term = log.getState().getTerm();
+  }
+
+  long getLastSequence() {
+    return lastSequence;
+  }
+
+  /** Sends at most one append to the member, and none if nothing is due. */
+  void sendAppend(FollowerProgress progress, long compactableIndex) {
+    List<LogEntry> entries = hasSendableEntries(progress) ? takeEntries(progress) : List.of();
+    if (entries.isEmpty() && !progress.heartbeatDue && !progress.announcementDue) {
+      return;
+    }
+    // A member that needs a snapshot is probed at the base, which it accepts after the snapshot.
+    LogPoint previous =
+        log.getTerms().getPoint(Math.max(progress.getNextIndex() - 1, log.getBaseIndex()));
+    var request =
+        new AppendRequest(
+            term,
+            ++lastSequence,
+            previous,
+            log.getCommitIndex(),
+            compactableIndex,
+            progress.heartbeatDue,
+            entries);
+    progress.heartbeatDue = false;
+    progress.announcementDue = false;
+    progress.announcedCommitIndex =
+        Math.min(request.commitIndex(), previous.index() + entries.size());
+    if (!entries.isEmpty()) {
+      progress.recordSent(entries);
+      if (hasSendableEntries(progress)) {
+        context.requestFlush();
+      }
+    }
+    context.sendMessage(progress.memberId, request);
+  }
+
+  private boolean hasSendableEntries(FollowerProgress progress) {
+    return progress.getNextIndex() <= log.getLastIndex()
+        && !progress.needsSnapshot(log.getBaseIndex())
+        && progress.hasWindow(context.settings.maxInflightBytes());
+  }
+
+  /**
+   * Returns the member's next entries if they are in memory, and otherwise reads them for a later
+   * flush.
+   */
+  private List<LogEntry> takeEntries(FollowerProgress progress) {
+    long nextIndex = progress.getNextIndex();
+    int maxBytes = context.settings.maxAppendBytes();
+    List<LogEntry> loaded = progress.loadedEntries;
+    progress.loadedEntries = List.of();
+    if (log.isCached(nextIndex)) {
+      return log.getCachedEntries(nextIndex, log.getLastIndex(), maxBytes);
+    }
+    if (!loaded.isEmpty() && loaded.getFirst().index() == nextIndex) {
+      return loaded;
+    }
+    if (!progress.readingStore) {
+      progress.readingStore = true;
+      log.readEntries(
+          nextIndex,
+          log.getLastIndex(),
+          maxBytes,
+          entries -> {
+            progress.readingStore = false;
+            progress.loadedEntries = entries;
+            context.requestFlush();
+          });
+    }
+    return List.of();
+  }
+
+  void handleAcceptance(FollowerProgress progress, AppendAccepted accepted) {
+    if (accepted.matchIndex() > log.getLastIndex()) {
+      throw new IllegalStateException(
+          "memberId=%d acknowledged matchIndex=%d, above lastIndex=%d, in term=%d"
+              .formatted(progress.memberId, accepted.matchIndex(), log.getLastIndex(), term));
+    }
+    progress.recordResponse(accepted.sequence(), context.getNanos());
+    progress.recordAcceptance(accepted.sequence(), accepted.matchIndex());
+    context.requestFlush();
+  }
+
+  void handleRejection(FollowerProgress progress, AppendRejected rejected) {
+    progress.recordResponse(rejected.sequence(), context.getNanos());
+    context.requestFlush();
+    if (progress.isRejectionStale(rejected.sequence())) {
+      return;
+    }
+    long rejectedNextIndex = progress.getNextIndex();
+    progress.startProbing(log.getTerms().findPossibleMatch(rejected.hint()), lastSequence);
+    // The same probe would be rejected again, so it waits for the heartbeat.
+    progress.heartbeatDue |=
+        progress.getNextIndex() != rejectedNextIndex && !progress.needsSnapshot(log.getBaseIndex());
+  }
+}

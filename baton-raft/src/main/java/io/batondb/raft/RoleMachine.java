@@ -1,0 +1,278 @@
+package io.batondb.raft;
+
+import io.batondb.raft.RaftMessage.AppendAccepted;
+import io.batondb.raft.RaftMessage.AppendRejected;
+import io.batondb.raft.RaftMessage.AppendRequest;
+import io.batondb.raft.RaftMessage.TimeoutNow;
+import io.batondb.raft.RaftMessage.VoteKind;
+import io.batondb.raft.RaftMessage.VoteRequest;
+import io.batondb.raft.RaftMessage.VoteResponse;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A node's role, its votes and all transitions. At most one of {@link #follower}, {@link #election}
+ * and {@link #leader} is set; with none, the node is idle.
+ *
+ * <pre>
+ * any                    -> idle           a higher term
+ * any but leader         -> follower       an append of the current term
+ * any but leader         -> pre-candidate  the election timeout, or campaign()
+ * pre-candidate          -> candidate      a quorum of pre-votes
+ * pre-candidate          -> idle           a concurrent pre-candidate with a lower id
+ * any but leader         -> candidate      TimeoutNow
+ * candidate              -> leader         a quorum of durable votes
+ * leader                 -> idle           no recent quorum, or its removal is committed
+ * </pre>
+ */
+final class RoleMachine {
+  private final RaftContext context;
+  private final RaftLog log;
+  private final PersistentState state;
+  private final ReadIndexQueue reads;
+  private final ElectionTimer timer;
+  private @Nullable Follower follower;
+  private @Nullable Election election;
+  private @Nullable Leader leader;
+  private boolean voteResponseDue;
+  private boolean withdrewInTerm;
+  private long announcedCompactableIndex;
+
+  RoleMachine(RaftContext context, RaftLog log, ReadIndexQueue reads) {
+    this.context = context;
+    this.log = log;
+    this.reads = reads;
+    state = log.getState();
+    timer = new ElectionTimer(context);
+  }
+
+  @Nullable Leader getLeader() {
+    return leader;
+  }
+
+  long getLeaderId() {
+    if (leader != null) {
+      return context.selfId;
+    }
+    return follower == null ? 0 : follower.getLeaderId();
+  }
+
+  long getCompactableIndex() {
+    return leader == null ? announcedCompactableIndex : leader.getCompactableIndex();
+  }
+
+  void tick() {
+    boolean timeoutsEnabled = timer.recordTick();
+    if (leader != null) {
+      leader.tick();
+      if (timeoutsEnabled && !leader.hasRecentQuorum()) {
+        becomeIdle();
+      }
+    } else if (timeoutsEnabled && timer.isExpired()) {
+      becomeIdle();
+      startElection(VoteKind.PRE_VOTE);
+    } else if (election != null) {
+      election.tick();
+    }
+  }
+
+  void receive(long fromMemberId, RaftMessage message) {
+    if (message.term() > state.getTerm() && shouldAdoptTerm(message)) {
+      adoptTerm(message.term());
+    }
+    boolean currentTerm = message.term() == state.getTerm();
+    switch (message) {
+      case AppendRequest request when currentTerm -> handleAppend(fromMemberId, request);
+      // The sender may lead the current term by now, so its old sequence must not be repeated.
+      case AppendRequest _ ->
+          context.sendMessage(
+              fromMemberId, new AppendRejected(state.getTerm(), 0, LogPoint.ORIGIN));
+      case AppendAccepted accepted when currentTerm && leader != null ->
+          leader.handleAcceptance(fromMemberId, accepted);
+      case AppendRejected rejected when currentTerm && leader != null ->
+          leader.handleRejection(fromMemberId, rejected);
+      case VoteRequest request when request.kind() == VoteKind.PRE_VOTE ->
+          handlePreVoteRequest(fromMemberId, request);
+      case VoteRequest request -> handleVoteRequest(fromMemberId, request);
+      case VoteResponse response when election != null ->
+          election.handleResponse(fromMemberId, response);
+      case TimeoutNow _ when currentTerm -> startElection(VoteKind.TRANSFER);
+      case AppendAccepted _, AppendRejected _, VoteResponse _, TimeoutNow _ -> {}
+    }
+  }
+
+  private boolean shouldAdoptTerm(RaftMessage message) {
+    return switch (message) {
+      case VoteRequest request ->
+          request.kind() == VoteKind.TRANSFER
+              || (request.kind() == VoteKind.VOTE && !hasLiveLeader());
+      case VoteResponse response -> !(response.preVote() && response.granted());
+      default -> true;
+    };
+  }
+
+  private boolean hasLiveLeader() {
+    return leader != null
+        || (follower != null && timer.getElapsedNanos() < context.minElectionNanos);
+  }
+
+  private void handleAppend(long leaderId, AppendRequest request) {
+    if (getLeaderId() != 0 && getLeaderId() != leaderId) {
+      throw new IllegalStateException(
+          "term=%d has two leaders: memberId=%d and memberId=%d"
+              .formatted(request.term(), getLeaderId(), leaderId));
+    }
+    if (follower == null) {
+      becomeIdle();
+      follower = new Follower(context, log, leaderId);
+    }
+    timer.restart();
+    announcedCompactableIndex = request.compactableIndex();
+    follower.handleAppend(request);
+  }
+
+  private void handlePreVoteRequest(long candidateId, VoteRequest request) {
+    boolean granted =
+        request.term() > state.getTerm() && !hasLiveLeader() && isUpToDate(request.lastPoint());
+    context.sendMessage(
+        candidateId, new VoteResponse(granted ? request.term() : state.getTerm(), true, granted));
+    // Two pre-candidates that grant each other would split the vote. Withdrawing only once per
+    // term keeps a node that cannot win from blocking this one.
+    if (granted
+        && election != null
+        && election.isPreVote()
+        && candidateId < context.selfId
+        && !withdrewInTerm) {
+      withdrewInTerm = true;
+      becomeIdle();
+    }
+  }
+
+  /** Votes whatever the local membership says, because the candidate may have a later one. */
+  private void handleVoteRequest(long candidateId, VoteRequest request) {
+    boolean voteAvailable =
+        state.getVotedFor() == candidateId || (state.getVotedFor() == 0 && getLeaderId() == 0);
+    if (request.term() == state.getTerm() && voteAvailable && isUpToDate(request.lastPoint())) {
+      state.setVote(request.term(), candidateId);
+      voteResponseDue = true;
+      if (follower == null) {
+        becomeIdle();
+      }
+      context.requestFlush();
+    } else {
+      context.sendMessage(candidateId, new VoteResponse(state.getTerm(), false, false));
+    }
+  }
+
+  private boolean isUpToDate(LogPoint candidate) {
+    LogPoint own = log.getLastPoint();
+    return candidate.term() > own.term()
+        || (candidate.term() == own.term() && candidate.index() >= own.index());
+  }
+
+  /**
+   * Leaves the role. The timer of a follower or candidate keeps running, so that a candidate with a
+   * stale log cannot delay a better one.
+   */
+  private void adoptTerm(long term) {
+    if (leader != null) {
+      becomeIdle();
+    }
+    follower = null;
+    election = null;
+    voteResponseDue = false;
+    withdrewInTerm = false;
+    state.setVote(term, 0);
+    context.requestFlush();
+  }
+
+  private void becomeIdle() {
+    announcedCompactableIndex = getCompactableIndex();
+    follower = null;
+    election = null;
+    leader = null;
+    reads.failAllReads();
+    timer.restartWithNewTimeout();
+    context.requestFlush();
+  }
+
+  /** Starts an election, unless this node leads or may not be elected. */
+  void startElection(VoteKind kind) {
+    if (leader != null || !isElectable()) {
+      return;
+    }
+    long term = state.getTerm() + 1;
+    becomeIdle();
+    if (kind != VoteKind.PRE_VOTE) {
+      adoptTerm(term);
+      state.setVote(term, context.selfId);
+    }
+    election =
+        new Election(
+            context, state.getMembership(), new VoteRequest(term, kind, log.getLastPoint()));
+  }
+
+  /**
+   * A voter whose removal is not known to be committed may have the only log that can win (Raft
+   * dissertation, 4.2.2).
+   */
+  private boolean isElectable() {
+    return state.getMembership().isVoter(context.selfId)
+        || (log.hasPendingMembershipChange()
+            && state.getMembershipAt(state.getMembershipIndex() - 1).isVoter(context.selfId));
+  }
+
+  /** See {@link RaftNode#restoreSnapshot}. */
+  void restoreSnapshot(LogPoint point, Membership membership, Runnable onDurable) {
+    if (point.term() > state.getTerm()) {
+      adoptTerm(point.term());
+    }
+    // The state of every role refers to the log that is about to be replaced.
+    if (point.index() > log.getBaseIndex()
+        && !log.getTerms().contains(point.index(), point.term())) {
+      becomeIdle();
+    }
+    log.moveBase(point, membership, onDurable);
+    context.requestFlush();
+  }
+
+  void flush() {
+    if (election != null && election.isPreVote() && election.isWon()) {
+      startElection(VoteKind.VOTE);
+    }
+    // Votes, vote requests and acknowledgements wait until the term and the vote are durable.
+    boolean stateDurable = log.isStateDurable();
+    if (election != null && stateDurable && election.isWon()) {
+      election = null;
+      leader = new Leader(context, log);
+    }
+    log.writeChanges();
+    if (leader != null) {
+      flushLeader(leader);
+    } else if (stateDurable) {
+      sendDeferredMessages();
+    }
+    reads.completeFailedReads();
+  }
+
+  private void flushLeader(Leader current) {
+    reads.startBatch(current);
+    current.flush();
+    if (current.isRemoved()) {
+      becomeIdle();
+    } else {
+      reads.completeConfirmedReads(current, log.getCommitIndex());
+    }
+  }
+
+  private void sendDeferredMessages() {
+    if (voteResponseDue) {
+      voteResponseDue = false;
+      context.sendMessage(state.getVotedFor(), new VoteResponse(state.getTerm(), false, true));
+    }
+    if (follower != null) {
+      follower.flush();
+    } else if (election != null) {
+      election.sendDueRequests();
+    }
+  }
+}
