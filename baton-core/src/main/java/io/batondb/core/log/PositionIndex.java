@@ -1,0 +1,66 @@
+package io.batondb.core.log;
+
+import io.batondb.raft.LogEntry;
+import io.netty.buffer.ByteBuf;
+import java.util.ArrayList;
+import java.util.List;
+
+/** A sparse map from stream positions, which both clusters share, to the Raft indexes of this cluster. */
+final class PositionIndex {
+  private static final int SAMPLE_ENTRIES = 32;
+  private static final int SAMPLE_BYTES = 256 << 10;
+  private static final int MAX_SAMPLES = 1024;
+
+  /** The stream ends at {@code position} after the entry at {@code index}. */
+  record Sample(long index, long position) {}
+
+  /** Ascending, and never empty. The log has every entry after the first sample. */
+  private final List<Sample> samples = new ArrayList<>(List.of(new Sample(0, 0)));
+  private long bytesSinceSample;
+
+  void addEntry(LogEntry entry, long endPosition) {
+    bytesSinceSample += entry.payload().length;
+    if (bytesSinceSample < SAMPLE_BYTES && entry.index() - samples.getLast().index() < SAMPLE_ENTRIES) {
+      return;
+    }
+    bytesSinceSample = 0;
+    samples.add(new Sample(entry.index(), endPosition));
+    if (samples.size() > MAX_SAMPLES) {
+      for (int index = MAX_SAMPLES / 2 - 1; index > 0; index -= 2) {
+        samples.remove(index);
+      }
+    }
+  }
+
+  /** Returns the last sample at or before {@code position}, or the first sample if there is none. */
+  Sample findFloor(long position) {
+    return samples.reversed().stream().filter(sample -> sample.position() <= position).findFirst().orElse(samples.getFirst());
+  }
+
+  /** Forgets the samples before the last one at or before {@code index}, and returns that sample's index. */
+  long truncate(long index) {
+    int count = 0;
+    while (count + 1 < samples.size() && samples.get(count + 1).index() <= index) {
+      count++;
+    }
+    samples.subList(0, count).clear();
+    return samples.getFirst().index();
+  }
+
+  void writeTo(ByteBuf output) {
+    output.writeInt(samples.size());
+    samples.forEach(sample -> output.writeLong(sample.index()).writeLong(sample.position()));
+  }
+
+  /** Reads the samples that are not below {@code baseIndex}, since the log may have been truncated after they were saved. */
+  void readFrom(ByteBuf input, long baseIndex) {
+    samples.clear();
+    for (int count = input.readInt(); count > 0; count--) {
+      samples.add(new Sample(input.readLong(), input.readLong()));
+    }
+    samples.removeIf(sample -> sample.index() < baseIndex);
+    if (samples.isEmpty()) {
+      throw new IllegalStateException("the log starts after baseIndex=" + baseIndex + ", beyond the row store's saved state");
+    }
+  }
+}

@@ -1,0 +1,141 @@
+package io.batondb.core.metadata;
+
+import io.batondb.core.port.RoleStore;
+import io.batondb.protocol.BatonException;
+import io.batondb.protocol.ErrorCode;
+import io.batondb.protocol.Json;
+import io.batondb.protocol.cluster.LoadRecord;
+import io.batondb.protocol.cluster.PairView;
+import io.batondb.protocol.cluster.RoleRecord;
+import io.batondb.protocol.cluster.Topology;
+import io.batondb.protocol.message.Message;
+import io.batondb.protocol.schema.Catalog;
+import io.batondb.protocol.schema.RowCodec;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A server's copy of the role store's documents. They come from the store or from other servers, whichever is
+ * first. A document of another pair, or an older one, is ignored.
+ */
+public final class MetadataCache {
+  private static final Logger LOGGER = LoggerFactory.getLogger(MetadataCache.class);
+
+  private final List<Consumer<PairView>> listeners = new ArrayList<>();
+  private final Map<Integer, RowCodec> codecsByTable = new HashMap<>();
+  private final Map<String, Long> versionsByPath = new HashMap<>();
+  private final Map<String, LoadRecord> openLoads = new TreeMap<>();
+  private final Map<String, InboundLink> links = new TreeMap<>();
+  private @Nullable String pairId;
+  private @Nullable RoleRecord roles;
+  private @Nullable Topology topology;
+  private @Nullable Catalog catalog;
+  private @Nullable PairView view;
+
+  public void watch(RoleStore store) {
+    // Links come first: a leader must not truncate its log in the belief that there are none.
+    watchDocuments(store, Documents.LINKS, InboundLink.class, links::put);
+    watchDocuments(store, Documents.ROLES, RoleRecord.class, (path, document) -> offer(document));
+    watchDocuments(store, Documents.TOPOLOGY, Topology.class, (path, document) -> offer(document));
+    watchDocuments(store, Documents.CATALOG, Catalog.class, (path, document) -> offer(document));
+    watchDocuments(store, Documents.LOADS, LoadRecord.class,
+        (path, load) -> openLoads.compute(path, (key, previous) -> load.chunkCount() == null ? load : null));
+  }
+
+  private <T> void watchDocuments(RoleStore store, String path, Class<T> type, BiConsumer<String, T> listener) {
+    store.watch(path, document -> {
+      if (document.data().length > 0 && document.version() > versionsByPath.getOrDefault(document.path(), 0L)) {
+        versionsByPath.put(document.path(), document.version());
+        listener.accept(document.path(), Json.decode(document.data(), type));
+      }
+    });
+  }
+
+  /** Calls {@code listener} after each change, starting once the role record, topology and catalog are all known. */
+  public void addListener(Consumer<PairView> listener) {
+    listeners.add(listener);
+  }
+
+  /** Takes {@code document} if it is a newer role record, topology or catalog of this pair. */
+  public void offer(Message document) {
+    switch (document) {
+      case RoleRecord next when isNewer(next.pairId(), next.version(), roles == null ? 0 : roles.version()) -> {
+        LOGGER.info("role record version={}: epoch={}, roles={}", next.version(), next.epoch(), next.roles());
+        roles = next;
+      }
+      case Topology next when isNewer(next.pairId(), next.version(), topology == null ? 0 : topology.version()) -> topology = next;
+      case Catalog next when isNewer(next.pairId(), next.version(), catalog == null ? 0 : catalog.version()) -> {
+        catalog = next;
+        codecsByTable.clear();
+        next.tables().forEach(table -> codecsByTable.put(table.id(), new RowCodec(table.schema())));
+      }
+      default -> {
+        return;
+      }
+    }
+    if (roles != null && topology != null && catalog != null) {
+      var next = new PairView(roles, topology, catalog);
+      view = next;
+      listeners.forEach(listener -> listener.accept(next));
+    }
+  }
+
+  private boolean isNewer(String documentPairId, long version, long knownVersion) {
+    if (pairId == null) {
+      pairId = documentPairId;
+    }
+    return pairId.equals(documentPairId) && version > knownVersion;
+  }
+
+  public @Nullable PairView findView() {
+    return view;
+  }
+
+  public PairView getView() {
+    return Objects.requireNonNull(view, "the role store has not been read yet");
+  }
+
+  public RoleRecord getRoles() {
+    return getView().roles();
+  }
+
+  public Topology getTopology() {
+    return getView().topology();
+  }
+
+  public Catalog getCatalog() {
+    return getView().catalog();
+  }
+
+  /**
+   * Returns the codec of a table.
+   *
+   * @throws BatonException NOT_FOUND if the catalog has no such table
+   */
+  public RowCodec getCodec(int tableId) {
+    RowCodec codec = codecsByTable.get(tableId);
+    if (codec == null) {
+      throw new BatonException(ErrorCode.NOT_FOUND, "tableId=%d does not exist in catalog version=%d".formatted(tableId, getCatalog().version()));
+    }
+    return codec;
+  }
+
+  /** Returns the loads that are not complete, except those of dropped tables. */
+  public List<LoadRecord> getOpenLoads() {
+    return openLoads.values().stream().filter(load -> codecsByTable.containsKey(load.tableId())).toList();
+  }
+
+  public Collection<InboundLink> getLinks() {
+    return links.values();
+  }
+}

@@ -1,0 +1,85 @@
+package io.batondb.core.partition;
+
+import io.batondb.core.metadata.MetadataCache;
+import io.batondb.core.peer.NodeContext;
+import io.batondb.protocol.BatonException;
+import io.batondb.protocol.ErrorCode;
+import io.batondb.protocol.Limits;
+import io.batondb.protocol.message.Batch;
+import io.batondb.protocol.message.ProducerId;
+import io.batondb.protocol.message.WriteRequest;
+import io.batondb.protocol.schema.RowBlock;
+import io.batondb.protocol.schema.RowCodec;
+import io.batondb.protocol.schema.RowKeys;
+import java.util.concurrent.TimeUnit;
+
+/** Checks everything about a write that does not depend on the partition's log, so that bad input never enters it. */
+final class BatchValidator {
+  /** A version further ahead would make the row, and the partition's clock, outrank real writes for that long. */
+  private static final long MAX_CLOCK_SKEW_MICROS = TimeUnit.MINUTES.toMicros(10);
+
+  private BatchValidator() {}
+
+  /**
+   * Validates {@code request}, and returns the highest version that its producer has supplied, or 0.
+   *
+   * @throws BatonException if it is malformed
+   */
+  static long validate(WriteRequest request, NodeContext context) {
+    Batch batch = request.batch();
+    validateHeader(batch);
+    long version = Math.max(batch.version(), validateRows(request, context.metadata()));
+    if (version != 0 && version > context.getScheduler().getWallMicros() + MAX_CLOCK_SKEW_MICROS) {
+      throw BatonException.invalid("version=%d is more than 10 minutes ahead of the server's clock=%d", version, context.getScheduler().getWallMicros());
+    }
+    return version;
+  }
+
+  private static void validateHeader(Batch batch) {
+    ProducerId.Kind kind = batch.producer().kind();
+    long minPrevious = kind == ProducerId.Kind.NAMED ? Batch.ANY_PREVIOUS : 0;
+    if (batch.sequence() < 1 || batch.previous() < minPrevious || batch.previous() >= batch.sequence()) {
+      throw BatonException.invalid("sequence=%d must be positive and follow previous=%d", batch.sequence(), batch.previous());
+    }
+    if (kind == ProducerId.Kind.LOAD) {
+      if (batch.sequence() != batch.previous() + 1 || batch.previous() > Limits.MAX_CHUNK_COUNT || batch.version() < 1) {
+        throw BatonException.invalid("a load needs consecutive chunks up to %d and a positive version: previous=%d, sequence=%d, version=%d",
+            Limits.MAX_CHUNK_COUNT, batch.previous(), batch.sequence(), batch.version());
+      }
+    } else if (batch.version() != 0 || batch.contentHash() != 0) {
+      throw BatonException.invalid("only a load sets version=%d and contentHash=%d", batch.version(), batch.contentHash());
+    }
+    if (!kind.isBulk() && batch.rows().rowCount() == 0) {
+      throw BatonException.invalid("a write of producer kind=%s needs at least one row", kind);
+    }
+    if (batch.rows().length() > Limits.MAX_REQUEST_BYTES) {
+      throw new BatonException(ErrorCode.TOO_LARGE, "the rows have %d bytes; the limit is %d".formatted(batch.rows().length(), Limits.MAX_REQUEST_BYTES));
+    }
+  }
+
+  private static long validateRows(WriteRequest request, MetadataCache metadata) {
+    Batch batch = request.batch();
+    RowCodec codec = metadata.getCodec(batch.tableId());
+    int partitionCount = metadata.getTopology().partitionCount();
+    boolean needsVersions = batch.producer().kind() == ProducerId.Kind.INBOUND;
+    byte[] data = batch.rows().data();
+    long maxVersion = 0;
+    int rowCount = 0;
+    for (RowBlock.Reader row = batch.rows().createReader(); row.advance(); rowCount++) {
+      codec.validate(data, row);
+      int partition = RowKeys.getPartition(data, row.getKeyOffset(), partitionCount);
+      if (partition != request.partition()) {
+        throw BatonException.invalid("row %d belongs to partition=%d, not %d", rowCount, partition, request.partition());
+      }
+      long version = row.getVersion(RowBlock.NO_VERSION);
+      if (needsVersions ? version < 1 : version != RowBlock.NO_VERSION) {
+        throw BatonException.invalid("row %d has version=%d; rows of inbound links, and only those, need a positive version", rowCount, version);
+      }
+      maxVersion = Math.max(maxVersion, version);
+    }
+    if (rowCount != batch.rows().rowCount()) {
+      throw BatonException.invalid("rowCount=%d, but the batch holds %d rows", batch.rows().rowCount(), rowCount);
+    }
+    return maxVersion;
+  }
+}

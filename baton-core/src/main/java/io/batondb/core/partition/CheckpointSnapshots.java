@@ -1,0 +1,85 @@
+package io.batondb.core.partition;
+
+import io.batondb.core.log.AppliedLog;
+import io.batondb.core.peer.NodeContext;
+import io.batondb.core.peer.Responder;
+import io.batondb.core.port.RowQuery;
+import io.batondb.core.port.RowStore;
+import io.batondb.protocol.BatonException;
+import io.batondb.protocol.ErrorCode;
+import io.batondb.protocol.message.CheckpointPage;
+import io.batondb.protocol.message.CheckpointRead;
+import io.batondb.protocol.schema.RowBlock;
+import io.batondb.protocol.schema.RowPage;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.zip.CRC32C;
+
+/** Keeps a replica's snapshots at its latest checkpoints, and serves the pages by which replicas are compared. */
+final class CheckpointSnapshots {
+  private static final long IDLE_TIMEOUT_MILLIS = 60_000;
+  private static final int MAX_SNAPSHOTS = 4;
+  private static final int MAX_PENDING_READS = 16;
+
+  private final NodeContext context;
+  private final AppliedLog log;
+  private final NavigableMap<Long, OpenSnapshot> snapshotsByPosition = new TreeMap<>();
+  private int pendingReadCount;
+
+  private record OpenSnapshot(RowStore.Snapshot rows, long usedAtNanos) {}
+
+  CheckpointSnapshots(NodeContext context, AppliedLog log) {
+    this.context = context;
+    this.log = log;
+  }
+
+  void openSnapshot(long position) {
+    RowStore.Snapshot rows = context.environment().rowStore().openSnapshot(log.getPartition());
+    snapshotsByPosition.put(position, new OpenSnapshot(rows, context.getNanoTime()));
+    if (snapshotsByPosition.size() > MAX_SNAPSHOTS) {
+      releaseSnapshot(snapshotsByPosition.firstKey());
+    }
+  }
+
+  void releaseIdleSnapshots() {
+    for (var entry : new TreeMap<>(snapshotsByPosition).entrySet()) {
+      if (context.getElapsedMillis(entry.getValue().usedAtNanos()) > IDLE_TIMEOUT_MILLIS) {
+        releaseSnapshot(entry.getKey());
+      }
+    }
+  }
+
+  private void releaseSnapshot(long position) {
+    OpenSnapshot snapshot = snapshotsByPosition.remove(position);
+    if (snapshot != null) {
+      snapshot.rows().release();
+    }
+  }
+
+  void handleRead(CheckpointRead request, Responder responder) {
+    RowQuery query = ReadPath.createQuery(context.metadata(), request.tableId(), request.range(), request.limit(), true);
+    OpenSnapshot snapshot = snapshotsByPosition.get(request.position());
+    if (snapshot == null) {
+      long position = log.getHead().position();
+      throw new BatonException(position < request.position() ? ErrorCode.UNAVAILABLE : ErrorCode.NOT_FOUND,
+          "server=%s has no snapshot of partition=%d at position=%d; it is at position=%d"
+              .formatted(context.self().name(), log.getPartition(), request.position(), position));
+    }
+    if (pendingReadCount >= MAX_PENDING_READS) {
+      throw new BatonException(ErrorCode.OVERLOADED, "partition=" + log.getPartition() + " has " + pendingReadCount + " checkpoint reads in progress");
+    }
+    pendingReadCount++;
+    snapshotsByPosition.put(request.position(), new OpenSnapshot(snapshot.rows(), context.getNanoTime()));
+    snapshot.rows().read(query, page -> {
+      pendingReadCount--;
+      RowBlock rows = page.rows();
+      var digest = new CRC32C();
+      digest.update(rows.data(), rows.offset(), rows.length());
+      responder.respond(new CheckpointPage(rows.rowCount(), rows.length(), digest.getValue(),
+          request.includeRows() ? page : new RowPage(RowBlock.EMPTY, page.lastKey())));
+      if (request.release() && page.lastKey() == null) {
+        releaseSnapshot(request.position());
+      }
+    });
+  }
+}

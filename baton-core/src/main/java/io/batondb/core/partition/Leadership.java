@@ -1,0 +1,76 @@
+package io.batondb.core.partition;
+
+import io.batondb.core.log.AppliedLog;
+import io.batondb.core.log.StreamTail;
+import io.batondb.core.peer.NodeContext;
+import io.batondb.core.replication.RemoteLeader;
+import io.batondb.core.replication.StreamReceiver;
+import io.batondb.core.replication.StreamSender;
+import io.batondb.core.stream.RoleEntry;
+import io.batondb.core.stream.StreamHead;
+import io.batondb.core.stream.StreamRecord;
+import io.batondb.protocol.cluster.PairStatus;
+
+/** What a replica does only while it leads, for one term: role records, replication and inbound links. */
+final class Leadership {
+  private final NodeContext context;
+  private final AppliedLog log;
+  private final StreamTail tail;
+  private final StreamSender sender;
+  private final StreamReceiver receiver;
+  private final PartitionLinks links;
+
+  Leadership(NodeContext context, RaftNode raft, AppliedLog log, RemoteLeader remote, LinkTargets linkTargets) {
+    this.context = context;
+    this.log = log;
+    tail = new StreamTail(raft, log, context);
+    sender = new StreamSender(context, log, tail, remote);
+    receiver = new StreamReceiver(context, log, tail);
+    links = new PartitionLinks(context, log, linkTargets);
+  }
+
+  StreamTail getTail() {
+    return tail;
+  }
+
+  StreamSender getSender() {
+    return sender;
+  }
+
+  StreamReceiver getReceiver() {
+    return receiver;
+  }
+
+  PartitionLinks getLinks() {
+    return links;
+  }
+
+  /**
+   * Appends the role record that the server's copy of the role record calls for. That copy may be stale, so the log
+   * guards the step: see {@link RoleEntry#allows}.
+   */
+  void reconcileRole() {
+    long epoch = context.metadata().getRoles().epoch();
+    switch (context.getRole()) {
+      case ACTIVE -> tail.appendControl(StreamRecord.Type.ACTIVATE, epoch);
+      case ACTIVE_TO_STANDBY -> tail.appendControl(StreamRecord.Type.FENCE, epoch);
+      case STANDBY -> {}
+    }
+  }
+
+  /** Lets the log be truncated up to what the other cluster and every inbound link's target have. */
+  void updateRetention() {
+    boolean paired = context.metadata().getRoles().getPeer(context.getCluster()) != null;
+    long replicatedPosition = paired ? sender.getConfirmedPosition() : log.getHead().position();
+    log.releaseUpTo(Math.min(replicatedPosition, links.getReleasedPosition()));
+  }
+
+  PairStatus.PartitionStatus getStatus() {
+    StreamHead head = log.getHead();
+    RoleEntry role = head.role();
+    boolean hasRole = role.epoch() > 0;
+    return new PairStatus.PartitionStatus(log.getPartition(), context.self().name(), tail.getTerm(), head.position(), role.epoch(),
+        hasRole ? role.cluster() : null, hasRole && role.fence(), sender.findLagMillis(), sender.findLagBytes(),
+        receiver.findError() != null ? receiver.findError() : sender.findError());
+  }
+}

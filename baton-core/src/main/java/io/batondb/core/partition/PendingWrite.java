@@ -1,0 +1,14 @@
+package io.batondb.core.partition;
+
+import io.batondb.core.peer.Responder;
+import io.batondb.protocol.Receipt;
+import io.batondb.protocol.message.Batch;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An admitted request that is answered once {@code endPosition} is applied.
+ *
+ * @param batch null for a checkpoint
+ * @param receipt null for a duplicate, which gets the original's receipt
+ */
+record PendingWrite(long endPosition, @Nullable Batch batch, @Nullable Receipt receipt, Responder responder) {}

@@ -1,0 +1,154 @@
+package io.batondb.core.partition;
+
+import io.batondb.core.log.AppliedLog;
+import io.batondb.core.metadata.MetadataCache;
+import io.batondb.core.peer.NodeContext;
+import io.batondb.core.peer.Responder;
+import io.batondb.core.port.RowQuery;
+import io.batondb.core.stream.PartitionState;
+import io.batondb.core.stream.RoleEntry;
+import io.batondb.protocol.BatonException;
+import io.batondb.protocol.ErrorCode;
+import io.batondb.protocol.Limits;
+import io.batondb.protocol.cluster.Role;
+import io.batondb.protocol.message.Consistency;
+import io.batondb.protocol.message.CursorRequest;
+import io.batondb.protocol.message.CursorResponse;
+import io.batondb.protocol.message.ReadRequest;
+import io.batondb.protocol.message.ReadResponse;
+import io.batondb.protocol.schema.RowRange;
+import java.util.ArrayDeque;
+import java.util.Deque;
+
+/** Answers one partition's reads of rows and cursors, strong or stale. */
+final class ReadPath {
+  private static final int MAX_PENDING_READS = 8192;
+
+  private final NodeContext context;
+  private final RaftNode raft;
+  private final AppliedLog log;
+  private final RoleRecordCheck roleRecordCheck;
+  private final Deque<WaitingRead> waitingReads = new ArrayDeque<>();
+  private int pendingReadCount;
+
+  /** A strong read that continues once the entry at {@code index} is applied. */
+  private record WaitingRead(long index, Read read) {}
+
+  /** An accepted read. It counts as pending until it has failed or its answer has run. */
+  private record Read(Responder responder, Runnable answer) {}
+
+  ReadPath(NodeContext context, RaftNode raft, AppliedLog log, RoleRecordCheck roleRecordCheck) {
+    this.context = context;
+    this.raft = raft;
+    this.log = log;
+    this.roleRecordCheck = roleRecordCheck;
+  }
+
+  void handleRead(ReadRequest request, Responder responder) {
+    if (request.catalogVersion() > context.metadata().getCatalog().version()) {
+      throw new BatonException(ErrorCode.UNAVAILABLE, "this server does not have catalogVersion=" + request.catalogVersion() + " yet");
+    }
+    RowQuery query = createQuery(context.metadata(), request.tableId(), request.range(), request.limit(), false);
+    startRead(request.consistency(), new Read(responder, () -> {
+      long stalenessMillis = request.consistency() == Consistency.STRONG ? 0
+          : Math.max(0, context.getScheduler().getWallMillis() - log.getHead().timeMillis());
+      context.environment().rowStore().read(log.getPartition(), query, page -> {
+        pendingReadCount--;
+        responder.respond(new ReadResponse(page, stalenessMillis));
+      });
+    }));
+  }
+
+  void handleCursorRead(CursorRequest request, Responder responder) {
+    startRead(request.consistency(), new Read(responder, () -> {
+      PartitionState state = log.getState();
+      pendingReadCount--;
+      responder.respond(new CursorResponse(state.getCursors().getSequence(request.producer(), state.getHead().timeMillis()),
+          Math.max(state.getClock(), context.getScheduler().getWallMicros())));
+    }));
+  }
+
+  /**
+   * Returns the query for a request's arguments.
+   *
+   * @throws BatonException if they are malformed
+   */
+  static RowQuery createQuery(MetadataCache metadata, int tableId, RowRange range, int limit, boolean includeTombstones) {
+    metadata.getCodec(tableId);
+    if (limit < 1 || limit > Limits.MAX_PAGE_ROWS) {
+      throw BatonException.invalid("limit=%d must be from 1 to %d", limit, Limits.MAX_PAGE_ROWS);
+    }
+    range.validate();
+    return new RowQuery(tableId, range, limit, includeTombstones);
+  }
+
+  private void startRead(Consistency consistency, Read read) {
+    if (pendingReadCount >= MAX_PENDING_READS) {
+      read.responder().fail(ErrorCode.OVERLOADED, "partition=" + log.getPartition() + " has " + pendingReadCount + " reads in progress");
+    } else if (consistency == Consistency.STALE) {
+      startStaleRead(read);
+    } else if (!context.metadata().getRoles().getOwner().equals(context.getCluster())) {
+      read.responder().failNotActive(context.getCluster());
+    } else {
+      pendingReadCount++;
+      raft.requestReadIndex(index -> awaitIndex(index, read));
+    }
+  }
+
+  private void startStaleRead(Read read) {
+    if (log.hasAppliedCurrentTerm() && log.getHead().position() > 0) {
+      pendingReadCount++;
+      read.answer().run();
+    } else {
+      read.responder().fail(ErrorCode.UNAVAILABLE, "this replica of partition=" + log.getPartition() + " has not caught up");
+    }
+  }
+
+  private void awaitIndex(long index, Read read) {
+    if (index < 0) {
+      pendingReadCount--;
+      read.responder().failNotLeader(log.getPartition(), raft.getLeaderId());
+    } else if (index > log.getAppliedIndex()) {
+      waitingReads.add(new WaitingRead(index, read));
+    } else {
+      checkRoleAndAnswer(read);
+    }
+  }
+
+  /** Continues the reads whose index has been applied. */
+  void continueReads() {
+    while (!waitingReads.isEmpty() && waitingReads.getFirst().index() <= log.getAppliedIndex()) {
+      checkRoleAndAnswer(waitingReads.removeFirst().read());
+    }
+  }
+
+  /**
+   * Answers a read whose ReadIndex is applied. Without a fence in the log, the other cluster cannot have been
+   * promoted. After a fence, only the role store can tell.
+   */
+  private void checkRoleAndAnswer(Read read) {
+    RoleEntry role = log.getHead().role();
+    boolean owned = role.cluster().equals(context.getCluster());
+    if (owned && !role.fence()) {
+      read.answer().run();
+    } else if (owned && context.getRole() == Role.ACTIVE_TO_STANDBY) {
+      roleRecordCheck.confirmFenced(role.epoch(), confirmed -> {
+        if (confirmed) {
+          read.answer().run();
+        } else {
+          refuse(read);
+        }
+      });
+    } else if (context.getRole() == Role.ACTIVE && raft.isLeader() && raft.getLastIndex() > log.getAppliedIndex()) {
+      // The uncommitted end of the log probably has the activation.
+      raft.requestReadIndex(index -> awaitIndex(index, read));
+    } else {
+      refuse(read);
+    }
+  }
+
+  private void refuse(Read read) {
+    pendingReadCount--;
+    read.responder().fail(ErrorCode.NOT_ACTIVE, "partition=" + log.getPartition() + " is not active in cluster=" + context.getCluster());
+  }
+}

@@ -1,0 +1,304 @@
+package io.batondb.core.partition;
+
+import io.batondb.core.log.AppliedLog;
+import io.batondb.core.peer.NodeContext;
+import io.batondb.core.peer.PeerMessage;
+import io.batondb.core.peer.Responder;
+import io.batondb.core.replication.RemoteLeader;
+import io.batondb.core.stream.RoleEntry;
+import io.batondb.protocol.cluster.PairStatus;
+import io.batondb.protocol.cluster.RoleChange;
+import io.batondb.protocol.message.CheckpointRead;
+import io.batondb.protocol.message.CheckpointRequest;
+import io.batondb.protocol.message.CursorRequest;
+import io.batondb.protocol.message.PartitionRequest;
+import io.batondb.protocol.message.ReadRequest;
+import io.batondb.protocol.message.WriteRequest;
+import io.batondb.protocol.runtime.Lane;
+import java.util.List;
+import java.util.Map;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** One server's replica of one partition. It connects the Raft group to the write path, the read path and replication. */
+public final class Replica {
+  private final int partition;
+  private final NodeContext context;
+  private final Host host;
+  private final RaftNode raft;
+  private final AppliedLog log;
+  private final WritePath writePath;
+  private final ReadPath readPath;
+  private final CheckpointSnapshots snapshots;
+  private final RemoteLeader remoteLeader;
+  private @Nullable Leadership leadership;
+  private boolean flushRequested;
+  private long announcedTerm;
+  private long drainedEpoch;
+
+  /** The server-wide services that a replica uses. */
+  public interface Host {
+    /** Asks for {@link Replica#flush} at the end of this event loop iteration. */
+    void requestFlush(Replica replica);
+
+    /** Asks for {@link Replica#shipRecords} after the ship interval. */
+    void requestShipping();
+
+    void onElected(int partition, long term);
+
+    /** Called when a leader of the Standby has applied the fence of {@code epoch}, and again while it may matter. */
+    void onDrained(long epoch, RoleChange.Watermark watermark);
+
+    RoleRecordCheck getRoleRecordCheck();
+
+    LinkTargets getLinkTargets();
+  }
+
+  public Replica(int partition, NodeContext context, Host host) {
+    this.partition = partition;
+    this.context = context;
+    this.host = host;
+    var callbacks = new Callbacks();
+    var membership = new Membership(getReplicaIds().stream().map(Integer::longValue).toList(), List.of());
+    raft = new RaftNode(partition, context.self().id(), membership, context.settings().raft(), context.environment().logStore(), callbacks);
+    log = new AppliedLog(partition, raft, context, callbacks);
+    writePath = new WritePath(context, raft, log);
+    readPath = new ReadPath(context, raft, log, host.getRoleRecordCheck());
+    snapshots = new CheckpointSnapshots(context, log);
+    remoteLeader = new RemoteLeader(context);
+  }
+
+  private List<Integer> getReplicaIds() {
+    return context.metadata().getTopology().getReplicas(context.getCluster(), partition);
+  }
+
+  /** Starts an election at once if this is the preferred leader. */
+  public void start() {
+    if (getReplicaIds().getFirst() == context.self().id()) {
+      raft.campaign();
+    }
+    requestFlush();
+  }
+
+  public void handleRequest(PartitionRequest request, Responder responder) {
+    updateLeadership();
+    switch (request) {
+      case WriteRequest write -> writePath.handleWrite(write, responder, context.getNanoTime());
+      case CheckpointRequest checkpoint -> writePath.handleCheckpoint(checkpoint, responder);
+      case ReadRequest read -> readPath.handleRead(read, responder);
+      case CursorRequest cursor -> readPath.handleCursorRead(cursor, responder);
+      case CheckpointRead read -> snapshots.handleRead(read, responder);
+    }
+    requestFlush();
+  }
+
+  public void receiveRaft(int serverId, RaftMessage message) {
+    raft.receive(serverId, message);
+  }
+
+  public void receivePush(int serverId, PeerMessage.StreamPush push) {
+    if (leadership != null) {
+      leadership.getReceiver().receivePush(serverId, push);
+    }
+  }
+
+  public void receiveProgress(int serverId, PeerMessage.StreamProgress progress) {
+    if (remoteLeader.recordProgress(serverId, progress) && leadership != null) {
+      leadership.getSender().onProgress(progress);
+      requestShipping(leadership);
+    }
+  }
+
+  public void reportUnreachable(int serverId) {
+    if (getReplicaIds().contains(serverId)) {
+      raft.reportUnreachable(serverId);
+    }
+  }
+
+  /** Reacts to a new role record or catalog. */
+  public void onViewChanged() {
+    updateLeadership();
+    if (leadership != null) {
+      leadership.reconcileRole();
+    }
+    writePath.retryHeldWrites();
+    requestFlush();
+  }
+
+  private void requestFlush() {
+    if (!flushRequested) {
+      flushRequested = true;
+      host.requestFlush(this);
+    }
+  }
+
+  /** Proposes this iteration's writes, lets Raft write and send, and applies what has been committed. */
+  public void flush() {
+    flushRequested = false;
+    updateLeadership();
+    if (leadership != null) {
+      leadership.getTail().seal();
+    }
+    raft.flush();
+    log.applyCommitted();
+    writePath.acknowledgeApplied();
+  }
+
+  private void updateLeadership() {
+    if (leadership != null && !leadership.getTail().isCurrent()) {
+      leadership.getLinks().close();
+      leadership = null;
+      writePath.setTail(null);
+      writePath.retryHeldWrites();
+    }
+    if (raft.isLeader() && announcedTerm != raft.getTerm()) {
+      announcedTerm = raft.getTerm();
+      host.onElected(partition, announcedTerm);
+    }
+    if (leadership == null && raft.isLeader() && log.hasAppliedCurrentTerm()) {
+      leadership = new Leadership(context, raft, log, remoteLeader, host.getLinkTargets());
+      writePath.setTail(leadership.getTail());
+      leadership.getReceiver().announceProgress();
+      onViewChanged();
+    }
+  }
+
+  private void onApplied() {
+    updateLeadership();
+    writePath.acknowledgeApplied();
+    readPath.continueReads();
+    if (leadership != null) {
+      leadership.getReceiver().onApplied();
+      leadership.getSender().onApplied();
+      requestShipping(leadership);
+      if (log.getHead().role().epoch() > drainedEpoch) {
+        reportDrain();
+      }
+    }
+  }
+
+  /** The drain criterion: this cluster has committed and applied the other cluster's fence. */
+  private void reportDrain() {
+    RoleEntry role = log.getHead().role();
+    if (role.fence() && role.epoch() >= context.metadata().getRoles().epoch() && !role.cluster().equals(context.getCluster())) {
+      drainedEpoch = role.epoch();
+      host.onDrained(role.epoch(), new RoleChange.Watermark(partition, role.position()));
+    }
+  }
+
+  private void requestShipping(Leadership current) {
+    if (current.getSender().hasUnsentRecords()) {
+      host.requestShipping();
+    }
+  }
+
+  public void shipRecords() {
+    if (leadership != null) {
+      leadership.getSender().shipRecords();
+      requestShipping(leadership);
+    }
+  }
+
+  /** Runs every 50 ms. */
+  public void tick() {
+    raft.tick();
+    onViewChanged();
+    if (leadership != null) {
+      leadership.getLinks().forwardRows();
+    }
+  }
+
+  /** Runs every 200 ms. {@code cacheBytes} is this replica's share of the memory for log entries. */
+  public void runMaintenance(long cacheBytes) {
+    updateLeadership();
+    if (leadership != null) {
+      leadership.getReceiver().announceProgress();
+      leadership.getSender().probeIfIdle();
+      leadership.updateRetention();
+      reportDrain();
+    }
+    log.releaseMemoryAndDisk(cacheBytes);
+    snapshots.releaseIdleSnapshots();
+  }
+
+  /** Runs every second, for all replicas of a server together, so that their heartbeat records share one fsync. */
+  public void appendHeartbeat() {
+    writePath.appendHeartbeat();
+  }
+
+  /** Passes the leadership to the preferred replica, or to any other one if {@code stopping}. */
+  public void balanceLeadership(boolean stopping) {
+    if (leadership == null || !leadership.getTail().canAppend()) {
+      return;
+    }
+    for (int serverId : stopping ? getReplicaIds() : getReplicaIds().subList(0, 1)) {
+      if (serverId != context.self().id() && context.peers().acceptsLeadership(serverId) && raft.isCaughtUp(serverId)) {
+        leadership.getTail().seal();
+        raft.transferLeadership(serverId);
+        return;
+      }
+    }
+  }
+
+  /** See {@link AppliedLog#prepareSave}. */
+  public Runnable prepareSave(Map<Integer, byte[]> states) {
+    return log.prepareSave(states);
+  }
+
+  public int getPartition() {
+    return partition;
+  }
+
+  public boolean isLeader() {
+    return raft.isLeader();
+  }
+
+  public long getTerm() {
+    return raft.getTerm();
+  }
+
+  /** Returns whether the replica follows a leader, and has applied nearly everything that it knows to be committed. */
+  public boolean isCaughtUp() {
+    return raft.getLeaderId() != 0 && log.hasAppliedCurrentTerm() && raft.getCommitIndex() - log.getAppliedIndex() < 1000;
+  }
+
+  /** Adds the status of the partition and its inbound links if this replica leads and has a quorum. */
+  public void collectStatus(List<PairStatus.PartitionStatus> partitions, List<PairStatus.LinkStatus> links) {
+    if (leadership != null && leadership.getTail().isCurrent() && raft.hasRecentQuorum()) {
+      partitions.add(leadership.getStatus());
+      links.addAll(leadership.getLinks().getStatuses());
+    }
+  }
+
+  private final class Callbacks implements RaftHost, AppliedLog.Listener {
+    @Override
+    public long getNanoTime() {
+      return context.getNanoTime();
+    }
+
+    @Override
+    public RandomGenerator getRandom() {
+      return context.getScheduler().getRandom();
+    }
+
+    @Override
+    public void sendMessage(long toMemberId, RaftMessage message) {
+      context.peers().send(Math.toIntExact(toMemberId), Lane.RAFT, new PeerMessage.RaftEnvelope(partition, message));
+    }
+
+    @Override
+    public void requestFlush() {
+      Replica.this.requestFlush();
+    }
+
+    @Override
+    public void onCheckpoint(long position) {
+      snapshots.openSnapshot(position);
+    }
+
+    @Override
+    public void onApplied() {
+      Replica.this.onApplied();
+    }
+  }
+}

@@ -1,0 +1,131 @@
+package io.batondb.core.peer;
+
+import io.batondb.core.port.NodeEnvironment;
+import io.batondb.protocol.cluster.ServerInfo;
+import io.batondb.protocol.message.Message;
+import io.batondb.protocol.runtime.Connection;
+import io.batondb.protocol.runtime.ConnectionListener;
+import io.batondb.protocol.runtime.Lane;
+import io.batondb.protocol.runtime.Scheduler;
+import io.batondb.protocol.runtime.Transport;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Another server of the pair: this server's outgoing connections to it, and what its last heartbeat said. */
+final class Peer {
+  private static final long LIVENESS_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final long RECONNECT_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  /** After a network outage, a new connection recovers sooner than one whose retransmission timer has backed off. */
+  private static final long SILENCE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
+
+  private final ServerInfo server;
+  private final Scheduler scheduler;
+  private final List<Channel> channels;
+  private PeerMessage.@Nullable Heartbeat heartbeat;
+  private long heardAtNanos;
+  private long resetAtNanos;
+  private long roundTripNanos;
+
+  /** {@code onDisconnect} runs when Raft messages to the server may have been lost. */
+  Peer(ServerInfo server, PeerMessage.Hello hello, NodeEnvironment environment, Runnable onDisconnect) {
+    this.server = server;
+    scheduler = environment.scheduler();
+    resetAtNanos = scheduler.getNanoTime();
+    channels = Stream.of(Lane.values())
+        .map(lane -> new Channel(lane, hello, environment.transport(), lane == Lane.RAFT ? onDisconnect : () -> {})).toList();
+  }
+
+  ServerInfo getServer() {
+    return server;
+  }
+
+  void send(Lane lane, Message message) {
+    Connection connection = channels.get(lane.ordinal()).getConnection();
+    if (connection != null) {
+      connection.send(message);
+    }
+  }
+
+  boolean isWritable(Lane lane) {
+    Connection connection = channels.get(lane.ordinal()).getConnection();
+    return connection != null && connection.isWritable();
+  }
+
+  void recordHeartbeat(PeerMessage.Heartbeat received) {
+    heartbeat = received;
+    heardAtNanos = scheduler.getNanoTime();
+    long sampleNanos = heardAtNanos - received.echoNanos();
+    if (received.echoNanos() != 0 && sampleNanos >= 0) {
+      // Follows a decrease at once and an increase slowly, so that queueing does not count as distance.
+      roundTripNanos = roundTripNanos == 0 ? sampleNanos : Math.min(sampleNanos, roundTripNanos + roundTripNanos / 16 + 1);
+    }
+  }
+
+  /** Returns the last heartbeat, or null if the server has been silent for too long. */
+  PeerMessage.@Nullable Heartbeat findRecentHeartbeat() {
+    return scheduler.getNanoTime() - heardAtNanos < LIVENESS_TIMEOUT_NANOS ? heartbeat : null;
+  }
+
+  long getEchoNanos() {
+    return heartbeat == null ? 0 : heartbeat.sentAtNanos() + scheduler.getNanoTime() - heardAtNanos;
+  }
+
+  long getRoundTripNanos() {
+    return roundTripNanos;
+  }
+
+  void resetIfSilent() {
+    long nowNanos = scheduler.getNanoTime();
+    if (nowNanos - Math.max(heardAtNanos, resetAtNanos) > SILENCE_TIMEOUT_NANOS) {
+      resetAtNanos = nowNanos;
+      channels.forEach(Channel::close);
+    }
+  }
+
+  /** The connection of one lane. It carries messages in one direction only. */
+  private final class Channel implements ConnectionListener {
+    private final Lane lane;
+    private final PeerMessage.Hello hello;
+    private final Transport transport;
+    private final Runnable onDisconnect;
+    private @Nullable Connection connection;
+    private long retryAtNanos;
+
+    Channel(Lane lane, PeerMessage.Hello hello, Transport transport, Runnable onDisconnect) {
+      this.lane = lane;
+      this.hello = hello;
+      this.transport = transport;
+      this.onDisconnect = onDisconnect;
+    }
+
+    /** Returns the connection, opening one if needed, or null between attempts. */
+    @Nullable Connection getConnection() {
+      if (connection == null && scheduler.getNanoTime() >= retryAtNanos) {
+        retryAtNanos = scheduler.getNanoTime() + RECONNECT_DELAY_NANOS;
+        connection = transport.connect(server.address(), lane, this);
+        connection.send(hello);
+      }
+      return connection;
+    }
+
+    void close() {
+      if (connection != null) {
+        connection.close();
+      }
+    }
+
+    @Override
+    public void onMessage(Connection source, Message message) {
+      // The only message in this direction is a refusal of the hello, which the peer logs.
+    }
+
+    @Override
+    public void onClose(Connection closed) {
+      connection = null;
+      onDisconnect.run();
+    }
+  }
+}

@@ -1,0 +1,43 @@
+package io.batondb.core.peer;
+
+import io.batondb.core.metadata.MetadataCache;
+import io.batondb.protocol.BatonException;
+import io.batondb.protocol.ErrorCode;
+import io.batondb.protocol.cluster.PairView;
+import io.batondb.protocol.cluster.RoleRecord;
+import io.batondb.protocol.message.Envelope;
+import io.batondb.protocol.message.Failure;
+import io.batondb.protocol.message.Message;
+import io.batondb.protocol.runtime.Connection;
+
+/** Sends the one response to a request. */
+public record Responder(Connection connection, long requestId, MetadataCache metadata) {
+  public void respond(Message response) {
+    connection.send(new Envelope(requestId, response));
+  }
+
+  public void fail(ErrorCode code, String message) {
+    fail(code, message, 0);
+  }
+
+  /** Fails with a {@link Failure#detail()}. */
+  public void fail(ErrorCode code, String message, long detail) {
+    PairView view = metadata.findView();
+    respond(new Failure(code, message, view == null ? 0 : view.roles().epoch(), detail));
+  }
+
+  public void fail(BatonException exception) {
+    fail(exception.getCode(), exception.getMessage());
+  }
+
+  /** Fails with NOT_ACTIVE, naming the role of {@code cluster}. */
+  public void failNotActive(String cluster) {
+    RoleRecord roles = metadata.getRoles();
+    fail(ErrorCode.NOT_ACTIVE, "cluster=" + cluster + " is " + roles.getRole(cluster) + " at epoch=" + roles.epoch());
+  }
+
+  /** Fails with NOT_LEADER. {@code leaderId} is 0 if the leader is unknown. */
+  public void failNotLeader(int partition, long leaderId) {
+    fail(ErrorCode.NOT_LEADER, "this server does not lead partition=" + partition, leaderId);
+  }
+}

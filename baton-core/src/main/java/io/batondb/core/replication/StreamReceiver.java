@@ -1,0 +1,81 @@
+package io.batondb.core.replication;
+
+import io.batondb.core.log.AppliedLog;
+import io.batondb.core.log.StreamTail;
+import io.batondb.core.peer.NodeContext;
+import io.batondb.core.peer.PeerMessage;
+import io.batondb.core.stream.StreamHead;
+import io.batondb.core.stream.StreamRecord;
+import io.batondb.protocol.runtime.Lane;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Appends the other cluster's committed records to a leader's log if they continue its stream, and reports how far it
+ * has come. It never overwrites: a record that does not fit stops replication.
+ */
+public final class StreamReceiver {
+  private static final Logger LOGGER = LoggerFactory.getLogger(StreamReceiver.class);
+
+  private final NodeContext context;
+  private final AppliedLog log;
+  private final StreamTail tail;
+  private int sourceServerId;
+  private long reportedPosition;
+  private long rejectedSession;
+  private @Nullable String error;
+
+  public StreamReceiver(NodeContext context, AppliedLog log, StreamTail tail) {
+    this.context = context;
+    this.log = log;
+    this.tail = tail;
+  }
+
+  public void receivePush(int fromServerId, PeerMessage.StreamPush push) {
+    if (!tail.canAppend()) {
+      return;
+    }
+    sourceServerId = fromServerId;
+    if (push.previousPosition() > tail.getPosition()) {
+      rejectedSession = push.session();
+      sendProgress(fromServerId);
+      return;
+    }
+    List<StreamRecord> records = StreamRecord.parseAll(push.records());
+    records.removeIf(record -> record.getEndPosition() <= tail.getPosition());
+    if (!records.isEmpty() && !tail.appendReceived(records) && error == null) {
+      error = "the other cluster's record after position=%d does not continue this stream at position=%d"
+          .formatted(records.getFirst().getPreviousPosition(), tail.getPosition());
+      LOGGER.error("replication of partition={} has stopped: {}", log.getPartition(), error);
+    }
+  }
+
+  /** Confirms newly applied records to their sender. */
+  public void onApplied() {
+    if (reportedPosition < tail.getReceivedPosition()) {
+      reportedPosition = log.getHead().position();
+      sendProgress(sourceServerId);
+    }
+  }
+
+  /** Tells every replica in the other cluster, since any of them may be its next leader. */
+  public void announceProgress() {
+    String otherCluster = context.metadata().getRoles().getPeer(context.getCluster());
+    if (otherCluster != null) {
+      context.metadata().getTopology().getReplicas(otherCluster, log.getPartition()).forEach(this::sendProgress);
+    }
+  }
+
+  private void sendProgress(int serverId) {
+    StreamHead head = log.getHead();
+    context.peers().send(serverId, Lane.CONTROL, new PeerMessage.StreamProgress(log.getPartition(), tail.getTerm(), tail.getPosition(),
+        head.position(), head.byteCount(), head.timeMillis(), rejectedSession));
+  }
+
+  /** Returns why replication has stopped, or null. */
+  public @Nullable String findError() {
+    return error;
+  }
+}

@@ -1,0 +1,164 @@
+package io.batondb.core.replication;
+
+import io.batondb.core.log.AppliedLog;
+import io.batondb.core.log.StreamReader;
+import io.batondb.core.log.StreamTail;
+import io.batondb.core.peer.NodeContext;
+import io.batondb.core.peer.PeerMessage;
+import io.batondb.core.stream.StreamRecord;
+import io.batondb.protocol.runtime.Lane;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends a leader's applied stream records to the partition's leader in the other cluster, while the last role record
+ * in the stream names this cluster.
+ *
+ * <p>Nothing is resent on a timer, because a slow link would then be filled with copies. The receiver rejects a push
+ * that leaves a gap, and an idle sender probes for one.
+ */
+public final class StreamSender {
+  private static final long PROBE_INTERVAL_MILLIS = 200;
+  private static final byte[] NO_RECORDS = {};
+
+  private final NodeContext context;
+  private final AppliedLog log;
+  private final StreamTail tail;
+  private final RemoteLeader remote;
+  private final Deque<Push> unconfirmedPushes = new ArrayDeque<>();
+  private long unconfirmedBytes;
+  private @Nullable StreamReader reader;
+  private long session;
+  private long remoteTerm;
+  private long sentAtNanos;
+  private long shippedRolePosition;
+  private long appliedPosition;
+
+  /** About the time of the first record that has not been sent. */
+  private long unsentTimeMillis;
+
+  private record Push(long endPosition, int byteCount, long firstTimeMillis) {}
+
+  public StreamSender(NodeContext context, AppliedLog log, StreamTail tail, RemoteLeader remote) {
+    this.context = context;
+    this.log = log;
+    this.tail = tail;
+    this.remote = remote;
+  }
+
+  private boolean isSource() {
+    return log.getHead().role().cluster().equals(context.getCluster());
+  }
+
+  /** Returns the position up to which the other cluster is known to have committed the stream. */
+  public long getConfirmedPosition() {
+    PeerMessage.StreamProgress progress = remote.findProgress();
+    return Math.max(progress == null ? 0 : progress.appliedPosition(), tail.getReceivedPosition());
+  }
+
+  /** Returns whether records are waiting that a later {@link #shipRecords} could send. */
+  public boolean hasUnsentRecords() {
+    return isSource() && reader != null && reader.canRead() && unconfirmedBytes < context.settings().streamWindowBytes();
+  }
+
+  /** Reacts to newly applied records. A role record is shipped at once, since a switchover waits for it. */
+  public void onApplied() {
+    if (reader == null) {
+      restart();
+    } else if (reader.getPosition() == appliedPosition) {
+      unsentTimeMillis = log.getHead().timeMillis();
+    }
+    appliedPosition = log.getHead().position();
+    if (log.getHead().role().position() > shippedRolePosition) {
+      shippedRolePosition = log.getHead().role().position();
+      shipRecords();
+    }
+  }
+
+  /** Reacts to the progress that {@link RemoteLeader} has just recorded. */
+  public void onProgress(PeerMessage.StreamProgress progress) {
+    if (reader == null || reader.isTruncated() || progress.term() != remoteTerm || progress.rejectedSession() == session
+        || progress.tailPosition() > reader.getPosition()) {
+      restart();
+    }
+    while (!unconfirmedPushes.isEmpty() && unconfirmedPushes.getFirst().endPosition() <= progress.appliedPosition()) {
+      unconfirmedBytes -= unconfirmedPushes.removeFirst().byteCount();
+    }
+  }
+
+  private void restart() {
+    PeerMessage.StreamProgress progress = remote.findProgress();
+    reader = null;
+    unconfirmedPushes.clear();
+    unconfirmedBytes = 0;
+    if (progress != null && isSource()) {
+      session = context.getScheduler().getRandom().nextLong(1, Long.MAX_VALUE);
+      remoteTerm = progress.term();
+      unsentTimeMillis = progress.appliedTimeMillis();
+      reader = log.openReader(Math.max(progress.tailPosition(), tail.getReceivedPosition()));
+    }
+  }
+
+  /** Sends what the window and the connection allow. */
+  public void shipRecords() {
+    while (tail.isCurrent() && reader != null && hasUnsentRecords() && context.peers().isWritable(remote.getServerId(), Lane.STREAM)) {
+      long readSession = session;
+      reader.read(context.settings().maxPushBytes(), records -> {
+        if (readSession == session && !records.isEmpty() && tail.isCurrent()) {
+          pushRecords(records);
+        }
+      });
+    }
+  }
+
+  private void pushRecords(List<StreamRecord> records) {
+    byte[] data = StreamRecord.concatenate(records);
+    unconfirmedPushes.add(new Push(records.getLast().getEndPosition(), data.length, records.getFirst().getTimeMillis()));
+    unconfirmedBytes += data.length;
+    unsentTimeMillis = records.getLast().getTimeMillis();
+    sendPush(records.getFirst().getPreviousPosition(), data);
+  }
+
+  /** Asks the receiver whether it has everything that was sent, if nothing else has asked lately. */
+  public void probeIfIdle() {
+    if (reader != null && getConfirmedPosition() < reader.getPosition() && context.getElapsedMillis(sentAtNanos) >= PROBE_INTERVAL_MILLIS
+        && context.peers().isWritable(remote.getServerId(), Lane.STREAM)) {
+      sendPush(reader.getPosition(), NO_RECORDS);
+    }
+  }
+
+  private void sendPush(long previousPosition, byte[] records) {
+    sentAtNanos = context.getNanoTime();
+    context.peers().send(remote.getServerId(), Lane.STREAM, new PeerMessage.StreamPush(log.getPartition(), session, previousPosition, records));
+  }
+
+  /**
+   * Returns the age of the oldest record that the other cluster has not confirmed, or null if it is unknown. It is an
+   * estimate: it may choose the moment of a fence, but never proves a drain.
+   */
+  public @Nullable Long findLagMillis() {
+    if (reader == null || !isSource() || remote.isSilent()) {
+      return null;
+    }
+    if (getConfirmedPosition() >= log.getHead().position()) {
+      return 0L;
+    }
+    long oldestMillis = unconfirmedPushes.isEmpty() ? unsentTimeMillis : unconfirmedPushes.getFirst().firstTimeMillis();
+    return Math.max(1, context.getScheduler().getWallMillis() - oldestMillis);
+  }
+
+  /** Returns the stream bytes that the other cluster has not confirmed, or null if it is unknown. */
+  public @Nullable Long findLagBytes() {
+    PeerMessage.StreamProgress progress = remote.findProgress();
+    return progress == null || !isSource() ? null : Math.max(0, log.getHead().byteCount() - progress.appliedByteCount());
+  }
+
+  /** Returns why nothing can be sent, or null. */
+  public @Nullable String findError() {
+    PeerMessage.StreamProgress progress = remote.findProgress();
+    return progress != null && reader == null && isSource()
+        ? "the other cluster is at position=" + progress.tailPosition() + ", which is no longer in the log" : null;
+  }
+}

@@ -1,0 +1,25 @@
+package io.batondb.core.stream;
+
+/**
+ * An {@code Activate} or {@code Fence} record of a stream: the partition's own role.
+ *
+ * @param cluster the cluster that {@code epoch} names
+ */
+public record RoleEntry(long position, long epoch, String cluster, boolean fence) {
+  /** The role of an empty stream. No cluster owns it, and any epoch may follow. */
+  public static final RoleEntry NONE = new RoleEntry(0, 0, "", true);
+
+  /** Returns whether rows of {@code writeEpoch} may follow. */
+  public boolean isOpen(long writeEpoch) {
+    return !fence && epoch == writeEpoch;
+  }
+
+  /** Returns whether a record of {@code type} and {@code recordEpoch} may follow. */
+  public boolean allows(StreamRecord.Type type, long recordEpoch) {
+    return switch (type) {
+      case ACTIVATE -> recordEpoch > epoch;
+      case FENCE -> recordEpoch > epoch || isOpen(recordEpoch);
+      case ROWS, CHECKPOINT, HEARTBEAT -> isOpen(recordEpoch);
+    };
+  }
+}

@@ -1,0 +1,168 @@
+package io.batondb.core.stream;
+
+import java.util.function.ObjLongConsumer;
+import io.batondb.protocol.message.Batch;
+import io.batondb.protocol.schema.RowKeys;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.zip.CRC32C;
+
+/**
+ * A view of one encoded stream record. {@code docs/formats/stream.md} describes the encoding.
+ *
+ * <p>Each record names the position and checksum that it follows, so the records form a hash chain.
+ */
+public final class StreamRecord {
+  /** The ordinal is stored on disk, so constants are only ever appended. */
+  public enum Type {
+    /** Batches of rows from any write path. */
+    ROWS,
+    /** Opens the stream for one cluster's writes in a new epoch. */
+    ACTIVATE,
+    /** Closes the stream for an epoch. Its position is the watermark of a switchover. */
+    FENCE,
+    /** Marks a position at which replicas are compared. */
+    CHECKPOINT,
+    /** Advances the time of an idle stream, so that lag and staleness can be measured. */
+    HEARTBEAT
+  }
+
+  private static final Type[] TYPES = Type.values();
+  private static final int LENGTH_OFFSET = 1;
+  private static final int EPOCH_OFFSET = 5;
+  private static final int TIME_OFFSET = 13;
+  private static final int PREVIOUS_POSITION_OFFSET = 21;
+  private static final int PREVIOUS_CHECKSUM_OFFSET = 29;
+  private static final int POSITION_COUNT_OFFSET = 37;
+  private static final int HEADER_BYTES = 41;
+
+  private final ByteBuffer buffer;
+  private final int offset;
+
+  private StreamRecord(ByteBuffer buffer, int offset) {
+    this.buffer = buffer;
+    this.offset = offset;
+  }
+
+  /** Returns a {@link Type#ROWS} record that follows {@code head}. */
+  public static StreamRecord encodeRows(StreamHead head, long epoch, long timeMillis, List<Batch> batches) {
+    int bodyBytes = 0;
+    int positionCount = 0;
+    for (Batch batch : batches) {
+      bodyBytes += batch.getEncodedSize();
+      positionCount += batch.getPositionCount();
+    }
+    ByteBuffer buffer = encodeHeader(Type.ROWS, head, epoch, timeMillis, positionCount, bodyBytes);
+    ByteBuf body = Unpooled.wrappedBuffer(buffer.array()).writerIndex(HEADER_BYTES);
+    batches.forEach(batch -> batch.writeTo(body));
+    return new StreamRecord(buffer, 0);
+  }
+
+  /** Returns a control record of {@code cluster} that follows {@code head}. */
+  public static StreamRecord encodeControl(Type type, StreamHead head, long epoch, long timeMillis, String cluster) {
+    byte[] body = cluster.getBytes(StandardCharsets.UTF_8);
+    return new StreamRecord(encodeHeader(type, head, epoch, timeMillis, 1, body.length).put(body), 0);
+  }
+
+  private static ByteBuffer encodeHeader(Type type, StreamHead head, long epoch, long timeMillis, int positionCount, int bodyBytes) {
+    return ByteBuffer.allocate(HEADER_BYTES + bodyBytes).put((byte) type.ordinal()).putInt(HEADER_BYTES + bodyBytes)
+        .putLong(epoch).putLong(timeMillis).putLong(head.position()).putLong(head.checksum()).putInt(positionCount);
+  }
+
+  /**
+   * Splits concatenated records. They refer to {@code data}, which must not change afterwards.
+   *
+   * @throws IllegalArgumentException if a header is malformed
+   */
+  public static List<StreamRecord> parseAll(byte[] data) {
+    var buffer = ByteBuffer.wrap(data);
+    var records = new ArrayList<StreamRecord>();
+    for (int offset = 0; offset < data.length; offset += records.getLast().getLength()) {
+      var record = new StreamRecord(buffer, offset);
+      int remaining = data.length - offset;
+      if (remaining < HEADER_BYTES || Byte.toUnsignedInt(data[offset]) >= TYPES.length || record.getLength() < HEADER_BYTES
+          || record.getLength() > remaining || record.getEndPosition() <= record.getPreviousPosition()) {
+        throw new IllegalArgumentException("malformed stream record at offset=%d of length=%d".formatted(offset, data.length));
+      }
+      records.add(record);
+    }
+    return records;
+  }
+
+  /** Returns the concatenated encodings of {@code records}, without a copy if they are all of one array. */
+  public static byte[] concatenate(List<StreamRecord> records) {
+    int length = 0;
+    for (StreamRecord record : records) {
+      length += record.getLength();
+    }
+    byte[] firstArray = records.getFirst().buffer.array();
+    if (length == firstArray.length && records.getFirst().offset == 0
+        && records.getLast().offset + records.getLast().getLength() == length
+        && records.getLast().buffer.array() == firstArray) {
+      return firstArray;
+    }
+    var result = ByteBuffer.allocate(length);
+    records.forEach(record -> result.put(record.buffer.array(), record.offset, record.getLength()));
+    return result.array();
+  }
+
+  public Type getType() {
+    return TYPES[buffer.get(offset)];
+  }
+
+  public int getLength() {
+    return buffer.getInt(offset + LENGTH_OFFSET);
+  }
+
+  public long getEpoch() {
+    return buffer.getLong(offset + EPOCH_OFFSET);
+  }
+
+  /** Returns the appending leader's wall clock. It never decreases along a stream. */
+  public long getTimeMillis() {
+    return buffer.getLong(offset + TIME_OFFSET);
+  }
+
+  public long getPreviousPosition() {
+    return buffer.getLong(offset + PREVIOUS_POSITION_OFFSET);
+  }
+
+  public long getPreviousChecksum() {
+    return buffer.getLong(offset + PREVIOUS_CHECKSUM_OFFSET);
+  }
+
+  /** Returns the last position that this record takes. */
+  public long getEndPosition() {
+    return getPreviousPosition() + buffer.getInt(offset + POSITION_COUNT_OFFSET);
+  }
+
+  /** Returns the running checksum of the stream up to and including this record. */
+  public long computeChecksum() {
+    var crc = new CRC32C();
+    crc.update(buffer.array(), offset, getLength());
+    return RowKeys.mixBits(getPreviousChecksum() + crc.getValue());
+  }
+
+  /** Returns the cluster that appended this control record. */
+  public String getCluster() {
+    return new String(buffer.array(), offset + HEADER_BYTES, getLength() - HEADER_BYTES, StandardCharsets.UTF_8);
+  }
+
+  /** Passes each batch of a {@link Type#ROWS} record, with its first position, to {@code visitor}. */
+  public void forEachBatch(ObjLongConsumer<Batch> visitor) {
+    if (getType() != Type.ROWS) {
+      return;
+    }
+    ByteBuf body = Unpooled.wrappedBuffer(buffer.array()).setIndex(offset + HEADER_BYTES, offset + getLength());
+    long position = getPreviousPosition() + 1;
+    while (body.isReadable()) {
+      Batch batch = Batch.readFrom(body, true);
+      visitor.accept(batch, position);
+      position += batch.getPositionCount();
+    }
+  }
+}
