@@ -1,0 +1,152 @@
+package io.batondb.core;
+
+import io.batondb.protocol.BatonException;
+import io.batondb.protocol.runtime.Connection;
+import io.batondb.protocol.runtime.ConnectionListener;
+import java.util.function.Consumer;
+import io.batondb.protocol.Diagnostics;
+import io.batondb.protocol.message.Envelope;
+import io.batondb.protocol.ErrorCode;
+import io.batondb.protocol.message.Failure;
+import java.util.HashMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import java.util.Map;
+import io.batondb.protocol.message.Message;
+import io.batondb.core.metadata.MetadataCache;
+import io.batondb.core.port.NodeEnvironment;
+import org.jspecify.annotations.Nullable;
+import io.batondb.protocol.cluster.PairView;
+import io.batondb.core.peer.PeerMessage;
+import io.batondb.protocol.message.Ping;
+import io.batondb.core.peer.Responder;
+import io.batondb.protocol.cluster.ServerInfo;
+import io.batondb.protocol.message.Subscribe;
+
+/**
+ * The state machine of one storage server, without I/O. Every call is made on the scheduler's thread. An exception that
+ * escapes a call is a violated invariant, and the process must halt.
+ */
+public final class Node implements ConnectionListener {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Node.class);
+
+  private final String serverName;
+  private final NodeSettings settings;
+  private final NodeEnvironment environment;
+  private final MetadataCache metadata = new MetadataCache();
+  private final Subscriptions subscriptions = new Subscriptions();
+  private final Map<Connection, Integer> peerIdsByConnection = new HashMap<>();
+  private @Nullable RunningNode running;
+
+  public Node(String serverName, NodeSettings settings, NodeEnvironment environment) {
+    this.serverName = serverName;
+    this.settings = settings;
+    this.environment = environment;
+  }
+
+  /** Passes each new view to {@code listener}. If added before {@link #start}, it runs before the stores are first used. */
+  public void addViewListener(Consumer<PairView> listener) {
+    metadata.addListener(listener);
+  }
+
+  /** Reads the role store, and starts the replicas once it has answered. */
+  public void start() {
+    metadata.addListener(this::onViewChanged);
+    metadata.watch(environment.roleStore());
+  }
+
+  private void onViewChanged(PairView view) {
+    if (running == null) {
+      ServerInfo self = view.topology().servers().stream().filter(server -> server.name().equals(serverName)).findFirst()
+          .orElseThrow(() -> BatonException.invalid("name=%s is not a server of pair=%s", serverName, view.roles().pairName()));
+      running = new RunningNode(self, settings, environment, metadata, subscriptions);
+      running.start();
+      running.answerSubscriptions();
+    }
+    running.onViewChanged(view);
+  }
+
+  public @Nullable PairView getView() {
+    return metadata.findView();
+  }
+
+  /** Returns whether this server takes writes, as far as it knows. */
+  public boolean isActive() {
+    return running != null && running.isActive();
+  }
+
+  /** Returns whether every replica of this server has caught up. */
+  public boolean isReady() {
+    return running != null && running.isReady();
+  }
+
+  /** Transfers this server's leaderships, and then runs {@code onStopped}. */
+  public void stopGracefully(Runnable onStopped) {
+    if (running == null) {
+      onStopped.run();
+    } else {
+      running.stopGracefully(onStopped);
+    }
+  }
+
+  @Override
+  public void onMessage(Connection connection, Message message) {
+    switch (message) {
+      case Envelope envelope -> handleRequest(envelope.body(), new Responder(connection, envelope.requestId(), metadata));
+      case Subscribe subscription -> {
+        subscriptions.addSubscription(connection, subscription);
+        if (running != null) {
+          running.answerSubscriptions();
+        }
+      }
+      case PeerMessage.Hello hello -> acceptPeer(connection, hello);
+      default -> handlePeerMessage(connection, message);
+    }
+  }
+
+  private void handleRequest(Message request, Responder responder) {
+    try {
+      if (request instanceof Ping) {
+        responder.respond(request);
+      } else if (running == null) {
+        responder.fail(ErrorCode.UNAVAILABLE, "server=" + serverName + " has not read the role store yet");
+      } else {
+        running.handleRequest(request, responder);
+      }
+    } catch (BatonException exception) {
+      responder.fail(exception);
+    }
+  }
+
+  private void acceptPeer(Connection connection, PeerMessage.Hello hello) {
+    if (running == null) {
+      connection.close();
+    } else if (running.isKnownPeer(hello)) {
+      peerIdsByConnection.put(connection, hello.serverId());
+    } else {
+      String cause = "serverId=%d of pairId=%s is not a peer of server=%s".formatted(hello.serverId(), Diagnostics.describeValue(hello.pairId()), serverName);
+      LOGGER.debug("refused a connection: {}", cause);
+      refuseConnection(connection, cause);
+    }
+  }
+
+  private void handlePeerMessage(Connection connection, Message message) {
+    Integer serverId = peerIdsByConnection.get(connection);
+    if (running != null && serverId != null) {
+      running.handlePeerMessage(serverId, message);
+    } else {
+      refuseConnection(connection, "%s must be sent in an envelope, or by a server".formatted(message.getClass().getSimpleName()));
+    }
+  }
+
+  private static void refuseConnection(Connection connection, String cause) {
+    connection.send(new Failure(ErrorCode.INVALID_REQUEST, cause, 0, 0));
+    connection.close();
+  }
+
+  @Override
+  public void onClose(Connection connection) {
+    peerIdsByConnection.remove(connection);
+    subscriptions.removeSubscription(connection);
+  }
+}

@@ -1,0 +1,60 @@
+package io.batondb.core;
+
+import io.batondb.protocol.runtime.Connection;
+import io.batondb.protocol.Diagnostics;
+import io.batondb.protocol.ErrorCode;
+import io.batondb.protocol.message.Failure;
+import io.batondb.protocol.message.LeaderUpdate;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import io.batondb.protocol.message.Message;
+import org.jspecify.annotations.Nullable;
+import io.batondb.protocol.cluster.PairView;
+import java.util.Set;
+import io.batondb.protocol.message.Subscribe;
+
+/** Pushes the role record, topology, catalog and leaders to the clients that have subscribed. */
+final class Subscriptions {
+  private final Map<Connection, Subscribe> unanswered = new LinkedHashMap<>();
+  private final Set<Connection> subscribers = new LinkedHashSet<>();
+  private @Nullable PairView publishedView;
+
+  /** The subscription waits for {@link #answerSubscriptions}. */
+  void addSubscription(Connection connection, Subscribe subscription) {
+    unanswered.put(connection, subscription);
+  }
+
+  void removeSubscription(Connection connection) {
+    unanswered.remove(connection);
+    subscribers.remove(connection);
+  }
+
+  /** Sends new subscribers what they lack. {@code leaderships} marks the end of the answer. */
+  void answerSubscriptions(PairView view, LeaderUpdate leaderships) {
+    unanswered.forEach((connection, subscription) -> {
+      String pairId = view.roles().pairId();
+      if (subscription.pairId() == null || subscription.pairId().equals(pairId)) {
+        view.forEachNewerDocument(subscription.roleVersion(), subscription.topologyVersion(), subscription.catalogVersion(), connection::send);
+        connection.send(leaderships);
+        subscribers.add(connection);
+      } else {
+        connection.send(new Failure(ErrorCode.INVALID_REQUEST,
+            "this server belongs to pairId=%s, not %s".formatted(pairId, Diagnostics.describeValue(subscription.pairId())), 0, 0));
+        connection.close();
+      }
+    });
+    unanswered.clear();
+  }
+
+  void publishView(PairView view) {
+    if (publishedView != null) {
+      view.forEachNewerDocument(publishedView.roles().version(), publishedView.topology().version(), publishedView.catalog().version(), this::publish);
+    }
+    publishedView = view;
+  }
+
+  void publish(Message message) {
+    subscribers.forEach(connection -> connection.send(message));
+  }
+}

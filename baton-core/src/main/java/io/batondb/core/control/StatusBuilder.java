@@ -1,0 +1,117 @@
+package io.batondb.core.control;
+
+import java.util.ArrayList;
+import java.util.function.BinaryOperator;
+import java.util.Comparator;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import java.util.List;
+import java.util.Map;
+import io.batondb.core.metadata.MetadataCache;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import io.batondb.protocol.cluster.PairStatus;
+import io.batondb.core.peer.PeerMessage;
+import io.batondb.protocol.cluster.Role;
+import io.batondb.protocol.cluster.RoleRecord;
+import io.batondb.protocol.cluster.ServerInfo;
+import java.util.SortedMap;
+import io.batondb.protocol.cluster.Topology;
+import java.util.TreeMap;
+import java.util.TreeSet;
+
+/** Combines the reports of a pair's servers into its status. */
+final class StatusBuilder {
+  private static final int MAX_LISTED_PARTITIONS = 8;
+
+  private final MetadataCache metadata;
+  private final RoleRecord roles;
+  private final Topology topology;
+  private final Map<Integer, PeerMessage.Report> reportsByServer;
+  private final SortedMap<String, PairStatus.ClusterStatus> clusters = new TreeMap<>();
+
+  StatusBuilder(MetadataCache metadata, Map<Integer, PeerMessage.Report> reportsByServer) {
+    this.metadata = metadata;
+    this.reportsByServer = reportsByServer;
+    roles = metadata.getRoles();
+    topology = metadata.getTopology();
+    roles.roles().forEach((cluster, role) -> clusters.put(cluster, buildCluster(cluster, role)));
+  }
+
+  private PairStatus.ClusterStatus buildCluster(String cluster, Role role) {
+    var servers = new ArrayList<PairStatus.ServerStatus>();
+    var partitions = new TreeMap<Integer, PairStatus.PartitionStatus>();
+    for (ServerInfo server : topology.getServers(cluster)) {
+      PeerMessage.Report report = reportsByServer.get(server.id());
+      if (report == null) {
+        servers.add(new PairStatus.ServerStatus(server.name(), server.address(), server.httpUrl(), false, false, false, 0, 0, 0));
+      } else {
+        servers.add(report.server());
+        report.partitions().forEach(partition -> partitions.merge(partition.partition(), partition,
+            BinaryOperator.maxBy(Comparator.comparingLong(PairStatus.PartitionStatus::term))));
+      }
+    }
+    return new PairStatus.ClusterStatus(role, servers, List.copyOf(partitions.values()));
+  }
+
+  PairStatus build() {
+    boolean active = roles.getActive() != null;
+    boolean fenced = !active && countOwnerPartitions(true) == topology.partitionCount();
+    boolean writable = active && countOwnerPartitions(false) == topology.partitionCount();
+    Long lagMillis = combineLag(PairStatus.PartitionStatus::lagMillis, Math::max);
+    return new PairStatus(roles.pairId(), roles.pairName(), roles.epoch(), clusters, fenced, writable, lagMillis,
+        combineLag(PairStatus.PartitionStatus::lagBytes, Long::sum), roles.switchover(), findBlockers(lagMillis), combineLinks(), metadata.getOpenLoads());
+  }
+
+  private List<PairStatus.PartitionStatus> getOwnerPartitions() {
+    return Objects.requireNonNull(clusters.get(roles.getOwner())).partitions();
+  }
+
+  private long countOwnerPartitions(boolean fenced) {
+    return getOwnerPartitions().stream().filter(partition -> partition.epoch() == roles.epoch() && partition.fenced() == fenced).count();
+  }
+
+  private @Nullable Long combineLag(Function<PairStatus.PartitionStatus, @Nullable Long> getLag, BinaryOperator<Long> combine) {
+    List<Long> lags = getOwnerPartitions().stream().map(getLag).filter(Objects::nonNull).toList();
+    return lags.size() == topology.partitionCount() ? lags.stream().reduce(0L, combine) : null;
+  }
+
+  private List<String> findBlockers(@Nullable Long lagMillis) {
+    if (clusters.size() == 1) {
+      return List.of("pair=" + roles.pairName() + " has a single cluster");
+    }
+    var blockers = new ArrayList<String>();
+    clusters.forEach((name, cluster) -> addBlockers(name, cluster, blockers));
+    if (blockers.isEmpty() && lagMillis == null) {
+      blockers.add("the replication lag is unknown, because not every partition's leader hears from the Standby");
+    }
+    return blockers;
+  }
+
+  private void addBlockers(String name, PairStatus.ClusterStatus cluster, List<String> blockers) {
+    if (cluster.servers().stream().noneMatch(PairStatus.ServerStatus::reachable)) {
+      blockers.add("no server of cluster=" + name + " is reachable");
+      return;
+    }
+    if (cluster.servers().stream().noneMatch(PairStatus.ServerStatus::roleStoreConnected)) {
+      blockers.add("no server of cluster=" + name + " reaches the role store");
+    }
+    var leaderless = new TreeSet<>(IntStream.range(0, topology.partitionCount()).boxed().toList());
+    cluster.partitions().forEach(partition -> leaderless.remove(partition.partition()));
+    if (!leaderless.isEmpty()) {
+      blockers.add("cluster=%s has no leader with a quorum in %d partitions, such as %s"
+          .formatted(name, leaderless.size(), leaderless.stream().limit(MAX_LISTED_PARTITIONS).toList()));
+    }
+    cluster.partitions().stream().filter(partition -> partition.error() != null).limit(MAX_LISTED_PARTITIONS)
+        .forEach(partition -> blockers.add("cluster=%s, partition=%d: %s".formatted(name, partition.partition(), partition.error())));
+  }
+
+  private List<PairStatus.LinkStatus> combineLinks() {
+    boolean complete = getOwnerPartitions().size() == topology.partitionCount();
+    var links = new TreeMap<String, PairStatus.LinkStatus>();
+    metadata.getLinks().forEach(link -> links.put(link.name(), new PairStatus.LinkStatus(link.name(), complete ? 0L : null, List.of())));
+    topology.getServers(roles.getOwner()).stream().map(server -> reportsByServer.get(server.id())).filter(Objects::nonNull)
+        .flatMap(report -> report.links().stream()).forEach(link -> links.merge(link.name(), link, PairStatus.LinkStatus::merge));
+    return List.copyOf(links.values());
+  }
+}

@@ -1,0 +1,176 @@
+package io.batondb.core.partition;
+
+import java.util.ArrayList;
+import io.batondb.protocol.BatonException;
+import io.batondb.protocol.message.LeaderUpdate;
+import io.batondb.core.link.LinkTargets;
+import java.util.List;
+import java.util.Map;
+import io.batondb.core.peer.NodeContext;
+import org.jspecify.annotations.Nullable;
+import io.batondb.protocol.message.PartitionRequest;
+import io.batondb.core.peer.PeerMessage;
+import io.batondb.core.peer.Responder;
+import io.batondb.protocol.cluster.RoleChange;
+import java.util.TreeMap;
+
+/** The replicas of one server. It batches their work per event loop iteration, and saves their state together. */
+public final class ReplicaSet implements Replica.Host {
+  private final NodeContext context;
+  private final Listener listener;
+  private final RoleRecordCheck roleRecordCheck;
+  private final LinkTargets linkTargets;
+  private final @Nullable Replica[] replicasByPartition;
+  private final List<Replica> replicas = new ArrayList<>();
+  private final List<LeaderUpdate.Leadership> elections = new ArrayList<>();
+  private final Map<Long, List<RoleChange.Watermark>> drainsByEpoch = new TreeMap<>();
+  private List<Replica> unflushedReplicas = new ArrayList<>();
+  private boolean flushScheduled;
+  private boolean shippingScheduled;
+  private boolean saving;
+  private long savedAtNanos;
+
+  /** Learns of the events of one iteration. */
+  public interface Listener {
+    void onElected(LeaderUpdate update);
+
+    void onDrained(PeerMessage.DrainNotice notice);
+  }
+
+  public ReplicaSet(NodeContext context, Listener listener) {
+    this.context = context;
+    this.listener = listener;
+    roleRecordCheck = new RoleRecordCheck(context);
+    linkTargets = new LinkTargets(context);
+    replicasByPartition = new Replica[context.metadata().getTopology().partitionCount()];
+    savedAtNanos = context.getNanoTime();
+  }
+
+  public void start() {
+    for (int partition = 0; partition < replicasByPartition.length; partition++) {
+      if (context.metadata().getTopology().getReplicas(context.getCluster(), partition).contains(context.self().id())) {
+        var replica = new Replica(partition, context, this);
+        replicasByPartition[partition] = replica;
+        replicas.add(replica);
+      }
+    }
+    replicas.forEach(Replica::start);
+  }
+
+  public @Nullable Replica findReplica(int partition) {
+    return partition >= 0 && partition < replicasByPartition.length ? replicasByPartition[partition] : null;
+  }
+
+  public List<Replica> getReplicas() {
+    return replicas;
+  }
+
+  public void handleRequest(PartitionRequest request, Responder responder) {
+    Replica replica = findReplica(request.partition());
+    if (replica != null) {
+      replica.handleRequest(request, responder);
+    } else if (request.partition() >= 0 && request.partition() < replicasByPartition.length) {
+      responder.failNotLeader(request.partition(), 0);
+    } else {
+      throw BatonException.invalid("partition=%d must be from 0 to %d", request.partition(), replicasByPartition.length - 1);
+    }
+  }
+
+  /** Returns the partitions that this server leads. */
+  public LeaderUpdate getLeaderships() {
+    return new LeaderUpdate(context.self().id(), replicas.stream().filter(Replica::isLeader)
+        .map(replica -> new LeaderUpdate.Leadership(replica.getPartition(), replica.getTerm())).toList());
+  }
+
+  public void tick() {
+    replicas.forEach(Replica::tick);
+    saveStatesIfDue();
+  }
+
+  public void runMaintenance() {
+    replicas.forEach(replica -> replica.runMaintenance(context.settings().cacheBytes() / replicas.size()));
+  }
+
+  private void saveStatesIfDue() {
+    if (!saving && (context.environment().rowStore().isSaveDue() || context.getElapsedMillis(savedAtNanos) >= context.settings().saveInterval().toMillis())) {
+      saving = true;
+      var states = new TreeMap<Integer, byte[]>();
+      List<Runnable> callbacks = replicas.stream().map(replica -> replica.prepareSave(states)).toList();
+      context.environment().rowStore().saveStates(states, () -> {
+        saving = false;
+        savedAtNanos = context.getNanoTime();
+        callbacks.forEach(Runnable::run);
+      });
+    }
+  }
+
+  @Override
+  public void requestFlush(Replica replica) {
+    unflushedReplicas.add(replica);
+    scheduleFlush();
+  }
+
+  private void scheduleFlush() {
+    if (!flushScheduled) {
+      flushScheduled = true;
+      context.getScheduler().execute(this::flush);
+    }
+  }
+
+  private void flush() {
+    flushScheduled = false;
+    List<Replica> batch = unflushedReplicas;
+    unflushedReplicas = new ArrayList<>();
+    batch.forEach(Replica::flush);
+    if (!elections.isEmpty()) {
+      listener.onElected(new LeaderUpdate(context.self().id(), List.copyOf(elections)));
+      elections.clear();
+    }
+    if (!drainsByEpoch.isEmpty()) {
+      var drains = new TreeMap<>(drainsByEpoch);
+      drainsByEpoch.clear();
+      drains.forEach((epoch, watermarks) -> listener.onDrained(new PeerMessage.DrainNotice(epoch, watermarks)));
+    }
+  }
+
+  @Override
+  public void requestShipping() {
+    if (!shippingScheduled) {
+      shippingScheduled = true;
+      context.getScheduler().schedule(context.settings().shipInterval(), () -> {
+        shippingScheduled = false;
+        shipRecords();
+      });
+    }
+  }
+
+  /** The partitions share connections, so the one that goes first changes with each round. */
+  private void shipRecords() {
+    int first = context.getScheduler().getRandom().nextInt(replicas.size());
+    for (int index = 0; index < replicas.size(); index++) {
+      replicas.get((first + index) % replicas.size()).shipRecords();
+    }
+  }
+
+  @Override
+  public void onElected(int partition, long term) {
+    elections.add(new LeaderUpdate.Leadership(partition, term));
+    scheduleFlush();
+  }
+
+  @Override
+  public void onDrained(long epoch, RoleChange.Watermark watermark) {
+    drainsByEpoch.computeIfAbsent(epoch, key -> new ArrayList<>()).add(watermark);
+    scheduleFlush();
+  }
+
+  @Override
+  public RoleRecordCheck getRoleRecordCheck() {
+    return roleRecordCheck;
+  }
+
+  @Override
+  public LinkTargets getLinkTargets() {
+    return linkTargets;
+  }
+}
