@@ -1,5 +1,7 @@
 package io.batondb.core;
 
+import io.batondb.protocol.wire.MessageCodec;
+
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 

@@ -1,5 +1,7 @@
 package io.batondb.core.admin;
 
+import io.batondb.core.partition.BatchValidator;
+
 import io.batondb.protocol.message.AdminRequest;
 import io.batondb.protocol.BatonException;
 import io.batondb.protocol.schema.Catalog;

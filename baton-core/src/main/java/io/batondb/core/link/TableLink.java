@@ -48,7 +48,11 @@ final class TableLink {
   private final CursorScan standbyScan;
   private List<TargetPartition> partitions = List.of();
   private @Nullable StreamReader reader;
-  private long replicatedPosition;
+  
+/** Whether the last read stopped short of the end. Otherwise new rows wait for the next tick, so that batches form. */
+private boolean behind;
+
+private long replicatedPosition;
   private long advancedAtNanos;
   private long failedAtNanos;
   private @Nullable String error;
@@ -119,7 +123,8 @@ final class TableLink {
     if (current == null || !current.canRead() || partitions.stream().anyMatch(TargetPartition::hasUnsentRanges)) {
       return;
     }
-    current.read(READ_BYTES, records -> {
+    long endPosition = log.getHead().position();
+current.read(READ_BYTES, records -> {
       if (!current.equals(reader)) {
         return;
       }
@@ -134,7 +139,8 @@ final class TableLink {
         stopSending();
       } else {
         sendRanges(current.getPosition(), false);
-        context.getScheduler().execute(this::readRows);
+        behind = current.getPosition() < endPosition;
+if (behind) { context.getScheduler().execute(this::readRows); }
       }
     });
   }
@@ -151,9 +157,7 @@ final class TableLink {
       partition.endRange(position, advanceIdle);
       partition.sendRanges(() -> {
         error = null;
-        if (reader != null && log.getHead().byteCount() - reader.getByteCountAtLastRead() >= READ_BYTES) {
-          readRows();
-        }
+        if (behind) { readRows(); }
       });
     }
   }

@@ -14,7 +14,7 @@ import io.batondb.protocol.schema.RowKeys;
 import java.util.concurrent.TimeUnit;
 
 /** Checks everything about a write that does not depend on the partition's log, so that bad input never enters it. */
-final class BatchValidator {
+public final class BatchValidator {
   /** A version further ahead would make the row, and the partition's clock, outrank real writes for that long. */
   private static final long MAX_CLOCK_SKEW_MICROS = TimeUnit.MINUTES.toMicros(10);
 
@@ -29,11 +29,13 @@ final class BatchValidator {
     Batch batch = request.batch();
     validateHeader(batch);
     long version = Math.max(batch.version(), validateRows(request, context.metadata()));
-    if (version != 0 && version > context.getScheduler().getWallMicros() + MAX_CLOCK_SKEW_MICROS) {
-      throw BatonException.invalid("version=%d is more than 10 minutes ahead of the server's clock=%d", version, context.getScheduler().getWallMicros());
-    }
-    return version;
-  }
+    validateVersion(version, context);
+return version; }
+
+/** Refuses a producer's {@code version} that lies in the future. */
+public static void validateVersion(long version, NodeContext context) {
+if (version != 0 && version > context.getScheduler().getWallMicros() + MAX_CLOCK_SKEW_MICROS) {
+      throw BatonException.invalid("version=%d is more than 10 minutes ahead of the server's clock=%d", version, context.getScheduler().getWallMicros()); } }
 
   private static void validateHeader(Batch batch) {
     ProducerId.Kind kind = batch.producer().kind();

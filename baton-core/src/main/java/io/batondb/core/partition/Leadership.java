@@ -1,5 +1,8 @@
 package io.batondb.core.partition;
 
+import io.batondb.core.link.LinkTargets;
+import io.batondb.core.link.PartitionLinks;
+
 import io.batondb.core.log.AppliedLog;
 import io.batondb.core.log.StreamTail;
 import io.batondb.core.peer.NodeContext;

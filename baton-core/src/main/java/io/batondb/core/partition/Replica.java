@@ -1,5 +1,7 @@
 package io.batondb.core.partition;
 
+import io.batondb.core.link.LinkTargets;
+
 import io.batondb.core.log.AppliedLog;
 import io.batondb.core.peer.NodeContext;
 import io.batondb.core.peer.PeerMessage;
@@ -240,7 +242,12 @@ public final class Replica {
     }
   }
 
-  /** See {@link AppliedLog#prepareSave}. */
+  /** Returns whether this replica leads, and another one could take over. */
+public boolean hasSuccessor() {
+return raft.isLeader() && getReplicaIds().stream().anyMatch(id -> id != context.self().id() && context.peers().acceptsLeadership(id));
+}
+
+/** See {@link AppliedLog#prepareSave}. */
   public Runnable prepareSave(Map<Integer, byte[]> states) {
     return log.prepareSave(states);
   }
@@ -301,4 +308,6 @@ public final class Replica {
       Replica.this.onApplied();
     }
   }
+
+
 }

@@ -1,5 +1,8 @@
 package io.batondb.core.peer;
 
+import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
+
 import io.batondb.core.metadata.MetadataCache;
 import io.batondb.protocol.BatonException;
 import io.batondb.protocol.ErrorCode;
@@ -11,10 +14,15 @@ import io.batondb.protocol.message.Message;
 import io.batondb.protocol.runtime.Connection;
 
 /** Sends the one response to a request. */
-public record Responder(Connection connection, long requestId, MetadataCache metadata) {
-  public void respond(Message response) {
-    connection.send(new Envelope(requestId, response));
-  }
+public record Responder(Consumer<Message> receiver, MetadataCache metadata) {
+public Responder(Connection connection, long requestId, MetadataCache metadata) {
+this(response -> connection.send(new Envelope(requestId, response)), metadata);
+}
+
+public void respond(Message response) { receiver.accept(response); }
+
+/** Returns a responder that passes the response through {@code mapper} to this one. */
+public Responder mapResponse(UnaryOperator<Message> mapper) { return new Responder(response -> respond(mapper.apply(response)), metadata); }
 
   public void fail(ErrorCode code, String message) {
     fail(code, message, 0);

@@ -21,7 +21,7 @@ public interface RoleStore {
   void watch(String path, Consumer<Document> listener);
 
   /**
-   * Reads a document. The result may be stale; a commit with a {@link Check} confirms it.
+   * Reads a document. The result may be stale, but is never older than this server's last transaction with a known outcome.
    *
    * @param onRead receives null if the store is unreachable
    */

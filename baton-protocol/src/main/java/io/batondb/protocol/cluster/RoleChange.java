@@ -25,7 +25,11 @@ public record RoleChange(
     @Nullable String reason,
     long finishedAtMillis) {
 
-  /** How a switchover ended. */
+  public RoleChange withPauseMillis(long millis) {
+return new RoleChange(request, outcome, epoch, active, millis, watermark, reason, finishedAtMillis);
+}
+
+/** How a switchover ended. */
   public enum Outcome {
     @JsonProperty("completed")
     COMPLETED,
