@@ -1,31 +1,31 @@
 package io.batondb.core;
 
+import io.batondb.core.metadata.MetadataCache;
+import io.batondb.core.peer.PeerMessage;
+import io.batondb.core.peer.Responder;
+import io.batondb.core.port.NodeEnvironment;
 import io.batondb.protocol.BatonException;
+import io.batondb.protocol.Diagnostics;
+import io.batondb.protocol.ErrorCode;
+import io.batondb.protocol.cluster.PairView;
+import io.batondb.protocol.cluster.ServerInfo;
+import io.batondb.protocol.message.Envelope;
+import io.batondb.protocol.message.Failure;
+import io.batondb.protocol.message.Message;
+import io.batondb.protocol.message.Ping;
+import io.batondb.protocol.message.Subscribe;
 import io.batondb.protocol.runtime.Connection;
 import io.batondb.protocol.runtime.ConnectionListener;
-import java.util.function.Consumer;
-import io.batondb.protocol.Diagnostics;
-import io.batondb.protocol.message.Envelope;
-import io.batondb.protocol.ErrorCode;
-import io.batondb.protocol.message.Failure;
 import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import java.util.Map;
-import io.batondb.protocol.message.Message;
-import io.batondb.core.metadata.MetadataCache;
-import io.batondb.core.port.NodeEnvironment;
-import org.jspecify.annotations.Nullable;
-import io.batondb.protocol.cluster.PairView;
-import io.batondb.core.peer.PeerMessage;
-import io.batondb.protocol.message.Ping;
-import io.batondb.core.peer.Responder;
-import io.batondb.protocol.cluster.ServerInfo;
-import io.batondb.protocol.message.Subscribe;
 
 /**
- * The state machine of one storage server, without I/O. Every call is made on the scheduler's thread. An exception that
- * escapes a call is a violated invariant, and the process must halt.
+ * The state machine of one storage server, without I/O. Every call is made on the scheduler's
+ * thread. An exception that escapes a call is a violated invariant, and the process must halt.
  */
 public final class Node implements ConnectionListener {
   private static final Logger LOGGER = LoggerFactory.getLogger(Node.class);
@@ -44,7 +44,10 @@ public final class Node implements ConnectionListener {
     this.environment = environment;
   }
 
-  /** Passes each new view to {@code listener}. If added before {@link #start}, it runs before the stores are first used. */
+  /**
+   * Passes each new view to {@code listener}. If added before {@link #start}, it runs before the
+   * stores are first used.
+   */
   public void addViewListener(Consumer<PairView> listener) {
     metadata.addListener(listener);
   }
@@ -57,8 +60,13 @@ public final class Node implements ConnectionListener {
 
   private void onViewChanged(PairView view) {
     if (running == null) {
-      ServerInfo self = view.topology().servers().stream().filter(server -> server.name().equals(serverName)).findFirst()
-          .orElseThrow(() -> BatonException.invalid("name=%s is not a server of pair=%s", serverName, view.roles().pairName()));
+      ServerInfo self =
+          view.topology().servers().stream()
+              .filter(server -> server.name().equals(serverName))
+              .findFirst()
+              .orElseThrow(() ->
+                  BatonException.invalid(
+                      "name=%s is not a server of pair=%s", serverName, view.roles().pairName()));
       running = new RunningNode(self, settings, environment, metadata, subscriptions);
       running.start();
       running.answerSubscriptions();
@@ -92,7 +100,8 @@ public final class Node implements ConnectionListener {
   @Override
   public void onMessage(Connection connection, Message message) {
     switch (message) {
-      case Envelope envelope -> handleRequest(envelope.body(), new Responder(connection, envelope.requestId(), metadata));
+      case Envelope envelope ->
+          handleRequest(envelope.body(), new Responder(connection, envelope.requestId(), metadata));
       case Subscribe subscription -> {
         subscriptions.addSubscription(connection, subscription);
         if (running != null) {
@@ -109,7 +118,8 @@ public final class Node implements ConnectionListener {
       if (request instanceof Ping) {
         responder.respond(request);
       } else if (running == null) {
-        responder.fail(ErrorCode.UNAVAILABLE, "server=" + serverName + " has not read the role store yet");
+        responder.fail(
+            ErrorCode.UNAVAILABLE, "server=" + serverName + " has not read the role store yet");
       } else {
         running.handleRequest(request, responder);
       }
@@ -124,7 +134,9 @@ public final class Node implements ConnectionListener {
     } else if (running.isKnownPeer(hello)) {
       peerIdsByConnection.put(connection, hello.serverId());
     } else {
-      String cause = "serverId=%d of pairId=%s is not a peer of server=%s".formatted(hello.serverId(), Diagnostics.describeValue(hello.pairId()), serverName);
+      String cause =
+          "serverId=%d of pairId=%s is not a peer of server=%s"
+              .formatted(hello.serverId(), Diagnostics.describeValue(hello.pairId()), serverName);
       LOGGER.debug("refused a connection: {}", cause);
       refuseConnection(connection, cause);
     }
@@ -135,7 +147,10 @@ public final class Node implements ConnectionListener {
     if (running != null && serverId != null) {
       running.handlePeerMessage(serverId, message);
     } else {
-      refuseConnection(connection, "%s must be sent in an envelope, or by a server".formatted(message.getClass().getSimpleName()));
+      refuseConnection(
+          connection,
+          "%s must be sent in an envelope, or by a server"
+              .formatted(message.getClass().getSimpleName()));
     }
   }
 

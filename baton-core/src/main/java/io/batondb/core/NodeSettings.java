@@ -1,21 +1,36 @@
 package io.batondb.core;
 
+import io.batondb.raft.RaftSettings;
 import java.time.Duration;
 
 /**
  * The sizes and intervals of a server's state machine.
  *
- * @param saveInterval the longest time between two saves of the row store, after which the log can be truncated
+ * @param saveInterval the longest time between two saves of the row store, after which the log can
+ *     be truncated
  * @param cacheBytes the memory for recent log entries, over all partitions
- * @param shipInterval how long committed rows wait to form a batch for the other cluster; a fence never waits
+ * @param shipInterval how long committed rows wait to form a batch for the other cluster; a fence
+ *     never waits
  * @param maxPushBytes the size at which a batch for the other cluster is cut
- * @param streamWindowBytes how much of a partition's stream may be sent and not yet applied by the other cluster
+ * @param streamWindowBytes how much of a partition's stream may be sent and not yet applied by the
+ *     other cluster
  */
-public record NodeSettings(RaftSettings raft, Duration saveInterval, long cacheBytes, Duration shipInterval, int maxPushBytes,
+public record NodeSettings(
+    RaftSettings raft,
+    Duration saveInterval,
+    long cacheBytes,
+    Duration shipInterval,
+    int maxPushBytes,
     long streamWindowBytes) {
   public static final NodeSettings DEFAULT = forHeap(1L << 30);
 
   public static NodeSettings forHeap(long heapBytes) {
-    return new NodeSettings(RaftSettings.DEFAULT, Duration.ofSeconds(30), heapBytes / 8, Duration.ofMillis(5), 256 << 10, 8 << 20);
+    return new NodeSettings(
+        RaftSettings.DEFAULT,
+        Duration.ofSeconds(30),
+        heapBytes / 8,
+        Duration.ofMillis(5),
+        256 << 10,
+        8 << 20);
   }
 }

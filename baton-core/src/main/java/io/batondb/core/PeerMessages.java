@@ -1,36 +1,55 @@
 package io.batondb.core;
 
+import io.batondb.core.peer.PeerMessage.DrainNotice;
+import io.batondb.core.peer.PeerMessage.Heartbeat;
+import io.batondb.core.peer.PeerMessage.Hello;
+import io.batondb.core.peer.PeerMessage.RaftEnvelope;
+import io.batondb.core.peer.PeerMessage.Report;
+import io.batondb.core.peer.PeerMessage.ReportRequest;
+import io.batondb.core.peer.PeerMessage.StreamProgress;
+import io.batondb.core.peer.PeerMessage.StreamPush;
 import io.batondb.protocol.wire.MessageCodec;
-
+import io.batondb.raft.RaftMessage;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
-
-import io.batondb.core.peer.PeerMessage.Hello;import io.batondb.core.peer.PeerMessage.Heartbeat;import io.batondb.core.peer.PeerMessage.RaftEnvelope;import io.batondb.core.peer.PeerMessage.StreamPush;import io.batondb.core.peer.PeerMessage.StreamProgress;import io.batondb.core.peer.PeerMessage.DrainNotice;import io.batondb.core.peer.PeerMessage.ReportRequest;import io.batondb.core.peer.PeerMessage.Report;
 
 /** The wire encoding of the messages between servers. */
 public final class PeerMessages {
   /** Encodes the messages of clients and of servers. */
-  public static final MessageCodec CODEC = MessageCodec.createBuilder()
-      .addJson(100, Hello.class)
-      .addBinary(101, Heartbeat.class, PeerMessages::writeHeartbeat, PeerMessages::readHeartbeat)
-      .addBinary(102, RaftEnvelope.class, PeerMessages::writeRaft, PeerMessages::readRaft)
-      .addBinary(103, StreamPush.class, PeerMessages::writePush, PeerMessages::readPush)
-      .addBinary(104, StreamProgress.class, PeerMessages::writeProgress, PeerMessages::readProgress)
-      .addJson(105, DrainNotice.class)
-      .addJson(106, ReportRequest.class)
-      .addJson(107, Report.class)
-      .build();
+  public static final MessageCodec CODEC =
+      MessageCodec.createBuilder()
+          .addJson(100, Hello.class)
+          .addBinary(
+              101, Heartbeat.class, PeerMessages::writeHeartbeat, PeerMessages::readHeartbeat)
+          .addBinary(102, RaftEnvelope.class, PeerMessages::writeRaft, PeerMessages::readRaft)
+          .addBinary(103, StreamPush.class, PeerMessages::writePush, PeerMessages::readPush)
+          .addBinary(
+              104, StreamProgress.class, PeerMessages::writeProgress, PeerMessages::readProgress)
+          .addJson(105, DrainNotice.class)
+          .addJson(106, ReportRequest.class)
+          .addJson(107, Report.class)
+          .build();
 
   private PeerMessages() {}
 
   private static void writeHeartbeat(Heartbeat heartbeat, ByteBuf output) {
-    output.writeLong(heartbeat.roleVersion()).writeLong(heartbeat.topologyVersion()).writeLong(heartbeat.catalogVersion());
+    output
+        .writeLong(heartbeat.roleVersion())
+        .writeLong(heartbeat.topologyVersion())
+        .writeLong(heartbeat.catalogVersion());
     output.writeBoolean(heartbeat.roleStoreConnected()).writeBoolean(heartbeat.acceptsLeadership());
     output.writeLong(heartbeat.sentAtNanos()).writeLong(heartbeat.echoNanos());
   }
 
   private static Heartbeat readHeartbeat(ByteBuf input) {
-    return new Heartbeat(input.readLong(), input.readLong(), input.readLong(), input.readBoolean(), input.readBoolean(), input.readLong(), input.readLong());
+    return new Heartbeat(
+        input.readLong(),
+        input.readLong(),
+        input.readLong(),
+        input.readBoolean(),
+        input.readBoolean(),
+        input.readLong(),
+        input.readLong());
   }
 
   private static void writeRaft(RaftEnvelope envelope, ByteBuf output) {
@@ -41,24 +60,46 @@ public final class PeerMessages {
   }
 
   private static RaftEnvelope readRaft(ByteBuf input) {
-    return new RaftEnvelope(input.readInt(), RaftMessage.readFrom(input.readSlice(input.readableBytes()).nioBuffer()));
+    return new RaftEnvelope(
+        input.readInt(), RaftMessage.readFrom(input.readSlice(input.readableBytes()).nioBuffer()));
   }
 
   private static void writePush(StreamPush push, ByteBuf output) {
-    output.writeInt(push.partition()).writeLong(push.session()).writeLong(push.previousPosition()).writeBytes(push.records());
+    output
+        .writeInt(push.partition())
+        .writeLong(push.session())
+        .writeLong(push.previousPosition())
+        .writeBytes(push.records());
   }
 
   private static StreamPush readPush(ByteBuf input) {
-    return new StreamPush(input.readInt(), input.readLong(), input.readLong(), ByteBufUtil.getBytes(input.readSlice(input.readableBytes())));
+    return new StreamPush(
+        input.readInt(),
+        input.readLong(),
+        input.readLong(),
+        ByteBufUtil.getBytes(input.readSlice(input.readableBytes())));
   }
 
   private static void writeProgress(StreamProgress progress, ByteBuf output) {
-    output.writeInt(progress.partition()).writeLong(progress.term()).writeLong(progress.tailPosition());
-    output.writeLong(progress.appliedPosition()).writeLong(progress.appliedByteCount()).writeLong(progress.appliedTimeMillis());
+    output
+        .writeInt(progress.partition())
+        .writeLong(progress.term())
+        .writeLong(progress.tailPosition());
+    output
+        .writeLong(progress.appliedPosition())
+        .writeLong(progress.appliedByteCount())
+        .writeLong(progress.appliedTimeMillis());
     output.writeLong(progress.rejectedSession());
   }
 
   private static StreamProgress readProgress(ByteBuf input) {
-    return new StreamProgress(input.readInt(), input.readLong(), input.readLong(), input.readLong(), input.readLong(), input.readLong(), input.readLong());
+    return new StreamProgress(
+        input.readInt(),
+        input.readLong(),
+        input.readLong(),
+        input.readLong(),
+        input.readLong(),
+        input.readLong(),
+        input.readLong());
   }
 }

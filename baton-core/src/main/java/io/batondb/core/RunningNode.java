@@ -1,32 +1,35 @@
 package io.batondb.core;
 
-import io.batondb.protocol.message.AdminRequest;
 import io.batondb.core.admin.AdminService;
-import java.util.ArrayList;
-import io.batondb.protocol.BatonException;
-import java.util.function.Consumer;
 import io.batondb.core.control.DrainTracker;
-import java.time.Duration;
-import io.batondb.protocol.message.LeaderUpdate;
-import io.batondb.protocol.message.Message;
-import io.batondb.core.metadata.MetadataCache;
-import io.batondb.core.peer.NodeContext;
-import io.batondb.core.port.NodeEnvironment;
-import io.batondb.protocol.cluster.PairStatus;
-import io.batondb.protocol.cluster.PairView;
-import io.batondb.protocol.message.PartitionRequest;
-import io.batondb.core.peer.PeerMessage;
-import io.batondb.core.peer.PeerNetwork;
-import io.batondb.core.partition.Replica;
-import io.batondb.core.partition.ReplicaSet;
-import io.batondb.core.peer.Responder;
-import io.batondb.protocol.cluster.Role;
-import io.batondb.protocol.cluster.ServerInfo;
 import io.batondb.core.control.StatusCollector;
 import io.batondb.core.control.SwitchoverController;
 import io.batondb.core.control.SwitchoverRequests;
+import io.batondb.core.metadata.MetadataCache;
+import io.batondb.core.partition.Replica;
+import io.batondb.core.partition.ReplicaSet;
+import io.batondb.core.peer.NodeContext;
+import io.batondb.core.peer.PeerMessage;
+import io.batondb.core.peer.PeerNetwork;
+import io.batondb.core.peer.Responder;
+import io.batondb.core.port.NodeEnvironment;
+import io.batondb.protocol.BatonException;
+import io.batondb.protocol.cluster.PairStatus;
+import io.batondb.protocol.cluster.PairView;
+import io.batondb.protocol.cluster.Role;
+import io.batondb.protocol.cluster.ServerInfo;
+import io.batondb.protocol.message.AdminRequest;
+import io.batondb.protocol.message.LeaderUpdate;
+import io.batondb.protocol.message.Message;
+import io.batondb.protocol.message.PartitionRequest;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.function.Consumer;
 
-/** A server that knows its pair. It owns the parts of the state machine, their timers, and the dispatch of messages. */
+/**
+ * A server that knows its pair. It owns the parts of the state machine, their timers, and the
+ * dispatch of messages.
+ */
 final class RunningNode implements ReplicaSet.Listener {
   private static final Duration TICK_INTERVAL = Duration.ofMillis(50);
   private static final int MAINTENANCE_TICKS = 4;
@@ -47,13 +50,25 @@ final class RunningNode implements ReplicaSet.Listener {
   private long tickCount;
   private boolean stopping;
 
-  RunningNode(ServerInfo self, NodeSettings settings, NodeEnvironment environment, MetadataCache metadata, Subscriptions subscriptions) {
+  RunningNode(
+      ServerInfo self,
+      NodeSettings settings,
+      NodeEnvironment environment,
+      MetadataCache metadata,
+      Subscriptions subscriptions) {
     this.subscriptions = subscriptions;
-    context = new NodeContext(self, settings, environment, metadata, new PeerNetwork(self, environment, metadata, this::reportUnreachable));
+    context =
+        new NodeContext(
+            self,
+            settings,
+            environment,
+            metadata,
+            new PeerNetwork(self, environment, metadata, this::reportUnreachable));
     replicas = new ReplicaSet(context, this);
     statusCollector = new StatusCollector(context, this::createReport);
     controller = new SwitchoverController(context, statusCollector, drainTracker);
-    adminService = new AdminService(context, statusCollector, new SwitchoverRequests(context, controller));
+    adminService =
+        new AdminService(context, statusCollector, new SwitchoverRequests(context, controller));
   }
 
   void start() {
@@ -89,12 +104,15 @@ final class RunningNode implements ReplicaSet.Listener {
     subscriptions.answerSubscriptions(context.metadata().getView(), replicas.getLeaderships());
   }
 
-  /** @throws BatonException if the request is malformed, and has not been answered */
+  /**
+   * @throws BatonException if the request is malformed, and has not been answered
+   */
   void handleRequest(Message request, Responder responder) {
     switch (request) {
       case PartitionRequest partitionRequest -> replicas.handleRequest(partitionRequest, responder);
       case AdminRequest adminRequest -> adminService.handleRequest(adminRequest, responder);
-      default -> throw BatonException.invalid("%s is not a request", request.getClass().getSimpleName());
+      default ->
+          throw BatonException.invalid("%s is not a request", request.getClass().getSimpleName());
     }
   }
 
@@ -104,9 +122,13 @@ final class RunningNode implements ReplicaSet.Listener {
 
   void handlePeerMessage(int serverId, Message message) {
     switch (message) {
-      case PeerMessage.RaftEnvelope envelope -> withReplica(envelope.partition(), replica -> replica.receiveRaft(serverId, envelope.message()));
-      case PeerMessage.StreamPush push -> withReplica(push.partition(), replica -> replica.receivePush(serverId, push));
-      case PeerMessage.StreamProgress progress -> withReplica(progress.partition(), replica -> replica.receiveProgress(serverId, progress));
+      case PeerMessage.RaftEnvelope envelope ->
+          withReplica(
+              envelope.partition(), replica -> replica.receiveRaft(serverId, envelope.message()));
+      case PeerMessage.StreamPush push ->
+          withReplica(push.partition(), replica -> replica.receivePush(serverId, push));
+      case PeerMessage.StreamProgress progress ->
+          withReplica(progress.partition(), replica -> replica.receiveProgress(serverId, progress));
       case PeerMessage.Heartbeat heartbeat -> context.peers().onHeartbeat(serverId, heartbeat);
       case PeerMessage.DrainNotice notice -> recordDrain(notice);
       case PeerMessage.ReportRequest request -> statusCollector.answerRequest(serverId, request);
@@ -147,8 +169,17 @@ final class RunningNode implements ReplicaSet.Listener {
     var links = new ArrayList<PairStatus.LinkStatus>();
     replicas.getReplicas().forEach(replica -> replica.collectStatus(partitions, links));
     ServerInfo self = context.self();
-    var server = new PairStatus.ServerStatus(self.name(), self.address(), self.httpUrl(), true, context.peers().isController(),
-        context.environment().roleStore().isConnected(), context.metadata().getRoles().epoch(), partitions.size(), context.environment().cpuMicros().getAsLong());
+    var server =
+        new PairStatus.ServerStatus(
+            self.name(),
+            self.address(),
+            self.httpUrl(),
+            true,
+            context.peers().isController(),
+            context.environment().roleStore().isConnected(),
+            context.metadata().getRoles().epoch(),
+            partitions.size(),
+            context.environment().cpuMicros().getAsLong());
     return new PeerMessage.Report(requestId, server, partitions, links);
   }
 
@@ -170,7 +201,9 @@ final class RunningNode implements ReplicaSet.Listener {
     boolean transferable = replicas.getReplicas().stream().anyMatch(Replica::hasSuccessor);
     if (transferable && context.getElapsedMillis(startNanos) < MAX_STOP_MILLIS) {
       replicas.getReplicas().forEach(replica -> replica.balanceLeadership(true));
-      context.getScheduler().schedule(STOP_POLL_INTERVAL, () -> transferLeaderships(startNanos, onStopped));
+      context
+          .getScheduler()
+          .schedule(STOP_POLL_INTERVAL, () -> transferLeaderships(startNanos, onStopped));
     } else {
       context.getScheduler().schedule(STOP_DELAY, onStopped);
     }

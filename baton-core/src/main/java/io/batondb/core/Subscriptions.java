@@ -1,18 +1,18 @@
 package io.batondb.core;
 
-import io.batondb.protocol.runtime.Connection;
 import io.batondb.protocol.Diagnostics;
 import io.batondb.protocol.ErrorCode;
+import io.batondb.protocol.cluster.PairView;
 import io.batondb.protocol.message.Failure;
 import io.batondb.protocol.message.LeaderUpdate;
+import io.batondb.protocol.message.Message;
+import io.batondb.protocol.message.Subscribe;
+import io.batondb.protocol.runtime.Connection;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
-import io.batondb.protocol.message.Message;
-import org.jspecify.annotations.Nullable;
-import io.batondb.protocol.cluster.PairView;
 import java.util.Set;
-import io.batondb.protocol.message.Subscribe;
+import org.jspecify.annotations.Nullable;
 
 /** Pushes the role record, topology, catalog and leaders to the clients that have subscribed. */
 final class Subscriptions {
@@ -35,12 +35,21 @@ final class Subscriptions {
     unanswered.forEach((connection, subscription) -> {
       String pairId = view.roles().pairId();
       if (subscription.pairId() == null || subscription.pairId().equals(pairId)) {
-        view.forEachNewerDocument(subscription.roleVersion(), subscription.topologyVersion(), subscription.catalogVersion(), connection::send);
+        view.forEachNewerDocument(
+            subscription.roleVersion(),
+            subscription.topologyVersion(),
+            subscription.catalogVersion(),
+            connection::send);
         connection.send(leaderships);
         subscribers.add(connection);
       } else {
-        connection.send(new Failure(ErrorCode.INVALID_REQUEST,
-            "this server belongs to pairId=%s, not %s".formatted(pairId, Diagnostics.describeValue(subscription.pairId())), 0, 0));
+        connection.send(
+            new Failure(
+                ErrorCode.INVALID_REQUEST,
+                "this server belongs to pairId=%s, not %s"
+                    .formatted(pairId, Diagnostics.describeValue(subscription.pairId())),
+                0,
+                0));
         connection.close();
       }
     });
@@ -49,7 +58,11 @@ final class Subscriptions {
 
   void publishView(PairView view) {
     if (publishedView != null) {
-      view.forEachNewerDocument(publishedView.roles().version(), publishedView.topology().version(), publishedView.catalog().version(), this::publish);
+      view.forEachNewerDocument(
+          publishedView.roles().version(),
+          publishedView.topology().version(),
+          publishedView.catalog().version(),
+          this::publish);
     }
     publishedView = view;
   }

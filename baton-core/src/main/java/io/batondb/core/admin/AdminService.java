@@ -1,17 +1,17 @@
 package io.batondb.core.admin;
 
-import io.batondb.protocol.message.AdminRequest;
-import io.batondb.protocol.BatonException;
-import io.batondb.protocol.schema.Catalog;
-import io.batondb.core.peer.DocumentUpdate;
-import io.batondb.core.metadata.Documents;
-import io.batondb.protocol.ErrorCode;
-import io.batondb.protocol.message.Failure;
-import java.util.List;
-import io.batondb.core.peer.NodeContext;
-import io.batondb.core.peer.Responder;
 import io.batondb.core.control.StatusCollector;
 import io.batondb.core.control.SwitchoverRequests;
+import io.batondb.core.metadata.Documents;
+import io.batondb.core.peer.DocumentUpdate;
+import io.batondb.core.peer.NodeContext;
+import io.batondb.core.peer.Responder;
+import io.batondb.protocol.BatonException;
+import io.batondb.protocol.ErrorCode;
+import io.batondb.protocol.message.AdminRequest;
+import io.batondb.protocol.message.Failure;
+import io.batondb.protocol.schema.Catalog;
+import java.util.List;
 import java.util.function.UnaryOperator;
 
 /** Dispatches the requests that concern the whole pair. */
@@ -24,7 +24,8 @@ public final class AdminService {
   private final LoadRequests loads;
   private int pendingCount;
 
-  public AdminService(NodeContext context, StatusCollector statusCollector, SwitchoverRequests switchovers) {
+  public AdminService(
+      NodeContext context, StatusCollector statusCollector, SwitchoverRequests switchovers) {
     this.context = context;
     this.statusCollector = statusCollector;
     this.switchovers = switchovers;
@@ -33,14 +34,21 @@ public final class AdminService {
 
   public void handleRequest(AdminRequest request, Responder caller) {
     if (pendingCount >= MAX_PENDING_REQUESTS) {
-      caller.fail(ErrorCode.OVERLOADED, "server=" + context.self().name() + " has " + pendingCount + " administrative requests in progress");
+      caller.fail(
+          ErrorCode.OVERLOADED,
+          "server="
+              + context.self().name()
+              + " has "
+              + pendingCount
+              + " administrative requests in progress");
       return;
     }
     pendingCount++;
-    Responder responder = caller.mapResponse(response -> {
-      pendingCount--;
-      return response;
-    });
+    Responder responder =
+        caller.mapResponse(response -> {
+          pendingCount--;
+          return response;
+        });
     try {
       dispatch(request, responder);
     } catch (BatonException exception) {
@@ -51,13 +59,23 @@ public final class AdminService {
   private void dispatch(AdminRequest request, Responder responder) {
     switch (request) {
       case AdminRequest.GetCatalog _ -> getCatalog(responder);
-      case AdminRequest.CreateTable create -> changeCatalog(responder, catalog -> CatalogChanges.createTable(catalog, create.name(), create.schema()));
-      case AdminRequest.AddColumn add -> changeCatalog(responder, catalog -> CatalogChanges.addColumn(catalog, add.tableId(), add.column()));
-      case AdminRequest.DropTable drop -> changeCatalog(responder, catalog -> CatalogChanges.dropTable(catalog, drop.tableId()));
-      case AdminRequest.GetStatus _ -> statusCollector.collectStatus(status -> responder.respond(new AdminRequest.StatusResponse(status)));
+      case AdminRequest.CreateTable create ->
+          changeCatalog(
+              responder,
+              catalog -> CatalogChanges.createTable(catalog, create.name(), create.schema()));
+      case AdminRequest.AddColumn add ->
+          changeCatalog(
+              responder, catalog -> CatalogChanges.addColumn(catalog, add.tableId(), add.column()));
+      case AdminRequest.DropTable drop ->
+          changeCatalog(responder, catalog -> CatalogChanges.dropTable(catalog, drop.tableId()));
+      case AdminRequest.GetStatus _ ->
+          statusCollector.collectStatus(
+              status -> responder.respond(new AdminRequest.StatusResponse(status)));
       case AdminRequest.StartSwitchover start -> switchovers.startSwitchover(start, responder);
-      case AdminRequest.AwaitSwitchover await -> switchovers.awaitResult(await.switchoverId(), false, responder);
-      case AdminRequest.AbortSwitchover abort -> switchovers.awaitResult(abort.switchoverId(), true, responder);
+      case AdminRequest.AwaitSwitchover await ->
+          switchovers.awaitResult(await.switchoverId(), false, responder);
+      case AdminRequest.AbortSwitchover abort ->
+          switchovers.awaitResult(abort.switchoverId(), true, responder);
       case AdminRequest.OpenLoad open -> loads.openLoad(open, responder);
       case AdminRequest.GetLoad get -> loads.getLoad(get, responder);
       case AdminRequest.CompleteLoad complete -> loads.completeLoad(complete, responder);
@@ -66,23 +84,30 @@ public final class AdminService {
 
   private void getCatalog(Responder responder) {
     if (context.environment().roleStore().isConnected()) {
-      changeCatalog(responder.mapResponse(response -> response instanceof Failure ? context.metadata().getCatalog() : response), catalog -> catalog);
+      changeCatalog(
+          responder.mapResponse(
+              response -> response instanceof Failure ? context.metadata().getCatalog() : response),
+          catalog -> catalog);
     } else {
       responder.respond(context.metadata().getCatalog());
     }
   }
 
   private void changeCatalog(Responder responder, UnaryOperator<Catalog> change) {
-    DocumentUpdate.run(context, responder, List.of(Documents.CATALOG), update -> {
-      Catalog stored = update.get(Documents.CATALOG, Catalog.class);
-      Catalog next = change.apply(stored);
-      if (next.version() != stored.version()) {
-        update.put(Documents.CATALOG, next);
-      }
-      return () -> {
-        context.metadata().offer(next);
-        responder.respond(next);
-      };
-    });
+    DocumentUpdate.run(
+        context,
+        responder,
+        List.of(Documents.CATALOG),
+        update -> {
+          Catalog stored = update.get(Documents.CATALOG, Catalog.class);
+          Catalog next = change.apply(stored);
+          if (next.version() != stored.version()) {
+            update.put(Documents.CATALOG, next);
+          }
+          return () -> {
+            context.metadata().offer(next);
+            responder.respond(next);
+          };
+        });
   }
 }

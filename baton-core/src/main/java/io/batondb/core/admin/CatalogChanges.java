@@ -1,15 +1,15 @@
 package io.batondb.core.admin;
 
 import io.batondb.protocol.BatonException;
-import io.batondb.protocol.schema.Catalog;
-import io.batondb.protocol.schema.Column;
 import io.batondb.protocol.ErrorCode;
 import io.batondb.protocol.Json;
 import io.batondb.protocol.Names;
+import io.batondb.protocol.schema.Catalog;
+import io.batondb.protocol.schema.Column;
 import io.batondb.protocol.schema.RowCodec;
-import java.util.stream.Stream;
 import io.batondb.protocol.schema.Table;
 import io.batondb.protocol.schema.TableSchema;
+import java.util.stream.Stream;
 
 /** The changes of a catalog. Each returns its argument if the change has been made already. */
 final class CatalogChanges {
@@ -23,39 +23,64 @@ final class CatalogChanges {
     var table = new Table(catalog.nextTableId(), name, new RowCodec(schema).getSchema());
     Table existing = catalog.findTable(name);
     if (existing == null) {
-      return createNext(catalog, table.id() + 1, Stream.concat(catalog.tables().stream(), Stream.of(table)));
+      return createNext(
+          catalog, table.id() + 1, Stream.concat(catalog.tables().stream(), Stream.of(table)));
     }
     if (!existing.schema().equals(schema)) {
-      throw new BatonException(ErrorCode.CONFLICT, "table=%s exists with another schema: %s".formatted(name, existing.schema()));
+      throw new BatonException(
+          ErrorCode.CONFLICT,
+          "table=%s exists with another schema: %s".formatted(name, existing.schema()));
     }
     return catalog;
   }
 
   static Catalog addColumn(Catalog catalog, int tableId, Column column) {
-    Table table = catalog.tables().stream().filter(candidate -> candidate.id() == tableId).findFirst()
-        .orElseThrow(() -> new BatonException(ErrorCode.NOT_FOUND, "tableId=" + tableId + " does not exist"));
+    Table table =
+        catalog.tables().stream()
+            .filter(candidate -> candidate.id() == tableId)
+            .findFirst()
+            .orElseThrow(() ->
+                new BatonException(ErrorCode.NOT_FOUND, "tableId=" + tableId + " does not exist"));
     TableSchema schema = table.schema();
     if (schema.columns().contains(column)) {
       return catalog;
     }
     if (schema.columns().stream().anyMatch(existing -> existing.name().equals(column.name()))) {
-      throw new BatonException(ErrorCode.CONFLICT, "table=%s has column=%s with another type than %s".formatted(table.name(), column.name(), column.type()));
+      throw new BatonException(
+          ErrorCode.CONFLICT,
+          "table=%s has column=%s with another type than %s"
+              .formatted(table.name(), column.name(), column.type()));
     }
-    var codec = new RowCodec(new TableSchema(Stream.concat(schema.columns().stream(), Stream.of(column)).toList(), schema.partitionKey(), schema.sortKey()));
+    var codec =
+        new RowCodec(
+            new TableSchema(
+                Stream.concat(schema.columns().stream(), Stream.of(column)).toList(),
+                schema.partitionKey(),
+                schema.sortKey()));
     var changed = new Table(tableId, table.name(), codec.getSchema());
-    return createNext(catalog, catalog.nextTableId(), catalog.tables().stream().map(other -> other.id() == tableId ? changed : other));
+    return createNext(
+        catalog,
+        catalog.nextTableId(),
+        catalog.tables().stream().map(other -> other.id() == tableId ? changed : other));
   }
 
   static Catalog dropTable(Catalog catalog, int tableId) {
-    return catalog.tables().stream().noneMatch(table -> table.id() == tableId) ? catalog
-        : createNext(catalog, catalog.nextTableId(), catalog.tables().stream().filter(table -> table.id() != tableId));
+    return catalog.tables().stream().noneMatch(table -> table.id() == tableId)
+        ? catalog
+        : createNext(
+            catalog,
+            catalog.nextTableId(),
+            catalog.tables().stream().filter(table -> table.id() != tableId));
   }
 
   private static Catalog createNext(Catalog catalog, int nextTableId, Stream<Table> tables) {
     var next = new Catalog(catalog.pairId(), catalog.version() + 1, nextTableId, tables.toList());
     int byteCount = Json.encode(next).length;
     if (byteCount > MAX_CATALOG_BYTES) {
-      throw new BatonException(ErrorCode.TOO_LARGE, "the catalog would have %d bytes; the limit is %d".formatted(byteCount, MAX_CATALOG_BYTES));
+      throw new BatonException(
+          ErrorCode.TOO_LARGE,
+          "the catalog would have %d bytes; the limit is %d"
+              .formatted(byteCount, MAX_CATALOG_BYTES));
     }
     return next;
   }

@@ -1,21 +1,20 @@
 package io.batondb.core.admin;
 
-import io.batondb.core.partition.BatchValidator;
-
-import io.batondb.protocol.message.AdminRequest;
-import io.batondb.protocol.BatonException;
-import io.batondb.protocol.schema.Catalog;
-import io.batondb.core.peer.DocumentUpdate;
 import io.batondb.core.metadata.Documents;
-import io.batondb.protocol.ErrorCode;
-import java.util.function.Function;
-import io.batondb.protocol.Limits;
-import java.util.List;
-import io.batondb.protocol.cluster.LoadRecord;
-import io.batondb.protocol.Names;
+import io.batondb.core.partition.BatchValidator;
+import io.batondb.core.peer.DocumentUpdate;
 import io.batondb.core.peer.NodeContext;
-import org.jspecify.annotations.Nullable;
 import io.batondb.core.peer.Responder;
+import io.batondb.protocol.BatonException;
+import io.batondb.protocol.ErrorCode;
+import io.batondb.protocol.Limits;
+import io.batondb.protocol.Names;
+import io.batondb.protocol.cluster.LoadRecord;
+import io.batondb.protocol.message.AdminRequest;
+import io.batondb.protocol.schema.Catalog;
+import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Opens, reads and completes the records of bulk loads. */
 final class LoadRequests {
@@ -30,26 +29,53 @@ final class LoadRequests {
     if (request.rowVersion() < 1) {
       throw BatonException.invalid("rowVersion=%d must be positive", request.rowVersion());
     }
-    changeLoad(request.tableId(), request.loadId(), responder, load -> load != null ? load
-        : new LoadRecord(request.tableId(), request.loadId(), request.rowVersion(), context.getScheduler().getWallMillis(), null));
+    changeLoad(
+        request.tableId(),
+        request.loadId(),
+        responder,
+        load ->
+            load != null
+                ? load
+                : new LoadRecord(
+                    request.tableId(),
+                    request.loadId(),
+                    request.rowVersion(),
+                    context.getScheduler().getWallMillis(),
+                    null));
   }
 
   void getLoad(AdminRequest.GetLoad request, Responder responder) {
-    changeLoad(request.tableId(), request.loadId(), responder, load -> requireLoad(load, request.loadId()));
+    changeLoad(
+        request.tableId(),
+        request.loadId(),
+        responder,
+        load -> requireLoad(load, request.loadId()));
   }
 
   void completeLoad(AdminRequest.CompleteLoad request, Responder responder) {
     if (request.chunkCount() < 0 || request.chunkCount() > Limits.MAX_CHUNK_COUNT) {
-      throw BatonException.invalid("chunkCount=%d must be from 0 to %d", request.chunkCount(), Limits.MAX_CHUNK_COUNT);
+      throw BatonException.invalid(
+          "chunkCount=%d must be from 0 to %d", request.chunkCount(), Limits.MAX_CHUNK_COUNT);
     }
-    changeLoad(request.tableId(), request.loadId(), responder, stored -> {
-      LoadRecord load = requireLoad(stored, request.loadId());
-      if (load.chunkCount() != null && load.chunkCount() != request.chunkCount()) {
-        throw new BatonException(ErrorCode.CONFLICT,
-            "load=%s was completed with chunkCount=%d, not %d".formatted(load.loadId(), load.chunkCount(), request.chunkCount()));
-      }
-      return new LoadRecord(load.tableId(), load.loadId(), load.rowVersion(), load.openedAtMillis(), request.chunkCount());
-    });
+    changeLoad(
+        request.tableId(),
+        request.loadId(),
+        responder,
+        stored -> {
+          LoadRecord load = requireLoad(stored, request.loadId());
+          if (load.chunkCount() != null && load.chunkCount() != request.chunkCount()) {
+            throw new BatonException(
+                ErrorCode.CONFLICT,
+                "load=%s was completed with chunkCount=%d, not %d"
+                    .formatted(load.loadId(), load.chunkCount(), request.chunkCount()));
+          }
+          return new LoadRecord(
+              load.tableId(),
+              load.loadId(),
+              load.rowVersion(),
+              load.openedAtMillis(),
+              request.chunkCount());
+        });
   }
 
   private static LoadRecord requireLoad(@Nullable LoadRecord load, String loadId) {
@@ -59,19 +85,29 @@ final class LoadRequests {
     return load;
   }
 
-  private void changeLoad(int tableId, String loadId, Responder responder, Function<@Nullable LoadRecord, LoadRecord> change) {
+  private void changeLoad(
+      int tableId,
+      String loadId,
+      Responder responder,
+      Function<@Nullable LoadRecord, LoadRecord> change) {
     Names.validate("load", loadId);
     String path = Documents.getLoadPath(tableId, loadId);
-    DocumentUpdate.run(context, responder, List.of(Documents.CATALOG, path), update -> {
-      if (update.get(Documents.CATALOG, Catalog.class).tables().stream().noneMatch(table -> table.id() == tableId)) {
-        throw new BatonException(ErrorCode.NOT_FOUND, "tableId=" + tableId + " does not exist");
-      }
-      LoadRecord stored = update.getVersion(path) == 0 ? null : update.get(path, LoadRecord.class);
-      LoadRecord next = change.apply(stored);
-      if (!next.equals(stored)) {
-        update.put(path, next);
-      }
-      return () -> responder.respond(new AdminRequest.LoadResponse(next));
-    });
+    DocumentUpdate.run(
+        context,
+        responder,
+        List.of(Documents.CATALOG, path),
+        update -> {
+          if (update.get(Documents.CATALOG, Catalog.class).tables().stream()
+              .noneMatch(table -> table.id() == tableId)) {
+            throw new BatonException(ErrorCode.NOT_FOUND, "tableId=" + tableId + " does not exist");
+          }
+          LoadRecord stored =
+              update.getVersion(path) == 0 ? null : update.get(path, LoadRecord.class);
+          LoadRecord next = change.apply(stored);
+          if (!next.equals(stored)) {
+            update.put(path, next);
+          }
+          return () -> responder.respond(new AdminRequest.LoadResponse(next));
+        });
   }
 }

@@ -38,8 +38,11 @@ final class CatchUp {
       improvedAtMillis = nowMillis;
     }
     boolean caughtUp = lagMillis <= roundTripMillis + LAG_MARGIN_MILLIS;
-    // A lag that has stopped falling is as good as it gets, and is accepted if the pause can afford it.
-    boolean stalled = nowMillis - improvedAtMillis >= STALL_MILLIS && lagMillis <= switchover.maxPauseMillis() / 4;
+    // A lag that has stopped falling is as good as it gets, and is accepted if the pause can afford
+    // it.
+    boolean stalled =
+        nowMillis - improvedAtMillis >= STALL_MILLIS
+            && lagMillis <= switchover.maxPauseMillis() / 4;
     return caughtUp || stalled ? Decision.FENCE : Decision.WAIT;
   }
 }

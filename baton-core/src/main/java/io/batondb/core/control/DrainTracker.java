@@ -1,8 +1,8 @@
 package io.batondb.core.control;
 
-import java.util.List;
 import io.batondb.core.peer.PeerMessage;
 import io.batondb.protocol.cluster.RoleChange;
+import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
 

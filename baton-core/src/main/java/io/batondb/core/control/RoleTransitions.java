@@ -1,12 +1,15 @@
 package io.batondb.core.control;
 
-import org.jspecify.annotations.Nullable;
 import io.batondb.protocol.cluster.Role;
 import io.batondb.protocol.cluster.RoleRecord;
 import io.batondb.protocol.cluster.Switchover;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
-/** The legal changes of the role record. Each returns the next version, which a compare-and-set then installs. */
+/**
+ * The legal changes of the role record. Each returns the next version, which a compare-and-set then
+ * installs.
+ */
 final class RoleTransitions {
   private RoleTransitions() {}
 
@@ -30,9 +33,11 @@ final class RoleTransitions {
     return createNext(roles, roles.epoch() + 1, cluster, Role.ACTIVE, null);
   }
 
-  private static RoleRecord createNext(RoleRecord roles, long epoch, String owner, Role ownerRole, @Nullable Switchover switchover) {
+  private static RoleRecord createNext(
+      RoleRecord roles, long epoch, String owner, Role ownerRole, @Nullable Switchover switchover) {
     var nextRoles = new TreeMap<>(roles.roles());
     nextRoles.replaceAll((cluster, role) -> cluster.equals(owner) ? ownerRole : Role.STANDBY);
-    return new RoleRecord(roles.pairId(), roles.pairName(), roles.version() + 1, epoch, nextRoles, switchover);
+    return new RoleRecord(
+        roles.pairId(), roles.pairName(), roles.version() + 1, epoch, nextRoles, switchover);
   }
 }

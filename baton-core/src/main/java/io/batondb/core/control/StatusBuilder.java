@@ -1,24 +1,24 @@
 package io.batondb.core.control;
 
-import java.util.ArrayList;
-import java.util.function.BinaryOperator;
-import java.util.Comparator;
-import java.util.function.Function;
-import java.util.stream.IntStream;
-import java.util.List;
-import java.util.Map;
 import io.batondb.core.metadata.MetadataCache;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import io.batondb.protocol.cluster.PairStatus;
 import io.batondb.core.peer.PeerMessage;
+import io.batondb.protocol.cluster.PairStatus;
 import io.batondb.protocol.cluster.Role;
 import io.batondb.protocol.cluster.RoleRecord;
 import io.batondb.protocol.cluster.ServerInfo;
-import java.util.SortedMap;
 import io.batondb.protocol.cluster.Topology;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.BinaryOperator;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Combines the reports of a pair's servers into its status. */
 final class StatusBuilder {
@@ -44,11 +44,19 @@ final class StatusBuilder {
     for (ServerInfo server : topology.getServers(cluster)) {
       PeerMessage.Report report = reportsByServer.get(server.id());
       if (report == null) {
-        servers.add(new PairStatus.ServerStatus(server.name(), server.address(), server.httpUrl(), false, false, false, 0, 0, 0));
+        servers.add(
+            new PairStatus.ServerStatus(
+                server.name(), server.address(), server.httpUrl(), false, false, false, 0, 0, 0));
       } else {
         servers.add(report.server());
-        report.partitions().forEach(partition -> partitions.merge(partition.partition(), partition,
-            BinaryOperator.maxBy(Comparator.comparingLong(PairStatus.PartitionStatus::term))));
+        report
+            .partitions()
+            .forEach(partition ->
+                partitions.merge(
+                    partition.partition(),
+                    partition,
+                    BinaryOperator.maxBy(
+                        Comparator.comparingLong(PairStatus.PartitionStatus::term))));
       }
     }
     return new PairStatus.ClusterStatus(role, servers, List.copyOf(partitions.values()));
@@ -59,8 +67,19 @@ final class StatusBuilder {
     boolean fenced = !active && countOwnerPartitions(true) == topology.partitionCount();
     boolean writable = active && countOwnerPartitions(false) == topology.partitionCount();
     Long lagMillis = combineLag(PairStatus.PartitionStatus::lagMillis, Math::max);
-    return new PairStatus(roles.pairId(), roles.pairName(), roles.epoch(), clusters, fenced, writable, lagMillis,
-        combineLag(PairStatus.PartitionStatus::lagBytes, Long::sum), roles.switchover(), findBlockers(lagMillis), combineLinks(), metadata.getOpenLoads());
+    return new PairStatus(
+        roles.pairId(),
+        roles.pairName(),
+        roles.epoch(),
+        clusters,
+        fenced,
+        writable,
+        lagMillis,
+        combineLag(PairStatus.PartitionStatus::lagBytes, Long::sum),
+        roles.switchover(),
+        findBlockers(lagMillis),
+        combineLinks(),
+        metadata.getOpenLoads());
   }
 
   private List<PairStatus.PartitionStatus> getOwnerPartitions() {
@@ -68,10 +87,13 @@ final class StatusBuilder {
   }
 
   private long countOwnerPartitions(boolean fenced) {
-    return getOwnerPartitions().stream().filter(partition -> partition.epoch() == roles.epoch() && partition.fenced() == fenced).count();
+    return getOwnerPartitions().stream()
+        .filter(partition -> partition.epoch() == roles.epoch() && partition.fenced() == fenced)
+        .count();
   }
 
-  private @Nullable Long combineLag(Function<PairStatus.PartitionStatus, @Nullable Long> getLag, BinaryOperator<Long> combine) {
+  private @Nullable Long combineLag(
+      Function<PairStatus.PartitionStatus, @Nullable Long> getLag, BinaryOperator<Long> combine) {
     List<Long> lags = getOwnerPartitions().stream().map(getLag).filter(Objects::nonNull).toList();
     return lags.size() == topology.partitionCount() ? lags.stream().reduce(0L, combine) : null;
   }
@@ -83,7 +105,8 @@ final class StatusBuilder {
     var blockers = new ArrayList<String>();
     clusters.forEach((name, cluster) -> addBlockers(name, cluster, blockers));
     if (blockers.isEmpty() && lagMillis == null) {
-      blockers.add("the replication lag is unknown, because not every partition's leader hears from the Standby");
+      blockers.add(
+          "the replication lag is unknown, because not every partition's leader hears from the Standby");
     }
     return blockers;
   }
@@ -99,19 +122,36 @@ final class StatusBuilder {
     var leaderless = new TreeSet<>(IntStream.range(0, topology.partitionCount()).boxed().toList());
     cluster.partitions().forEach(partition -> leaderless.remove(partition.partition()));
     if (!leaderless.isEmpty()) {
-      blockers.add("cluster=%s has no leader with a quorum in %d partitions, such as %s"
-          .formatted(name, leaderless.size(), leaderless.stream().limit(MAX_LISTED_PARTITIONS).toList()));
+      blockers.add(
+          "cluster=%s has no leader with a quorum in %d partitions, such as %s"
+              .formatted(
+                  name,
+                  leaderless.size(),
+                  leaderless.stream().limit(MAX_LISTED_PARTITIONS).toList()));
     }
-    cluster.partitions().stream().filter(partition -> partition.error() != null).limit(MAX_LISTED_PARTITIONS)
-        .forEach(partition -> blockers.add("cluster=%s, partition=%d: %s".formatted(name, partition.partition(), partition.error())));
+    cluster.partitions().stream()
+        .filter(partition -> partition.error() != null)
+        .limit(MAX_LISTED_PARTITIONS)
+        .forEach(partition ->
+            blockers.add(
+                "cluster=%s, partition=%d: %s"
+                    .formatted(name, partition.partition(), partition.error())));
   }
 
   private List<PairStatus.LinkStatus> combineLinks() {
     boolean complete = getOwnerPartitions().size() == topology.partitionCount();
     var links = new TreeMap<String, PairStatus.LinkStatus>();
-    metadata.getLinks().forEach(link -> links.put(link.name(), new PairStatus.LinkStatus(link.name(), complete ? 0L : null, List.of())));
-    topology.getServers(roles.getOwner()).stream().map(server -> reportsByServer.get(server.id())).filter(Objects::nonNull)
-        .flatMap(report -> report.links().stream()).forEach(link -> links.merge(link.name(), link, PairStatus.LinkStatus::merge));
+    metadata
+        .getLinks()
+        .forEach(link ->
+            links.put(
+                link.name(),
+                new PairStatus.LinkStatus(link.name(), complete ? 0L : null, List.of())));
+    topology.getServers(roles.getOwner()).stream()
+        .map(server -> reportsByServer.get(server.id()))
+        .filter(Objects::nonNull)
+        .flatMap(report -> report.links().stream())
+        .forEach(link -> links.merge(link.name(), link, PairStatus.LinkStatus::merge));
     return List.copyOf(links.values());
   }
 }

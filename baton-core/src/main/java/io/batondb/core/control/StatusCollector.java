@@ -1,22 +1,25 @@
 package io.batondb.core.control;
 
-import java.util.ArrayList;
-import java.util.function.Consumer;
-import java.time.Duration;
-import java.util.HashSet;
-import io.batondb.protocol.runtime.Lane;
-import java.util.List;
-import java.util.function.LongFunction;
-import java.util.Map;
 import io.batondb.core.peer.NodeContext;
-import org.jspecify.annotations.Nullable;
-import io.batondb.protocol.cluster.PairStatus;
 import io.batondb.core.peer.PeerMessage;
+import io.batondb.protocol.cluster.PairStatus;
 import io.batondb.protocol.cluster.ServerInfo;
+import io.batondb.protocol.runtime.Lane;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
 
-/** Gathers a {@link PairStatus} from all servers that are alive. Callers that arrive during a round share the next one. */
+/**
+ * Gathers a {@link PairStatus} from all servers that are alive. Callers that arrive during a round
+ * share the next one.
+ */
 public final class StatusCollector {
   private static final Duration TIMEOUT = Duration.ofSeconds(1);
 
@@ -25,7 +28,11 @@ public final class StatusCollector {
   private List<Consumer<PairStatus>> waiters = new ArrayList<>();
   private @Nullable Round round;
 
-  private record Round(long id, Set<Integer> pendingServerIds, Map<Integer, PeerMessage.Report> reports, List<Consumer<PairStatus>> waiters) {}
+  private record Round(
+      long id,
+      Set<Integer> pendingServerIds,
+      Map<Integer, PeerMessage.Report> reports,
+      List<Consumer<PairStatus>> waiters) {}
 
   /** {@code createReport} returns this server's report for a request id. */
   public StatusCollector(NodeContext context, LongFunction<PeerMessage.Report> createReport) {
@@ -43,7 +50,12 @@ public final class StatusCollector {
     if (round != null || waiters.isEmpty()) {
       return;
     }
-    var next = new Round(context.getScheduler().getRandom().nextLong(), new HashSet<>(), new TreeMap<>(), waiters);
+    var next =
+        new Round(
+            context.getScheduler().getRandom().nextLong(),
+            new HashSet<>(),
+            new TreeMap<>(),
+            waiters);
     round = next;
     waiters = new ArrayList<>();
     for (ServerInfo server : context.metadata().getTopology().servers()) {
@@ -52,7 +64,11 @@ public final class StatusCollector {
         context.peers().send(server.id(), Lane.CONTROL, new PeerMessage.ReportRequest(next.id()));
       }
     }
-    context.getScheduler().schedule(next.pendingServerIds().isEmpty() ? Duration.ZERO : TIMEOUT, () -> finishRound(next.id()));
+    context
+        .getScheduler()
+        .schedule(
+            next.pendingServerIds().isEmpty() ? Duration.ZERO : TIMEOUT,
+            () -> finishRound(next.id()));
   }
 
   public void answerRequest(int serverId, PeerMessage.ReportRequest request) {
@@ -60,7 +76,9 @@ public final class StatusCollector {
   }
 
   public void receiveReport(int serverId, PeerMessage.Report report) {
-    if (round != null && round.id() == report.requestId() && round.pendingServerIds().remove(serverId)) {
+    if (round != null
+        && round.id() == report.requestId()
+        && round.pendingServerIds().remove(serverId)) {
       round.reports().put(serverId, report);
       if (round.pendingServerIds().isEmpty()) {
         finishRound(round.id());

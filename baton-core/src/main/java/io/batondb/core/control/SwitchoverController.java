@@ -1,25 +1,27 @@
 package io.batondb.core.control;
 
-import java.util.ArrayList;
 import io.batondb.core.metadata.Documents;
-import java.util.List;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import io.batondb.core.peer.NodeContext;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
+import io.batondb.core.port.RoleStore;
 import io.batondb.protocol.cluster.PairStatus;
 import io.batondb.protocol.cluster.Role;
 import io.batondb.protocol.cluster.RoleChange;
 import io.batondb.protocol.cluster.RoleRecord;
-import io.batondb.core.port.RoleStore;
 import io.batondb.protocol.cluster.Switchover;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * Takes a switchover from the role record through catch-up, fence and drain to promotion or rollback.
+ * Takes a switchover from the role record through catch-up, fence and drain to promotion or
+ * rollback.
  *
- * <p>Every server follows the switchover, and each cluster's controller acts. It keeps nothing that its successor
- * would need, and every step is a compare-and-set on the record that the step was decided from.
+ * <p>Every server follows the switchover, and each cluster's controller acts. It keeps nothing that
+ * its successor would need, and every step is a compare-and-set on the record that the step was
+ * decided from.
  */
 public final class SwitchoverController {
   private static final Logger LOGGER = LoggerFactory.getLogger(SwitchoverController.class);
@@ -45,13 +47,17 @@ public final class SwitchoverController {
     }
   }
 
-  public SwitchoverController(NodeContext context, StatusCollector statusCollector, DrainTracker drainTracker) {
+  public SwitchoverController(
+      NodeContext context, StatusCollector statusCollector, DrainTracker drainTracker) {
     this.context = context;
     this.statusCollector = statusCollector;
     this.drainTracker = drainTracker;
   }
 
-  /** Takes the next step, if one is due. Runs after each new role record and drain notice, and on every tick. */
+  /**
+   * Takes the next step, if one is due. Runs after each new role record and drain notice, and on
+   * every tick.
+   */
   public void advance() {
     RoleRecord roles = context.metadata().getRoles();
     Progress current = trackProgress(roles);
@@ -88,7 +94,10 @@ public final class SwitchoverController {
     if (current.switchover.immediate()) {
       fence(roles, current.switchover);
     } else if (getMillis() - current.startMillis > current.switchover.timeoutMillis()) {
-      abort(roles, "the Standby did not catch up within timeoutMillis=" + current.switchover.timeoutMillis());
+      abort(
+          roles,
+          "the Standby did not catch up within timeoutMillis="
+              + current.switchover.timeoutMillis());
     } else if (!collecting) {
       collecting = true;
       statusCollector.collectStatus(status -> {
@@ -104,7 +113,8 @@ public final class SwitchoverController {
     if (current.catchUp == null) {
       current.catchUp = new CatchUp(current.switchover, getMillis());
     }
-    switch (current.catchUp.decide(status, context.peers().getRemoteRoundTripMillis(), getMillis())) {
+    switch (current.catchUp.decide(
+        status, context.peers().getRemoteRoundTripMillis(), getMillis())) {
       case FENCE -> fence(roles, current.switchover);
       case GIVE_UP -> abort(roles, String.join("; ", status.switchoverBlockers()));
       case WAIT -> {}
@@ -118,8 +128,14 @@ public final class SwitchoverController {
   private void advanceDrain(RoleRecord roles, Progress current) {
     List<RoleChange.Watermark> watermarks = drainTracker.getWatermarks(roles.epoch());
     Switchover switchover = current.switchover;
-    if (switchover.target().equals(context.getCluster()) && watermarks.size() == context.metadata().getTopology().partitionCount()) {
-      finish(switchover, RoleTransitions.activate(roles, switchover.target()), RoleChange.Outcome.COMPLETED, watermarks, null);
+    if (switchover.target().equals(context.getCluster())
+        && watermarks.size() == context.metadata().getTopology().partitionCount()) {
+      finish(
+          switchover,
+          RoleTransitions.activate(roles, switchover.target()),
+          RoleChange.Outcome.COMPLETED,
+          watermarks,
+          null);
     } else if (getMillis() - current.fenceMillis >= switchover.maxPauseMillis()) {
       abort(roles, "the drain did not finish within maxPauseMillis=" + switchover.maxPauseMillis());
     }
@@ -129,15 +145,38 @@ public final class SwitchoverController {
   void abort(RoleRecord roles, String reason) {
     Switchover switchover = Objects.requireNonNull(roles.switchover());
     if (roles.getActive() == null) {
-      finish(switchover, RoleTransitions.activate(roles, roles.getOwner()), RoleChange.Outcome.ROLLED_BACK, List.of(), reason);
+      finish(
+          switchover,
+          RoleTransitions.activate(roles, roles.getOwner()),
+          RoleChange.Outcome.ROLLED_BACK,
+          List.of(),
+          reason);
     } else {
-      finish(switchover, RoleTransitions.cancelSwitchover(roles), RoleChange.Outcome.NOT_STARTED, List.of(), reason);
+      finish(
+          switchover,
+          RoleTransitions.cancelSwitchover(roles),
+          RoleChange.Outcome.NOT_STARTED,
+          List.of(),
+          reason);
     }
   }
 
-  private void finish(Switchover switchover, RoleRecord next, RoleChange.Outcome outcome, List<RoleChange.Watermark> watermarks, @Nullable String reason) {
-    var change = new RoleChange(switchover, outcome, next.epoch(), next.getOwner(), getPauseMillis(switchover.id()), watermarks, reason,
-        context.getScheduler().getWallMillis());
+  private void finish(
+      Switchover switchover,
+      RoleRecord next,
+      RoleChange.Outcome outcome,
+      List<RoleChange.Watermark> watermarks,
+      @Nullable String reason) {
+    var change =
+        new RoleChange(
+            switchover,
+            outcome,
+            next.epoch(),
+            next.getOwner(),
+            getPauseMillis(switchover.id()),
+            watermarks,
+            reason,
+            context.getScheduler().getWallMillis());
     commit(next, List.of(Documents.put(Documents.getHistoryPath(switchover.id()), 1, change)));
   }
 
@@ -148,13 +187,18 @@ public final class SwitchoverController {
     committing = true;
     var operations = new ArrayList<>(otherOperations);
     operations.addFirst(Documents.put(Documents.ROLES, next.version() - 1, next));
-    context.environment().roleStore().commit(operations, outcome -> {
-      committing = false;
-      LOGGER.info("change of the role record to version={}: {}", next.version(), outcome);
-      if (outcome == RoleStore.Outcome.COMMITTED) {
-        context.peers().publish(next);
-      }
-    });
+    context
+        .environment()
+        .roleStore()
+        .commit(
+            operations,
+            outcome -> {
+              committing = false;
+              LOGGER.info("change of the role record to version={}: {}", next.version(), outcome);
+              if (outcome == RoleStore.Outcome.COMMITTED) {
+                context.peers().publish(next);
+              }
+            });
   }
 
   /** Returns for how long this server has seen writes refused during switchover {@code id}. */

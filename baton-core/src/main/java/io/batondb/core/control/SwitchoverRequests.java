@@ -1,23 +1,23 @@
 package io.batondb.core.control;
 
-import io.batondb.protocol.message.AdminRequest;
+import io.batondb.core.metadata.Documents;
+import io.batondb.core.peer.DocumentUpdate;
+import io.batondb.core.peer.NodeContext;
+import io.batondb.core.peer.Responder;
 import io.batondb.protocol.BatonException;
 import io.batondb.protocol.Diagnostics;
-import io.batondb.core.peer.DocumentUpdate;
-import io.batondb.core.metadata.Documents;
-import java.time.Duration;
 import io.batondb.protocol.ErrorCode;
 import io.batondb.protocol.Json;
 import io.batondb.protocol.Limits;
-import java.util.List;
 import io.batondb.protocol.Names;
-import io.batondb.core.peer.NodeContext;
-import io.batondb.core.peer.Responder;
 import io.batondb.protocol.cluster.Role;
 import io.batondb.protocol.cluster.RoleChange;
 import io.batondb.protocol.cluster.RoleRecord;
-import java.util.Set;
 import io.batondb.protocol.cluster.Switchover;
+import io.batondb.protocol.message.AdminRequest;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
 
 /** Answers the operator's requests to start, await and abort a switchover. */
 public final class SwitchoverRequests {
@@ -35,48 +35,72 @@ public final class SwitchoverRequests {
     this.controller = controller;
   }
 
-  /** The history document is created with the role record, so a late retry cannot start the switchover again. */
+  /**
+   * The history document is created with the role record, so a late retry cannot start the
+   * switchover again.
+   */
   public void startSwitchover(AdminRequest.StartSwitchover request, Responder responder) {
     Switchover switchover = request.switchover();
     validate(switchover);
     String historyPath = Documents.getHistoryPath(switchover.id());
-    DocumentUpdate.run(context, responder, List.of(Documents.ROLES, historyPath), update -> {
-      if (update.getVersion(historyPath) > 0) {
-        return () -> awaitResult(switchover.id(), false, responder, context.getNanoTime(), 0);
-      }
-      RoleRecord roles = update.get(Documents.ROLES, RoleRecord.class);
-      requireStartable(roles, request);
-      RoleRecord next = switchover.immediate() ? RoleTransitions.fence(roles, switchover) : RoleTransitions.startSwitchover(roles, switchover);
-      update.put(Documents.ROLES, next);
-      update.put(historyPath, switchover);
-      return () -> responder.respond(new AdminRequest.SwitchoverResponse(null));
-    });
+    DocumentUpdate.run(
+        context,
+        responder,
+        List.of(Documents.ROLES, historyPath),
+        update -> {
+          if (update.getVersion(historyPath) > 0) {
+            return () -> awaitResult(switchover.id(), false, responder, context.getNanoTime(), 0);
+          }
+          RoleRecord roles = update.get(Documents.ROLES, RoleRecord.class);
+          requireStartable(roles, request);
+          RoleRecord next =
+              switchover.immediate()
+                  ? RoleTransitions.fence(roles, switchover)
+                  : RoleTransitions.startSwitchover(roles, switchover);
+          update.put(Documents.ROLES, next);
+          update.put(historyPath, switchover);
+          return () -> responder.respond(new AdminRequest.SwitchoverResponse(null));
+        });
   }
 
   private void validate(Switchover switchover) {
     Names.validate("switchover", switchover.id());
     Set<String> clusters = context.metadata().getRoles().roles().keySet();
     if (!clusters.contains(switchover.target())) {
-      throw BatonException.invalid("target=%s is not one of the clusters %s", Diagnostics.describeValue(switchover.target()), clusters);
+      throw BatonException.invalid(
+          "target=%s is not one of the clusters %s",
+          Diagnostics.describeValue(switchover.target()), clusters);
     }
     if (switchover.maxPauseMillis() < 1 || switchover.timeoutMillis() < 1) {
-      throw BatonException.invalid("maxPauseMillis=%d and timeoutMillis=%d must be positive", switchover.maxPauseMillis(), switchover.timeoutMillis());
+      throw BatonException.invalid(
+          "maxPauseMillis=%d and timeoutMillis=%d must be positive",
+          switchover.maxPauseMillis(), switchover.timeoutMillis());
     }
     if (switchover.requestedBy().length() > Limits.MAX_KEY_BYTES) {
-      throw BatonException.invalid("requestedBy has %d characters; the limit is %d", switchover.requestedBy().length(), Limits.MAX_KEY_BYTES);
+      throw BatonException.invalid(
+          "requestedBy has %d characters; the limit is %d",
+          switchover.requestedBy().length(), Limits.MAX_KEY_BYTES);
     }
   }
 
   private static void requireStartable(RoleRecord roles, AdminRequest.StartSwitchover request) {
     Switchover current = roles.switchover();
     if (current != null) {
-      throw new BatonException(ErrorCode.CONFLICT, "switchover=%s to cluster=%s is in progress".formatted(current.id(), current.target()));
+      throw new BatonException(
+          ErrorCode.CONFLICT,
+          "switchover=%s to cluster=%s is in progress".formatted(current.id(), current.target()));
     }
     if (roles.epoch() != request.expectedEpoch()) {
-      throw new BatonException(ErrorCode.CONFLICT, "epoch=%d, expected %d".formatted(roles.epoch(), request.expectedEpoch()));
+      throw new BatonException(
+          ErrorCode.CONFLICT,
+          "epoch=%d, expected %d".formatted(roles.epoch(), request.expectedEpoch()));
     }
     if (roles.getRole(request.switchover().target()) != Role.STANDBY) {
-      throw new BatonException(ErrorCode.CONFLICT, "target=%s is %s, not Standby".formatted(request.switchover().target(), roles.getRole(request.switchover().target())));
+      throw new BatonException(
+          ErrorCode.CONFLICT,
+          "target=%s is %s, not Standby"
+              .formatted(
+                  request.switchover().target(), roles.getRole(request.switchover().target())));
     }
   }
 
@@ -86,16 +110,23 @@ public final class SwitchoverRequests {
     awaitResult(id, abort, responder, context.getNanoTime(), AWAIT_MILLIS);
   }
 
-  private void awaitResult(String id, boolean abort, Responder responder, long startNanos, long waitMillis) {
-    Runnable retry = () -> {
-      if (context.getElapsedMillis(startNanos) < waitMillis) {
-        context.getScheduler().schedule(POLL_INTERVAL, () -> awaitResult(id, abort, responder, startNanos, waitMillis));
-      } else if (abort) {
-        responder.fail(ErrorCode.UNAVAILABLE, "the role store has not confirmed the end of switchover=" + id);
-      } else {
-        responder.respond(new AdminRequest.SwitchoverResponse(null));
-      }
-    };
+  private void awaitResult(
+      String id, boolean abort, Responder responder, long startNanos, long waitMillis) {
+    Runnable retry =
+        () -> {
+          if (context.getElapsedMillis(startNanos) < waitMillis) {
+            context
+                .getScheduler()
+                .schedule(
+                    POLL_INTERVAL, () -> awaitResult(id, abort, responder, startNanos, waitMillis));
+          } else if (abort) {
+            responder.fail(
+                ErrorCode.UNAVAILABLE,
+                "the role store has not confirmed the end of switchover=" + id);
+          } else {
+            responder.respond(new AdminRequest.SwitchoverResponse(null));
+          }
+        };
     RoleRecord roles = context.metadata().getRoles();
     if (roles.switchover() != null && roles.switchover().id().equals(id)) {
       if (abort) {
@@ -104,13 +135,21 @@ public final class SwitchoverRequests {
       retry.run();
       return;
     }
-    context.environment().roleStore().read(Documents.getHistoryPath(id), document -> {
-      if (document == null || document.version() < RESULT_VERSION) {
-        retry.run();
-      } else {
-        RoleChange result = Json.decode(document.data(), RoleChange.class);
-        responder.respond(new AdminRequest.SwitchoverResponse(result.withPauseMillis(Math.max(result.pauseMillis(), controller.getPauseMillis(id)))));
-      }
-    });
+    context
+        .environment()
+        .roleStore()
+        .read(
+            Documents.getHistoryPath(id),
+            document -> {
+              if (document == null || document.version() < RESULT_VERSION) {
+                retry.run();
+              } else {
+                RoleChange result = Json.decode(document.data(), RoleChange.class);
+                responder.respond(
+                    new AdminRequest.SwitchoverResponse(
+                        result.withPauseMillis(
+                            Math.max(result.pauseMillis(), controller.getPauseMillis(id)))));
+              }
+            });
   }
 }

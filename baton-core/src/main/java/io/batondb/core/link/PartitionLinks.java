@@ -1,18 +1,18 @@
 package io.batondb.core.link;
 
 import io.batondb.core.log.AppliedLog;
-import java.util.ArrayList;
-import io.batondb.protocol.schema.Catalog;
 import io.batondb.core.metadata.InboundLink;
-import java.util.List;
-import java.util.Map;
 import io.batondb.core.peer.NodeContext;
-import org.jspecify.annotations.Nullable;
 import io.batondb.protocol.cluster.PairStatus;
 import io.batondb.protocol.cluster.PairView;
 import io.batondb.protocol.routing.Router;
+import io.batondb.protocol.schema.Catalog;
 import io.batondb.protocol.schema.Table;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** The inbound links of one source partition, while this replica leads it. */
 public final class PartitionLinks {
@@ -22,7 +22,8 @@ public final class PartitionLinks {
   private final Map<String, LinkState> linksByName = new TreeMap<>();
 
   /** The tables of one link, as matched in {@code sourceCatalog} and {@code targetView}. */
-  private record LinkState(Catalog sourceCatalog, @Nullable PairView targetView, List<TableLink> tables) {}
+  private record LinkState(
+      Catalog sourceCatalog, @Nullable PairView targetView, List<TableLink> tables) {}
 
   public PartitionLinks(NodeContext context, AppliedLog log, LinkTargets targets) {
     this.context = context;
@@ -42,7 +43,9 @@ public final class PartitionLinks {
     Catalog sourceCatalog = context.metadata().getCatalog();
     PairView targetView = router.getView();
     LinkState state = linksByName.get(link.name());
-    if (state != null && state.sourceCatalog().version() == sourceCatalog.version() && isSameTarget(state.targetView(), targetView)) {
+    if (state != null
+        && state.sourceCatalog().version() == sourceCatalog.version()
+        && isSameTarget(state.targetView(), targetView)) {
       return state;
     }
     if (state != null) {
@@ -62,8 +65,10 @@ public final class PartitionLinks {
 
   /** Cursors may go back with a new epoch, so they are read again. */
   private static boolean isSameTarget(@Nullable PairView previous, @Nullable PairView next) {
-    return previous == null || next == null ? previous == null && next == null
-        : previous.roles().epoch() == next.roles().epoch() && previous.catalog().version() == next.catalog().version();
+    return previous == null || next == null
+        ? previous == null && next == null
+        : previous.roles().epoch() == next.roles().epoch()
+            && previous.catalog().version() == next.catalog().version();
   }
 
   /** Returns the position up to which no link needs the log any more. */
@@ -82,13 +87,21 @@ public final class PartitionLinks {
   }
 
   public List<PairStatus.LinkStatus> getStatuses() {
-    return context.metadata().getLinks().stream().map(link -> {
-      LinkState state = updateState(link);
-      return state.targetView() == null
-          ? new PairStatus.LinkStatus(link.name(), null, List.of("no server of targetSeeds=" + link.targetSeeds() + " has answered"))
-          : state.tables().stream().map(table -> table.getStatus(link.name()))
-              .reduce(new PairStatus.LinkStatus(link.name(), 0L, List.of()), PairStatus.LinkStatus::merge);
-    }).toList();
+    return context.metadata().getLinks().stream()
+        .map(link -> {
+          LinkState state = updateState(link);
+          return state.targetView() == null
+              ? new PairStatus.LinkStatus(
+                  link.name(),
+                  null,
+                  List.of("no server of targetSeeds=" + link.targetSeeds() + " has answered"))
+              : state.tables().stream()
+                  .map(table -> table.getStatus(link.name()))
+                  .reduce(
+                      new PairStatus.LinkStatus(link.name(), 0L, List.of()),
+                      PairStatus.LinkStatus::merge);
+        })
+        .toList();
   }
 
   public void close() {

@@ -1,34 +1,35 @@
 package io.batondb.core.link;
 
 import io.batondb.core.log.AppliedLog;
-import java.util.Arrays;
-import io.batondb.protocol.message.Batch;
-import io.batondb.protocol.BatonException;
-import io.batondb.protocol.message.Consistency;
-import io.batondb.protocol.routing.Destination;
-import java.util.stream.IntStream;
-import java.util.List;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
+import io.batondb.core.log.StreamReader;
 import io.batondb.core.peer.NodeContext;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
+import io.batondb.protocol.BatonException;
 import io.batondb.protocol.cluster.PairStatus;
 import io.batondb.protocol.cluster.PairView;
-import io.batondb.protocol.routing.PartitionWrite;
-import io.batondb.protocol.message.ProducerId;
-import io.batondb.protocol.routing.ProducerPipeline;
 import io.batondb.protocol.cluster.Role;
+import io.batondb.protocol.message.Batch;
+import io.batondb.protocol.message.Consistency;
+import io.batondb.protocol.message.ProducerId;
+import io.batondb.protocol.routing.Destination;
+import io.batondb.protocol.routing.PartitionWrite;
+import io.batondb.protocol.routing.ProducerPipeline;
 import io.batondb.protocol.routing.Router;
 import io.batondb.protocol.schema.RowBlock;
 import io.batondb.protocol.schema.RowKeys;
 import io.batondb.protocol.schema.RowMapper;
-import io.batondb.core.log.StreamReader;
 import io.batondb.protocol.schema.Table;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * Pushes one table's rows from one source partition to the Active of the target. A batch's sequence is the source
- * position that it reaches, so the target's cursors say where to continue, whichever leader or cluster sent or received.
+ * Pushes one table's rows from one source partition to the Active of the target. A batch's sequence
+ * is the source position that it reaches, so the target's cursors say where to continue, whichever
+ * leader or cluster sent or received.
  */
 final class TableLink {
   private static final Logger LOGGER = LoggerFactory.getLogger(TableLink.class);
@@ -48,11 +49,14 @@ final class TableLink {
   private final CursorScan standbyScan;
   private List<TargetPartition> partitions = List.of();
   private @Nullable StreamReader reader;
-  
-/** Whether the last read stopped short of the end. Otherwise new rows wait for the next tick, so that batches form. */
-private boolean behind;
 
-private long replicatedPosition;
+  /**
+   * Whether the last read stopped short of the end. Otherwise new rows wait for the next tick, so
+   * that batches form.
+   */
+  private boolean behind;
+
+  private long replicatedPosition;
   private long advancedAtNanos;
   private long failedAtNanos;
   private @Nullable String error;
@@ -64,7 +68,9 @@ private long replicatedPosition;
     this.source = source;
     this.target = target;
     targetView = Objects.requireNonNull(router.getView());
-    producer = ProducerId.forInboundLink(context.metadata().getRoles().pairId(), log.getPartition(), source.id(), target.id());
+    producer =
+        ProducerId.forInboundLink(
+            context.metadata().getRoles().pairId(), log.getPartition(), source.id(), target.id());
     activeScan = new CursorScan(router, producer);
     standbyScan = new CursorScan(router, producer);
     advancedAtNanos = context.getNanoTime();
@@ -80,18 +86,25 @@ private long replicatedPosition;
     }
     if (reader != null) {
       readRows();
-    } else if (context.getRole() == Role.ACTIVE && !activeScan.isRunning()
+    } else if (context.getRole() == Role.ACTIVE
+        && !activeScan.isRunning()
         && (error == null || context.getElapsedMillis(failedAtNanos) >= ERROR_RETRY_MILLIS)) {
       activeScan.start(Destination.OWNER_LEADER, Consistency.STRONG, this::resumeAt);
     }
   }
 
-  /** A forced failover of the target may lose what only its Active has, so the Standby's cursors release the log. */
+  /**
+   * A forced failover of the target may lose what only its Active has, so the Standby's cursors
+   * release the log.
+   */
   private void readReplicatedPosition() {
     String owner = targetView.roles().getOwner();
     String cluster = Objects.requireNonNullElse(targetView.roles().getPeer(owner), owner);
     if (!standbyScan.isRunning()) {
-      standbyScan.start(new Destination.Leader(cluster), Consistency.STALE, cursors -> replicatedPosition = getMinimum(cursors));
+      standbyScan.start(
+          new Destination.Leader(cluster),
+          Consistency.STALE,
+          cursors -> replicatedPosition = getMinimum(cursors));
     }
   }
 
@@ -106,9 +119,16 @@ private long replicatedPosition;
       fail("the rows after position=%d are no longer in the log".formatted(position));
       return;
     }
-    partitions = IntStream.range(0, cursors.length).mapToObj(partition -> new TargetPartition(
-        ProducerPipeline.forProducer(router, partition, producer, WINDOW_BYTES, cursor -> stopSending()), cursors[partition],
-        rows -> new PartitionWrite(target.id(), targetView.catalog().version(), rows), failure -> fail(failure.getMessage()))).toList();
+    partitions =
+        IntStream.range(0, cursors.length)
+            .mapToObj(partition ->
+                new TargetPartition(
+                    ProducerPipeline.forProducer(
+                        router, partition, producer, WINDOW_BYTES, cursor -> stopSending()),
+                    cursors[partition],
+                    rows -> new PartitionWrite(target.id(), targetView.catalog().version(), rows),
+                    failure -> fail(failure.getMessage())))
+            .toList();
     readRows();
   }
 
@@ -120,35 +140,46 @@ private long replicatedPosition;
   /** Reads one batch of records. An acknowledgement or the next tick continues. */
   private void readRows() {
     StreamReader current = reader;
-    if (current == null || !current.canRead() || partitions.stream().anyMatch(TargetPartition::hasUnsentRanges)) {
+    if (current == null
+        || !current.canRead()
+        || partitions.stream().anyMatch(TargetPartition::hasUnsentRanges)) {
       return;
     }
     long endPosition = log.getHead().position();
-current.read(READ_BYTES, records -> {
-      if (!current.equals(reader)) {
-        return;
-      }
-      try {
-        var mapper = new RowMapper(source.schema(), target.schema());
-        records.forEach(record -> record.forEachBatch((batch, position) -> addRows(mapper, batch, position)));
-      } catch (BatonException exception) {
-        fail(exception.getMessage());
-        return;
-      }
-      if (current.isTruncated()) {
-        stopSending();
-      } else {
-        sendRanges(current.getPosition(), false);
-        behind = current.getPosition() < endPosition;
-if (behind) { context.getScheduler().execute(this::readRows); }
-      }
-    });
+    current.read(
+        READ_BYTES,
+        records -> {
+          if (!current.equals(reader)) {
+            return;
+          }
+          try {
+            var mapper = new RowMapper(source.schema(), target.schema());
+            records.forEach(record ->
+                record.forEachBatch((batch, position) -> addRows(mapper, batch, position)));
+          } catch (BatonException exception) {
+            fail(exception.getMessage());
+            return;
+          }
+          if (current.isTruncated()) {
+            stopSending();
+          } else {
+            sendRanges(current.getPosition(), false);
+            behind = current.getPosition() < endPosition;
+            if (behind) {
+              context.getScheduler().execute(this::readRows);
+            }
+          }
+        });
   }
 
   private void addRows(RowMapper mapper, Batch batch, long firstPosition) {
     long position = firstPosition;
-    for (RowBlock.Reader row = batch.rows().createReader(); batch.tableId() == source.id() && row.advance(); position++) {
-      partitions.get(RowKeys.getPartition(batch.rows().data(), row.getKeyOffset(), partitions.size())).addRow(position, mapper, batch, row);
+    for (RowBlock.Reader row = batch.rows().createReader();
+        batch.tableId() == source.id() && row.advance();
+        position++) {
+      partitions
+          .get(RowKeys.getPartition(batch.rows().data(), row.getKeyOffset(), partitions.size()))
+          .addRow(position, mapper, batch, row);
     }
   }
 
@@ -157,13 +188,16 @@ if (behind) { context.getScheduler().execute(this::readRows); }
       partition.endRange(position, advanceIdle);
       partition.sendRanges(() -> {
         error = null;
-        if (behind) { readRows(); }
+        if (behind) {
+          readRows();
+        }
       });
     }
   }
 
   private void fail(String cause) {
-    String message = "table=%s, partition=%d: %s".formatted(source.name(), log.getPartition(), cause);
+    String message =
+        "table=%s, partition=%d: %s".formatted(source.name(), log.getPartition(), cause);
     if (!message.equals(error)) {
       LOGGER.warn("an inbound link has stalled at {}", message);
     }
@@ -184,9 +218,15 @@ if (behind) { context.getScheduler().execute(this::readRows); }
   }
 
   PairStatus.LinkStatus getStatus(String linkName) {
-    Long pendingPositions = reader == null ? null : log.getHead().position()
-        - partitions.stream().mapToLong(TargetPartition::getConfirmedPosition).reduce(Math.min(reader.getPosition(), log.getHead().position()), Math::min);
-    return new PairStatus.LinkStatus(linkName, pendingPositions, error == null ? List.of() : List.of(error));
+    Long pendingPositions =
+        reader == null
+            ? null
+            : log.getHead().position()
+                - partitions.stream()
+                    .mapToLong(TargetPartition::getConfirmedPosition)
+                    .reduce(Math.min(reader.getPosition(), log.getHead().position()), Math::min);
+    return new PairStatus.LinkStatus(
+        linkName, pendingPositions, error == null ? List.of() : List.of(error));
   }
 
   void close() {

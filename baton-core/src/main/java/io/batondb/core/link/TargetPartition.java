@@ -1,16 +1,16 @@
 package io.batondb.core.link;
 
-import java.util.ArrayDeque;
-import io.batondb.protocol.message.Batch;
 import io.batondb.protocol.BatonException;
-import java.util.function.Consumer;
-import java.util.Deque;
-import java.util.function.Function;
+import io.batondb.protocol.message.Batch;
 import io.batondb.protocol.routing.PartitionWrite;
 import io.batondb.protocol.routing.ProducerPipeline;
 import io.batondb.protocol.routing.Router;
 import io.batondb.protocol.schema.RowBlock;
 import io.batondb.protocol.schema.RowMapper;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.function.Consumer;
+import java.util.function.Function;
 
 /** The rows of one source partition and table that are bound for one partition of the target. */
 final class TargetPartition {
@@ -31,7 +31,11 @@ final class TargetPartition {
   /** The rows with source positions in {@code (previous, sequence]}. */
   private record Range(long previous, long sequence, RowBlock rows) {}
 
-  TargetPartition(ProducerPipeline pipeline, long cursor, Function<RowBlock, PartitionWrite> createWrite, Consumer<BatonException> onFailure) {
+  TargetPartition(
+      ProducerPipeline pipeline,
+      long cursor,
+      Function<RowBlock, PartitionWrite> createWrite,
+      Consumer<BatonException> onFailure) {
     this.pipeline = pipeline;
     this.cursor = cursor;
     this.createWrite = createWrite;
@@ -52,7 +56,10 @@ final class TargetPartition {
     }
   }
 
-  /** Queues the rows up to {@code position}. A range without rows is queued only if {@code advanceIdle}. */
+  /**
+   * Queues the rows up to {@code position}. A range without rows is queued only if {@code
+   * advanceIdle}.
+   */
   void endRange(long position, boolean advanceIdle) {
     boolean hasRows = openRows.getRowCount() > 0;
     if (position > cursor && (hasRows || (advanceIdle && unconfirmedStarts.isEmpty()))) {
@@ -63,15 +70,24 @@ final class TargetPartition {
     }
   }
 
-  /** Submits queued ranges while the window has room. {@code onConfirmed} runs after each acknowledgement. */
+  /**
+   * Submits queued ranges while the window has room. {@code onConfirmed} runs after each
+   * acknowledgement.
+   */
   void sendRanges(Runnable onConfirmed) {
     while (!unsentRanges.isEmpty() && pipeline.hasCapacity()) {
       Range range = unsentRanges.removeFirst();
-      pipeline.submit(range.previous(), range.sequence(), createWrite.apply(range.rows()), Router.NO_DEADLINE, response -> {
-        unconfirmedStarts.removeFirst();
-        sendRanges(onConfirmed);
-        onConfirmed.run();
-      }, onFailure);
+      pipeline.submit(
+          range.previous(),
+          range.sequence(),
+          createWrite.apply(range.rows()),
+          Router.NO_DEADLINE,
+          response -> {
+            unconfirmedStarts.removeFirst();
+            sendRanges(onConfirmed);
+            onConfirmed.run();
+          },
+          onFailure);
     }
   }
 

@@ -7,6 +7,7 @@ import io.batondb.core.stream.PartitionState;
 import io.batondb.core.stream.StreamHead;
 import io.batondb.core.stream.StreamRecord;
 import io.batondb.raft.LogEntry;
+import io.batondb.raft.RaftNode;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -17,8 +18,8 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The applied prefix of one partition's Raft log. It feeds committed records to the partition's state and the row
- * store, saves that state, and truncates the log behind it.
+ * The applied prefix of one partition's Raft log. It feeds committed records to the partition's
+ * state and the row store, saves that state, and truncates the log behind it.
  */
 public final class AppliedLog {
   private static final int STATE_FORMAT_VERSION = 1;
@@ -76,7 +77,10 @@ public final class AppliedLog {
     return appliedIndex;
   }
 
-  /** Returns whether an entry of the current term has been applied, and with it everything of earlier terms. */
+  /**
+   * Returns whether an entry of the current term has been applied, and with it everything of
+   * earlier terms.
+   */
   public boolean hasAppliedCurrentTerm() {
     return appliedIndex > 0 && appliedTerm == raft.getTerm();
   }
@@ -90,7 +94,8 @@ public final class AppliedLog {
     if (rowStore.isOverloaded()) {
       context.getScheduler().schedule(OVERLOAD_RETRY_DELAY, this::resumeApplying);
     } else {
-      raft.readEntries(appliedIndex + 1, raft.getCommitIndex(), APPLY_BATCH_BYTES, this::applyEntries);
+      raft.readEntries(
+          appliedIndex + 1, raft.getCommitIndex(), APPLY_BATCH_BYTES, this::applyEntries);
     }
   }
 
@@ -101,8 +106,9 @@ public final class AppliedLog {
 
   private void applyEntries(List<LogEntry> entries) {
     if (entries.isEmpty()) {
-      throw new IllegalStateException("the log of partition=%d starts after index=%d, but the row store ends at index=%d"
-          .formatted(partition, raft.getBaseIndex(), appliedIndex));
+      throw new IllegalStateException(
+          "the log of partition=%d starts after index=%d, but the row store ends at index=%d"
+              .formatted(partition, raft.getBaseIndex(), appliedIndex));
     }
     List<RowBatch> rows = new ArrayList<>();
     for (LogEntry entry : entries) {
@@ -137,36 +143,59 @@ public final class AppliedLog {
   }
 
   static List<StreamRecord> parseRecords(LogEntry entry) {
-    return entry.type() == LogEntry.Type.COMMAND ? StreamRecord.parseAll(entry.payload()) : List.of();
+    return entry.type() == LogEntry.Type.COMMAND
+        ? StreamRecord.parseAll(entry.payload())
+        : List.of();
   }
 
-  /** Returns a reader of the records that end after {@code position}, or null if the log no longer has them. */
+  /**
+   * Returns a reader of the records that end after {@code position}, or null if the log no longer
+   * has them.
+   */
   public @Nullable StreamReader openReader(long position) {
     PositionIndex.Sample sample = positionIndex.findFloor(position);
-    return sample.position() > position ? null : new StreamReader(this, raft, sample.index(), position);
+    return sample.position() > position
+        ? null
+        : new StreamReader(this, raft, sample.index(), position);
   }
 
-  /** Lets every replica discard the entries that end at or before {@code position}. Only the leader calls this. */
+  /**
+   * Lets every replica discard the entries that end at or before {@code position}. Only the leader
+   * calls this.
+   */
   public void releaseUpTo(long position) {
     raft.setRetentionLimit(positionIndex.findFloor(position).index());
   }
 
-  /** Truncates the log, and evicts the entries that were applied before the previous call or exceed {@code cacheBytes}. */
+  /**
+   * Truncates the log, and evicts the entries that were applied before the previous call or exceed
+   * {@code cacheBytes}.
+   */
   public void releaseMemoryAndDisk(long cacheBytes) {
     raft.evictCache(raft.getCachedBytes() > cacheBytes ? raft.getLastIndex() : evictableIndex);
     evictableIndex = appliedIndex;
-    long limit = Math.min(Math.min(savedIndex, raft.getCompactableIndex()), Math.min(raft.getDurableIndex(), raft.getCommitIndex()));
+    long limit =
+        Math.min(
+            Math.min(savedIndex, raft.getCompactableIndex()),
+            Math.min(raft.getDurableIndex(), raft.getCommitIndex()));
     long baseIndex = positionIndex.truncate(limit);
     if (baseIndex > raft.getBaseIndex() && baseIndex <= limit) {
       raft.compactLog(baseIndex);
     }
   }
 
-  /** Adds the state to {@code states} if it has changed, and returns what to run once they are durable. */
+  /**
+   * Adds the state to {@code states} if it has changed, and returns what to run once they are
+   * durable.
+   */
   public Runnable prepareSave(Map<Integer, byte[]> states) {
     long index = appliedIndex;
     if (index > savedIndex) {
-      ByteBuf output = Unpooled.buffer().writeByte(STATE_FORMAT_VERSION).writeLong(appliedIndex).writeLong(appliedTerm);
+      ByteBuf output =
+          Unpooled.buffer()
+              .writeByte(STATE_FORMAT_VERSION)
+              .writeLong(appliedIndex)
+              .writeLong(appliedTerm);
       positionIndex.writeTo(output);
       state.writeTo(output);
       states.put(partition, ByteBufUtil.getBytes(output));
@@ -177,7 +206,9 @@ public final class AppliedLog {
   private void decodeState(ByteBuf input) {
     int formatVersion = input.readUnsignedByte();
     if (formatVersion != STATE_FORMAT_VERSION) {
-      throw new IllegalStateException("the state of partition=%d has formatVersion=%d, expected %d".formatted(partition, formatVersion, STATE_FORMAT_VERSION));
+      throw new IllegalStateException(
+          "the state of partition=%d has formatVersion=%d, expected %d"
+              .formatted(partition, formatVersion, STATE_FORMAT_VERSION));
     }
     appliedIndex = input.readLong();
     appliedTerm = input.readLong();

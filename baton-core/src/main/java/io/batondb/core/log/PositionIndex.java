@@ -5,7 +5,10 @@ import io.netty.buffer.ByteBuf;
 import java.util.ArrayList;
 import java.util.List;
 
-/** A sparse map from stream positions, which both clusters share, to the Raft indexes of this cluster. */
+/**
+ * A sparse map from stream positions, which both clusters share, to the Raft indexes of this
+ * cluster.
+ */
 final class PositionIndex {
   private static final int SAMPLE_ENTRIES = 32;
   private static final int SAMPLE_BYTES = 256 << 10;
@@ -16,11 +19,13 @@ final class PositionIndex {
 
   /** Ascending, and never empty. The log has every entry after the first sample. */
   private final List<Sample> samples = new ArrayList<>(List.of(new Sample(0, 0)));
+
   private long bytesSinceSample;
 
   void addEntry(LogEntry entry, long endPosition) {
     bytesSinceSample += entry.payload().length;
-    if (bytesSinceSample < SAMPLE_BYTES && entry.index() - samples.getLast().index() < SAMPLE_ENTRIES) {
+    if (bytesSinceSample < SAMPLE_BYTES
+        && entry.index() - samples.getLast().index() < SAMPLE_ENTRIES) {
       return;
     }
     bytesSinceSample = 0;
@@ -32,12 +37,20 @@ final class PositionIndex {
     }
   }
 
-  /** Returns the last sample at or before {@code position}, or the first sample if there is none. */
+  /**
+   * Returns the last sample at or before {@code position}, or the first sample if there is none.
+   */
   Sample findFloor(long position) {
-    return samples.reversed().stream().filter(sample -> sample.position() <= position).findFirst().orElse(samples.getFirst());
+    return samples.reversed().stream()
+        .filter(sample -> sample.position() <= position)
+        .findFirst()
+        .orElse(samples.getFirst());
   }
 
-  /** Forgets the samples before the last one at or before {@code index}, and returns that sample's index. */
+  /**
+   * Forgets the samples before the last one at or before {@code index}, and returns that sample's
+   * index.
+   */
   long truncate(long index) {
     int count = 0;
     while (count + 1 < samples.size() && samples.get(count + 1).index() <= index) {
@@ -52,7 +65,10 @@ final class PositionIndex {
     samples.forEach(sample -> output.writeLong(sample.index()).writeLong(sample.position()));
   }
 
-  /** Reads the samples that are not below {@code baseIndex}, since the log may have been truncated after they were saved. */
+  /**
+   * Reads the samples that are not below {@code baseIndex}, since the log may have been truncated
+   * after they were saved.
+   */
   void readFrom(ByteBuf input, long baseIndex) {
     samples.clear();
     for (int count = input.readInt(); count > 0; count--) {
@@ -60,7 +76,8 @@ final class PositionIndex {
     }
     samples.removeIf(sample -> sample.index() < baseIndex);
     if (samples.isEmpty()) {
-      throw new IllegalStateException("the log starts after baseIndex=" + baseIndex + ", beyond the row store's saved state");
+      throw new IllegalStateException(
+          "the log starts after baseIndex=" + baseIndex + ", beyond the row store's saved state");
     }
   }
 }

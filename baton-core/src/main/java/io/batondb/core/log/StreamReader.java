@@ -2,6 +2,7 @@ package io.batondb.core.log;
 
 import io.batondb.core.stream.StreamRecord;
 import io.batondb.raft.LogEntry;
+import io.batondb.raft.RaftNode;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -15,7 +16,10 @@ public final class StreamReader {
   private boolean reading;
   private boolean truncated;
 
-  /** Starts after the entry at {@code index}, and skips the records that end at or before {@code position}. */
+  /**
+   * Starts after the entry at {@code index}, and skips the records that end at or before {@code
+   * position}.
+   */
   StreamReader(AppliedLog log, RaftNode raft, long index, long position) {
     this.log = log;
     this.raft = raft;
@@ -38,23 +42,30 @@ public final class StreamReader {
     return truncated;
   }
 
-  /** Passes about {@code maxBytes} of records, possibly none, to {@code onRead}, now or later. Needs {@link #canRead}. */
+  /**
+   * Passes about {@code maxBytes} of records, possibly none, to {@code onRead}, now or later. Needs
+   * {@link #canRead}.
+   */
   public void read(int maxBytes, Consumer<List<StreamRecord>> onRead) {
     reading = true;
-    raft.readEntries(index + 1, log.getAppliedIndex(), maxBytes, entries -> {
-      reading = false;
-      truncated = entries.isEmpty();
-      var records = new ArrayList<StreamRecord>();
-      for (LogEntry entry : entries) {
-        index = entry.index();
-        for (StreamRecord record : AppliedLog.parseRecords(entry)) {
-          if (record.getEndPosition() > position) {
-            records.add(record);
-            position = record.getEndPosition();
+    raft.readEntries(
+        index + 1,
+        log.getAppliedIndex(),
+        maxBytes,
+        entries -> {
+          reading = false;
+          truncated = entries.isEmpty();
+          var records = new ArrayList<StreamRecord>();
+          for (LogEntry entry : entries) {
+            index = entry.index();
+            for (StreamRecord record : AppliedLog.parseRecords(entry)) {
+              if (record.getEndPosition() > position) {
+                records.add(record);
+                position = record.getEndPosition();
+              }
+            }
           }
-        }
-      }
-      onRead.accept(records);
-    });
+          onRead.accept(records);
+        });
   }
 }

@@ -6,14 +6,15 @@ import io.batondb.core.stream.StreamHead;
 import io.batondb.core.stream.StreamRecord;
 import io.batondb.protocol.message.Batch;
 import io.batondb.protocol.message.ProducerId;
+import io.batondb.raft.RaftNode;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
 /**
- * The end of a leader's log, committed or not, and the only way to append to it. It exists for one term, from the
- * moment that the leader has applied all earlier terms.
+ * The end of a leader's log, committed or not, and the only way to append to it. It exists for one
+ * term, from the moment that the leader has applied all earlier terms.
  *
  * <p>The batches of one event loop iteration form one record, which {@link #seal} proposes.
  */
@@ -27,6 +28,7 @@ public final class StreamTail {
 
   /** The last sequence of each producer that has batches which are appended and not yet applied. */
   private final Map<ProducerId, Long> pendingSequences = new HashMap<>();
+
   private final List<Batch> openBatches = new ArrayList<>();
   private StreamHead head;
   private int openBytes;
@@ -67,7 +69,10 @@ public final class StreamTail {
     return position;
   }
 
-  /** Returns the end of the records that came from the other cluster in this term, which has committed them. */
+  /**
+   * Returns the end of the records that came from the other cluster in this term, which has
+   * committed them.
+   */
   public long getReceivedPosition() {
     return receivedPosition;
   }
@@ -82,7 +87,10 @@ public final class StreamTail {
     return Math.max(clock, log.getState().getClock());
   }
 
-  /** Advances and returns the stream time that the next batch will have. It stands still while a record is open. */
+  /**
+   * Advances and returns the stream time that the next batch will have. It stands still while a
+   * record is open.
+   */
   public long advanceTime() {
     if (openBatches.isEmpty()) {
       timeMillis = Math.max(head.timeMillis(), context.getScheduler().getWallMillis());
@@ -90,10 +98,14 @@ public final class StreamTail {
     return timeMillis;
   }
 
-  /** Returns the last appended sequence of {@code producer}, as of the last {@link #advanceTime}. */
+  /**
+   * Returns the last appended sequence of {@code producer}, as of the last {@link #advanceTime}.
+   */
   public long getSequence(ProducerId producer) {
     Long pending = pendingSequences.get(producer);
-    return pending != null ? pending : log.getState().getCursors().getSequence(producer, timeMillis);
+    return pending != null
+        ? pending
+        : log.getState().getCursors().getSequence(producer, timeMillis);
   }
 
   /** Appends {@code batch} in the open epoch, at the time of the last {@link #advanceTime}. */
@@ -123,19 +135,26 @@ public final class StreamTail {
   }
 
   /**
-   * Appends a control record of this cluster if the partition's role allows it, and returns whether it did. A record
-   * from the other cluster must be applied first, because the tail does not track its cursors and versions.
+   * Appends a control record of this cluster if the partition's role allows it, and returns whether
+   * it did. A record from the other cluster must be applied first, because the tail does not track
+   * its cursors and versions.
    */
   public boolean appendControl(StreamRecord.Type type, long epoch) {
-    if (!canAppend() || !head.role().allows(type, epoch) || log.getHead().position() < receivedPosition) {
+    if (!canAppend()
+        || !head.role().allows(type, epoch)
+        || log.getHead().position() < receivedPosition) {
       return false;
     }
     seal();
-    propose(List.of(StreamRecord.encodeControl(type, head, epoch, advanceTime(), context.getCluster())));
+    propose(
+        List.of(
+            StreamRecord.encodeControl(type, head, epoch, advanceTime(), context.getCluster())));
     return true;
   }
 
-  /** Appends records of the other cluster if they continue this stream, and returns whether they do. */
+  /**
+   * Appends records of the other cluster if they continue this stream, and returns whether they do.
+   */
   public boolean appendReceived(List<StreamRecord> records) {
     seal();
     if (!head.isContinuedBy(records.getFirst())) {

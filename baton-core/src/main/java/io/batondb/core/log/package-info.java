@@ -1,4 +1,6 @@
-/** A partition's Raft log, seen as a stream of records: applying it, reading it and appending to it. */
+/**
+ * A partition's Raft log, seen as a stream of records: applying it, reading it and appending to it.
+ */
 @NullMarked
 package io.batondb.core.log;
 

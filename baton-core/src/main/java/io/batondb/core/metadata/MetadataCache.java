@@ -25,8 +25,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A server's copy of the role store's documents. They come from the store or from other servers, whichever is
- * first. A document of another pair, or an older one, is ignored.
+ * A server's copy of the role store's documents. They come from the store or from other servers,
+ * whichever is first. A document of another pair, or an older one, is ignored.
  */
 public final class MetadataCache {
   private static final Logger LOGGER = LoggerFactory.getLogger(MetadataCache.class);
@@ -48,20 +48,31 @@ public final class MetadataCache {
     watchDocuments(store, Documents.ROLES, RoleRecord.class, (path, document) -> offer(document));
     watchDocuments(store, Documents.TOPOLOGY, Topology.class, (path, document) -> offer(document));
     watchDocuments(store, Documents.CATALOG, Catalog.class, (path, document) -> offer(document));
-    watchDocuments(store, Documents.LOADS, LoadRecord.class,
-        (path, load) -> openLoads.compute(path, (key, previous) -> load.chunkCount() == null ? load : null));
+    watchDocuments(
+        store,
+        Documents.LOADS,
+        LoadRecord.class,
+        (path, load) ->
+            openLoads.compute(path, (key, previous) -> load.chunkCount() == null ? load : null));
   }
 
-  private <T> void watchDocuments(RoleStore store, String path, Class<T> type, BiConsumer<String, T> listener) {
-    store.watch(path, document -> {
-      if (document.data().length > 0 && document.version() > versionsByPath.getOrDefault(document.path(), 0L)) {
-        versionsByPath.put(document.path(), document.version());
-        listener.accept(document.path(), Json.decode(document.data(), type));
-      }
-    });
+  private <T> void watchDocuments(
+      RoleStore store, String path, Class<T> type, BiConsumer<String, T> listener) {
+    store.watch(
+        path,
+        document -> {
+          if (document.data().length > 0
+              && document.version() > versionsByPath.getOrDefault(document.path(), 0L)) {
+            versionsByPath.put(document.path(), document.version());
+            listener.accept(document.path(), Json.decode(document.data(), type));
+          }
+        });
   }
 
-  /** Calls {@code listener} after each change, starting once the role record, topology and catalog are all known. */
+  /**
+   * Calls {@code listener} after each change, starting once the role record, topology and catalog
+   * are all known.
+   */
   public void addListener(Consumer<PairView> listener) {
     listeners.add(listener);
   }
@@ -69,12 +80,20 @@ public final class MetadataCache {
   /** Takes {@code document} if it is a newer role record, topology or catalog of this pair. */
   public void offer(Message document) {
     switch (document) {
-      case RoleRecord next when isNewer(next.pairId(), next.version(), roles == null ? 0 : roles.version()) -> {
-        LOGGER.info("role record version={}: epoch={}, roles={}", next.version(), next.epoch(), next.roles());
+      case RoleRecord next
+          when isNewer(next.pairId(), next.version(), roles == null ? 0 : roles.version()) -> {
+        LOGGER.info(
+            "role record version={}: epoch={}, roles={}",
+            next.version(),
+            next.epoch(),
+            next.roles());
         roles = next;
       }
-      case Topology next when isNewer(next.pairId(), next.version(), topology == null ? 0 : topology.version()) -> topology = next;
-      case Catalog next when isNewer(next.pairId(), next.version(), catalog == null ? 0 : catalog.version()) -> {
+      case Topology next
+          when isNewer(next.pairId(), next.version(), topology == null ? 0 : topology.version()) ->
+          topology = next;
+      case Catalog next
+          when isNewer(next.pairId(), next.version(), catalog == null ? 0 : catalog.version()) -> {
         catalog = next;
         codecsByTable.clear();
         next.tables().forEach(table -> codecsByTable.put(table.id(), new RowCodec(table.schema())));
@@ -125,14 +144,19 @@ public final class MetadataCache {
   public RowCodec getCodec(int tableId) {
     RowCodec codec = codecsByTable.get(tableId);
     if (codec == null) {
-      throw new BatonException(ErrorCode.NOT_FOUND, "tableId=%d does not exist in catalog version=%d".formatted(tableId, getCatalog().version()));
+      throw new BatonException(
+          ErrorCode.NOT_FOUND,
+          "tableId=%d does not exist in catalog version=%d"
+              .formatted(tableId, getCatalog().version()));
     }
     return codec;
   }
 
   /** Returns the loads that are not complete, except those of dropped tables. */
   public List<LoadRecord> getOpenLoads() {
-    return openLoads.values().stream().filter(load -> codecsByTable.containsKey(load.tableId())).toList();
+    return openLoads.values().stream()
+        .filter(load -> codecsByTable.containsKey(load.tableId()))
+        .toList();
   }
 
   public Collection<InboundLink> getLinks() {

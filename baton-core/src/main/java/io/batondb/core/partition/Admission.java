@@ -14,10 +14,12 @@ import io.batondb.protocol.message.WriteRequest;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The one gate into a partition's stream for clients, HTTP, bulk loads, inbound links, checkpoints and heartbeats.
+ * The one gate into a partition's stream for clients, HTTP, bulk loads, inbound links, checkpoints
+ * and heartbeats.
  *
- * <p>It decides against the tail of the leader's log, in the step that appends. A write is therefore either before
- * the fence in the log, and drains, or it is refused. The server's role record can only refuse more.
+ * <p>It decides against the tail of the leader's log, in the step that appends. A write is
+ * therefore either before the fence in the log, and drains, or it is refused. The server's role
+ * record can only refuse more.
  */
 final class Admission {
   private static final long MAX_PENDING_BYTES = 32 << 20;
@@ -33,7 +35,10 @@ final class Admission {
     OPEN,
     NOT_ACTIVE,
     STALE_EPOCH,
-    /** This server has not learned of the epoch yet, or has not activated the partition in it, or does not lead. */
+    /**
+     * This server has not learned of the epoch yet, or has not activated the partition in it, or
+     * does not lead.
+     */
     NOT_YET
   }
 
@@ -42,7 +47,10 @@ final class Admission {
     this.log = log;
   }
 
-  /** Decides whether a write of {@code epoch} may be appended. {@code tail} is null unless this replica leads. */
+  /**
+   * Decides whether a write of {@code epoch} may be appended. {@code tail} is null unless this
+   * replica leads.
+   */
   Verdict checkRole(long epoch, @Nullable StreamTail tail) {
     long knownEpoch = context.metadata().getRoles().epoch();
     if (epoch > knownEpoch) {
@@ -57,14 +65,17 @@ final class Admission {
     if (tail == null || !tail.canAppend() || tail.getRole().epoch() < epoch) {
       return Verdict.NOT_YET;
     }
-    // The fence: the role record may be stale, but every leader's log has every committed role record.
+    // The fence: the role record may be stale, but every leader's log has every committed role
+    // record.
     return tail.getRole().isOpen(epoch) ? Verdict.OPEN : Verdict.NOT_ACTIVE;
   }
 
   /**
-   * Appends the batch of {@code request}, whose role check has passed, unless it is a duplicate or is refused.
+   * Appends the batch of {@code request}, whose role check has passed, unless it is a duplicate or
+   * is refused.
    *
-   * @return the write to answer once the tail's current position is applied, or null if it was refused
+   * @return the write to answer once the tail's current position is applied, or null if it was
+   *     refused
    */
   @Nullable PendingWrite admitBatch(WriteRequest request, StreamTail tail, Responder responder) {
     Batch batch = request.batch();
@@ -75,11 +86,19 @@ final class Admission {
       return new PendingWrite(tail.getPosition(), batch, null, responder);
     }
     if (cursor == 0 && isExpiredClient(batch.producer(), timeMillis)) {
-      responder.fail(ErrorCode.UNKNOWN_PRODUCER, batch.producer() + " has no cursor, and was not created within an hour of timeMillis=" + timeMillis, timeMillis);
+      responder.fail(
+          ErrorCode.UNKNOWN_PRODUCER,
+          batch.producer()
+              + " has no cursor, and was not created within an hour of timeMillis="
+              + timeMillis,
+          timeMillis);
       return null;
     }
     if (!CursorTable.isNextBatch(batch, cursor)) {
-      responder.fail(ErrorCode.SEQUENCE_GAP, "previous=" + batch.previous() + " is not the producer's cursor=" + cursor, cursor);
+      responder.fail(
+          ErrorCode.SEQUENCE_GAP,
+          "previous=" + batch.previous() + " is not the producer's cursor=" + cursor,
+          cursor);
       return null;
     }
     String overload = findOverload(batch.producer().kind(), cursor == 0, tail);
@@ -87,8 +106,12 @@ final class Admission {
       responder.fail(ErrorCode.OVERLOADED, overload);
       return null;
     }
-    long version = batch.producer().kind().isBulk() ? suppliedVersion : Math.max(context.getScheduler().getWallMicros(), tail.getClock() + 1);
-    var receipt = new Receipt(request.epoch(), request.partition(), tail.getPosition() + 1, version);
+    long version =
+        batch.producer().kind().isBulk()
+            ? suppliedVersion
+            : Math.max(context.getScheduler().getWallMicros(), tail.getClock() + 1);
+    var receipt =
+        new Receipt(request.epoch(), request.partition(), tail.getPosition() + 1, version);
     tail.appendBatch(batch.withVersion(version));
     return new PendingWrite(tail.getPosition(), batch, receipt, responder);
   }
@@ -96,22 +119,37 @@ final class Admission {
   private static boolean isExpiredClient(ProducerId producer, long timeMillis) {
     long retentionMillis = CursorTable.getRetentionMillis(ProducerId.Kind.CLIENT);
     return producer.kind() == ProducerId.Kind.CLIENT
-        && (producer.high() < timeMillis - retentionMillis || producer.high() > timeMillis + retentionMillis);
+        && (producer.high() < timeMillis - retentionMillis
+            || producer.high() > timeMillis + retentionMillis);
   }
 
-  /** Returns why a batch must wait, or null. Loads and links reach their limits before applications do. */
-  private @Nullable String findOverload(ProducerId.Kind kind, boolean newProducer, StreamTail tail) {
+  /**
+   * Returns why a batch must wait, or null. Loads and links reach their limits before applications
+   * do.
+   */
+  private @Nullable String findOverload(
+      ProducerId.Kind kind, boolean newProducer, StreamTail tail) {
     if (kind.isBulk() && context.metadata().getRoles().switchover() != null) {
       return "loads and inbound links wait while the Standby catches up for a switchover";
     }
     if (tail.getPendingBytes() > (kind.isBulk() ? MAX_PENDING_BULK_BYTES : MAX_PENDING_BYTES)) {
-      return "partition=" + log.getPartition() + " has " + tail.getPendingBytes() + " bytes waiting to be saved";
+      return "partition="
+          + log.getPartition()
+          + " has "
+          + tail.getPendingBytes()
+          + " bytes waiting to be saved";
     }
-    if (context.environment().logStore().getPendingBytes() > (kind.isBulk() ? MAX_UNSYNCED_BYTES / 2 : MAX_UNSYNCED_BYTES)) {
+    if (context.environment().logStore().getPendingBytes()
+        > (kind.isBulk() ? MAX_UNSYNCED_BYTES / 2 : MAX_UNSYNCED_BYTES)) {
       return "the write-ahead log of server=" + context.self().name() + " is behind";
     }
     if (newProducer && log.getState().getCursors().getCount(kind) >= MAX_PRODUCERS_PER_KIND) {
-      return "partition=" + log.getPartition() + " has reached the limit of " + MAX_PRODUCERS_PER_KIND + " producers of kind=" + kind;
+      return "partition="
+          + log.getPartition()
+          + " has reached the limit of "
+          + MAX_PRODUCERS_PER_KIND
+          + " producers of kind="
+          + kind;
     }
     return null;
   }

@@ -13,15 +13,22 @@ import io.batondb.protocol.schema.RowCodec;
 import io.batondb.protocol.schema.RowKeys;
 import java.util.concurrent.TimeUnit;
 
-/** Checks everything about a write that does not depend on the partition's log, so that bad input never enters it. */
+/**
+ * Checks everything about a write that does not depend on the partition's log, so that bad input
+ * never enters it.
+ */
 public final class BatchValidator {
-  /** A version further ahead would make the row, and the partition's clock, outrank real writes for that long. */
+  /**
+   * A version further ahead would make the row, and the partition's clock, outrank real writes for
+   * that long.
+   */
   private static final long MAX_CLOCK_SKEW_MICROS = TimeUnit.MINUTES.toMicros(10);
 
   private BatchValidator() {}
 
   /**
-   * Validates {@code request}, and returns the highest version that its producer has supplied, or 0.
+   * Validates {@code request}, and returns the highest version that its producer has supplied, or
+   * 0.
    *
    * @throws BatonException if it is malformed
    */
@@ -30,32 +37,48 @@ public final class BatchValidator {
     validateHeader(batch);
     long version = Math.max(batch.version(), validateRows(request, context.metadata()));
     validateVersion(version, context);
-return version; }
+    return version;
+  }
 
-/** Refuses a producer's {@code version} that lies in the future. */
-public static void validateVersion(long version, NodeContext context) {
-if (version != 0 && version > context.getScheduler().getWallMicros() + MAX_CLOCK_SKEW_MICROS) {
-      throw BatonException.invalid("version=%d is more than 10 minutes ahead of the server's clock=%d", version, context.getScheduler().getWallMicros()); } }
+  /** Refuses a producer's {@code version} that lies in the future. */
+  public static void validateVersion(long version, NodeContext context) {
+    if (version != 0 && version > context.getScheduler().getWallMicros() + MAX_CLOCK_SKEW_MICROS) {
+      throw BatonException.invalid(
+          "version=%d is more than 10 minutes ahead of the server's clock=%d",
+          version, context.getScheduler().getWallMicros());
+    }
+  }
 
   private static void validateHeader(Batch batch) {
     ProducerId.Kind kind = batch.producer().kind();
     long minPrevious = kind == ProducerId.Kind.NAMED ? Batch.ANY_PREVIOUS : 0;
-    if (batch.sequence() < 1 || batch.previous() < minPrevious || batch.previous() >= batch.sequence()) {
-      throw BatonException.invalid("sequence=%d must be positive and follow previous=%d", batch.sequence(), batch.previous());
+    if (batch.sequence() < 1
+        || batch.previous() < minPrevious
+        || batch.previous() >= batch.sequence()) {
+      throw BatonException.invalid(
+          "sequence=%d must be positive and follow previous=%d",
+          batch.sequence(), batch.previous());
     }
     if (kind == ProducerId.Kind.LOAD) {
-      if (batch.sequence() != batch.previous() + 1 || batch.previous() > Limits.MAX_CHUNK_COUNT || batch.version() < 1) {
-        throw BatonException.invalid("a load needs consecutive chunks up to %d and a positive version: previous=%d, sequence=%d, version=%d",
+      if (batch.sequence() != batch.previous() + 1
+          || batch.previous() > Limits.MAX_CHUNK_COUNT
+          || batch.version() < 1) {
+        throw BatonException.invalid(
+            "a load needs consecutive chunks up to %d and a positive version: previous=%d, sequence=%d, version=%d",
             Limits.MAX_CHUNK_COUNT, batch.previous(), batch.sequence(), batch.version());
       }
     } else if (batch.version() != 0 || batch.contentHash() != 0) {
-      throw BatonException.invalid("only a load sets version=%d and contentHash=%d", batch.version(), batch.contentHash());
+      throw BatonException.invalid(
+          "only a load sets version=%d and contentHash=%d", batch.version(), batch.contentHash());
     }
     if (!kind.isBulk() && batch.rows().rowCount() == 0) {
       throw BatonException.invalid("a write of producer kind=%s needs at least one row", kind);
     }
     if (batch.rows().length() > Limits.MAX_REQUEST_BYTES) {
-      throw new BatonException(ErrorCode.TOO_LARGE, "the rows have %d bytes; the limit is %d".formatted(batch.rows().length(), Limits.MAX_REQUEST_BYTES));
+      throw new BatonException(
+          ErrorCode.TOO_LARGE,
+          "the rows have %d bytes; the limit is %d"
+              .formatted(batch.rows().length(), Limits.MAX_REQUEST_BYTES));
     }
   }
 
@@ -71,16 +94,20 @@ if (version != 0 && version > context.getScheduler().getWallMicros() + MAX_CLOCK
       codec.validate(data, row);
       int partition = RowKeys.getPartition(data, row.getKeyOffset(), partitionCount);
       if (partition != request.partition()) {
-        throw BatonException.invalid("row %d belongs to partition=%d, not %d", rowCount, partition, request.partition());
+        throw BatonException.invalid(
+            "row %d belongs to partition=%d, not %d", rowCount, partition, request.partition());
       }
       long version = row.getVersion(RowBlock.NO_VERSION);
       if (needsVersions ? version < 1 : version != RowBlock.NO_VERSION) {
-        throw BatonException.invalid("row %d has version=%d; rows of inbound links, and only those, need a positive version", rowCount, version);
+        throw BatonException.invalid(
+            "row %d has version=%d; rows of inbound links, and only those, need a positive version",
+            rowCount, version);
       }
       maxVersion = Math.max(maxVersion, version);
     }
     if (rowCount != batch.rows().rowCount()) {
-      throw BatonException.invalid("rowCount=%d, but the batch holds %d rows", batch.rows().rowCount(), rowCount);
+      throw BatonException.invalid(
+          "rowCount=%d, but the batch holds %d rows", batch.rows().rowCount(), rowCount);
     }
     return maxVersion;
   }

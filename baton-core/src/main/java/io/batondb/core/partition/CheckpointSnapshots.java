@@ -15,7 +15,10 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.zip.CRC32C;
 
-/** Keeps a replica's snapshots at its latest checkpoints, and serves the pages by which replicas are compared. */
+/**
+ * Keeps a replica's snapshots at its latest checkpoints, and serves the pages by which replicas are
+ * compared.
+ */
 final class CheckpointSnapshots {
   private static final long IDLE_TIMEOUT_MILLIS = 60_000;
   private static final int MAX_SNAPSHOTS = 4;
@@ -57,29 +60,47 @@ final class CheckpointSnapshots {
   }
 
   void handleRead(CheckpointRead request, Responder responder) {
-    RowQuery query = ReadPath.createQuery(context.metadata(), request.tableId(), request.range(), request.limit(), true);
+    RowQuery query =
+        ReadPath.createQuery(
+            context.metadata(), request.tableId(), request.range(), request.limit(), true);
     OpenSnapshot snapshot = snapshotsByPosition.get(request.position());
     if (snapshot == null) {
       long position = log.getHead().position();
-      throw new BatonException(position < request.position() ? ErrorCode.UNAVAILABLE : ErrorCode.NOT_FOUND,
+      throw new BatonException(
+          position < request.position() ? ErrorCode.UNAVAILABLE : ErrorCode.NOT_FOUND,
           "server=%s has no snapshot of partition=%d at position=%d; it is at position=%d"
               .formatted(context.self().name(), log.getPartition(), request.position(), position));
     }
     if (pendingReadCount >= MAX_PENDING_READS) {
-      throw new BatonException(ErrorCode.OVERLOADED, "partition=" + log.getPartition() + " has " + pendingReadCount + " checkpoint reads in progress");
+      throw new BatonException(
+          ErrorCode.OVERLOADED,
+          "partition="
+              + log.getPartition()
+              + " has "
+              + pendingReadCount
+              + " checkpoint reads in progress");
     }
     pendingReadCount++;
-    snapshotsByPosition.put(request.position(), new OpenSnapshot(snapshot.rows(), context.getNanoTime()));
-    snapshot.rows().read(query, page -> {
-      pendingReadCount--;
-      RowBlock rows = page.rows();
-      var digest = new CRC32C();
-      digest.update(rows.data(), rows.offset(), rows.length());
-      responder.respond(new CheckpointPage(rows.rowCount(), rows.length(), digest.getValue(),
-          request.includeRows() ? page : new RowPage(RowBlock.EMPTY, page.lastKey())));
-      if (request.release() && page.lastKey() == null) {
-        releaseSnapshot(request.position());
-      }
-    });
+    snapshotsByPosition.put(
+        request.position(), new OpenSnapshot(snapshot.rows(), context.getNanoTime()));
+    snapshot
+        .rows()
+        .read(
+            query,
+            page -> {
+              pendingReadCount--;
+              RowBlock rows = page.rows();
+              var digest = new CRC32C();
+              digest.update(rows.data(), rows.offset(), rows.length());
+              responder.respond(
+                  new CheckpointPage(
+                      rows.rowCount(),
+                      rows.length(),
+                      digest.getValue(),
+                      request.includeRows() ? page : new RowPage(RowBlock.EMPTY, page.lastKey())));
+              if (request.release() && page.lastKey() == null) {
+                releaseSnapshot(request.position());
+              }
+            });
   }
 }

@@ -2,7 +2,6 @@ package io.batondb.core.partition;
 
 import io.batondb.core.link.LinkTargets;
 import io.batondb.core.link.PartitionLinks;
-
 import io.batondb.core.log.AppliedLog;
 import io.batondb.core.log.StreamTail;
 import io.batondb.core.peer.NodeContext;
@@ -13,8 +12,12 @@ import io.batondb.core.stream.RoleEntry;
 import io.batondb.core.stream.StreamHead;
 import io.batondb.core.stream.StreamRecord;
 import io.batondb.protocol.cluster.PairStatus;
+import io.batondb.raft.RaftNode;
 
-/** What a replica does only while it leads, for one term: role records, replication and inbound links. */
+/**
+ * What a replica does only while it leads, for one term: role records, replication and inbound
+ * links.
+ */
 final class Leadership {
   private final NodeContext context;
   private final AppliedLog log;
@@ -23,7 +26,12 @@ final class Leadership {
   private final StreamReceiver receiver;
   private final PartitionLinks links;
 
-  Leadership(NodeContext context, RaftNode raft, AppliedLog log, RemoteLeader remote, LinkTargets linkTargets) {
+  Leadership(
+      NodeContext context,
+      RaftNode raft,
+      AppliedLog log,
+      RemoteLeader remote,
+      LinkTargets linkTargets) {
     this.context = context;
     this.log = log;
     tail = new StreamTail(raft, log, context);
@@ -49,8 +57,8 @@ final class Leadership {
   }
 
   /**
-   * Appends the role record that the server's copy of the role record calls for. That copy may be stale, so the log
-   * guards the step: see {@link RoleEntry#allows}.
+   * Appends the role record that the server's copy of the role record calls for. That copy may be
+   * stale, so the log guards the step: see {@link RoleEntry#allows}.
    */
   void reconcileRole() {
     long epoch = context.metadata().getRoles().epoch();
@@ -61,7 +69,9 @@ final class Leadership {
     }
   }
 
-  /** Lets the log be truncated up to what the other cluster and every inbound link's target have. */
+  /**
+   * Lets the log be truncated up to what the other cluster and every inbound link's target have.
+   */
   void updateRetention() {
     boolean paired = context.metadata().getRoles().getPeer(context.getCluster()) != null;
     long replicatedPosition = paired ? sender.getConfirmedPosition() : log.getHead().position();
@@ -72,8 +82,16 @@ final class Leadership {
     StreamHead head = log.getHead();
     RoleEntry role = head.role();
     boolean hasRole = role.epoch() > 0;
-    return new PairStatus.PartitionStatus(log.getPartition(), context.self().name(), tail.getTerm(), head.position(), role.epoch(),
-        hasRole ? role.cluster() : null, hasRole && role.fence(), sender.findLagMillis(), sender.findLagBytes(),
+    return new PairStatus.PartitionStatus(
+        log.getPartition(),
+        context.self().name(),
+        tail.getTerm(),
+        head.position(),
+        role.epoch(),
+        hasRole ? role.cluster() : null,
+        hasRole && role.fence(),
+        sender.findLagMillis(),
+        sender.findLagBytes(),
         receiver.findError() != null ? receiver.findError() : sender.findError());
   }
 }

@@ -11,4 +11,5 @@ import org.jspecify.annotations.Nullable;
  * @param batch null for a checkpoint
  * @param receipt null for a duplicate, which gets the original's receipt
  */
-record PendingWrite(long endPosition, @Nullable Batch batch, @Nullable Receipt receipt, Responder responder) {}
+record PendingWrite(
+    long endPosition, @Nullable Batch batch, @Nullable Receipt receipt, Responder responder) {}

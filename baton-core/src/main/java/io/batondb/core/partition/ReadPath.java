@@ -17,6 +17,7 @@ import io.batondb.protocol.message.CursorResponse;
 import io.batondb.protocol.message.ReadRequest;
 import io.batondb.protocol.message.ReadResponse;
 import io.batondb.protocol.schema.RowRange;
+import io.batondb.raft.RaftNode;
 import java.util.ArrayDeque;
 import java.util.Deque;
 
@@ -46,26 +47,50 @@ final class ReadPath {
 
   void handleRead(ReadRequest request, Responder responder) {
     if (request.catalogVersion() > context.metadata().getCatalog().version()) {
-      throw new BatonException(ErrorCode.UNAVAILABLE, "this server does not have catalogVersion=" + request.catalogVersion() + " yet");
+      throw new BatonException(
+          ErrorCode.UNAVAILABLE,
+          "this server does not have catalogVersion=" + request.catalogVersion() + " yet");
     }
-    RowQuery query = createQuery(context.metadata(), request.tableId(), request.range(), request.limit(), false);
-    startRead(request.consistency(), new Read(responder, () -> {
-      long stalenessMillis = request.consistency() == Consistency.STRONG ? 0
-          : Math.max(0, context.getScheduler().getWallMillis() - log.getHead().timeMillis());
-      context.environment().rowStore().read(log.getPartition(), query, page -> {
-        pendingReadCount--;
-        responder.respond(new ReadResponse(page, stalenessMillis));
-      });
-    }));
+    RowQuery query =
+        createQuery(context.metadata(), request.tableId(), request.range(), request.limit(), false);
+    startRead(
+        request.consistency(),
+        new Read(
+            responder,
+            () -> {
+              long stalenessMillis =
+                  request.consistency() == Consistency.STRONG
+                      ? 0
+                      : Math.max(
+                          0, context.getScheduler().getWallMillis() - log.getHead().timeMillis());
+              context
+                  .environment()
+                  .rowStore()
+                  .read(
+                      log.getPartition(),
+                      query,
+                      page -> {
+                        pendingReadCount--;
+                        responder.respond(new ReadResponse(page, stalenessMillis));
+                      });
+            }));
   }
 
   void handleCursorRead(CursorRequest request, Responder responder) {
-    startRead(request.consistency(), new Read(responder, () -> {
-      PartitionState state = log.getState();
-      pendingReadCount--;
-      responder.respond(new CursorResponse(state.getCursors().getSequence(request.producer(), state.getHead().timeMillis()),
-          Math.max(state.getClock(), context.getScheduler().getWallMicros())));
-    }));
+    startRead(
+        request.consistency(),
+        new Read(
+            responder,
+            () -> {
+              PartitionState state = log.getState();
+              pendingReadCount--;
+              responder.respond(
+                  new CursorResponse(
+                      state
+                          .getCursors()
+                          .getSequence(request.producer(), state.getHead().timeMillis()),
+                      Math.max(state.getClock(), context.getScheduler().getWallMicros())));
+            }));
   }
 
   /**
@@ -73,7 +98,8 @@ final class ReadPath {
    *
    * @throws BatonException if they are malformed
    */
-  static RowQuery createQuery(MetadataCache metadata, int tableId, RowRange range, int limit, boolean includeTombstones) {
+  static RowQuery createQuery(
+      MetadataCache metadata, int tableId, RowRange range, int limit, boolean includeTombstones) {
     metadata.getCodec(tableId);
     if (limit < 1 || limit > Limits.MAX_PAGE_ROWS) {
       throw BatonException.invalid("limit=%d must be from 1 to %d", limit, Limits.MAX_PAGE_ROWS);
@@ -84,7 +110,14 @@ final class ReadPath {
 
   private void startRead(Consistency consistency, Read read) {
     if (pendingReadCount >= MAX_PENDING_READS) {
-      read.responder().fail(ErrorCode.OVERLOADED, "partition=" + log.getPartition() + " has " + pendingReadCount + " reads in progress");
+      read.responder()
+          .fail(
+              ErrorCode.OVERLOADED,
+              "partition="
+                  + log.getPartition()
+                  + " has "
+                  + pendingReadCount
+                  + " reads in progress");
     } else if (consistency == Consistency.STALE) {
       startStaleRead(read);
     } else if (!context.metadata().getRoles().getOwner().equals(context.getCluster())) {
@@ -100,7 +133,10 @@ final class ReadPath {
       pendingReadCount++;
       read.answer().run();
     } else {
-      read.responder().fail(ErrorCode.UNAVAILABLE, "this replica of partition=" + log.getPartition() + " has not caught up");
+      read.responder()
+          .fail(
+              ErrorCode.UNAVAILABLE,
+              "this replica of partition=" + log.getPartition() + " has not caught up");
     }
   }
 
@@ -123,8 +159,8 @@ final class ReadPath {
   }
 
   /**
-   * Answers a read whose ReadIndex is applied. Without a fence in the log, the other cluster cannot have been
-   * promoted. After a fence, only the role store can tell.
+   * Answers a read whose ReadIndex is applied. Without a fence in the log, the other cluster cannot
+   * have been promoted. After a fence, only the role store can tell.
    */
   private void checkRoleAndAnswer(Read read) {
     RoleEntry role = log.getHead().role();
@@ -132,14 +168,18 @@ final class ReadPath {
     if (owned && !role.fence()) {
       read.answer().run();
     } else if (owned && context.getRole() == Role.ACTIVE_TO_STANDBY) {
-      roleRecordCheck.confirmFenced(role.epoch(), confirmed -> {
-        if (confirmed) {
-          read.answer().run();
-        } else {
-          refuse(read);
-        }
-      });
-    } else if (context.getRole() == Role.ACTIVE && raft.isLeader() && raft.getLastIndex() > log.getAppliedIndex()) {
+      roleRecordCheck.confirmFenced(
+          role.epoch(),
+          confirmed -> {
+            if (confirmed) {
+              read.answer().run();
+            } else {
+              refuse(read);
+            }
+          });
+    } else if (context.getRole() == Role.ACTIVE
+        && raft.isLeader()
+        && raft.getLastIndex() > log.getAppliedIndex()) {
       // The uncommitted end of the log probably has the activation.
       raft.requestReadIndex(index -> awaitIndex(index, read));
     } else {
@@ -149,6 +189,12 @@ final class ReadPath {
 
   private void refuse(Read read) {
     pendingReadCount--;
-    read.responder().fail(ErrorCode.NOT_ACTIVE, "partition=" + log.getPartition() + " is not active in cluster=" + context.getCluster());
+    read.responder()
+        .fail(
+            ErrorCode.NOT_ACTIVE,
+            "partition="
+                + log.getPartition()
+                + " is not active in cluster="
+                + context.getCluster());
   }
 }

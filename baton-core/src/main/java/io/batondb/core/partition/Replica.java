@@ -1,7 +1,6 @@
 package io.batondb.core.partition;
 
 import io.batondb.core.link.LinkTargets;
-
 import io.batondb.core.log.AppliedLog;
 import io.batondb.core.peer.NodeContext;
 import io.batondb.core.peer.PeerMessage;
@@ -17,12 +16,19 @@ import io.batondb.protocol.message.PartitionRequest;
 import io.batondb.protocol.message.ReadRequest;
 import io.batondb.protocol.message.WriteRequest;
 import io.batondb.protocol.runtime.Lane;
+import io.batondb.raft.Membership;
+import io.batondb.raft.RaftHost;
+import io.batondb.raft.RaftMessage;
+import io.batondb.raft.RaftNode;
 import java.util.List;
 import java.util.Map;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
-/** One server's replica of one partition. It connects the Raft group to the write path, the read path and replication. */
+/**
+ * One server's replica of one partition. It connects the Raft group to the write path, the read
+ * path and replication.
+ */
 public final class Replica {
   private final int partition;
   private final NodeContext context;
@@ -48,7 +54,10 @@ public final class Replica {
 
     void onElected(int partition, long term);
 
-    /** Called when a leader of the Standby has applied the fence of {@code epoch}, and again while it may matter. */
+    /**
+     * Called when a leader of the Standby has applied the fence of {@code epoch}, and again while
+     * it may matter.
+     */
     void onDrained(long epoch, RoleChange.Watermark watermark);
 
     RoleRecordCheck getRoleRecordCheck();
@@ -61,8 +70,16 @@ public final class Replica {
     this.context = context;
     this.host = host;
     var callbacks = new Callbacks();
-    var membership = new Membership(getReplicaIds().stream().map(Integer::longValue).toList(), List.of());
-    raft = new RaftNode(partition, context.self().id(), membership, context.settings().raft(), context.environment().logStore(), callbacks);
+    var membership =
+        new Membership(getReplicaIds().stream().map(Integer::longValue).toList(), List.of());
+    raft =
+        new RaftNode(
+            partition,
+            context.self().id(),
+            membership,
+            context.settings().raft(),
+            context.environment().logStore(),
+            callbacks);
     log = new AppliedLog(partition, raft, context, callbacks);
     writePath = new WritePath(context, raft, log);
     readPath = new ReadPath(context, raft, log, host.getRoleRecordCheck());
@@ -134,7 +151,10 @@ public final class Replica {
     }
   }
 
-  /** Proposes this iteration's writes, lets Raft write and send, and applies what has been committed. */
+  /**
+   * Proposes this iteration's writes, lets Raft write and send, and applies what has been
+   * committed.
+   */
   public void flush() {
     flushRequested = false;
     updateLeadership();
@@ -182,7 +202,9 @@ public final class Replica {
   /** The drain criterion: this cluster has committed and applied the other cluster's fence. */
   private void reportDrain() {
     RoleEntry role = log.getHead().role();
-    if (role.fence() && role.epoch() >= context.metadata().getRoles().epoch() && !role.cluster().equals(context.getCluster())) {
+    if (role.fence()
+        && role.epoch() >= context.metadata().getRoles().epoch()
+        && !role.cluster().equals(context.getCluster())) {
       drainedEpoch = role.epoch();
       host.onDrained(role.epoch(), new RoleChange.Watermark(partition, role.position()));
     }
@@ -210,7 +232,9 @@ public final class Replica {
     }
   }
 
-  /** Runs every 200 ms. {@code cacheBytes} is this replica's share of the memory for log entries. */
+  /**
+   * Runs every 200 ms. {@code cacheBytes} is this replica's share of the memory for log entries.
+   */
   public void runMaintenance(long cacheBytes) {
     updateLeadership();
     if (leadership != null) {
@@ -223,7 +247,10 @@ public final class Replica {
     snapshots.releaseIdleSnapshots();
   }
 
-  /** Runs every second, for all replicas of a server together, so that their heartbeat records share one fsync. */
+  /**
+   * Runs every second, for all replicas of a server together, so that their heartbeat records share
+   * one fsync.
+   */
   public void appendHeartbeat() {
     writePath.appendHeartbeat();
   }
@@ -234,7 +261,9 @@ public final class Replica {
       return;
     }
     for (int serverId : stopping ? getReplicaIds() : getReplicaIds().subList(0, 1)) {
-      if (serverId != context.self().id() && context.peers().acceptsLeadership(serverId) && raft.isCaughtUp(serverId)) {
+      if (serverId != context.self().id()
+          && context.peers().acceptsLeadership(serverId)
+          && raft.isCaughtUp(serverId)) {
         leadership.getTail().seal();
         raft.transferLeadership(serverId);
         return;
@@ -243,11 +272,13 @@ public final class Replica {
   }
 
   /** Returns whether this replica leads, and another one could take over. */
-public boolean hasSuccessor() {
-return raft.isLeader() && getReplicaIds().stream().anyMatch(id -> id != context.self().id() && context.peers().acceptsLeadership(id));
-}
+  public boolean hasSuccessor() {
+    return raft.isLeader()
+        && getReplicaIds().stream()
+            .anyMatch(id -> id != context.self().id() && context.peers().acceptsLeadership(id));
+  }
 
-/** See {@link AppliedLog#prepareSave}. */
+  /** See {@link AppliedLog#prepareSave}. */
   public Runnable prepareSave(Map<Integer, byte[]> states) {
     return log.prepareSave(states);
   }
@@ -264,13 +295,21 @@ return raft.isLeader() && getReplicaIds().stream().anyMatch(id -> id != context.
     return raft.getTerm();
   }
 
-  /** Returns whether the replica follows a leader, and has applied nearly everything that it knows to be committed. */
+  /**
+   * Returns whether the replica follows a leader, and has applied nearly everything that it knows
+   * to be committed.
+   */
   public boolean isCaughtUp() {
-    return raft.getLeaderId() != 0 && log.hasAppliedCurrentTerm() && raft.getCommitIndex() - log.getAppliedIndex() < 1000;
+    return raft.getLeaderId() != 0
+        && log.hasAppliedCurrentTerm()
+        && raft.getCommitIndex() - log.getAppliedIndex() < 1000;
   }
 
-  /** Adds the status of the partition and its inbound links if this replica leads and has a quorum. */
-  public void collectStatus(List<PairStatus.PartitionStatus> partitions, List<PairStatus.LinkStatus> links) {
+  /**
+   * Adds the status of the partition and its inbound links if this replica leads and has a quorum.
+   */
+  public void collectStatus(
+      List<PairStatus.PartitionStatus> partitions, List<PairStatus.LinkStatus> links) {
     if (leadership != null && leadership.getTail().isCurrent() && raft.hasRecentQuorum()) {
       partitions.add(leadership.getStatus());
       links.addAll(leadership.getLinks().getStatuses());
@@ -290,7 +329,12 @@ return raft.isLeader() && getReplicaIds().stream().anyMatch(id -> id != context.
 
     @Override
     public void sendMessage(long toMemberId, RaftMessage message) {
-      context.peers().send(Math.toIntExact(toMemberId), Lane.RAFT, new PeerMessage.RaftEnvelope(partition, message));
+      context
+          .peers()
+          .send(
+              Math.toIntExact(toMemberId),
+              Lane.RAFT,
+              new PeerMessage.RaftEnvelope(partition, message));
     }
 
     @Override
@@ -308,6 +352,4 @@ return raft.isLeader() && getReplicaIds().stream().anyMatch(id -> id != context.
       Replica.this.onApplied();
     }
   }
-
-
 }

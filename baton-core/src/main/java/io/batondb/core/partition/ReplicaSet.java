@@ -1,20 +1,23 @@
 package io.batondb.core.partition;
 
-import java.util.ArrayList;
-import io.batondb.protocol.BatonException;
-import io.batondb.protocol.message.LeaderUpdate;
 import io.batondb.core.link.LinkTargets;
-import java.util.List;
-import java.util.Map;
 import io.batondb.core.peer.NodeContext;
-import org.jspecify.annotations.Nullable;
-import io.batondb.protocol.message.PartitionRequest;
 import io.batondb.core.peer.PeerMessage;
 import io.batondb.core.peer.Responder;
+import io.batondb.protocol.BatonException;
 import io.batondb.protocol.cluster.RoleChange;
+import io.batondb.protocol.message.LeaderUpdate;
+import io.batondb.protocol.message.PartitionRequest;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
-/** The replicas of one server. It batches their work per event loop iteration, and saves their state together. */
+/**
+ * The replicas of one server. It batches their work per event loop iteration, and saves their state
+ * together.
+ */
 public final class ReplicaSet implements Replica.Host {
   private final NodeContext context;
   private final Listener listener;
@@ -48,7 +51,11 @@ public final class ReplicaSet implements Replica.Host {
 
   public void start() {
     for (int partition = 0; partition < replicasByPartition.length; partition++) {
-      if (context.metadata().getTopology().getReplicas(context.getCluster(), partition).contains(context.self().id())) {
+      if (context
+          .metadata()
+          .getTopology()
+          .getReplicas(context.getCluster(), partition)
+          .contains(context.self().id())) {
         var replica = new Replica(partition, context, this);
         replicasByPartition[partition] = replica;
         replicas.add(replica);
@@ -58,7 +65,9 @@ public final class ReplicaSet implements Replica.Host {
   }
 
   public @Nullable Replica findReplica(int partition) {
-    return partition >= 0 && partition < replicasByPartition.length ? replicasByPartition[partition] : null;
+    return partition >= 0 && partition < replicasByPartition.length
+        ? replicasByPartition[partition]
+        : null;
   }
 
   public List<Replica> getReplicas() {
@@ -72,14 +81,19 @@ public final class ReplicaSet implements Replica.Host {
     } else if (request.partition() >= 0 && request.partition() < replicasByPartition.length) {
       responder.failNotLeader(request.partition(), 0);
     } else {
-      throw BatonException.invalid("partition=%d must be from 0 to %d", request.partition(), replicasByPartition.length - 1);
+      throw BatonException.invalid(
+          "partition=%d must be from 0 to %d", request.partition(), replicasByPartition.length - 1);
     }
   }
 
   /** Returns the partitions that this server leads. */
   public LeaderUpdate getLeaderships() {
-    return new LeaderUpdate(context.self().id(), replicas.stream().filter(Replica::isLeader)
-        .map(replica -> new LeaderUpdate.Leadership(replica.getPartition(), replica.getTerm())).toList());
+    return new LeaderUpdate(
+        context.self().id(),
+        replicas.stream()
+            .filter(Replica::isLeader)
+            .map(replica -> new LeaderUpdate.Leadership(replica.getPartition(), replica.getTerm()))
+            .toList());
   }
 
   public void tick() {
@@ -88,19 +102,29 @@ public final class ReplicaSet implements Replica.Host {
   }
 
   public void runMaintenance() {
-    replicas.forEach(replica -> replica.runMaintenance(context.settings().cacheBytes() / replicas.size()));
+    replicas.forEach(
+        replica -> replica.runMaintenance(context.settings().cacheBytes() / replicas.size()));
   }
 
   private void saveStatesIfDue() {
-    if (!saving && (context.environment().rowStore().isSaveDue() || context.getElapsedMillis(savedAtNanos) >= context.settings().saveInterval().toMillis())) {
+    if (!saving
+        && (context.environment().rowStore().isSaveDue()
+            || context.getElapsedMillis(savedAtNanos)
+                >= context.settings().saveInterval().toMillis())) {
       saving = true;
       var states = new TreeMap<Integer, byte[]>();
-      List<Runnable> callbacks = replicas.stream().map(replica -> replica.prepareSave(states)).toList();
-      context.environment().rowStore().saveStates(states, () -> {
-        saving = false;
-        savedAtNanos = context.getNanoTime();
-        callbacks.forEach(Runnable::run);
-      });
+      List<Runnable> callbacks =
+          replicas.stream().map(replica -> replica.prepareSave(states)).toList();
+      context
+          .environment()
+          .rowStore()
+          .saveStates(
+              states,
+              () -> {
+                saving = false;
+                savedAtNanos = context.getNanoTime();
+                callbacks.forEach(Runnable::run);
+              });
     }
   }
 
@@ -129,7 +153,8 @@ public final class ReplicaSet implements Replica.Host {
     if (!drainsByEpoch.isEmpty()) {
       var drains = new TreeMap<>(drainsByEpoch);
       drainsByEpoch.clear();
-      drains.forEach((epoch, watermarks) -> listener.onDrained(new PeerMessage.DrainNotice(epoch, watermarks)));
+      drains.forEach((epoch, watermarks) ->
+          listener.onDrained(new PeerMessage.DrainNotice(epoch, watermarks)));
     }
   }
 
@@ -137,10 +162,14 @@ public final class ReplicaSet implements Replica.Host {
   public void requestShipping() {
     if (!shippingScheduled) {
       shippingScheduled = true;
-      context.getScheduler().schedule(context.settings().shipInterval(), () -> {
-        shippingScheduled = false;
-        shipRecords();
-      });
+      context
+          .getScheduler()
+          .schedule(
+              context.settings().shipInterval(),
+              () -> {
+                shippingScheduled = false;
+                shipRecords();
+              });
     }
   }
 

@@ -14,12 +14,16 @@ import io.batondb.protocol.message.Batch;
 import io.batondb.protocol.message.CheckpointRequest;
 import io.batondb.protocol.message.WriteRequest;
 import io.batondb.protocol.message.WriteResponse;
+import io.batondb.raft.RaftNode;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** Takes one partition's write requests through {@link Admission}, and acknowledges them once they are committed. */
+/**
+ * Takes one partition's write requests through {@link Admission}, and acknowledges them once they
+ * are committed.
+ */
 final class WritePath {
   private static final long MAX_HOLD_MILLIS = 500;
   private static final long MAX_HELD_BYTES = 8 << 20;
@@ -32,8 +36,12 @@ final class WritePath {
   private final Admission admission;
   private final Deque<PendingWrite> pendingWrites = new ArrayDeque<>();
 
-  /** Requests that this leader expects to admit within milliseconds. A refusal would cost a round trip between regions. */
+  /**
+   * Requests that this leader expects to admit within milliseconds. A refusal would cost a round
+   * trip between regions.
+   */
   private Deque<HeldWrite> heldWrites = new ArrayDeque<>();
+
   private long heldBytes;
   private @Nullable StreamTail tail;
 
@@ -49,18 +57,24 @@ final class WritePath {
   /** Starts a term as leader, or ends it if {@code nextTail} is null. */
   void setTail(@Nullable StreamTail nextTail) {
     tail = nextTail;
-    pendingWrites.forEach(write -> write.responder().fail(ErrorCode.OUTCOME_UNKNOWN, "the leader changed before the write was committed"));
+    pendingWrites.forEach(write ->
+        write
+            .responder()
+            .fail(ErrorCode.OUTCOME_UNKNOWN, "the leader changed before the write was committed"));
     pendingWrites.clear();
   }
 
   void handleWrite(WriteRequest request, Responder responder, long arrivedAtNanos) {
     Admission.Verdict verdict = admission.checkRole(request.epoch(), tail);
-    if (verdict == Admission.Verdict.OPEN && request.catalogVersion() > context.metadata().getCatalog().version()) {
+    if (verdict == Admission.Verdict.OPEN
+        && request.catalogVersion() > context.metadata().getCatalog().version()) {
       verdict = Admission.Verdict.NOT_YET;
     }
     if (verdict == Admission.Verdict.OPEN) {
       admitWrite(request, responder);
-    } else if (verdict == Admission.Verdict.NOT_YET && raft.isLeader() && heldBytes < MAX_HELD_BYTES
+    } else if (verdict == Admission.Verdict.NOT_YET
+        && raft.isLeader()
+        && heldBytes < MAX_HELD_BYTES
         && context.getElapsedMillis(arrivedAtNanos) < MAX_HOLD_MILLIS) {
       heldWrites.add(new HeldWrite(request, responder, arrivedAtNanos));
       heldBytes += HELD_REQUEST_BYTES + request.batch().getEncodedSize();
@@ -83,15 +97,24 @@ final class WritePath {
 
   private void requireCapacity() {
     if (pendingWrites.size() >= MAX_PENDING_WRITES) {
-      throw new BatonException(ErrorCode.OVERLOADED, "partition=" + log.getPartition() + " has " + MAX_PENDING_WRITES + " requests waiting to be saved");
+      throw new BatonException(
+          ErrorCode.OVERLOADED,
+          "partition="
+              + log.getPartition()
+              + " has "
+              + MAX_PENDING_WRITES
+              + " requests waiting to be saved");
     }
   }
 
   void handleCheckpoint(CheckpointRequest request, Responder responder) {
     requireCapacity();
     Admission.Verdict verdict = admission.checkRole(request.epoch(), tail);
-    if (verdict == Admission.Verdict.OPEN && tail != null && tail.appendControl(StreamRecord.Type.CHECKPOINT, request.epoch())) {
-      var receipt = new Receipt(request.epoch(), request.partition(), tail.getPosition(), tail.getClock());
+    if (verdict == Admission.Verdict.OPEN
+        && tail != null
+        && tail.appendControl(StreamRecord.Type.CHECKPOINT, request.epoch())) {
+      var receipt =
+          new Receipt(request.epoch(), request.partition(), tail.getPosition(), tail.getClock());
       pendingWrites.add(new PendingWrite(tail.getPosition(), null, receipt, responder));
     } else {
       refuse(verdict, request.epoch(), responder);
@@ -101,7 +124,8 @@ final class WritePath {
   /** Appends a heartbeat record if the partition is open and has nothing in progress. */
   void appendHeartbeat() {
     long epoch = context.metadata().getRoles().epoch();
-    if (tail != null && tail.getPendingBytes() == 0
+    if (tail != null
+        && tail.getPendingBytes() == 0
         && admission.checkRole(epoch, tail) == Admission.Verdict.OPEN) {
       tail.appendControl(StreamRecord.Type.HEARTBEAT, epoch);
     }
@@ -109,15 +133,28 @@ final class WritePath {
 
   private void refuse(Admission.Verdict verdict, long epoch, Responder responder) {
     if (verdict == Admission.Verdict.STALE_EPOCH) {
-      responder.fail(ErrorCode.STALE_EPOCH, "epoch=" + epoch + " is older than the current epoch=" + context.metadata().getRoles().epoch());
+      responder.fail(
+          ErrorCode.STALE_EPOCH,
+          "epoch="
+              + epoch
+              + " is older than the current epoch="
+              + context.metadata().getRoles().epoch());
     } else if (context.getRole() != Role.ACTIVE) {
       responder.failNotActive(context.getCluster());
     } else if (verdict == Admission.Verdict.NOT_ACTIVE) {
-      responder.fail(ErrorCode.NOT_ACTIVE, "partition=" + log.getPartition() + " is fenced for epoch=" + epoch);
+      responder.fail(
+          ErrorCode.NOT_ACTIVE,
+          "partition=" + log.getPartition() + " is fenced for epoch=" + epoch);
     } else if (!raft.isLeader()) {
       responder.failNotLeader(log.getPartition(), raft.getLeaderId());
     } else {
-      responder.fail(ErrorCode.UNAVAILABLE, "partition=" + log.getPartition() + " is not ready for epoch=" + epoch + " and the request's catalog");
+      responder.fail(
+          ErrorCode.UNAVAILABLE,
+          "partition="
+              + log.getPartition()
+              + " is not ready for epoch="
+              + epoch
+              + " and the request's catalog");
     }
   }
 
@@ -129,13 +166,19 @@ final class WritePath {
     Deque<HeldWrite> writes = heldWrites;
     heldWrites = new ArrayDeque<>();
     heldBytes = 0;
-    writes.forEach(write -> handleWrite(write.request(), write.responder(), write.arrivedAtNanos()));
+    writes.forEach(
+        write -> handleWrite(write.request(), write.responder(), write.arrivedAtNanos()));
   }
 
-  /** Answers the writes that have been applied. The tail must be current, or their positions may hold other records. */
+  /**
+   * Answers the writes that have been applied. The tail must be current, or their positions may
+   * hold other records.
+   */
   void acknowledgeApplied() {
     long position = log.getHead().position();
-    while (tail != null && !pendingWrites.isEmpty() && pendingWrites.getFirst().endPosition() <= position) {
+    while (tail != null
+        && !pendingWrites.isEmpty()
+        && pendingWrites.getFirst().endPosition() <= position) {
       PendingWrite write = pendingWrites.removeFirst();
       Batch batch = write.batch();
       if (write.receipt() == null) {
@@ -152,10 +195,17 @@ final class WritePath {
   private void acknowledgeDuplicate(Batch batch, Responder responder) {
     CursorTable cursors = log.getState().getCursors();
     if (cursors.hasOtherContent(batch)) {
-      responder.fail(ErrorCode.CHUNK_MISMATCH, "chunk=" + batch.previous() + " of this load was saved with other content");
+      responder.fail(
+          ErrorCode.CHUNK_MISMATCH,
+          "chunk=" + batch.previous() + " of this load was saved with other content");
       return;
     }
     Receipt receipt = cursors.findReceipt(log.getPartition(), batch);
-    responder.respond(new WriteResponse(receipt != null ? receipt : new Receipt(log.getHead().role().epoch(), log.getPartition(), 0, 0), true));
+    responder.respond(
+        new WriteResponse(
+            receipt != null
+                ? receipt
+                : new Receipt(log.getHead().role().epoch(), log.getPartition(), 0, 0),
+            true));
   }
 }

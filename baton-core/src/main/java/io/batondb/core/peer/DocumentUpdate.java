@@ -1,22 +1,23 @@
 package io.batondb.core.peer;
 
-import java.util.ArrayList;
-import io.batondb.protocol.BatonException;
 import io.batondb.core.metadata.Documents;
-import java.time.Duration;
+import io.batondb.core.port.RoleStore;
+import io.batondb.protocol.BatonException;
 import io.batondb.protocol.ErrorCode;
-import java.util.function.Function;
 import io.batondb.protocol.Json;
+import io.batondb.protocol.message.Message;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import io.batondb.protocol.message.Message;
 import java.util.Objects;
-import io.batondb.core.port.RoleStore;
 import java.util.TreeMap;
+import java.util.function.Function;
 
 /**
- * A linearizable read-modify-write of role store documents, for one request. Reads may be stale, so a decision stands,
- * even one that changes nothing or fails, only once a transaction has confirmed the versions that it was made from.
+ * A linearizable read-modify-write of role store documents, for one request. Reads may be stale, so
+ * a decision stands, even one that changes nothing or fails, only once a transaction has confirmed
+ * the versions that it was made from.
  */
 public final class DocumentUpdate {
   private static final int MAX_ATTEMPTS = 8;
@@ -30,7 +31,11 @@ public final class DocumentUpdate {
   private final Map<String, Object> changes = new TreeMap<>();
   private int attemptCount;
 
-  private DocumentUpdate(NodeContext context, Responder responder, List<String> paths, Function<DocumentUpdate, Runnable> decide) {
+  private DocumentUpdate(
+      NodeContext context,
+      Responder responder,
+      List<String> paths,
+      Function<DocumentUpdate, Runnable> decide) {
     this.context = context;
     this.responder = responder;
     this.paths = paths;
@@ -38,10 +43,15 @@ public final class DocumentUpdate {
   }
 
   /**
-   * Reads {@code paths} and calls {@code decide}, again after each conflict. It returns what to run once its changes
-   * are committed, or throws a {@link BatonException}. {@code responder} gets every failure.
+   * Reads {@code paths} and calls {@code decide}, again after each conflict. It returns what to run
+   * once its changes are committed, or throws a {@link BatonException}. {@code responder} gets
+   * every failure.
    */
-  public static void run(NodeContext context, Responder responder, List<String> paths, Function<DocumentUpdate, Runnable> decide) {
+  public static void run(
+      NodeContext context,
+      Responder responder,
+      List<String> paths,
+      Function<DocumentUpdate, Runnable> decide) {
     new DocumentUpdate(context, responder, paths, decide).startAttempt();
   }
 
@@ -54,7 +64,10 @@ public final class DocumentUpdate {
     return Json.decode(Objects.requireNonNull(documents.get(path)).data(), type);
   }
 
-  /** Replaces or creates a document that was read. A {@link Message} is also published to all servers. */
+  /**
+   * Replaces or creates a document that was read. A {@link Message} is also published to all
+   * servers.
+   */
   public void put(String path, Object document) {
     changes.put(path, document);
   }
@@ -75,14 +88,21 @@ public final class DocumentUpdate {
       return;
     }
     String path = paths.get(documents.size());
-    context.environment().roleStore().read(path, document -> {
-      if (document == null) {
-        responder.fail(ErrorCode.UNAVAILABLE, "server=" + context.self().name() + " cannot reach the role store");
-      } else {
-        documents.put(path, document);
-        readNext();
-      }
-    });
+    context
+        .environment()
+        .roleStore()
+        .read(
+            path,
+            document -> {
+              if (document == null) {
+                responder.fail(
+                    ErrorCode.UNAVAILABLE,
+                    "server=" + context.self().name() + " cannot reach the role store");
+              } else {
+                documents.put(path, document);
+                readNext();
+              }
+            });
   }
 
   private Runnable makeDecision() {
@@ -111,34 +131,58 @@ public final class DocumentUpdate {
     }
   }
 
-  /** The store cannot check that a document is absent. After any transaction, however, a read is up to date. */
+  /**
+   * The store cannot check that a document is absent. After any transaction, however, a read is up
+   * to date.
+   */
   private void confirmAbsence(Runnable onConfirmed) {
     if (!changes.isEmpty()) {
-      throw new IllegalStateException("a change of " + changes.keySet() + " depends on an absent document of " + paths);
+      throw new IllegalStateException(
+          "a change of " + changes.keySet() + " depends on an absent document of " + paths);
     }
     if (attemptCount > 1) {
       onConfirmed.run();
     } else {
-      context.environment().roleStore().commit(List.of(new RoleStore.Check(Documents.TOPOLOGY, context.metadata().getTopology().version())), outcome -> {
-        if (outcome == RoleStore.Outcome.UNKNOWN) {
-          responder.fail(ErrorCode.UNAVAILABLE, "the role store did not answer");
-        } else {
-          startAttempt();
-        }
-      });
+      context
+          .environment()
+          .roleStore()
+          .commit(
+              List.of(
+                  new RoleStore.Check(
+                      Documents.TOPOLOGY, context.metadata().getTopology().version())),
+              outcome -> {
+                if (outcome == RoleStore.Outcome.UNKNOWN) {
+                  responder.fail(ErrorCode.UNAVAILABLE, "the role store did not answer");
+                } else {
+                  startAttempt();
+                }
+              });
     }
   }
 
   private void commitOperations(List<RoleStore.Operation> operations, Runnable onCommitted) {
-    context.environment().roleStore().commit(operations, outcome -> {
-      switch (outcome) {
-        case COMMITTED -> {
-          changes.values().stream().filter(Message.class::isInstance).forEach(document -> context.peers().publish((Message) document));
-          onCommitted.run();
-        }
-        case CONFLICT -> context.getScheduler().schedule(RETRY_DELAY.multipliedBy(attemptCount - 1), this::startAttempt);
-        case UNKNOWN -> responder.fail(changes.isEmpty() ? ErrorCode.UNAVAILABLE : ErrorCode.OUTCOME_UNKNOWN, "the role store did not answer");
-      }
-    });
+    context
+        .environment()
+        .roleStore()
+        .commit(
+            operations,
+            outcome -> {
+              switch (outcome) {
+                case COMMITTED -> {
+                  changes.values().stream()
+                      .filter(Message.class::isInstance)
+                      .forEach(document -> context.peers().publish((Message) document));
+                  onCommitted.run();
+                }
+                case CONFLICT ->
+                    context
+                        .getScheduler()
+                        .schedule(RETRY_DELAY.multipliedBy(attemptCount - 1), this::startAttempt);
+                case UNKNOWN ->
+                    responder.fail(
+                        changes.isEmpty() ? ErrorCode.UNAVAILABLE : ErrorCode.OUTCOME_UNKNOWN,
+                        "the role store did not answer");
+              }
+            });
   }
 }

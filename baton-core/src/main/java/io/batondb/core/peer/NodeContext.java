@@ -9,7 +9,12 @@ import io.batondb.protocol.runtime.Scheduler;
 import java.util.concurrent.TimeUnit;
 
 /** The services that all parts of a running server share. */
-public record NodeContext(ServerInfo self, NodeSettings settings, NodeEnvironment environment, MetadataCache metadata, PeerNetwork peers) {
+public record NodeContext(
+    ServerInfo self,
+    NodeSettings settings,
+    NodeEnvironment environment,
+    MetadataCache metadata,
+    PeerNetwork peers) {
   public String getCluster() {
     return self.cluster();
   }

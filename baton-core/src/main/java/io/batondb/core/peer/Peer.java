@@ -13,12 +13,18 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Another server of the pair: this server's outgoing connections to it, and what its last heartbeat said. */
+/**
+ * Another server of the pair: this server's outgoing connections to it, and what its last heartbeat
+ * said.
+ */
 final class Peer {
   private static final long LIVENESS_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final long RECONNECT_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
-  /** After a network outage, a new connection recovers sooner than one whose retransmission timer has backed off. */
+  /**
+   * After a network outage, a new connection recovers sooner than one whose retransmission timer
+   * has backed off.
+   */
   private static final long SILENCE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
 
   private final ServerInfo server;
@@ -30,12 +36,23 @@ final class Peer {
   private long roundTripNanos;
 
   /** {@code onDisconnect} runs when Raft messages to the server may have been lost. */
-  Peer(ServerInfo server, PeerMessage.Hello hello, NodeEnvironment environment, Runnable onDisconnect) {
+  Peer(
+      ServerInfo server,
+      PeerMessage.Hello hello,
+      NodeEnvironment environment,
+      Runnable onDisconnect) {
     this.server = server;
     scheduler = environment.scheduler();
     resetAtNanos = scheduler.getNanoTime();
-    channels = Stream.of(Lane.values())
-        .map(lane -> new Channel(lane, hello, environment.transport(), lane == Lane.RAFT ? onDisconnect : () -> {})).toList();
+    channels =
+        Stream.of(Lane.values())
+            .map(lane ->
+                new Channel(
+                    lane,
+                    hello,
+                    environment.transport(),
+                    lane == Lane.RAFT ? onDisconnect : () -> {}))
+            .toList();
   }
 
   ServerInfo getServer() {
@@ -59,8 +76,12 @@ final class Peer {
     heardAtNanos = scheduler.getNanoTime();
     long sampleNanos = heardAtNanos - received.echoNanos();
     if (received.echoNanos() != 0 && sampleNanos >= 0) {
-      // Follows a decrease at once and an increase slowly, so that queueing does not count as distance.
-      roundTripNanos = roundTripNanos == 0 ? sampleNanos : Math.min(sampleNanos, roundTripNanos + roundTripNanos / 16 + 1);
+      // Follows a decrease at once and an increase slowly, so that queueing does not count as
+      // distance.
+      roundTripNanos =
+          roundTripNanos == 0
+              ? sampleNanos
+              : Math.min(sampleNanos, roundTripNanos + roundTripNanos / 16 + 1);
     }
   }
 

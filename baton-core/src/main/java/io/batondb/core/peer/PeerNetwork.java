@@ -15,8 +15,8 @@ import java.util.function.IntConsumer;
 import java.util.stream.Stream;
 
 /**
- * This server's connections to all other servers of the pair. Delivery is best effort. Heartbeats tell which servers
- * are alive, and bring a server the documents that it has missed.
+ * This server's connections to all other servers of the pair. Delivery is best effort. Heartbeats
+ * tell which servers are alive, and bring a server the documents that it has missed.
  */
 public final class PeerNetwork {
   private final ServerInfo self;
@@ -25,7 +25,11 @@ public final class PeerNetwork {
   private final Map<Integer, Peer> peers = new HashMap<>();
 
   /** {@code onDisconnect} gets the id of a server to which Raft messages may have been lost. */
-  public PeerNetwork(ServerInfo self, NodeEnvironment environment, MetadataCache metadata, IntConsumer onDisconnect) {
+  public PeerNetwork(
+      ServerInfo self,
+      NodeEnvironment environment,
+      MetadataCache metadata,
+      IntConsumer onDisconnect) {
     this.self = self;
     this.environment = environment;
     this.metadata = metadata;
@@ -33,14 +37,17 @@ public final class PeerNetwork {
     var hello = new PeerMessage.Hello(topology.pairId(), self.id());
     for (ServerInfo server : topology.servers()) {
       if (server.id() != self.id()) {
-        peers.put(server.id(), new Peer(server, hello, environment, () -> onDisconnect.accept(server.id())));
+        peers.put(
+            server.id(),
+            new Peer(server, hello, environment, () -> onDisconnect.accept(server.id())));
       }
     }
   }
 
   /** Returns whether {@code hello} comes from another server of this pair. */
   public boolean isKnown(PeerMessage.Hello hello) {
-    return hello.pairId().equals(metadata.getTopology().pairId()) && peers.containsKey(hello.serverId());
+    return hello.pairId().equals(metadata.getTopology().pairId())
+        && peers.containsKey(hello.serverId());
   }
 
   public void send(int serverId, Lane lane, Message message) {
@@ -56,7 +63,10 @@ public final class PeerNetwork {
     getClusterPeers().forEach(peer -> peer.send(Lane.CONTROL, message));
   }
 
-  /** Sends a document that this server has just committed to all servers, ahead of the role store's notifications. */
+  /**
+   * Sends a document that this server has just committed to all servers, ahead of the role store's
+   * notifications.
+   */
   public void publish(Message document) {
     peers.values().forEach(peer -> peer.send(Lane.CONTROL, document));
     metadata.offer(document);
@@ -66,16 +76,29 @@ public final class PeerNetwork {
     PairView view = metadata.getView();
     for (Peer peer : peers.values()) {
       peer.resetIfSilent();
-      peer.send(Lane.CONTROL, new PeerMessage.Heartbeat(view.roles().version(), view.topology().version(), view.catalog().version(),
-          environment.roleStore().isConnected(), acceptsLeadership, environment.scheduler().getNanoTime(), peer.getEchoNanos()));
+      peer.send(
+          Lane.CONTROL,
+          new PeerMessage.Heartbeat(
+              view.roles().version(),
+              view.topology().version(),
+              view.catalog().version(),
+              environment.roleStore().isConnected(),
+              acceptsLeadership,
+              environment.scheduler().getNanoTime(),
+              peer.getEchoNanos()));
     }
   }
 
   public void onHeartbeat(int serverId, PeerMessage.Heartbeat heartbeat) {
     Peer peer = getPeer(serverId);
     peer.recordHeartbeat(heartbeat);
-    metadata.getView().forEachNewerDocument(heartbeat.roleVersion(), heartbeat.topologyVersion(), heartbeat.catalogVersion(),
-        document -> peer.send(Lane.CONTROL, document));
+    metadata
+        .getView()
+        .forEachNewerDocument(
+            heartbeat.roleVersion(),
+            heartbeat.topologyVersion(),
+            heartbeat.catalogVersion(),
+            document -> peer.send(Lane.CONTROL, document));
   }
 
   public boolean isAlive(int serverId) {
@@ -88,25 +111,38 @@ public final class PeerNetwork {
   }
 
   /**
-   * Returns whether this is the cluster's lowest live server that reaches the role store. Two servers may both
-   * believe so, which is harmless: every step of a controller is a compare-and-set.
+   * Returns whether this is the cluster's lowest live server that reaches the role store. Two
+   * servers may both believe so, which is harmless: every step of a controller is a
+   * compare-and-set.
    */
   public boolean isController() {
-    return environment.roleStore().isConnected() && getClusterPeers().noneMatch(peer -> {
-      PeerMessage.Heartbeat heartbeat = peer.findRecentHeartbeat();
-      return peer.getServer().id() < self.id() && heartbeat != null && heartbeat.roleStoreConnected();
-    });
+    return environment.roleStore().isConnected()
+        && getClusterPeers()
+            .noneMatch(peer -> {
+              PeerMessage.Heartbeat heartbeat = peer.findRecentHeartbeat();
+              return peer.getServer().id() < self.id()
+                  && heartbeat != null
+                  && heartbeat.roleStoreConnected();
+            });
   }
 
-  /** Returns the shortest round trip to a server of the other cluster, or 0 if none has been measured. */
+  /**
+   * Returns the shortest round trip to a server of the other cluster, or 0 if none has been
+   * measured.
+   */
   public long getRemoteRoundTripMillis() {
-    return TimeUnit.NANOSECONDS.toMillis(peers.values().stream()
-        .filter(peer -> !peer.getServer().cluster().equals(self.cluster()))
-        .mapToLong(Peer::getRoundTripNanos).filter(nanos -> nanos > 0).min().orElse(0));
+    return TimeUnit.NANOSECONDS.toMillis(
+        peers.values().stream()
+            .filter(peer -> !peer.getServer().cluster().equals(self.cluster()))
+            .mapToLong(Peer::getRoundTripNanos)
+            .filter(nanos -> nanos > 0)
+            .min()
+            .orElse(0));
   }
 
   private Stream<Peer> getClusterPeers() {
-    return peers.values().stream().filter(peer -> peer.getServer().cluster().equals(self.cluster()));
+    return peers.values().stream()
+        .filter(peer -> peer.getServer().cluster().equals(self.cluster()));
   }
 
   private Peer getPeer(int serverId) {

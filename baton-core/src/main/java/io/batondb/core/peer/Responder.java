@@ -1,8 +1,5 @@
 package io.batondb.core.peer;
 
-import java.util.function.Consumer;
-import java.util.function.UnaryOperator;
-
 import io.batondb.core.metadata.MetadataCache;
 import io.batondb.protocol.BatonException;
 import io.batondb.protocol.ErrorCode;
@@ -12,17 +9,23 @@ import io.batondb.protocol.message.Envelope;
 import io.batondb.protocol.message.Failure;
 import io.batondb.protocol.message.Message;
 import io.batondb.protocol.runtime.Connection;
+import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 
 /** Sends the one response to a request. */
 public record Responder(Consumer<Message> receiver, MetadataCache metadata) {
-public Responder(Connection connection, long requestId, MetadataCache metadata) {
-this(response -> connection.send(new Envelope(requestId, response)), metadata);
-}
+  public Responder(Connection connection, long requestId, MetadataCache metadata) {
+    this(response -> connection.send(new Envelope(requestId, response)), metadata);
+  }
 
-public void respond(Message response) { receiver.accept(response); }
+  public void respond(Message response) {
+    receiver.accept(response);
+  }
 
-/** Returns a responder that passes the response through {@code mapper} to this one. */
-public Responder mapResponse(UnaryOperator<Message> mapper) { return new Responder(response -> respond(mapper.apply(response)), metadata); }
+  /** Returns a responder that passes the response through {@code mapper} to this one. */
+  public Responder mapResponse(UnaryOperator<Message> mapper) {
+    return new Responder(response -> respond(mapper.apply(response)), metadata);
+  }
 
   public void fail(ErrorCode code, String message) {
     fail(code, message, 0);
@@ -41,7 +44,9 @@ public Responder mapResponse(UnaryOperator<Message> mapper) { return new Respond
   /** Fails with NOT_ACTIVE, naming the role of {@code cluster}. */
   public void failNotActive(String cluster) {
     RoleRecord roles = metadata.getRoles();
-    fail(ErrorCode.NOT_ACTIVE, "cluster=" + cluster + " is " + roles.getRole(cluster) + " at epoch=" + roles.epoch());
+    fail(
+        ErrorCode.NOT_ACTIVE,
+        "cluster=" + cluster + " is " + roles.getRole(cluster) + " at epoch=" + roles.epoch());
   }
 
   /** Fails with NOT_LEADER. {@code leaderId} is 0 if the leader is unknown. */

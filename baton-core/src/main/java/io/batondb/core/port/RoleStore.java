@@ -21,7 +21,8 @@ public interface RoleStore {
   void watch(String path, Consumer<Document> listener);
 
   /**
-   * Reads a document. The result may be stale, but is never older than this server's last transaction with a known outcome.
+   * Reads a document. The result may be stale, but is never older than this server's last
+   * transaction with a known outcome.
    *
    * @param onRead receives null if the store is unreachable
    */

@@ -4,7 +4,10 @@ import io.batondb.core.peer.NodeContext;
 import io.batondb.core.peer.PeerMessage;
 import org.jspecify.annotations.Nullable;
 
-/** What a replica last heard from its partition's leader in the other cluster. Followers keep it too, to take over at once. */
+/**
+ * What a replica last heard from its partition's leader in the other cluster. Followers keep it
+ * too, to take over at once.
+ */
 public final class RemoteLeader {
   private static final long SILENCE_TIMEOUT_MILLIS = 1000;
 
@@ -17,7 +20,10 @@ public final class RemoteLeader {
     this.context = context;
   }
 
-  /** Records {@code next} unless a leader of a later term is still reporting, and returns whether it did. */
+  /**
+   * Records {@code next} unless a leader of a later term is still reporting, and returns whether it
+   * did.
+   */
   public boolean recordProgress(int fromServerId, PeerMessage.StreamProgress next) {
     if (progress != null && next.term() < progress.term() && !isSilent()) {
       return false;

@@ -13,8 +13,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Appends the other cluster's committed records to a leader's log if they continue its stream, and reports how far it
- * has come. It never overwrites: a record that does not fit stops replication.
+ * Appends the other cluster's committed records to a leader's log if they continue its stream, and
+ * reports how far it has come. It never overwrites: a record that does not fit stops replication.
  */
 public final class StreamReceiver {
   private static final Logger LOGGER = LoggerFactory.getLogger(StreamReceiver.class);
@@ -46,8 +46,9 @@ public final class StreamReceiver {
     List<StreamRecord> records = StreamRecord.parseAll(push.records());
     records.removeIf(record -> record.getEndPosition() <= tail.getPosition());
     if (!records.isEmpty() && !tail.appendReceived(records) && error == null) {
-      error = "the other cluster's record after position=%d does not continue this stream at position=%d"
-          .formatted(records.getFirst().getPreviousPosition(), tail.getPosition());
+      error =
+          "the other cluster's record after position=%d does not continue this stream at position=%d"
+              .formatted(records.getFirst().getPreviousPosition(), tail.getPosition());
       LOGGER.error("replication of partition={} has stopped: {}", log.getPartition(), error);
     }
   }
@@ -64,14 +65,29 @@ public final class StreamReceiver {
   public void announceProgress() {
     String otherCluster = context.metadata().getRoles().getPeer(context.getCluster());
     if (otherCluster != null) {
-      context.metadata().getTopology().getReplicas(otherCluster, log.getPartition()).forEach(this::sendProgress);
+      context
+          .metadata()
+          .getTopology()
+          .getReplicas(otherCluster, log.getPartition())
+          .forEach(this::sendProgress);
     }
   }
 
   private void sendProgress(int serverId) {
     StreamHead head = log.getHead();
-    context.peers().send(serverId, Lane.CONTROL, new PeerMessage.StreamProgress(log.getPartition(), tail.getTerm(), tail.getPosition(),
-        head.position(), head.byteCount(), head.timeMillis(), rejectedSession));
+    context
+        .peers()
+        .send(
+            serverId,
+            Lane.CONTROL,
+            new PeerMessage.StreamProgress(
+                log.getPartition(),
+                tail.getTerm(),
+                tail.getPosition(),
+                head.position(),
+                head.byteCount(),
+                head.timeMillis(),
+                rejectedSession));
   }
 
   /** Returns why replication has stopped, or null. */

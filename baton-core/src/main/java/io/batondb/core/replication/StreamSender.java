@@ -13,11 +13,11 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sends a leader's applied stream records to the partition's leader in the other cluster, while the last role record
- * in the stream names this cluster.
+ * Sends a leader's applied stream records to the partition's leader in the other cluster, while the
+ * last role record in the stream names this cluster.
  *
- * <p>Nothing is resent on a timer, because a slow link would then be filled with copies. The receiver rejects a push
- * that leaves a gap, and an idle sender probes for one.
+ * <p>Nothing is resent on a timer, because a slow link would then be filled with copies. The
+ * receiver rejects a push that leaves a gap, and an idle sender probes for one.
  */
 public final class StreamSender {
   private static final long PROBE_INTERVAL_MILLIS = 200;
@@ -60,10 +60,16 @@ public final class StreamSender {
 
   /** Returns whether records are waiting that a later {@link #shipRecords} could send. */
   public boolean hasUnsentRecords() {
-    return isSource() && reader != null && reader.canRead() && unconfirmedBytes < context.settings().streamWindowBytes();
+    return isSource()
+        && reader != null
+        && reader.canRead()
+        && unconfirmedBytes < context.settings().streamWindowBytes();
   }
 
-  /** Reacts to newly applied records. A role record is shipped at once, since a switchover waits for it. */
+  /**
+   * Reacts to newly applied records. A role record is shipped at once, since a switchover waits for
+   * it.
+   */
   public void onApplied() {
     if (reader == null) {
       restart();
@@ -79,11 +85,15 @@ public final class StreamSender {
 
   /** Reacts to the progress that {@link RemoteLeader} has just recorded. */
   public void onProgress(PeerMessage.StreamProgress progress) {
-    if (reader == null || reader.isTruncated() || progress.term() != remoteTerm || progress.rejectedSession() == session
+    if (reader == null
+        || reader.isTruncated()
+        || progress.term() != remoteTerm
+        || progress.rejectedSession() == session
         || progress.tailPosition() > reader.getPosition()) {
       restart();
     }
-    while (!unconfirmedPushes.isEmpty() && unconfirmedPushes.getFirst().endPosition() <= progress.appliedPosition()) {
+    while (!unconfirmedPushes.isEmpty()
+        && unconfirmedPushes.getFirst().endPosition() <= progress.appliedPosition()) {
       unconfirmedBytes -= unconfirmedPushes.removeFirst().byteCount();
     }
   }
@@ -103,27 +113,38 @@ public final class StreamSender {
 
   /** Sends what the window and the connection allow. */
   public void shipRecords() {
-    while (tail.isCurrent() && reader != null && hasUnsentRecords() && context.peers().isWritable(remote.getServerId(), Lane.STREAM)) {
+    while (tail.isCurrent()
+        && reader != null
+        && hasUnsentRecords()
+        && context.peers().isWritable(remote.getServerId(), Lane.STREAM)) {
       long readSession = session;
-      reader.read(context.settings().maxPushBytes(), records -> {
-        if (readSession == session && !records.isEmpty() && tail.isCurrent()) {
-          pushRecords(records);
-        }
-      });
+      reader.read(
+          context.settings().maxPushBytes(),
+          records -> {
+            if (readSession == session && !records.isEmpty() && tail.isCurrent()) {
+              pushRecords(records);
+            }
+          });
     }
   }
 
   private void pushRecords(List<StreamRecord> records) {
     byte[] data = StreamRecord.concatenate(records);
-    unconfirmedPushes.add(new Push(records.getLast().getEndPosition(), data.length, records.getFirst().getTimeMillis()));
+    unconfirmedPushes.add(
+        new Push(
+            records.getLast().getEndPosition(), data.length, records.getFirst().getTimeMillis()));
     unconfirmedBytes += data.length;
     unsentTimeMillis = records.getLast().getTimeMillis();
     sendPush(records.getFirst().getPreviousPosition(), data);
   }
 
-  /** Asks the receiver whether it has everything that was sent, if nothing else has asked lately. */
+  /**
+   * Asks the receiver whether it has everything that was sent, if nothing else has asked lately.
+   */
   public void probeIfIdle() {
-    if (reader != null && getConfirmedPosition() < reader.getPosition() && context.getElapsedMillis(sentAtNanos) >= PROBE_INTERVAL_MILLIS
+    if (reader != null
+        && getConfirmedPosition() < reader.getPosition()
+        && context.getElapsedMillis(sentAtNanos) >= PROBE_INTERVAL_MILLIS
         && context.peers().isWritable(remote.getServerId(), Lane.STREAM)) {
       sendPush(reader.getPosition(), NO_RECORDS);
     }
@@ -131,12 +152,17 @@ public final class StreamSender {
 
   private void sendPush(long previousPosition, byte[] records) {
     sentAtNanos = context.getNanoTime();
-    context.peers().send(remote.getServerId(), Lane.STREAM, new PeerMessage.StreamPush(log.getPartition(), session, previousPosition, records));
+    context
+        .peers()
+        .send(
+            remote.getServerId(),
+            Lane.STREAM,
+            new PeerMessage.StreamPush(log.getPartition(), session, previousPosition, records));
   }
 
   /**
-   * Returns the age of the oldest record that the other cluster has not confirmed, or null if it is unknown. It is an
-   * estimate: it may choose the moment of a fence, but never proves a drain.
+   * Returns the age of the oldest record that the other cluster has not confirmed, or null if it is
+   * unknown. It is an estimate: it may choose the moment of a fence, but never proves a drain.
    */
   public @Nullable Long findLagMillis() {
     if (reader == null || !isSource() || remote.isSilent()) {
@@ -145,20 +171,30 @@ public final class StreamSender {
     if (getConfirmedPosition() >= log.getHead().position()) {
       return 0L;
     }
-    long oldestMillis = unconfirmedPushes.isEmpty() ? unsentTimeMillis : unconfirmedPushes.getFirst().firstTimeMillis();
+    long oldestMillis =
+        unconfirmedPushes.isEmpty()
+            ? unsentTimeMillis
+            : unconfirmedPushes.getFirst().firstTimeMillis();
     return Math.max(1, context.getScheduler().getWallMillis() - oldestMillis);
   }
 
-  /** Returns the stream bytes that the other cluster has not confirmed, or null if it is unknown. */
+  /**
+   * Returns the stream bytes that the other cluster has not confirmed, or null if it is unknown.
+   */
   public @Nullable Long findLagBytes() {
     PeerMessage.StreamProgress progress = remote.findProgress();
-    return progress == null || !isSource() ? null : Math.max(0, log.getHead().byteCount() - progress.appliedByteCount());
+    return progress == null || !isSource()
+        ? null
+        : Math.max(0, log.getHead().byteCount() - progress.appliedByteCount());
   }
 
   /** Returns why nothing can be sent, or null. */
   public @Nullable String findError() {
     PeerMessage.StreamProgress progress = remote.findProgress();
     return progress != null && reader == null && isSource()
-        ? "the other cluster is at position=" + progress.tailPosition() + ", which is no longer in the log" : null;
+        ? "the other cluster is at position="
+            + progress.tailPosition()
+            + ", which is no longer in the log"
+        : null;
   }
 }

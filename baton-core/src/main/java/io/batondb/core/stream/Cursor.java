@@ -7,11 +7,14 @@ import io.netty.buffer.ByteBuf;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
-
-/** What one partition has saved of one producer: its last sequence, and the receipts that a retry may ask for. */
+/**
+ * What one partition has saved of one producer: its last sequence, and the receipts that a retry
+ * may ask for.
+ */
 final class Cursor {
   /** A receipt is stored as sequence, epoch, position and version. */
   private static final int RECEIPT_LONGS = 4;
+
   private static final long[] NO_VALUES = {};
 
   private long sequence;
@@ -62,7 +65,8 @@ final class Cursor {
   @Nullable Receipt findReceipt(int partition, long receiptSequence) {
     for (int index = 0; index < receiptLongCount; index += RECEIPT_LONGS) {
       if (receipts[index] == receiptSequence) {
-        return new Receipt(receipts[index + 1], partition, receipts[index + 2], receipts[index + 3]);
+        return new Receipt(
+            receipts[index + 1], partition, receipts[index + 2], receipts[index + 3]);
       }
     }
     return null;

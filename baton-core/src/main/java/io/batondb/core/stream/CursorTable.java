@@ -13,8 +13,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The cursors of all producers of one partition.
  *
- * <p>Expiry is a function of the stream's time alone, so admission and every replica of both clusters agree on it,
- * whenever each of them frees the memory.
+ * <p>Expiry is a function of the stream's time alone, so admission and every replica of both
+ * clusters agree on it, whenever each of them frees the memory.
  */
 public final class CursorTable {
   private static final ProducerId.Kind[] KINDS = ProducerId.Kind.values();
@@ -33,10 +33,13 @@ public final class CursorTable {
 
   /** Returns whether {@code batch} is the next one after {@code cursor}. */
   public static boolean isNextBatch(Batch batch, long cursor) {
-    return batch.sequence() > cursor && (batch.previous() == cursor || batch.previous() == Batch.ANY_PREVIOUS);
+    return batch.sequence() > cursor
+        && (batch.previous() == cursor || batch.previous() == Batch.ANY_PREVIOUS);
   }
 
-  /** Returns the last saved sequence of {@code producer} at stream time {@code timeMillis}, or 0. */
+  /**
+   * Returns the last saved sequence of {@code producer} at stream time {@code timeMillis}, or 0.
+   */
   public long getSequence(ProducerId producer, long timeMillis) {
     Cursor cursor = cursors.get(producer);
     return cursor == null || isExpired(producer, cursor, timeMillis) ? 0 : cursor.getSequence();
@@ -72,8 +75,10 @@ public final class CursorTable {
       putCursor(producer, cursor);
     }
     if (!isNextBatch(batch, cursor.getSequence())) {
-      throw new IllegalStateException("previous=%d, sequence=%d at position=%d does not continue cursor=%d of %s"
-          .formatted(batch.previous(), batch.sequence(), position, cursor.getSequence(), producer));
+      throw new IllegalStateException(
+          "previous=%d, sequence=%d at position=%d does not continue cursor=%d of %s"
+              .formatted(
+                  batch.previous(), batch.sequence(), position, cursor.getSequence(), producer));
     }
     cursor.advance(batch, epoch, position, timeMillis);
   }
@@ -92,22 +97,29 @@ public final class CursorTable {
   }
 
   private static boolean isExpired(ProducerId producer, Cursor cursor, long timeMillis) {
-    // A client's cursor outlives its id's creation time, so that the id is refused once the cursor is gone.
+    // A client's cursor outlives its id's creation time, so that the id is refused once the cursor
+    // is gone.
     long createdAtMillis = producer.kind() == ProducerId.Kind.CLIENT ? producer.high() : 0;
-    return timeMillis - Math.max(cursor.getUsedAtMillis(), createdAtMillis) > getRetentionMillis(producer.kind());
+    return timeMillis - Math.max(cursor.getUsedAtMillis(), createdAtMillis)
+        > getRetentionMillis(producer.kind());
   }
 
   void writeTo(ByteBuf output) {
     output.writeInt(cursors.size());
     cursors.forEach((producer, cursor) -> {
-      output.writeByte(producer.kind().ordinal()).writeLong(producer.high()).writeLong(producer.low());
+      output
+          .writeByte(producer.kind().ordinal())
+          .writeLong(producer.high())
+          .writeLong(producer.low());
       cursor.writeTo(output);
     });
   }
 
   void readFrom(ByteBuf input) {
     for (int count = input.readInt(); count > 0; count--) {
-      putCursor(new ProducerId(KINDS[input.readByte()], input.readLong(), input.readLong()), Cursor.readFrom(input));
+      putCursor(
+          new ProducerId(KINDS[input.readByte()], input.readLong(), input.readLong()),
+          Cursor.readFrom(input));
     }
   }
 }

@@ -7,7 +7,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
-/** Everything but the rows that a partition derives from its stream. It is equal on all replicas of both clusters. */
+/**
+ * Everything but the rows that a partition derives from its stream. It is equal on all replicas of
+ * both clusters.
+ */
 public final class PartitionState {
   private static final long SWEEP_INTERVAL_MILLIS = 60_000;
 
@@ -36,8 +39,8 @@ public final class PartitionState {
   }
 
   /**
-   * Applies the next committed record, and adds its rows to {@code rows}. It repeats the role and sequence checks of
-   * admission.
+   * Applies the next committed record, and adds its rows to {@code rows}. It repeats the role and
+   * sequence checks of admission.
    *
    * @throws IllegalStateException if the record should never have been admitted
    */
@@ -55,7 +58,8 @@ public final class PartitionState {
         rows.add(new RowBatch(batch.tableId(), position, batch.version(), batch.rows()));
       }
     });
-    if (head.timeMillis() / SWEEP_INTERVAL_MILLIS != previous.timeMillis() / SWEEP_INTERVAL_MILLIS) {
+    if (head.timeMillis() / SWEEP_INTERVAL_MILLIS
+        != previous.timeMillis() / SWEEP_INTERVAL_MILLIS) {
       cursors.removeExpired(head.timeMillis());
     }
   }
@@ -63,9 +67,14 @@ public final class PartitionState {
   public void writeTo(ByteBuf output) {
     output.writeInt(roleHistory.size());
     roleHistory.forEach(role -> StateEncoding.writeRole(output, role));
-    output.writeLong(head.position()).writeLong(head.checksum()).writeLong(head.byteCount()).writeLong(head.timeMillis());
+    output
+        .writeLong(head.position())
+        .writeLong(head.checksum())
+        .writeLong(head.byteCount())
+        .writeLong(head.timeMillis());
     output.writeLong(clock).writeInt(firstPositionsByTable.size());
-    firstPositionsByTable.forEach((tableId, position) -> output.writeInt(tableId).writeLong(position));
+    firstPositionsByTable.forEach(
+        (tableId, position) -> output.writeInt(tableId).writeLong(position));
     cursors.writeTo(output);
   }
 
@@ -75,7 +84,13 @@ public final class PartitionState {
     for (int count = input.readInt(); count > 0; count--) {
       state.roleHistory.add(StateEncoding.readRole(input));
     }
-    state.head = new StreamHead(input.readLong(), input.readLong(), input.readLong(), input.readLong(), state.roleHistory.getLast());
+    state.head =
+        new StreamHead(
+            input.readLong(),
+            input.readLong(),
+            input.readLong(),
+            input.readLong(),
+            state.roleHistory.getLast());
     state.clock = input.readLong();
     for (int count = input.readInt(); count > 0; count--) {
       state.firstPositionsByTable.put(input.readInt(), input.readLong());

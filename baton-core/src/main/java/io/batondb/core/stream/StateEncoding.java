@@ -23,10 +23,19 @@ final class StateEncoding {
 
   static void writeRole(ByteBuf output, RoleEntry role) {
     byte[] cluster = role.cluster().getBytes(StandardCharsets.UTF_8);
-    output.writeLong(role.position()).writeLong(role.epoch()).writeShort(cluster.length).writeBytes(cluster).writeBoolean(role.fence());
+    output
+        .writeLong(role.position())
+        .writeLong(role.epoch())
+        .writeShort(cluster.length)
+        .writeBytes(cluster)
+        .writeBoolean(role.fence());
   }
 
   static RoleEntry readRole(ByteBuf input) {
-    return new RoleEntry(input.readLong(), input.readLong(), input.readString(input.readUnsignedShort(), StandardCharsets.UTF_8), input.readBoolean());
+    return new RoleEntry(
+        input.readLong(),
+        input.readLong(),
+        input.readString(input.readUnsignedShort(), StandardCharsets.UTF_8),
+        input.readBoolean());
   }
 }

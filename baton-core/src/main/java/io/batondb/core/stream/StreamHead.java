@@ -7,7 +7,8 @@ package io.batondb.core.stream;
  * @param timeMillis the time of the last record
  * @param role the last role record
  */
-public record StreamHead(long position, long checksum, long byteCount, long timeMillis, RoleEntry role) {
+public record StreamHead(
+    long position, long checksum, long byteCount, long timeMillis, RoleEntry role) {
   public static final StreamHead EMPTY = new StreamHead(0, 0, 0, 0, RoleEntry.NONE);
 
   /** Returns whether {@code record} was encoded to follow exactly this stream. */
@@ -18,17 +19,31 @@ public record StreamHead(long position, long checksum, long byteCount, long time
   /**
    * Returns the head after {@code record}.
    *
-   * @throws IllegalStateException if the record does not continue the stream, or the partition's role forbids it
+   * @throws IllegalStateException if the record does not continue the stream, or the partition's
+   *     role forbids it
    */
   public StreamHead advance(StreamRecord record) {
     StreamRecord.Type type = record.getType();
     if (!isContinuedBy(record) || !role.allows(type, record.getEpoch())) {
-      throw new IllegalStateException("record type=%s, epoch=%d, previousPosition=%d, previousChecksum=%d cannot follow %s"
-          .formatted(type, record.getEpoch(), record.getPreviousPosition(), record.getPreviousChecksum(), this));
+      throw new IllegalStateException(
+          "record type=%s, epoch=%d, previousPosition=%d, previousChecksum=%d cannot follow %s"
+              .formatted(
+                  type,
+                  record.getEpoch(),
+                  record.getPreviousPosition(),
+                  record.getPreviousChecksum(),
+                  this));
     }
     boolean fence = type == StreamRecord.Type.FENCE;
-    RoleEntry nextRole = fence || type == StreamRecord.Type.ACTIVATE
-        ? new RoleEntry(record.getEndPosition(), record.getEpoch(), record.getCluster(), fence) : role;
-    return new StreamHead(record.getEndPosition(), record.computeChecksum(), byteCount + record.getLength(), record.getTimeMillis(), nextRole);
+    RoleEntry nextRole =
+        fence || type == StreamRecord.Type.ACTIVATE
+            ? new RoleEntry(record.getEndPosition(), record.getEpoch(), record.getCluster(), fence)
+            : role;
+    return new StreamHead(
+        record.getEndPosition(),
+        record.computeChecksum(),
+        byteCount + record.getLength(),
+        record.getTimeMillis(),
+        nextRole);
   }
 }

@@ -1,6 +1,5 @@
 package io.batondb.core.stream;
 
-import java.util.function.ObjLongConsumer;
 import io.batondb.protocol.message.Batch;
 import io.batondb.protocol.schema.RowKeys;
 import io.netty.buffer.ByteBuf;
@@ -9,6 +8,7 @@ import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.ObjLongConsumer;
 import java.util.zip.CRC32C;
 
 /**
@@ -49,7 +49,8 @@ public final class StreamRecord {
   }
 
   /** Returns a {@link Type#ROWS} record that follows {@code head}. */
-  public static StreamRecord encodeRows(StreamHead head, long epoch, long timeMillis, List<Batch> batches) {
+  public static StreamRecord encodeRows(
+      StreamHead head, long epoch, long timeMillis, List<Batch> batches) {
     int bodyBytes = 0;
     int positionCount = 0;
     for (Batch batch : batches) {
@@ -63,14 +64,23 @@ public final class StreamRecord {
   }
 
   /** Returns a control record of {@code cluster} that follows {@code head}. */
-  public static StreamRecord encodeControl(Type type, StreamHead head, long epoch, long timeMillis, String cluster) {
+  public static StreamRecord encodeControl(
+      Type type, StreamHead head, long epoch, long timeMillis, String cluster) {
     byte[] body = cluster.getBytes(StandardCharsets.UTF_8);
-    return new StreamRecord(encodeHeader(type, head, epoch, timeMillis, 1, body.length).put(body), 0);
+    return new StreamRecord(
+        encodeHeader(type, head, epoch, timeMillis, 1, body.length).put(body), 0);
   }
 
-  private static ByteBuffer encodeHeader(Type type, StreamHead head, long epoch, long timeMillis, int positionCount, int bodyBytes) {
-    return ByteBuffer.allocate(HEADER_BYTES + bodyBytes).put((byte) type.ordinal()).putInt(HEADER_BYTES + bodyBytes)
-        .putLong(epoch).putLong(timeMillis).putLong(head.position()).putLong(head.checksum()).putInt(positionCount);
+  private static ByteBuffer encodeHeader(
+      Type type, StreamHead head, long epoch, long timeMillis, int positionCount, int bodyBytes) {
+    return ByteBuffer.allocate(HEADER_BYTES + bodyBytes)
+        .put((byte) type.ordinal())
+        .putInt(HEADER_BYTES + bodyBytes)
+        .putLong(epoch)
+        .putLong(timeMillis)
+        .putLong(head.position())
+        .putLong(head.checksum())
+        .putInt(positionCount);
   }
 
   /**
@@ -84,23 +94,31 @@ public final class StreamRecord {
     for (int offset = 0; offset < data.length; offset += records.getLast().getLength()) {
       var record = new StreamRecord(buffer, offset);
       int remaining = data.length - offset;
-      if (remaining < HEADER_BYTES || Byte.toUnsignedInt(data[offset]) >= TYPES.length || record.getLength() < HEADER_BYTES
-          || record.getLength() > remaining || record.getEndPosition() <= record.getPreviousPosition()) {
-        throw new IllegalArgumentException("malformed stream record at offset=%d of length=%d".formatted(offset, data.length));
+      if (remaining < HEADER_BYTES
+          || Byte.toUnsignedInt(data[offset]) >= TYPES.length
+          || record.getLength() < HEADER_BYTES
+          || record.getLength() > remaining
+          || record.getEndPosition() <= record.getPreviousPosition()) {
+        throw new IllegalArgumentException(
+            "malformed stream record at offset=%d of length=%d".formatted(offset, data.length));
       }
       records.add(record);
     }
     return records;
   }
 
-  /** Returns the concatenated encodings of {@code records}, without a copy if they are all of one array. */
+  /**
+   * Returns the concatenated encodings of {@code records}, without a copy if they are all of one
+   * array.
+   */
   public static byte[] concatenate(List<StreamRecord> records) {
     int length = 0;
     for (StreamRecord record : records) {
       length += record.getLength();
     }
     byte[] firstArray = records.getFirst().buffer.array();
-    if (length == firstArray.length && records.getFirst().offset == 0
+    if (length == firstArray.length
+        && records.getFirst().offset == 0
         && records.getLast().offset + records.getLast().getLength() == length
         && records.getLast().buffer.array() == firstArray) {
       return firstArray;
@@ -149,15 +167,20 @@ public final class StreamRecord {
 
   /** Returns the cluster that appended this control record. */
   public String getCluster() {
-    return new String(buffer.array(), offset + HEADER_BYTES, getLength() - HEADER_BYTES, StandardCharsets.UTF_8);
+    return new String(
+        buffer.array(), offset + HEADER_BYTES, getLength() - HEADER_BYTES, StandardCharsets.UTF_8);
   }
 
-  /** Passes each batch of a {@link Type#ROWS} record, with its first position, to {@code visitor}. */
+  /**
+   * Passes each batch of a {@link Type#ROWS} record, with its first position, to {@code visitor}.
+   */
   public void forEachBatch(ObjLongConsumer<Batch> visitor) {
     if (getType() != Type.ROWS) {
       return;
     }
-    ByteBuf body = Unpooled.wrappedBuffer(buffer.array()).setIndex(offset + HEADER_BYTES, offset + getLength());
+    ByteBuf body =
+        Unpooled.wrappedBuffer(buffer.array())
+            .setIndex(offset + HEADER_BYTES, offset + getLength());
     long position = getPreviousPosition() + 1;
     while (body.isReadable()) {
       Batch batch = Batch.readFrom(body, true);

@@ -1,4 +1,7 @@
-/** A partition's stream, which is byte-identical in both clusters, and the state that derives from it. */
+/**
+ * A partition's stream, which is byte-identical in both clusters, and the state that derives from
+ * it.
+ */
 @NullMarked
 package io.batondb.core.stream;
 

@@ -1,9 +1,8 @@
 package io.batondb.protocol.cluster;
 
-import java.util.stream.Stream;
-
 import java.util.List;
 import java.util.SortedMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -82,11 +81,19 @@ public record PairStatus(
    * @param errors why the link has stalled
    */
   public record LinkStatus(String name, @Nullable Long pendingPositions, List<String> errors) {
-private static final int MAX_ERRORS = 8;
+    private static final int MAX_ERRORS = 8;
 
-/** Combines the states of two parts of one link. */
-public LinkStatus merge(LinkStatus other) {
-return new LinkStatus(name, pendingPositions == null || other.pendingPositions == null ? null : pendingPositions + other.pendingPositions,
-  Stream.concat(errors.stream(), other.errors.stream()).distinct().limit(MAX_ERRORS).toList());
-}}
+    /** Combines the states of two parts of one link. */
+    public LinkStatus merge(LinkStatus other) {
+      return new LinkStatus(
+          name,
+          pendingPositions == null || other.pendingPositions == null
+              ? null
+              : pendingPositions + other.pendingPositions,
+          Stream.concat(errors.stream(), other.errors.stream())
+              .distinct()
+              .limit(MAX_ERRORS)
+              .toList());
+    }
+  }
 }

@@ -26,10 +26,11 @@ public record RoleChange(
     long finishedAtMillis) {
 
   public RoleChange withPauseMillis(long millis) {
-return new RoleChange(request, outcome, epoch, active, millis, watermark, reason, finishedAtMillis);
-}
+    return new RoleChange(
+        request, outcome, epoch, active, millis, watermark, reason, finishedAtMillis);
+  }
 
-/** How a switchover ended. */
+  /** How a switchover ended. */
   public enum Outcome {
     @JsonProperty("completed")
     COMPLETED,

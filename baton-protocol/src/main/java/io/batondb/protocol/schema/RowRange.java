@@ -1,7 +1,6 @@
 package io.batondb.protocol.schema;
 
 import io.batondb.protocol.BatonException;
-
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -29,27 +28,36 @@ public record RowRange(
         : new RowRange(prefix, Arrays.copyOf(lastKey, lastKey.length + 1), upperKey, false);
   }
 
-/**
- * Checks a range that came from the network.
- *
- * @throws BatonException if it is malformed
- */
-public void validate() {
-if (reverse && prefix == null) { throw BatonException.invalid("reverse=true needs a partition key"); }
-if (prefix != null && (!hasPartitionKey(prefix) || RowKeys.getPrefixLength(prefix, 0) != prefix.length)) {
-  throw BatonException.invalid("the prefix of %d bytes is not an encoded partition key", prefix.length);
-}
-validateBound("lowerKey", lowerKey);
-validateBound("upperKey", upperKey);
-}
+  /**
+   * Checks a range that came from the network.
+   *
+   * @throws BatonException if it is malformed
+   */
+  public void validate() {
+    if (reverse && prefix == null) {
+      throw BatonException.invalid("reverse=true needs a partition key");
+    }
+    if (prefix != null
+        && (!hasPartitionKey(prefix) || RowKeys.getPrefixLength(prefix, 0) != prefix.length)) {
+      throw BatonException.invalid(
+          "the prefix of %d bytes is not an encoded partition key", prefix.length);
+    }
+    validateBound("lowerKey", lowerKey);
+    validateBound("upperKey", upperKey);
+  }
 
-private void validateBound(String name, byte @Nullable [] key) {
-if (key != null && (!hasPartitionKey(key) || (prefix != null && !Arrays.equals(prefix, 0, prefix.length, key, 0, RowKeys.getPrefixLength(key, 0))))) {
-  throw BatonException.invalid("%s of %d bytes does not start with the range's partition key", name, key.length);
-}
-}
+  private void validateBound(String name, byte @Nullable [] key) {
+    if (key != null
+        && (!hasPartitionKey(key)
+            || (prefix != null
+                && !Arrays.equals(
+                    prefix, 0, prefix.length, key, 0, RowKeys.getPrefixLength(key, 0))))) {
+      throw BatonException.invalid(
+          "%s of %d bytes does not start with the range's partition key", name, key.length);
+    }
+  }
 
-private static boolean hasPartitionKey(byte[] key) {
-return key.length >= Short.BYTES && RowKeys.getPrefixLength(key, 0) <= key.length;
-}
+  private static boolean hasPartitionKey(byte[] key) {
+    return key.length >= Short.BYTES && RowKeys.getPrefixLength(key, 0) <= key.length;
+  }
 }
