@@ -1,0 +1,129 @@
+package io.batondb.storage.log;
+
+import io.batondb.raft.LogEntry;
+import io.batondb.raft.LogStore;
+import io.batondb.storage.log.LogDirectory.LogFile;
+import java.io.IOException;
+import java.nio.BufferUnderflowException;
+import java.nio.ByteBuffer;
+import java.nio.file.NoSuchFileException;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+
+/** Reads durable entries from segment files. Used by one thread. */
+final class EntryReader {
+  /** Copying this many bytes of other groups costs about as much as another system call. */
+  private static final int MAX_GAP_BYTES = 8 << 10;
+
+  private static final int REGION_BYTES = 1 << 20;
+  private static final int MAX_PREFETCHED_REGIONS = 512;
+
+  /** A read of fewer entries gains nothing from loading whole regions. */
+  private static final int MIN_PREFETCH_ENTRY_COUNT = 16;
+
+  private record Region(long segmentNumber, int regionNumber) {}
+
+  private final LogDirectory directory;
+  private final Catalog catalog;
+  private final ByteBuffer buffer = ByteBuffer.allocateDirect(REGION_BYTES);
+  private final LinkedHashSet<Region> prefetchedRegions = new LinkedHashSet<>();
+
+  EntryReader(LogDirectory directory, Catalog catalog) {
+    this.directory = directory;
+    this.catalog = catalog;
+  }
+
+  /** See {@link LogStore#read}. The result ends at the end of a segment at the latest. */
+  List<LogEntry> readEntries(int groupId, long fromIndex, long toIndex, int maxBytes)
+      throws IOException {
+    Catalog.ReadPlan plan = catalog.planRead(groupId, fromIndex, toIndex, maxBytes);
+    if (plan == null) {
+      return List.of();
+    }
+    Segment segment = plan.segment();
+    try (LogFile file = directory.openForReading(segment.getFileName())) {
+      EntryTable table = plan.activeTable();
+      if (table == null) {
+        table =
+            SegmentIndex.readTable(file, segment, groupId)
+                .copyRange(fromIndex, plan.toIndex(), maxBytes);
+      }
+      return readTableEntries(file, segment, groupId, table);
+    } catch (IOException e) {
+      if (segment.number() < catalog.getFirstSegmentNumber()) {
+        return List.of(); // The file was deleted or recycled during the read.
+      }
+      if (e instanceof CorruptLogException || e instanceof NoSuchFileException) {
+        markCorrupt(e);
+      }
+      throw e;
+    }
+  }
+
+  private List<LogEntry> readTableEntries(
+      LogFile file, Segment segment, int groupId, EntryTable table) throws IOException {
+    boolean prefetch = table.getLastIndex() - table.getFirstIndex() + 1 >= MIN_PREFETCH_ENTRY_COUNT;
+    List<LogEntry> entries = new ArrayList<>();
+    long index = table.getFirstIndex();
+    while (index <= table.getLastIndex()) {
+      long lastIndex = findSpanEnd(table, index);
+      int startOffset = table.getOffset(index);
+      int spanBytes = table.getEndOffset(lastIndex) - startOffset;
+      if (prefetch && spanBytes < REGION_BYTES / 2) {
+        prefetchRegion(file, new Region(segment.number(), startOffset / REGION_BYTES));
+      }
+      ByteBuffer span =
+          spanBytes > REGION_BYTES
+              ? ByteBuffer.allocate(spanBytes)
+              : buffer.clear().limit(spanBytes);
+      file.read(span, startOffset);
+      span.flip();
+      for (; index <= lastIndex; index++) {
+        try {
+          span.position(table.getOffset(index) - startOffset);
+          entries.add(RecordCodec.readEntry(span, segment.salt(), groupId, index));
+        } catch (BufferUnderflowException | IllegalArgumentException e) {
+          throw new CorruptLogException(
+              file.getPath(),
+              table.getOffset(index),
+              "invalid entry with groupId=%d, index=%d: %s".formatted(groupId, index, e));
+        }
+      }
+    }
+    return entries;
+  }
+
+  /** Returns the last entry that is read in the same system call as {@code firstIndex}. */
+  private static long findSpanEnd(EntryTable table, long firstIndex) {
+    long index = firstIndex;
+    while (index < table.getLastIndex()
+        && table.getOffset(index + 1) - table.getEndOffset(index) <= MAX_GAP_BYTES
+        && table.getEndOffset(index + 1) - table.getOffset(firstIndex) <= REGION_BYTES) {
+      index++;
+    }
+    return index;
+  }
+
+  /**
+   * Loads {@code region} into the page cache with one large read. The kernel does not read ahead
+   * for the strided accesses of one group, and the other groups need the same pages.
+   */
+  private void prefetchRegion(LogFile file, Region region) throws IOException {
+    if (prefetchedRegions.add(region)) {
+      file.read(buffer.clear(), (long) region.regionNumber() * REGION_BYTES);
+      if (prefetchedRegions.size() > MAX_PREFETCHED_REGIONS) {
+        prefetchedRegions.removeFirst();
+      }
+    }
+  }
+
+  private void markCorrupt(IOException cause) {
+    try {
+      directory.openForWriting(LogRecovery.CORRUPTION_MARKER).close();
+      directory.sync();
+    } catch (IOException e) {
+      cause.addSuppressed(e);
+    }
+  }
+}

@@ -1,0 +1,39 @@
+package io.batondb.storage.log;
+
+import java.time.Duration;
+
+/**
+ * The settings of a {@link WriteAheadLog}. All of them may change between runs.
+ *
+ * @param segmentBytes the size at which a segment is sealed; a multiple of 4096, at most 1 GiB
+ * @param minSyncInterval the minimum time between the starts of two batches. A positive value saves
+ *     CPU and disk operations and adds up to that much commit latency, so it is zero by default.
+ *     Raise it if the disk limits operations per second; see journal/write-ahead-log.md.
+ * @param directIo whether writes bypass the page cache, where the file system supports that
+ */
+public record LogSettings(int segmentBytes, Duration minSyncInterval, boolean directIo) {
+  public static final LogSettings DEFAULT = new LogSettings(64 << 20, Duration.ZERO, true);
+
+  public LogSettings {
+    if (segmentBytes <= 0 || segmentBytes > 1 << 30 || segmentBytes % Frame.BLOCK_BYTES != 0) {
+      throw new IllegalArgumentException(
+          "segmentBytes=%d must be a positive multiple of %d and at most 1 GiB"
+              .formatted(segmentBytes, Frame.BLOCK_BYTES));
+    }
+    if (minSyncInterval.isNegative()) {
+      throw new IllegalArgumentException("minSyncInterval=" + minSyncInterval + " is negative");
+    }
+  }
+
+  public LogSettings withSegmentBytes(int segmentBytes) {
+    return new LogSettings(segmentBytes, minSyncInterval, directIo);
+  }
+
+  public LogSettings withMinSyncInterval(Duration minSyncInterval) {
+    return new LogSettings(segmentBytes, minSyncInterval, directIo);
+  }
+
+  public LogSettings withDirectIo(boolean directIo) {
+    return new LogSettings(segmentBytes, minSyncInterval, directIo);
+  }
+}

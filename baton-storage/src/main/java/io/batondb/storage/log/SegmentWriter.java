@@ -1,0 +1,132 @@
+package io.batondb.storage.log;
+
+import io.batondb.storage.log.LogDirectory.LogFile;
+import java.io.Closeable;
+import java.io.IOException;
+import java.security.SecureRandom;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Appends batches to the active segment, and rotates segments. Used by one thread at a time. */
+final class SegmentWriter implements Closeable {
+  /**
+   * No spare is zero-filled before this fraction of a segment is used, so start-up writes little.
+   */
+  private static final int SPARE_THRESHOLD_DIVISOR = 16;
+
+  private static final SecureRandom SALTS = new SecureRandom();
+
+  private final LogDirectory directory;
+  private final SparePool spares;
+  private final int segmentBytes;
+  private final FrameBuffer frames = new FrameBuffer();
+  private final Catalog catalog;
+  private ActiveFile active;
+
+  private record ActiveFile(
+      Segment segment, LogFile file, long checkpointBytes, boolean preallocated) {}
+
+  /**
+   * Starts a new segment. A recovered segment is never appended to, so the remains of a torn batch
+   * cannot combine with new data.
+   *
+   * @param recovered null for an empty directory
+   */
+  SegmentWriter(
+      LogDirectory directory, SparePool spares, int segmentBytes, @Nullable Catalog recovered)
+      throws IOException {
+    this.directory = directory;
+    this.spares = spares;
+    this.segmentBytes = segmentBytes;
+    if (recovered == null) {
+      active = createSegment(new Checkpoint(1, Map.of()), 0);
+      catalog = new Catalog(active.segment(), active.checkpointBytes(), 0, Map.of());
+    } else {
+      catalog = recovered;
+      try (LogFile file = directory.openForWriting(catalog.getActiveSegment().getFileName())) {
+        active = rotateSegment(file);
+      }
+    }
+  }
+
+  Catalog getCatalog() {
+    return catalog;
+  }
+
+  /** Writes and syncs {@code changes}, whose records total {@code bodyBytes}, as one frame. */
+  void appendBatch(List<Catalog.Change> changes, int bodyBytes) throws IOException {
+    long salt = active.segment().salt();
+    frames.reset(salt, catalog.getActiveBytes());
+    frames.addFrame(
+        Frame.Kind.BATCH,
+        catalog.getSequence() + 1,
+        bodyBytes,
+        body -> changes.forEach(change -> RecordCodec.writeRecord(body, salt, change.write())));
+    frames.writeTo(active.file());
+    active.file().sync();
+    catalog.addBatch(changes);
+    for (Catalog.Change change : changes) {
+      if (change.write().base() != null) {
+        releaseUnusedSegments();
+        return;
+      }
+    }
+  }
+
+  /** Rotates if the active segment is full, or if it is a growing file and a spare is ready. */
+  void rotateIfNeeded() throws IOException {
+    long activeBytes = catalog.getActiveBytes();
+    if (activeBytes >= segmentBytes || (!active.preallocated() && spares.hasSpare())) {
+      try (LogFile file = active.file()) {
+        active = rotateSegment(file);
+      }
+      releaseUnusedSegments();
+    } else if (activeBytes
+        >= segmentBytes / (active.preallocated() ? 2 : SPARE_THRESHOLD_DIVISOR)) {
+      spares.requestSpare();
+    }
+  }
+
+  void releaseUnusedSegments() {
+    catalog.removeUnusedSegments().forEach(spares::releaseSegment);
+  }
+
+  /** Creates the successor first, so that a sealed last segment proves that a file is missing. */
+  private ActiveFile rotateSegment(LogFile currentFile) throws IOException {
+    Checkpoint checkpoint =
+        new Checkpoint(catalog.getActiveSegment().number() + 1, catalog.getLogs());
+    ActiveFile next = createSegment(checkpoint, catalog.getSequence());
+    try {
+      long sizeBytes = SegmentIndex.sealSegment(currentFile, catalog, frames);
+      catalog.switchSegment(sizeBytes, next.segment(), next.checkpointBytes());
+      return next;
+    } catch (IOException e) {
+      next.file().close();
+      throw e;
+    }
+  }
+
+  /** A file gets its segment name only once its checkpoint is durable. */
+  private ActiveFile createSegment(Checkpoint checkpoint, long sequence) throws IOException {
+    Segment segment = new Segment(checkpoint.segmentNumber(), SALTS.nextLong());
+    String spareName = spares.takeSpare();
+    String temporaryName = spareName == null ? spares.createSpareName() : spareName;
+    frames.reset(segment.salt(), 0);
+    frames.addFrame(
+        Frame.Kind.CHECKPOINT, sequence, checkpoint.computeEncodedBytes(), checkpoint::writeTo);
+    try (LogFile file = directory.openForWriting(temporaryName)) {
+      frames.writeTo(file);
+      file.sync();
+    }
+    directory.rename(temporaryName, segment.getFileName());
+    directory.sync();
+    LogFile file = directory.openForWriting(segment.getFileName());
+    return new ActiveFile(segment, file, frames.getEndOffset(), spareName != null);
+  }
+
+  @Override
+  public void close() throws IOException {
+    active.file().close();
+  }
+}

@@ -1,0 +1,159 @@
+package io.batondb.storage.log;
+
+import io.batondb.storage.log.LogDirectory.LogFile;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps fully written files ready to become segments, because overwriting such a file needs no file
+ * system metadata update. Its thread zero-fills, recycles and deletes files.
+ */
+final class SparePool implements AutoCloseable {
+  private static final int MAX_SPARE_COUNT = 4;
+  private static final int FILL_CHUNK_BYTES = 1 << 20;
+  private static final long REFRESH_INTERVAL_MILLIS = 250;
+  private static final Pattern SPARE_NAME = Pattern.compile("[0-9]{1,18}\\.spare");
+
+  private final LogDirectory directory;
+  private final int segmentBytes;
+  private final FailureLatch failureLatch;
+  private final Queue<String> spareNames = new ConcurrentLinkedQueue<>();
+  private final AtomicLong lastSpareNumber = new AtomicLong();
+  private final AtomicBoolean preparing = new AtomicBoolean();
+  private final ScheduledExecutorService executor =
+      Executors.newSingleThreadScheduledExecutor(
+          Thread.ofPlatform().name("wal-spares").daemon().factory());
+  private volatile long usableBytes;
+  private volatile boolean closed;
+
+  SparePool(LogDirectory directory, int segmentBytes, FailureLatch failureLatch) {
+    this.directory = directory;
+    this.segmentBytes = segmentBytes;
+    this.failureLatch = failureLatch;
+  }
+
+  /** Adopts the complete spares of the previous run, and deletes the others. */
+  void loadSpares() throws IOException {
+    for (String name : directory.listFiles()) {
+      if (SPARE_NAME.matcher(name).matches()) {
+        long number = Long.parseLong(name.substring(0, name.indexOf('.')));
+        lastSpareNumber.accumulateAndGet(number, Math::max);
+        if (readSize(name) == segmentBytes) {
+          spareNames.add(name);
+        } else {
+          directory.delete(name);
+        }
+      }
+    }
+    refreshUsableBytes();
+  }
+
+  private long readSize(String name) throws IOException {
+    try (LogFile file = directory.openForReading(name)) {
+      return file.getSize();
+    }
+  }
+
+  void startRefreshing() {
+    executor.scheduleWithFixedDelay(
+        () -> failureLatch.runTask(this::refreshUsableBytes),
+        REFRESH_INTERVAL_MILLIS,
+        REFRESH_INTERVAL_MILLIS,
+        TimeUnit.MILLISECONDS);
+  }
+
+  private void refreshUsableBytes() throws IOException {
+    usableBytes = directory.getUsableBytes() + (long) spareNames.size() * segmentBytes;
+  }
+
+  long getUsableBytes() {
+    return usableBytes;
+  }
+
+  boolean hasSpare() {
+    return !spareNames.isEmpty();
+  }
+
+  /** Removes a spare from the pool and returns its name, or null if none is ready. */
+  @Nullable String takeSpare() {
+    return spareNames.poll();
+  }
+
+  /** Returns an unused name under which a file is ignored by recovery. */
+  String createSpareName() {
+    return lastSpareNumber.incrementAndGet() + ".spare";
+  }
+
+  /** Starts to zero-fill a spare, unless one is ready or the disk is nearly full. */
+  void requestSpare() {
+    if (!hasSpare() && usableBytes > 2L * segmentBytes && preparing.compareAndSet(false, true)) {
+      submitTask(() -> {
+        if (!hasSpare()) {
+          prepareSpare();
+        }
+        preparing.set(false);
+      });
+    }
+  }
+
+  private void prepareSpare() throws IOException {
+    String name = createSpareName();
+    ByteBuffer zeros = Frame.allocateAligned(Math.min(FILL_CHUNK_BYTES, segmentBytes));
+    try (LogFile file = directory.openForWriting(name)) {
+      for (int offset = 0; offset < segmentBytes; offset += zeros.capacity()) {
+        if (closed) {
+          return;
+        }
+        file.write(zeros.slice(0, Math.min(zeros.capacity(), segmentBytes - offset)), offset);
+        // A commit may have to wait for this file's dirty pages, so there are never many.
+        file.sync();
+      }
+    }
+    spareNames.add(name);
+  }
+
+  /** Recycles or deletes {@code sealed}. Segments must be passed in ascending order. */
+  void releaseSegment(Catalog.SealedSegment sealed) {
+    submitTask(() -> retireFile(sealed.segment().getFileName(), sealed.sizeBytes()));
+  }
+
+  /** Syncs the directory for each file, so that a crash leaves no gap in the segment numbers. */
+  private void retireFile(String name, long sizeBytes) throws IOException {
+    if (sizeBytes < segmentBytes || spareNames.size() >= MAX_SPARE_COUNT) {
+      directory.delete(name);
+      directory.sync();
+      return;
+    }
+    String spareName = createSpareName();
+    directory.rename(name, spareName);
+    directory.sync();
+    try (LogFile file = directory.openForWriting(spareName)) {
+      file.truncate(segmentBytes);
+    }
+    spareNames.add(spareName);
+  }
+
+  private void submitTask(FailureLatch.IoTask task) {
+    executor.execute(() -> {
+      if (!closed) {
+        failureLatch.runTask(task);
+      }
+    });
+  }
+
+  /** Abandons the queued work, which the next run repeats. */
+  @Override
+  public void close() {
+    closed = true;
+    executor.close();
+  }
+}
