@@ -1,0 +1,231 @@
+package io.batondb.storage.rows;
+
+import io.batondb.core.port.RowBatch;
+import io.batondb.protocol.schema.RowBlock;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.RocksDBException;
+
+/**
+ * Moves write buffers into the files, and keeps the current view of those files. Only the owner
+ * thread calls it.
+ *
+ * <p>Flushes are numbered, and each writes one file. Normally one is open. A segment that has been
+ * sealed for a snapshot continues in the next, so that the view after a flush has exactly the
+ * snapshot's rows, and no snapshot retains heap.
+ */
+final class FlushPipeline {
+  private static final int MAX_OPEN_FLUSHES = 4;
+  private static final int MAX_PENDING_FLUSHES = 16;
+  private static final int OVERLOAD_BUFFER_COUNT = 3;
+  private static final Duration COMPACTION_POLL_INTERVAL = Duration.ofMillis(20);
+  private static final long IDLE_ITERATOR_TIMEOUT_MILLIS = 1000;
+
+  private final RowFiles files;
+  private final Workers workers;
+  private final ScheduledExecutorService flushThread;
+  private final Executor reclaimThread;
+  private final long bufferBytes;
+
+  /**
+   * The flushes that have not completed, from {@code firstPendingNumber}; open from {@code
+   * firstOpenNumber}.
+   */
+  private final List<Flush> pendingFlushes = new ArrayList<>();
+
+  private final List<Long> unreferencedSegmentIds = new ArrayList<>();
+  private long firstPendingNumber = 1;
+  private long firstOpenNumber = 1;
+  private long openBytes;
+  private long pendingBytes;
+  private long unsavedBytes;
+  private Shared<FileView> view;
+
+  private static final class Flush {
+    final SortedMap<Long, SegmentBuffer> buffersBySegmentId = new TreeMap<>();
+    final List<Segment> segments = new ArrayList<>();
+    final List<Runnable> callbacks = new ArrayList<>();
+    @Nullable StoreMetadata metadata;
+    long memoryBytes;
+  }
+
+  FlushPipeline(RowFiles files, Workers workers, long bufferBytes) {
+    this.files = files;
+    this.workers = workers;
+    this.bufferBytes = bufferBytes;
+    flushThread = workers.createPool("rows-flush", 1);
+    reclaimThread = workers.createPool("rows-reclaim", 1);
+    view = shareView(files.openView());
+    flushThread.scheduleWithFixedDelay(
+        workers.guardTask(files::closeIdleIterators),
+        IDLE_ITERATOR_TIMEOUT_MILLIS,
+        IDLE_ITERATOR_TIMEOUT_MILLIS,
+        TimeUnit.MILLISECONDS);
+  }
+
+  /** Returns the view that has exactly the rows that have left the segments' buffers. */
+  Shared<FileView> getView() {
+    return view;
+  }
+
+  /**
+   * Buffers the mutations of {@code batch}, or a removal of each of their keys if {@code removal}
+   * is set.
+   */
+  void appendBatch(Segment segment, RowBatch batch, boolean removal) {
+    SegmentBuffer buffer = segment.getWritableBuffer();
+    long previousBytes = buffer == null ? 0 : buffer.getArena().getMemoryBytes();
+    if (buffer == null) {
+      buffer = openBuffer(segment);
+    }
+    RowArena arena = buffer.getArena();
+    long position = batch.firstPosition();
+    for (RowBlock.Reader reader = batch.rows().createReader(); reader.advance(); position++) {
+      byte kind = reader.isDelete() ? RowFormat.KIND_TOMBSTONE : RowFormat.KIND_PUT;
+      arena.appendRow(
+          batch.rows().data(),
+          reader,
+          reader.getVersion(batch.version()),
+          position,
+          removal ? RowFormat.KIND_REMOVAL : kind);
+    }
+    long addedBytes = arena.getMemoryBytes() - previousBytes;
+    getFlush(buffer.getFlushNumber()).memoryBytes += addedBytes;
+    openBytes += addedBytes;
+    pendingBytes += addedBytes;
+    unsavedBytes += addedBytes;
+    // The margin lets the save that is due at bufferBytes share its file with the rows.
+    if (openBytes >= bufferBytes + bufferBytes / 4
+        || getEndNumber() - firstOpenNumber > MAX_OPEN_FLUSHES) {
+      startOpenFlushes();
+    }
+  }
+
+  private SegmentBuffer openBuffer(Segment segment) {
+    var buffer = new SegmentBuffer(Math.max(firstOpenNumber, segment.getLastFlushNumber() + 1));
+    Flush flush = getFlush(buffer.getFlushNumber());
+    flush.buffersBySegmentId.put(segment.getId(), buffer);
+    flush.segments.add(segment);
+    segment.addBuffer(buffer);
+    return buffer;
+  }
+
+  private long getEndNumber() {
+    return firstPendingNumber + pendingFlushes.size();
+  }
+
+  /** Returns a pending flush, and creates it if it is the next. */
+  private Flush getFlush(long flushNumber) {
+    if (flushNumber == getEndNumber()) {
+      pendingFlushes.add(new Flush());
+    }
+    return pendingFlushes.get((int) (flushNumber - firstPendingNumber));
+  }
+
+  /**
+   * Runs {@code callback} when the view has the rows of the pending flush {@code flushNumber}, and
+   * no later ones.
+   */
+  void runAfterFlush(long flushNumber, Runnable callback) {
+    getFlush(flushNumber).callbacks.add(callback);
+  }
+
+  /** Flushes all buffers, and {@code metadata} with the last of them. */
+  void saveMetadata(StoreMetadata metadata, Runnable onDurable) {
+    Flush flush = getFlush(Math.max(firstOpenNumber, getEndNumber() - 1));
+    flush.metadata = metadata;
+    flush.callbacks.add(onDurable);
+    unsavedBytes = 0;
+    startOpenFlushes();
+  }
+
+  private void startOpenFlushes() {
+    for (; firstOpenNumber < getEndNumber(); firstOpenNumber++) {
+      Flush flush = getFlush(firstOpenNumber);
+      flush.segments.forEach(Segment::sealBuffer);
+      flushThread.execute(workers.guardTask(() -> writeFile(flush)));
+    }
+    openBytes = 0;
+  }
+
+  private void writeFile(Flush flush) throws IOException, RocksDBException, InterruptedException {
+    while (files.isCompactionBehind()) {
+      if (workers.isStopped()) {
+        return;
+      }
+      Thread.sleep(COMPACTION_POLL_INTERVAL);
+    }
+    files.ingestFile(flush.metadata, flush.buffersBySegmentId);
+    publishView(this::completeFlush);
+  }
+
+  private void completeFlush() {
+    Flush flush = pendingFlushes.removeFirst();
+    firstPendingNumber++;
+    pendingBytes -= flush.memoryBytes;
+    flush.segments.forEach(Segment::removeOldestBuffer);
+    flush.callbacks.forEach(Runnable::run);
+  }
+
+  /**
+   * Called on the flush thread. Replaces the view on the owner thread, and then runs {@code
+   * onPublished} there.
+   */
+  private void publishView(Runnable onPublished) {
+    FileView nextView = files.openView();
+    workers.runOnOwner(() -> {
+      view.release();
+      view = shareView(nextView);
+      onPublished.run();
+    });
+  }
+
+  private Shared<FileView> shareView(FileView fileView) {
+    return new Shared<>(
+        fileView,
+        released -> flushThread.execute(workers.guardTask(() -> files.closeView(released))));
+  }
+
+  /**
+   * Frees the space of a segment that nothing refers to. The segments of one owner task are deleted
+   * together.
+   */
+  void deleteSegment(Segment segment) {
+    unreferencedSegmentIds.add(segment.getId());
+    if (unreferencedSegmentIds.size() == 1) {
+      workers.runOnOwner(() -> {
+        deleteSegments(List.copyOf(unreferencedSegmentIds));
+        unreferencedSegmentIds.clear();
+      });
+    }
+  }
+
+  /** Frees the space of {@code segmentIds}. Any thread may call this. */
+  void deleteSegments(List<Long> segmentIds) {
+    Runnable reclaim = workers.guardTask(() -> files.reclaimSpace(segmentIds));
+    flushThread.execute(
+        workers.guardTask(() -> {
+          files.deleteSegments(segmentIds);
+          // Compaction keeps the rows that a view can see, so it must start after the flush thread
+          // has closed the old view.
+          publishView(() -> flushThread.execute(() -> reclaimThread.execute(reclaim)));
+        }));
+  }
+
+  boolean isSaveDue() {
+    return unsavedBytes >= bufferBytes;
+  }
+
+  boolean isOverloaded() {
+    return pendingBytes >= OVERLOAD_BUFFER_COUNT * bufferBytes
+        || pendingFlushes.size() >= MAX_PENDING_FLUSHES;
+  }
+}

@@ -1,0 +1,112 @@
+package io.batondb.storage.rows;
+
+import io.batondb.core.port.RowQuery;
+import io.batondb.protocol.Limits;
+import io.batondb.protocol.schema.RowBlock;
+import io.batondb.protocol.schema.RowPage;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.RocksIterator;
+
+/** Merges a segment's files and buffers into one page. It runs on a reader thread. */
+final class PageReader {
+  /** Bounds the work for a page of a range that is mostly tombstones. */
+  private static final int MAX_SKIPPED_TOMBSTONES = Limits.MAX_PAGE_ROWS;
+
+  /** The cursors that have a current row, the oldest source first. */
+  private final List<RowCursor> cursors = new ArrayList<>();
+
+  /** The cursors at the current key, the oldest source first. */
+  private final List<RowCursor> currentCursors = new ArrayList<>();
+
+  private final boolean reverse;
+
+  private PageReader(List<RowCursor> sources, boolean reverse) throws RocksDBException {
+    this.reverse = reverse;
+    for (RowCursor source : sources) {
+      if (source.advance()) {
+        cursors.add(source);
+      }
+    }
+  }
+
+  /**
+   * Reads from {@code files} and from {@code buffers}, which hold the later mutations, the oldest
+   * first.
+   */
+  static RowPage readPage(
+      long segmentId, FileView files, List<SegmentBuffer> buffers, RowQuery query)
+      throws RocksDBException {
+    KeyInterval interval = KeyInterval.from(query.range());
+    RocksIterator iterator = files.acquireIterator(interval);
+    try {
+      List<RowCursor> sources = new ArrayList<>();
+      sources.add(new FileCursor(iterator, segmentId, interval));
+      for (SegmentBuffer buffer : buffers) {
+        buffer.addCursors(interval, sources);
+      }
+      return new PageReader(sources, interval.reverse()).collectRows(query);
+    } finally {
+      files.releaseIterator(interval, iterator);
+    }
+  }
+
+  private RowPage collectRows(RowQuery query) throws RocksDBException {
+    var page = new RowBlock.Builder();
+    int skippedCount = 0;
+    for (StoredRow row = findNextRow(); row != null; row = findNextRow()) {
+      if (row.getKind() == RowFormat.KIND_PUT || query.includeTombstones()) {
+        row.appendTo(page);
+      } else {
+        skippedCount++;
+      }
+      if (page.getRowCount() >= query.limit()
+          || page.getByteCount() >= Limits.MAX_PAGE_BYTES
+          || skippedCount >= MAX_SKIPPED_TOMBSTONES) {
+        byte[] lastKey = row.copyRowKey();
+        return new RowPage(page.build(), findNextRow() == null ? null : lastKey);
+      }
+    }
+    return new RowPage(page.build(), null);
+  }
+
+  /** Returns the winning mutation of the next key that has one. It is valid until the next call. */
+  private @Nullable StoredRow findNextRow() throws RocksDBException {
+    while (moveToNextKey()) {
+      StoredRow winner = null;
+      for (RowCursor cursor : currentCursors) {
+        if (winner == null || cursor.hidesOlderRows() || cursor.getRow().supersedes(winner)) {
+          winner = cursor.getRow();
+        }
+      }
+      if (winner != null && winner.getKind() != RowFormat.KIND_REMOVAL) {
+        return winner;
+      }
+    }
+    return null;
+  }
+
+  private boolean moveToNextKey() throws RocksDBException {
+    for (RowCursor cursor : currentCursors) {
+      if (!cursor.advance()) {
+        cursors.remove(cursor);
+      }
+    }
+    currentCursors.clear();
+    for (RowCursor cursor : cursors) {
+      int order =
+          currentCursors.isEmpty()
+              ? 0
+              : cursor.getRow().compareKey(currentCursors.getFirst().getRow());
+      if (reverse ? order > 0 : order < 0) {
+        currentCursors.clear();
+      } else if (order != 0) {
+        continue;
+      }
+      currentCursors.add(cursor);
+    }
+    return !currentCursors.isEmpty();
+  }
+}

@@ -1,0 +1,100 @@
+package io.batondb.storage.rows;
+
+import org.rocksdb.BlockBasedTableConfig;
+import org.rocksdb.BloomFilter;
+import org.rocksdb.Cache;
+import org.rocksdb.ChecksumType;
+import org.rocksdb.CompactionOptionsUniversal;
+import org.rocksdb.CompactionStyle;
+import org.rocksdb.CompressionType;
+import org.rocksdb.HyperClockCache;
+import org.rocksdb.IndexType;
+import org.rocksdb.InfoLogLevel;
+import org.rocksdb.Options;
+
+/**
+ * The RocksDB configuration and its native objects. {@code journal/row-store.md} has the
+ * measurements behind it.
+ */
+final class RocksOptions implements AutoCloseable {
+  /** Compaction keeps the number of sorted runs near this. */
+  static final int SORTED_RUN_TARGET = 16;
+
+  private static final int BLOOM_BITS_PER_KEY = 10;
+  private static final int BLOCK_BYTES = 4 << 10;
+  private static final int MAX_OPEN_FILES = 4096;
+
+  /**
+   * RocksDB's own write stalls do not apply to ingestion; {@link RowFiles} delays flushes instead.
+   */
+  private static final int DISABLED_STALL_TRIGGER = 1 << 20;
+
+  private final Cache blockCache;
+  private final BloomFilter bloomFilter = new BloomFilter(BLOOM_BITS_PER_KEY);
+  private final Options options = new Options();
+
+  RocksOptions(RowStoreSettings settings) {
+    blockCache = new HyperClockCache(settings.cacheBytes(), 0, -1, false);
+    options
+        .setCreateIfMissing(true)
+        .setMaxOpenFiles(MAX_OPEN_FILES)
+        .setMaxFileOpeningThreads(4)
+        .setStatsDumpPeriodSec(0)
+        .setStatsPersistPeriodSec(0)
+        .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
+        .setMaxLogFileSize(16 << 20)
+        .setKeepLogFileNum(4)
+        .setAllowFAllocate(false)
+        .setBytesPerSync(1 << 20)
+        .setMergeOperatorName("max")
+        .useFixedLengthPrefixExtractor(RowFormat.BLOOM_PREFIX_BYTES)
+        .setCompressionType(CompressionType.LZ4_COMPRESSION)
+        .setTableFormatConfig(createTableConfig());
+    configureCompaction(settings.compactionThreadCount());
+  }
+
+  /**
+   * Indexes and filters are partitioned and live in the block cache, so that memory does not grow
+   * with the data.
+   */
+  private BlockBasedTableConfig createTableConfig() {
+    return new BlockBasedTableConfig()
+        .setBlockCache(blockCache)
+        .setBlockSize(BLOCK_BYTES)
+        .setChecksumType(ChecksumType.kCRC32c)
+        .setFilterPolicy(bloomFilter)
+        .setWholeKeyFiltering(false)
+        .setIndexType(IndexType.kTwoLevelIndexSearch)
+        .setPartitionFilters(true)
+        .setCacheIndexAndFilterBlocks(true)
+        .setPinTopLevelIndexAndFilter(true);
+  }
+
+  private void configureCompaction(int threadCount) {
+    try (var universal = new CompactionOptionsUniversal()) {
+      options
+          .setCompactionStyle(CompactionStyle.UNIVERSAL)
+          .setCompactionOptionsUniversal(universal.setMinMergeWidth(8).setSizeRatio(20));
+    }
+    // RocksDB gives a quarter of the jobs, and at least one, to memtable flushes.
+    options
+        .setMaxBackgroundJobs(threadCount + 1)
+        .setTargetFileSizeBase(256 << 20)
+        .setLevel0FileNumCompactionTrigger(SORTED_RUN_TARGET)
+        .setLevel0SlowdownWritesTrigger(DISABLED_STALL_TRIGGER)
+        .setLevel0StopWritesTrigger(DISABLED_STALL_TRIGGER)
+        .setSoftPendingCompactionBytesLimit(0)
+        .setHardPendingCompactionBytesLimit(0);
+  }
+
+  Options get() {
+    return options;
+  }
+
+  @Override
+  public void close() {
+    options.close();
+    bloomFilter.close();
+    blockCache.close();
+  }
+}

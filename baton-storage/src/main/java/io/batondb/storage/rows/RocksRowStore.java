@@ -1,0 +1,253 @@
+package io.batondb.storage.rows;
+
+import io.batondb.core.port.RowBatch;
+import io.batondb.core.port.RowQuery;
+import io.batondb.core.port.RowStore;
+import io.batondb.protocol.schema.RowBlock;
+import io.batondb.protocol.schema.RowPage;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.RocksDBException;
+
+/**
+ * A {@link RowStore} that buffers rows on the heap, and flushes them into RocksDB as sorted files.
+ *
+ * <p>The owner thread copies rows into the buffers, and never calls RocksDB. A keyspace is any int
+ * that the caller uses as {@code partition}; the keys of saved states are independent of keyspaces.
+ */
+public final class RocksRowStore implements RowStore, AutoCloseable {
+  private static final int LOOKUP_BATCH_SIZE = 32;
+  private static final RowPage EMPTY_PAGE = new RowPage(RowBlock.EMPTY, null);
+
+  private final RowFiles files;
+  private final Workers workers;
+  private final StoreMetadata recovered;
+  private final FlushPipeline pipeline;
+  private final SegmentCatalog catalog;
+  private final ReadQueue lookups;
+  private final ReadQueue scans;
+  private final AtomicBoolean closed = new AtomicBoolean();
+  private boolean saveInProgress;
+
+  private RocksRowStore(
+      RowFiles files, Workers workers, StoreMetadata recovered, RowStoreSettings settings) {
+    this.files = files;
+    this.workers = workers;
+    this.recovered = recovered;
+    pipeline = new FlushPipeline(files, workers, settings.bufferBytes());
+    catalog = new SegmentCatalog(recovered, pipeline::deleteSegment);
+    lookups =
+        new ReadQueue(
+            workers,
+            workers.createPool("rows-lookup", settings.readerThreadCount()),
+            LOOKUP_BATCH_SIZE);
+    scans =
+        new ReadQueue(
+            workers,
+            workers.createPool("rows-scan", Math.ceilDiv(settings.readerThreadCount(), 2)),
+            1);
+  }
+
+  /** Opens the store with the settings for this process's maximum heap size. */
+  public static RocksRowStore open(Path directory, Executor owner, Consumer<Throwable> onFatal)
+      throws IOException {
+    return open(
+        directory, RowStoreSettings.forHeap(Runtime.getRuntime().maxMemory()), owner, onFatal);
+  }
+
+  /**
+   * Opens the store in {@code directory}, or creates it. This blocks, and may be called on any
+   * thread.
+   *
+   * @param owner runs tasks in order on the owner thread
+   * @param onFatal called at most once, on any thread, when a read or a flush fails; no callback
+   *     runs afterwards
+   * @throws CorruptRowStoreException if files are damaged or missing, or an earlier run has found
+   *     that
+   */
+  public static RocksRowStore open(
+      Path directory, RowStoreSettings settings, Executor owner, Consumer<Throwable> onFatal)
+      throws IOException {
+    var storeDirectory = new StoreDirectory(directory);
+    storeDirectory.prepareForOpen();
+    RocksLibrary.loadLibrary();
+    RowFiles files = null;
+    RocksRowStore store = null;
+    try {
+      files = new RowFiles(storeDirectory, settings);
+      StoreMetadata recovered = files.recoverMetadata();
+      List<Long> orphanIds = files.findOrphanSegments(recovered);
+      store =
+          new RocksRowStore(
+              files, new Workers(owner, onFatal, storeDirectory), recovered, settings);
+      if (!orphanIds.isEmpty()) {
+        store.pipeline.deleteSegments(orphanIds);
+      }
+      return store;
+    } catch (RocksDBException failure) {
+      throw storeDirectory.translateFailure(failure);
+    } finally {
+      if (store == null && files != null) {
+        files.close();
+      }
+    }
+  }
+
+  @Override
+  public byte @Nullable [] getRecoveredState(int partition) {
+    return recovered.states().get(partition);
+  }
+
+  /** Returns the keys for which {@link #getRecoveredState} has a state. */
+  public Set<Integer> getRecoveredStateKeys() {
+    return Collections.unmodifiableSet(recovered.states().keySet());
+  }
+
+  @Override
+  public void write(int partition, List<RowBatch> batches) {
+    for (RowBatch batch : batches) {
+      appendBatch(partition, batch, false);
+    }
+  }
+
+  /**
+   * Forgets every earlier mutation of the keys in {@code keys}, whatever its version, so that any
+   * later write wins. Like a write, it may become durable before the next {@link #saveStates}.
+   */
+  public void removeKeys(int keyspace, int tableId, RowBlock keys) {
+    appendBatch(keyspace, new RowBatch(tableId, 0, 0, keys), true);
+  }
+
+  private void appendBatch(int keyspace, RowBatch batch, boolean removal) {
+    if (batch.rows().length() > 0) {
+      pipeline.appendBatch(catalog.getOrCreateSegment(keyspace, batch.tableId()), batch, removal);
+    }
+  }
+
+  /**
+   * Removes all rows of {@code keyspace}, which may be written again. The drop becomes durable
+   * atomically with the next {@link #saveStates}. The space is freed after that, once no snapshot
+   * has the rows.
+   */
+  public void dropKeyspace(int keyspace) {
+    catalog.dropKeyspace(keyspace);
+  }
+
+  /** Like {@link #dropKeyspace}, for one table. */
+  public void dropTable(int keyspace, int tableId) {
+    catalog.dropTable(keyspace, tableId);
+  }
+
+  @Override
+  public void read(int partition, RowQuery query, Consumer<RowPage> onRead) {
+    Shared<Segment> segment = catalog.getSegments(partition).get(query.tableId());
+    if (segment == null) {
+      returnEmptyPage(onRead);
+    } else {
+      submitRead(
+          new ReadQueue.Read(
+              segment, pipeline.getView(), segment.get().getBuffers(), query, onRead));
+    }
+  }
+
+  private void submitRead(ReadQueue.Read read) {
+    ReadQueue queue = read.query().range().prefix() == null ? scans : lookups;
+    queue.submitRead(read);
+  }
+
+  private void returnEmptyPage(Consumer<RowPage> onRead) {
+    workers.runOnOwner(() -> onRead.accept(EMPTY_PAGE));
+  }
+
+  @Override
+  public RowStore.Snapshot openSnapshot(int partition) {
+    return new KeyspaceSnapshot(partition);
+  }
+
+  /** {@inheritDoc} An empty array deletes the state of its key. */
+  @Override
+  public void saveStates(Map<Integer, byte[]> states, Runnable onDurable) {
+    if (saveInProgress) {
+      throw new IllegalStateException(
+          "saveStates with keys=%s was called while another call is in progress"
+              .formatted(states.keySet()));
+    }
+    saveInProgress = true;
+    List<Shared<Segment>> droppedSegments = catalog.takeDroppedSegments();
+    pipeline.saveMetadata(
+        new StoreMetadata(recovered.openCount(), catalog.listEntries(), Map.copyOf(states)),
+        () -> {
+          saveInProgress = false;
+          droppedSegments.forEach(Shared::release);
+          onDurable.run();
+        });
+  }
+
+  @Override
+  public boolean isSaveDue() {
+    return !saveInProgress && (pipeline.isSaveDue() || catalog.hasUnsavedDrops());
+  }
+
+  @Override
+  public boolean isOverloaded() {
+    return pipeline.isOverloaded();
+  }
+
+  /**
+   * Discards the buffers and pending callbacks, as a crash would, and closes the files. It blocks;
+   * any thread may call it.
+   */
+  @Override
+  public void close() {
+    if (closed.compareAndSet(false, true)) {
+      workers.stop();
+      files.cancelFullCompaction();
+      workers.close();
+      files.close();
+    }
+  }
+
+  private final class KeyspaceSnapshot implements RowStore.Snapshot {
+    private final Map<Integer, SegmentSnapshot> segmentsByTable = new HashMap<>();
+    private final int keyspace;
+    private boolean released;
+
+    KeyspaceSnapshot(int keyspace) {
+      this.keyspace = keyspace;
+      catalog
+          .getSegments(keyspace)
+          .forEach((tableId, segment) ->
+              segmentsByTable.put(tableId, new SegmentSnapshot(segment, pipeline)));
+    }
+
+    @Override
+    public void read(RowQuery query, Consumer<RowPage> onRead) {
+      if (released) {
+        throw new IllegalStateException(
+            "the snapshot of keyspace=" + keyspace + " is already released");
+      }
+      SegmentSnapshot segment = segmentsByTable.get(query.tableId());
+      if (segment == null) {
+        returnEmptyPage(onRead);
+      } else {
+        submitRead(segment.createRead(query, onRead));
+      }
+    }
+
+    @Override
+    public void release() {
+      released = true;
+      segmentsByTable.values().forEach(SegmentSnapshot::release);
+      segmentsByTable.clear();
+    }
+  }
+}

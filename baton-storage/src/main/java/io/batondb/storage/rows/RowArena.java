@@ -1,0 +1,171 @@
+package io.batondb.storage.rows;
+
+import io.batondb.protocol.schema.RowBlock;
+import io.batondb.protocol.schema.RowKeys;
+import java.util.Arrays;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicIntegerArray;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An append-only copy of mutations, numbered from 0, with a hash index by partition key.
+ *
+ * <p>The owner thread appends while other threads read, without locks: a row is complete before
+ * {@code rowCount} or its bucket publishes it, and an array that grows is replaced by a copy.
+ */
+final class RowArena {
+  private static final int CHUNK_BITS = 16;
+  private static final int MAX_CHUNK_BYTES = 1 << CHUNK_BITS;
+  private static final int MIN_CHUNK_BYTES = 512;
+  private static final int INITIAL_ROW_CAPACITY = 16;
+
+  /** A hash, an address, a link, a bucket and a sorted entry. */
+  private static final int INDEX_BYTES_PER_ROW = Long.BYTES + 4 * Integer.BYTES;
+
+  /** Each row starts with the lengths of its ordered key and its value, 32 bits each. */
+  private static final int LENGTHS_BYTES = Long.BYTES;
+
+  private final AtomicInteger rowCount = new AtomicInteger();
+  private volatile Index index =
+      new Index(new long[INITIAL_ROW_CAPACITY], new int[INITIAL_ROW_CAPACITY]);
+  private volatile byte[][] chunks = new byte[4][];
+  private int chunkCount;
+  private int chunkOffset;
+  private long chunkBytes;
+
+  /** Arrays by row number. Each bucket is a list from its newest row to its oldest. */
+  private record Index(
+      long[] hashes, int[] addresses, int[] previousRows, AtomicIntegerArray buckets) {
+    Index(long[] hashes, int[] addresses) {
+      this(hashes, addresses, new int[hashes.length], new AtomicIntegerArray(hashes.length));
+    }
+
+    int getBucket(long hash) {
+      return (int) hash & (hashes.length - 1);
+    }
+
+    /**
+     * Links {@code row} into its bucket, which holds the row number plus 1 so that 0 means empty.
+     */
+    void linkRow(int row) {
+      int bucket = getBucket(hashes[row]);
+      previousRows[row] = buckets.getPlain(bucket) - 1;
+      buckets.setRelease(bucket, row + 1);
+    }
+  }
+
+  /** Appends the mutation at {@code reader}, which reads {@code source}. */
+  void appendRow(byte[] source, RowBlock.Reader reader, long version, long position, byte kind) {
+    int keyLength = RowFormat.HASH_BYTES + reader.getKeyLength();
+    int payloadLength = kind == RowFormat.KIND_PUT ? reader.getValueLength() : 0;
+    int valueLength = RowFormat.VALUE_HEADER_BYTES + payloadLength;
+    int address = allocateBytes(LENGTHS_BYTES + keyLength + valueLength);
+    byte[] chunk = chunks[address >>> CHUNK_BITS];
+    int offset = address & (MAX_CHUNK_BYTES - 1);
+    long hash = RowKeys.hashPartitionKey(source, reader.getKeyOffset());
+    RowFormat.putLong(chunk, offset, ((long) keyLength << Integer.SIZE) | valueLength);
+    int keyOffset = offset + LENGTHS_BYTES;
+    RowFormat.putLong(chunk, keyOffset, hash);
+    System.arraycopy(
+        source,
+        reader.getKeyOffset(),
+        chunk,
+        keyOffset + RowFormat.HASH_BYTES,
+        reader.getKeyLength());
+    int valueOffset = keyOffset + keyLength;
+    RowFormat.putValueHeader(chunk, valueOffset, version, position, kind);
+    System.arraycopy(
+        source,
+        reader.getValueOffset(),
+        chunk,
+        valueOffset + RowFormat.VALUE_HEADER_BYTES,
+        payloadLength);
+    publishRow(hash, address);
+  }
+
+  /**
+   * Returns the chunk number and offset of new space. A row above the maximum chunk size gets its
+   * own chunk.
+   */
+  private int allocateBytes(int byteCount) {
+    if (chunkCount == 0 || chunkOffset + byteCount > chunks[chunkCount - 1].length) {
+      byte[][] extended =
+          chunkCount < chunks.length ? chunks : Arrays.copyOf(chunks, chunkCount * 2);
+      byte[] chunk =
+          new byte[Math.max(byteCount, Math.clamp(chunkBytes, MIN_CHUNK_BYTES, MAX_CHUNK_BYTES))];
+      extended[chunkCount++] = chunk;
+      chunks = extended;
+      chunkBytes += chunk.length;
+      chunkOffset = 0;
+    }
+    int address = ((chunkCount - 1) << CHUNK_BITS) | chunkOffset;
+    chunkOffset += byteCount;
+    return address;
+  }
+
+  private void publishRow(long hash, int address) {
+    int row = rowCount.getPlain();
+    Index target = index;
+    if (row == target.hashes.length) {
+      target =
+          new Index(
+              Arrays.copyOf(target.hashes, row * 2), Arrays.copyOf(target.addresses, row * 2));
+      for (int existingRow = 0; existingRow < row; existingRow++) {
+        target.linkRow(existingRow);
+      }
+      index = target;
+    }
+    target.hashes[row] = hash;
+    target.addresses[row] = address;
+    target.linkRow(row);
+    rowCount.setRelease(row + 1);
+  }
+
+  /** Returns the heap memory in use. Only the owner thread calls this. */
+  long getMemoryBytes() {
+    return chunkBytes + (long) index.hashes.length * INDEX_BYTES_PER_ROW;
+  }
+
+  int getRowCount() {
+    return rowCount.getAcquire();
+  }
+
+  long getHash(int row) {
+    return index.hashes[row];
+  }
+
+  /** Points {@code target} at {@code row}, and returns it. */
+  StoredRow loadRow(int row, StoredRow target) {
+    int address = index.addresses[row];
+    byte[] chunk = chunks[address >>> CHUNK_BITS];
+    int offset = address & (MAX_CHUNK_BYTES - 1);
+    long lengths = RowFormat.getLong(chunk, offset);
+    int keyLength = (int) (lengths >>> Integer.SIZE);
+    target.wrapKey(chunk, offset + LENGTHS_BYTES, keyLength);
+    target.wrapValue(chunk, offset + LENGTHS_BYTES + keyLength, (int) lengths);
+    return target;
+  }
+
+  /**
+   * Returns the rows from {@code firstRow} on that have {@code hash}, or null if their bucket has
+   * over {@code maxCount}.
+   */
+  int @Nullable [] findRows(long hash, int firstRow, int maxCount) {
+    Index current = index;
+    int[] rows = new int[0];
+    int matchCount = 0;
+    int visitedCount = 0;
+    for (int row = current.buckets.getAcquire(current.getBucket(hash)) - 1;
+        row >= firstRow;
+        row = current.previousRows[row]) {
+      if (++visitedCount > maxCount) {
+        return null;
+      }
+      if (current.hashes[row] == hash) {
+        rows = matchCount < rows.length ? rows : Arrays.copyOf(rows, 2 * matchCount + 8);
+        rows[matchCount++] = row;
+      }
+    }
+    return matchCount == rows.length ? rows : Arrays.copyOf(rows, matchCount);
+  }
+}

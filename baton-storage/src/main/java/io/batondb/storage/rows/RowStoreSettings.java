@@ -1,0 +1,33 @@
+package io.batondb.storage.rows;
+
+/**
+ * The memory and threads of a {@link RocksRowStore}.
+ *
+ * @param bufferBytes the size at which the write buffer is flushed. The store reports overload when
+ *     it holds three times this much heap.
+ * @param cacheBytes native memory for data, index and filter blocks
+ * @param readerThreadCount threads for reads of one partition key; scans get half as many more
+ */
+public record RowStoreSettings(
+    long bufferBytes, long cacheBytes, int readerThreadCount, int compactionThreadCount) {
+  private static final long MAX_BUFFER_BYTES = 128 << 20;
+
+  public RowStoreSettings {
+    if (bufferBytes < 1 || bufferBytes > MAX_BUFFER_BYTES) {
+      throw new IllegalArgumentException(
+          "bufferBytes=%d must be from 1 to %d".formatted(bufferBytes, MAX_BUFFER_BYTES));
+    }
+    if (cacheBytes < 1 || readerThreadCount < 1 || compactionThreadCount < 1) {
+      throw new IllegalArgumentException(
+          "cacheBytes=%d, readerThreadCount=%d and compactionThreadCount=%d must be positive"
+              .formatted(cacheBytes, readerThreadCount, compactionThreadCount));
+    }
+  }
+
+  /** Returns the settings for a server whose maximum heap size is {@code heapBytes}. */
+  public static RowStoreSettings forHeap(long heapBytes) {
+    int threadCount = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 2, 4);
+    return new RowStoreSettings(
+        Math.min(heapBytes / 16, MAX_BUFFER_BYTES), heapBytes / 4, threadCount, threadCount);
+  }
+}

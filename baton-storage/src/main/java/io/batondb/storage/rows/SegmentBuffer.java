@@ -1,0 +1,72 @@
+package io.batondb.storage.rows;
+
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * The mutations of one segment that will be flushed together.
+ *
+ * <p>The owner thread only appends. Sorting is left to the threads that read or flush, which share
+ * its result.
+ */
+final class SegmentBuffer {
+  /**
+   * A look-up that meets more unsorted rows than this in its bucket sorts the buffer, which keeps
+   * hot keys cheap.
+   */
+  private static final int MAX_UNSORTED_LOOKUP_ROWS = 128;
+
+  private final long flushNumber;
+  private final RowArena arena = new RowArena();
+  private volatile SortedPrefix sortedPrefix =
+      new SortedPrefix(0, SortedRows.sortRows(arena, new int[0]));
+
+  /** The first {@code rowCount} rows of the arena. */
+  private record SortedPrefix(int rowCount, SortedRows rows) {}
+
+  SegmentBuffer(long flushNumber) {
+    this.flushNumber = flushNumber;
+  }
+
+  long getFlushNumber() {
+    return flushNumber;
+  }
+
+  RowArena getArena() {
+    return arena;
+  }
+
+  /**
+   * Adds cursors over the mutations in {@code interval} to {@code cursors}, the older mutations
+   * first.
+   */
+  void addCursors(KeyInterval interval, List<RowCursor> cursors) {
+    SortedPrefix prefix = sortedPrefix;
+    int[] unsortedRows =
+        interval.singlePartitionKey()
+            ? arena.findRows(interval.getHash(), prefix.rowCount(), MAX_UNSORTED_LOOKUP_ROWS)
+            : null;
+    SortedRows sortedRows = unsortedRows == null ? sortAllRows() : prefix.rows();
+    if (!sortedRows.isEmpty()) {
+      cursors.add(sortedRows.openCursor(interval));
+    }
+    if (unsortedRows != null && unsortedRows.length > 0) {
+      cursors.add(SortedRows.sortRows(arena, unsortedRows).openCursor(interval));
+    }
+  }
+
+  synchronized SortedRows sortAllRows() {
+    SortedPrefix prefix = sortedPrefix;
+    int rowCount = arena.getRowCount();
+    if (rowCount == prefix.rowCount()) {
+      return prefix.rows();
+    }
+    SortedRows rows =
+        prefix
+            .rows()
+            .mergeWith(
+                SortedRows.sortRows(arena, IntStream.range(prefix.rowCount(), rowCount).toArray()));
+    sortedPrefix = new SortedPrefix(rowCount, rows);
+    return rows;
+  }
+}

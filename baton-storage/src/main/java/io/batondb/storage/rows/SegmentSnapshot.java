@@ -1,0 +1,56 @@
+package io.batondb.storage.rows;
+
+import io.batondb.core.port.RowQuery;
+import io.batondb.protocol.schema.RowPage;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One segment as of the moment of construction. Only the owner thread uses it. */
+final class SegmentSnapshot {
+  private final Shared<Segment> segment;
+  private final FlushPipeline pipeline;
+  private final long lastFlushNumber;
+
+  /** Null until the flush {@code lastFlushNumber} has completed. */
+  private @Nullable Shared<FileView> view;
+
+  private boolean released;
+
+  SegmentSnapshot(Shared<Segment> segment, FlushPipeline pipeline) {
+    this.segment = segment;
+    this.pipeline = pipeline;
+    segment.retain();
+    segment.get().sealBuffer();
+    lastFlushNumber = segment.get().getLastFlushNumber();
+    if (lastFlushNumber == 0) {
+      retainView();
+    } else {
+      pipeline.runAfterFlush(lastFlushNumber, this::retainView);
+    }
+  }
+
+  private void retainView() {
+    if (!released) {
+      view = pipeline.getView();
+      view.retain();
+    }
+  }
+
+  ReadQueue.Read createRead(RowQuery query, Consumer<RowPage> onRead) {
+    List<SegmentBuffer> buffers =
+        segment.get().getBuffers().stream()
+            .filter(buffer -> buffer.getFlushNumber() <= lastFlushNumber)
+            .toList();
+    return new ReadQueue.Read(
+        segment, view != null ? view : pipeline.getView(), buffers, query, onRead);
+  }
+
+  void release() {
+    released = true;
+    if (view != null) {
+      view.release();
+    }
+    segment.release();
+  }
+}

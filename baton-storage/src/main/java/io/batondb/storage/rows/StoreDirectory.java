@@ -1,0 +1,69 @@
+package io.batondb.storage.rows;
+
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.stream.Stream;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.Status;
+
+/** The files that the row store keeps beside RocksDB's. */
+record StoreDirectory(Path path) {
+  private static final String CORRUPTION_MARKER = "CORRUPT";
+
+  /** Returns the file that a flush writes before RocksDB ingests it. */
+  Path getStagingFile() {
+    return path.resolve("flush.tmp");
+  }
+
+  /**
+   * Creates the directory if necessary, and refuses one that RocksDB would take for new although it
+   * has rows.
+   */
+  void prepareForOpen() throws IOException {
+    Files.createDirectories(path);
+    try (FileChannel parent = FileChannel.open(path.toAbsolutePath().resolve(".."))) {
+      parent.force(true);
+    }
+    Path marker = path.resolve(CORRUPTION_MARKER);
+    if (Files.exists(marker)) {
+      throw new CorruptRowStoreException(
+          path, "an earlier run found: " + Files.readString(marker), null);
+    }
+    if (!Files.exists(path.resolve("CURRENT")) && hasTableFiles()) {
+      throw new CorruptRowStoreException(path, "the file CURRENT is missing", null);
+    }
+  }
+
+  boolean hasTableFiles() throws IOException {
+    try (Stream<Path> files = Files.list(path)) {
+      return files.anyMatch(file -> file.toString().endsWith(".sst"));
+    }
+  }
+
+  /**
+   * Returns the exception to report for {@code failure}. Corruption is also recorded, so that the
+   * next start rebuilds the replicas instead of failing on the same block again.
+   */
+  IOException translateFailure(RocksDBException failure) {
+    Status status = failure.getStatus();
+    String reason = String.valueOf(failure.getMessage());
+    boolean corrupt =
+        status != null
+            && (status.getCode() == Status.Code.Corruption
+                || (status.getCode() == Status.Code.IOError
+                    && reason.contains("No such file or directory")));
+    if (!corrupt) {
+      return new IOException(
+          "the row store in directory=%s failed: %s".formatted(path, reason), failure);
+    }
+    var corruption = new CorruptRowStoreException(path, reason, failure);
+    try {
+      Files.writeString(path.resolve(CORRUPTION_MARKER), reason);
+    } catch (IOException markerFailure) {
+      corruption.addSuppressed(markerFailure);
+    }
+    return corruption;
+  }
+}

@@ -1,0 +1,75 @@
+package io.batondb.storage.rows;
+
+import io.batondb.protocol.schema.RowBlock;
+import java.util.Arrays;
+
+/** A flyweight over one ordered key and its value, in the layout of {@link RowFormat}. */
+final class StoredRow {
+  private byte[] keyData = new byte[0];
+  private int keyOffset;
+  private int keyEnd;
+  private byte[] valueData = new byte[0];
+  private int valueOffset;
+  private int valueEnd;
+
+  void wrapKey(byte[] data, int offset, int length) {
+    keyData = data;
+    keyOffset = offset;
+    keyEnd = offset + length;
+  }
+
+  void wrapValue(byte[] data, int offset, int length) {
+    valueData = data;
+    valueOffset = offset;
+    valueEnd = offset + length;
+  }
+
+  int compareKey(StoredRow other) {
+    return Arrays.compareUnsigned(
+        keyData, keyOffset, keyEnd, other.keyData, other.keyOffset, other.keyEnd);
+  }
+
+  int compareKey(byte[] orderedKey) {
+    return Arrays.compareUnsigned(keyData, keyOffset, keyEnd, orderedKey, 0, orderedKey.length);
+  }
+
+  /**
+   * Returns whether this mutation replaces {@code earlier}, by the rule of RocksDB's {@code max}
+   * merge operator.
+   */
+  boolean supersedes(StoredRow earlier) {
+    return earlier.getKind() == RowFormat.KIND_REMOVAL
+        || Arrays.compareUnsigned(
+                valueData,
+                valueOffset,
+                valueEnd,
+                earlier.valueData,
+                earlier.valueOffset,
+                earlier.valueEnd)
+            > 0;
+  }
+
+  byte getKind() {
+    return valueData[valueOffset + RowFormat.KIND_OFFSET];
+  }
+
+  byte[] copyRowKey() {
+    return Arrays.copyOfRange(keyData, keyOffset + RowFormat.HASH_BYTES, keyEnd);
+  }
+
+  byte[] copyFileKey(long segmentId) {
+    return RowFormat.createFileKey(segmentId, keyData, keyOffset, keyEnd - keyOffset);
+  }
+
+  byte[] copyFileValue() {
+    return Arrays.copyOfRange(valueData, valueOffset, valueEnd);
+  }
+
+  void appendTo(RowBlock.Builder page) {
+    byte[] value =
+        getKind() == RowFormat.KIND_TOMBSTONE
+            ? null
+            : Arrays.copyOfRange(valueData, valueOffset + RowFormat.VALUE_HEADER_BYTES, valueEnd);
+    page.add(copyRowKey(), value, RowFormat.getVersion(valueData, valueOffset));
+  }
+}

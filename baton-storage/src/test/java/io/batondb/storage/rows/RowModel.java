@@ -1,0 +1,108 @@
+package io.batondb.storage.rows;
+
+import io.batondb.core.port.RowBatch;
+import io.batondb.core.port.RowQuery;
+import io.batondb.protocol.schema.RowBlock;
+import io.batondb.protocol.schema.RowKeys;
+import io.batondb.protocol.schema.RowRange;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
+/** The expected contents of one keyspace. */
+final class RowModel {
+  private static final Comparator<byte[]> KEY_ORDER =
+      Comparator.<byte[], Long>comparing(
+              key -> RowKeys.hashPartitionKey(key, 0), Long::compareUnsigned)
+          .thenComparing(Arrays::compareUnsigned);
+
+  private final Map<Integer, NavigableMap<byte[], Mutation>> tables = new HashMap<>();
+
+  /** A put, or a delete if {@code value} is null. */
+  private record Mutation(long version, long position, byte[] value) {
+    Mutation chooseWinner(Mutation other) {
+      return other.version > version || (other.version == version && other.position > position)
+          ? other
+          : this;
+    }
+  }
+
+  /** Returns one comparable line per row of {@code rows}. */
+  static List<String> formatRows(RowBlock rows) {
+    List<String> lines = new ArrayList<>();
+    for (RowBlock.Reader reader = rows.createReader(); reader.advance(); ) {
+      lines.add(
+          formatRow(reader.copyKey(), reader.getVersion(RowBlock.NO_VERSION), reader.copyValue()));
+    }
+    return lines;
+  }
+
+  private static String formatRow(byte[] key, long version, byte[] value) {
+    return HexFormat.of().formatHex(key)
+        + "@"
+        + version
+        + "="
+        + (value == null ? "deleted" : value.length + ":" + Arrays.hashCode(value));
+  }
+
+  private NavigableMap<byte[], Mutation> getTable(int tableId) {
+    return tables.computeIfAbsent(tableId, _ -> new TreeMap<>(KEY_ORDER));
+  }
+
+  void writeBatch(RowBatch batch) {
+    long position = batch.firstPosition();
+    for (RowBlock.Reader reader = batch.rows().createReader(); reader.advance(); position++) {
+      getTable(batch.tableId())
+          .merge(
+              reader.copyKey(),
+              new Mutation(reader.getVersion(batch.version()), position, reader.copyValue()),
+              Mutation::chooseWinner);
+    }
+  }
+
+  void removeKeys(int tableId, RowBlock keys) {
+    for (RowBlock.Reader reader = keys.createReader(); reader.advance(); ) {
+      getTable(tableId).remove(reader.copyKey());
+    }
+  }
+
+  void dropTable(int tableId) {
+    tables.remove(tableId);
+  }
+
+  void dropAllTables() {
+    tables.clear();
+  }
+
+  RowModel createCopy() {
+    var copy = new RowModel();
+    tables.forEach((tableId, rows) -> copy.tables.put(tableId, new TreeMap<>(rows)));
+    return copy;
+  }
+
+  /** Returns the rows of all pages of {@code query}, as {@link #formatRows} formats them. */
+  List<String> selectRows(RowQuery query) {
+    NavigableMap<byte[], Mutation> table = getTable(query.tableId());
+    return (query.range().reverse() ? table.descendingMap() : table)
+        .entrySet().stream()
+            .filter(row ->
+                isInRange(row.getKey(), query.range())
+                    && (query.includeTombstones() || row.getValue().value() != null))
+            .map(row -> formatRow(row.getKey(), row.getValue().version(), row.getValue().value()))
+            .toList();
+  }
+
+  private static boolean isInRange(byte[] key, RowRange range) {
+    byte[] prefix = range.prefix();
+    return (prefix == null
+            || Arrays.equals(prefix, Arrays.copyOf(key, RowKeys.getPrefixLength(key, 0))))
+        && (range.lowerKey() == null || KEY_ORDER.compare(key, range.lowerKey()) >= 0)
+        && (range.upperKey() == null || KEY_ORDER.compare(key, range.upperKey()) < 0);
+  }
+}

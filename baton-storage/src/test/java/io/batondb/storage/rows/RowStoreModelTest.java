@@ -1,0 +1,233 @@
+package io.batondb.storage.rows;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.batondb.core.port.RowBatch;
+import io.batondb.core.port.RowQuery;
+import io.batondb.core.port.RowStore;
+import io.batondb.protocol.schema.RowBlock;
+import io.batondb.protocol.schema.RowPage;
+import io.batondb.protocol.schema.RowRange;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/**
+ * Compares random operations with {@link RowModel}. After a restart it replays the unsaved ones, as
+ * a replica does.
+ */
+final class RowStoreModelTest {
+  private static final int SEED_COUNT = Integer.getInteger("baton.rows.seedCount", 8);
+  private static final int STEP_COUNT = 1200;
+  private static final int[] KEYSPACES = {0, 1, Integer.MAX_VALUE};
+  private static final int TABLE_COUNT = 2;
+
+  @TempDir Path directory;
+
+  private final Map<Integer, RowModel> models = new HashMap<>();
+  private final Map<RowStore.Snapshot, RowModel> snapshots = new LinkedHashMap<>();
+  private final List<Consumer<RocksRowStore>> unsavedOperations = new ArrayList<>();
+  private final Map<Integer, byte[]> savedStates = new HashMap<>();
+  private SplittableRandom random;
+  private StoreDriver driver;
+  private long bufferBytes;
+  private long nextPosition;
+  private boolean saveInProgress;
+
+  static LongStream generateSeeds() {
+    return LongStream.range(0, SEED_COUNT);
+  }
+
+  @ParameterizedTest(name = "seed={0}")
+  @MethodSource("generateSeeds")
+  void randomOperationsMatchTheModel(long seed) throws IOException {
+    random = new SplittableRandom(seed);
+    bufferBytes = seed % 2 == 0 ? 32 << 10 : 4 << 20;
+    driver = new StoreDriver(directory, bufferBytes);
+    try {
+      for (int step = 0; step < STEP_COUNT; step++) {
+        runRandomStep(KEYSPACES[random.nextInt(KEYSPACES.length)], random.nextInt(TABLE_COUNT));
+      }
+      restartStore();
+    } finally {
+      driver.close();
+    }
+  }
+
+  private void runRandomStep(int keyspace, int tableId) throws IOException {
+    RowModel model = models.computeIfAbsent(keyspace, _ -> new RowModel());
+    int choice = random.nextInt(1000);
+    if (choice < 550) {
+      RowBatch batch = createBatch(tableId);
+      model.writeBatch(batch);
+      applyOperation(store -> store.write(keyspace, List.of(batch)));
+    } else if (choice < 590) {
+      RowBlock keys = createBatch(tableId).rows();
+      model.removeKeys(tableId, keys);
+      applyOperation(store -> store.removeKeys(keyspace, tableId, keys));
+    } else if (choice < 595) {
+      model.dropTable(tableId);
+      applyOperation(store -> store.dropTable(keyspace, tableId));
+    } else if (choice < 598) {
+      model.dropAllTables();
+      applyOperation(store -> store.dropKeyspace(keyspace));
+    } else if (choice < 602) {
+      restartStore();
+    } else if (choice < 615) {
+      startSave();
+    } else if (choice < 650) {
+      openSnapshot(keyspace, model);
+    } else if (choice < 800 && !snapshots.isEmpty()) {
+      var snapshot = List.copyOf(snapshots.entrySet()).get(random.nextInt(snapshots.size()));
+      checkQuery(snapshot.getKey(), snapshot.getValue(), createQuery(tableId));
+    } else {
+      checkCurrentRows(keyspace, createQuery(tableId));
+    }
+  }
+
+  private void applyOperation(Consumer<RocksRowStore> operation) {
+    driver.runUntil(() -> !driver.getStore().isOverloaded());
+    unsavedOperations.add(operation);
+    operation.accept(driver.getStore());
+  }
+
+  /** Half of the keys share one partition key, which ends in 0xff bytes. */
+  private byte[] createKey(int partitionKey) {
+    byte[] key = StoreDriver.createKey(partitionKey, random.nextInt(partitionKey == -1 ? 150 : 6));
+    return random.nextInt(8) == 0
+        ? Arrays.copyOf(key, new int[] {6, 11, 200}[random.nextInt(3)])
+        : key;
+  }
+
+  private int choosePartitionKey() {
+    return random.nextBoolean() ? -1 : random.nextInt(30);
+  }
+
+  private RowBatch createBatch(int tableId) {
+    var rows = new RowBlock.Builder();
+    for (int count = random.nextInt(random.nextInt(10) == 0 ? 300 : 12); count > 0; count--) {
+      byte[] value =
+          new byte
+              [random.nextInt(2000) == 0
+                  ? 70_000
+                  : random.nextInt(random.nextInt(20) == 0 ? 600 : 20)];
+      random.nextBytes(value);
+      rows.add(
+          createKey(choosePartitionKey()),
+          random.nextInt(5) == 0 ? null : value,
+          random.nextBoolean() ? RowBlock.NO_VERSION : chooseVersion());
+    }
+    var batch = new RowBatch(tableId, nextPosition, chooseVersion(), rows.build());
+    nextPosition += rows.getRowCount();
+    return batch;
+  }
+
+  /** Versions rise slowly, so later writes often have equal or lower ones. */
+  private long chooseVersion() {
+    return 250 + nextPosition / 2000 + random.nextInt(4);
+  }
+
+  private RowQuery createQuery(int tableId) {
+    boolean lookup = random.nextInt(4) > 0;
+    int partitionKey = choosePartitionKey();
+    Supplier<byte[]> bound =
+        () ->
+            random.nextInt(3) > 0 ? null : createKey(lookup ? partitionKey : choosePartitionKey());
+    var range =
+        new RowRange(
+            lookup ? StoreDriver.createPrefix(partitionKey) : null,
+            bound.get(),
+            bound.get(),
+            lookup && random.nextBoolean());
+    return new RowQuery(
+        tableId, range, 1 + random.nextInt(random.nextInt(4) == 0 ? 8 : 200), random.nextBoolean());
+  }
+
+  private void openSnapshot(int keyspace, RowModel model) {
+    snapshots.put(driver.getStore().openSnapshot(keyspace), model.createCopy());
+    while (snapshots.size() > random.nextInt(8)) {
+      RowStore.Snapshot released =
+          List.copyOf(snapshots.keySet()).get(random.nextInt(snapshots.size()));
+      // A read in progress outlives the release.
+      var query =
+          new RowQuery(0, new RowRange(StoreDriver.createPrefix(1), null, null, false), 100, true);
+      List<String> expected = snapshots.remove(released).selectRows(query);
+      released.read(
+          query, page -> assertThat(RowModel.formatRows(page.rows())).isEqualTo(expected));
+      released.release();
+    }
+  }
+
+  private void checkCurrentRows(int keyspace, RowQuery query) {
+    checkPages(
+        (pageQuery, callback) -> driver.getStore().read(keyspace, pageQuery, callback),
+        models.get(keyspace),
+        query);
+  }
+
+  private void checkQuery(RowStore.Snapshot snapshot, RowModel model, RowQuery query) {
+    checkPages(snapshot::read, model, query);
+  }
+
+  private void checkPages(
+      BiConsumer<RowQuery, Consumer<RowPage>> source, RowModel model, RowQuery query) {
+    List<String> expected = model.selectRows(query);
+    List<String> actual = new ArrayList<>();
+    RowRange range = query.range();
+    while (range != null) {
+      var pageQuery =
+          new RowQuery(query.tableId(), range, query.limit(), query.includeTombstones());
+      RowPage page = driver.awaitResult(callback -> source.accept(pageQuery, callback));
+      assertThat(page.rows().rowCount())
+          .isEqualTo(Math.min(query.limit(), expected.size() - actual.size()));
+      actual.addAll(RowModel.formatRows(page.rows()));
+      if (query.includeTombstones()) {
+        assertThat(page.lastKey() == null)
+            .as("is the last page")
+            .isEqualTo(actual.size() == expected.size());
+      }
+      range = page.lastKey() == null ? null : range.resumeAfter(page.lastKey());
+    }
+    assertThat(actual).isEqualTo(expected);
+  }
+
+  private void startSave() {
+    driver.runUntil(() -> !saveInProgress);
+    byte[] state = new byte[random.nextInt(3)];
+    random.nextBytes(state);
+    int stateKey = random.nextInt(-2, 3);
+    savedStates.compute(stateKey, (_, _) -> state.length == 0 ? null : state);
+    unsavedOperations.clear();
+    saveInProgress = true;
+    driver.getStore().saveStates(Map.of(stateKey, state), () -> saveInProgress = false);
+  }
+
+  private void restartStore() throws IOException {
+    driver.runUntil(() -> !saveInProgress);
+    driver.close();
+    snapshots.clear();
+    driver = new StoreDriver(directory, bufferBytes);
+    assertThat(driver.getStore().getRecoveredStateKeys()).isEqualTo(savedStates.keySet());
+    savedStates.forEach((stateKey, state) ->
+        assertThat(driver.getStore().getRecoveredState(stateKey)).isEqualTo(state));
+    unsavedOperations.forEach(operation -> operation.accept(driver.getStore()));
+    for (int keyspace : models.keySet()) {
+      for (int tableId = 0; tableId < TABLE_COUNT; tableId++) {
+        checkCurrentRows(keyspace, new RowQuery(tableId, RowRange.ALL, 100, true));
+      }
+    }
+  }
+}

@@ -1,0 +1,101 @@
+package io.batondb.storage.rows;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.batondb.core.port.RowQuery;
+import io.batondb.protocol.schema.RowPage;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+
+/**
+ * Runs a {@link RocksRowStore} with the test's thread as its owner. Callbacks run only when the
+ * test allows it.
+ */
+final class StoreDriver implements AutoCloseable {
+  private static final long TIMEOUT_SECONDS = 120;
+
+  private final BlockingQueue<Runnable> ownerTasks = new LinkedBlockingQueue<>();
+  private final RocksRowStore store;
+
+  StoreDriver(Path directory, long bufferBytes) throws IOException {
+    this(directory, new RowStoreSettings(bufferBytes, 8 << 20, 2, 2));
+  }
+
+  StoreDriver(Path directory, RowStoreSettings settings) throws IOException {
+    store =
+        RocksRowStore.open(
+            directory,
+            settings,
+            ownerTasks::add,
+            failure ->
+                ownerTasks.add(() -> {
+                  throw new IllegalStateException("fatal row store failure", failure);
+                }));
+  }
+
+  static byte[] createPrefix(int partitionKey) {
+    return ByteBuffer.allocate(6).putShort((short) 4).putInt(partitionKey).array();
+  }
+
+  static byte[] createKey(int partitionKey, int sortKey) {
+    return ByteBuffer.allocate(10).put(createPrefix(partitionKey)).putInt(sortKey).array();
+  }
+
+  RocksRowStore getStore() {
+    return store;
+  }
+
+  void runQueuedTasks() {
+    for (Runnable task = ownerTasks.poll(); task != null; task = ownerTasks.poll()) {
+      task.run();
+    }
+  }
+
+  void runUntil(BooleanSupplier condition) {
+    long deadlineNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(TIMEOUT_SECONDS);
+    while (!condition.getAsBoolean()) {
+      if (System.nanoTime() > deadlineNanos) {
+        throw new AssertionError(
+            "the condition was not met within timeoutSeconds=" + TIMEOUT_SECONDS);
+      }
+      try {
+        Runnable task = ownerTasks.poll(20, TimeUnit.MILLISECONDS);
+        if (task != null) {
+          task.run();
+        }
+      } catch (InterruptedException interruption) {
+        throw new AssertionError(interruption);
+      }
+    }
+  }
+
+  /** Calls {@code request} with a callback, and returns the callback's argument. */
+  <T> T awaitResult(Consumer<Consumer<T>> request) {
+    var result = new CompletableFuture<T>();
+    request.accept(result::complete);
+    assertThat(result).as("a callback inside the call").isNotDone();
+    runUntil(result::isDone);
+    return result.join();
+  }
+
+  RowPage readPage(int keyspace, RowQuery query) {
+    return awaitResult(callback -> store.read(keyspace, query, callback));
+  }
+
+  void saveStates(Map<Integer, byte[]> states) {
+    this.<Boolean>awaitResult(callback -> store.saveStates(states, () -> callback.accept(true)));
+  }
+
+  @Override
+  public void close() {
+    store.close();
+  }
+}
