@@ -1,5 +1,7 @@
 package io.batondb.cli;
 
+import io.batondb.cli.load.LoadCommand;
+import io.batondb.cli.load.LoadsCommand;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.PrintWriter;
@@ -20,7 +22,8 @@ import picocli.CommandLine.ScopeType;
     description = "BatonDB: an Active and a Standby cluster with a lossless switchover.",
     synopsisSubcommandLabel = "COMMAND")
 public final class Main {
-  private static final List<Class<?>> BUILT_IN_COMMANDS = List.of();
+  private static final List<Class<?>> BUILT_IN_COMMANDS =
+      List.of(LoadCommand.class, LoadsCommand.class);
 
   @Option(
       names = {"-h", "--help"},

@@ -3,6 +3,7 @@ package io.batondb.format;
 import io.batondb.protocol.BatonException;
 import io.batondb.protocol.Diagnostics;
 import io.batondb.protocol.schema.Column;
+import java.time.Instant;
 import java.util.Base64;
 import java.util.List;
 import java.util.Locale;
@@ -47,6 +48,21 @@ public final class ValueText {
       };
     } catch (IllegalArgumentException error) {
       throw createError(column, text, String.valueOf(error.getMessage()));
+    }
+  }
+
+  /**
+   * Parses a time that belongs to no column.
+   *
+   * @param name names the value in the message of the {@link BatonException}
+   */
+  public Instant parseTimestamp(String name, String text) {
+    try {
+      return timestampParser.parse(text.strip());
+    } catch (IllegalArgumentException _) {
+      throw BatonException.invalid(
+          "%s=%s is not a time such as 2024-01-31T12:00:00Z, with Z or an offset",
+          name, Diagnostics.describeValue(text));
     }
   }
 

@@ -79,6 +79,7 @@ public final class AdminService {
       case AdminRequest.OpenLoad open -> loads.openLoad(open, responder);
       case AdminRequest.GetLoad get -> loads.getLoad(get, responder);
       case AdminRequest.CompleteLoad complete -> loads.completeLoad(complete, responder);
+      case AdminRequest.CancelLoad cancel -> loads.cancelLoad(cancel, responder);
     }
   }
 

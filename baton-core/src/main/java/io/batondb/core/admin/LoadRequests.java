@@ -16,7 +16,7 @@ import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** Opens, reads and completes the records of bulk loads. */
+/** Opens, reads, completes and cancels the records of bulk loads. */
 final class LoadRequests {
   private final NodeContext context;
 
@@ -40,8 +40,7 @@ final class LoadRequests {
                     request.tableId(),
                     request.loadId(),
                     request.rowVersion(),
-                    context.getScheduler().getWallMillis(),
-                    null));
+                    context.getScheduler().getWallMillis()));
   }
 
   void getLoad(AdminRequest.GetLoad request, Responder responder) {
@@ -61,21 +60,15 @@ final class LoadRequests {
         request.tableId(),
         request.loadId(),
         responder,
-        stored -> {
-          LoadRecord load = requireLoad(stored, request.loadId());
-          if (load.chunkCount() != null && load.chunkCount() != request.chunkCount()) {
-            throw new BatonException(
-                ErrorCode.CONFLICT,
-                "load=%s was completed with chunkCount=%d, not %d"
-                    .formatted(load.loadId(), load.chunkCount(), request.chunkCount()));
-          }
-          return new LoadRecord(
-              load.tableId(),
-              load.loadId(),
-              load.rowVersion(),
-              load.openedAtMillis(),
-              request.chunkCount());
-        });
+        load -> requireLoad(load, request.loadId()).complete(request.chunkCount()));
+  }
+
+  void cancelLoad(AdminRequest.CancelLoad request, Responder responder) {
+    changeLoad(
+        request.tableId(),
+        request.loadId(),
+        responder,
+        load -> requireLoad(load, request.loadId()).cancel());
   }
 
   private static LoadRecord requireLoad(@Nullable LoadRecord load, String loadId) {

@@ -32,8 +32,8 @@ public final class LoadProducer {
   private final LoadSettings settings;
   private final ChunkSource source;
   private final LoadListener listener;
-  private final LoadRequests requests;
-  private final LoadRequests standbyRequests;
+  private final LoadCalls requests;
+  private final LoadCalls standbyRequests;
 
   /** The chunks from {@link #firstUnsavedChunk} that have been read. */
   private final Deque<LoadChunk> window = new ArrayDeque<>();
@@ -67,8 +67,8 @@ public final class LoadProducer {
     this.settings = settings;
     this.source = source;
     this.listener = listener;
-    requests = new LoadRequests(router, target, this::computeDeadline, this::fail);
-    standbyRequests = new LoadRequests(router, target, this::computeDeadline, this::fail);
+    requests = new LoadCalls(router, target, this::computeDeadline, this::fail);
+    standbyRequests = new LoadCalls(router, target, this::computeDeadline, this::fail);
   }
 
   /** Opens or resumes the load. */

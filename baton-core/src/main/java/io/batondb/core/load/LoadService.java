@@ -49,7 +49,7 @@ public final class LoadService {
       onFailure.accept(refusal);
       return;
     }
-    var requests = new LoadRequests(router, target, () -> deadlineNanos, onFailure);
+    var requests = new LoadCalls(router, target, () -> deadlineNanos, onFailure);
     requests.readCursors(
         Destination.OWNER_LEADER,
         cursors -> {
@@ -97,7 +97,7 @@ public final class LoadService {
       long deadlineNanos,
       Consumer<LoadProgress> onProgress,
       Consumer<? super BatonException> onFailure) {
-    var requests = new LoadRequests(router, target, () -> deadlineNanos, onFailure);
+    var requests = new LoadCalls(router, target, () -> deadlineNanos, onFailure);
     var owner = new Destination.Leader(Objects.requireNonNull(router.getView()).roles().getOwner());
     requests.readCursors(
         owner,
@@ -123,7 +123,7 @@ public final class LoadService {
       long deadlineNanos,
       Consumer<LoadProgress> onProgress,
       Consumer<? super BatonException> onFailure) {
-    var requests = new LoadRequests(router, target, () -> deadlineNanos, onFailure);
+    var requests = new LoadCalls(router, target, () -> deadlineNanos, onFailure);
     requests.readCursors(
         Destination.OWNER_LEADER,
         cursors ->
@@ -149,7 +149,7 @@ public final class LoadService {
   }
 
   private static void reportProgress(
-      LoadRequests requests, LoadCursors cursors, Consumer<LoadProgress> onProgress) {
+      LoadCalls requests, LoadCursors cursors, Consumer<LoadProgress> onProgress) {
     long nextChunk = cursors.getNextChunk();
     requests.readReplicatedChunk(replicatedChunk ->
         onProgress.accept(

@@ -9,6 +9,7 @@ import io.batondb.protocol.cluster.PairView;
 import io.batondb.protocol.cluster.RoleRecord;
 import io.batondb.protocol.cluster.Topology;
 import io.batondb.protocol.message.Message;
+import io.batondb.protocol.message.ProducerId;
 import io.batondb.protocol.schema.Catalog;
 import io.batondb.protocol.schema.RowCodec;
 import java.util.ArrayList;
@@ -35,6 +36,7 @@ public final class MetadataCache {
   private final Map<Integer, RowCodec> codecsByTable = new HashMap<>();
   private final Map<String, Long> versionsByPath = new HashMap<>();
   private final Map<String, LoadRecord> openLoads = new TreeMap<>();
+  private final Map<ProducerId, LoadRecord> cancelledLoads = new HashMap<>();
   private final Map<String, InboundLink> links = new TreeMap<>();
   private @Nullable String pairId;
   private @Nullable RoleRecord roles;
@@ -48,12 +50,26 @@ public final class MetadataCache {
     watchDocuments(store, Documents.ROLES, RoleRecord.class, (path, document) -> offer(document));
     watchDocuments(store, Documents.TOPOLOGY, Topology.class, (path, document) -> offer(document));
     watchDocuments(store, Documents.CATALOG, Catalog.class, (path, document) -> offer(document));
-    watchDocuments(
-        store,
-        Documents.LOADS,
-        LoadRecord.class,
-        (path, load) ->
-            openLoads.compute(path, (key, previous) -> load.chunkCount() == null ? load : null));
+    watchDocuments(store, Documents.LOADS, LoadRecord.class, this::updateLoad);
+  }
+
+  private void updateLoad(String path, LoadRecord load) {
+    if (load.chunkCount() == null && !load.cancelled()) {
+      openLoads.put(path, load);
+      return;
+    }
+    openLoads.remove(path);
+    if (load.cancelled()) {
+      cancelledLoads.put(ProducerId.forLoad(load.tableId(), load.loadId()), load);
+    }
+  }
+
+  /** Throws CONFLICT if {@code producer} is a load that has been cancelled. */
+  public void requireNotCancelled(ProducerId producer) {
+    LoadRecord load = cancelledLoads.get(producer);
+    if (load != null) {
+      load.requireNotCancelled();
+    }
   }
 
   private <T> void watchDocuments(

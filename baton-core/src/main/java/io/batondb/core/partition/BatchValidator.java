@@ -35,6 +35,9 @@ public final class BatchValidator {
   static long validate(WriteRequest request, NodeContext context) {
     Batch batch = request.batch();
     validateHeader(batch);
+    if (batch.producer().kind() == ProducerId.Kind.LOAD) {
+      context.metadata().requireNotCancelled(batch.producer());
+    }
     long version = Math.max(batch.version(), validateRows(request, context.metadata()));
     validateVersion(version, context);
     return version;

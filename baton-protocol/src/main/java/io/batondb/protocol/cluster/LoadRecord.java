@@ -1,5 +1,9 @@
 package io.batondb.protocol.cluster;
 
+import io.batondb.protocol.BatonException;
+import io.batondb.protocol.ErrorCode;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -7,6 +11,52 @@ import org.jspecify.annotations.Nullable;
  *
  * @param rowVersion the version of every row of the load
  * @param chunkCount the number of the last chunk once the load is complete, else null
+ * @param cancelled whether servers refuse the load's chunks; a complete load is never cancelled
  */
 public record LoadRecord(
-    int tableId, String loadId, long rowVersion, long openedAtMillis, @Nullable Long chunkCount) {}
+    int tableId,
+    String loadId,
+    long rowVersion,
+    long openedAtMillis,
+    @Nullable Long chunkCount,
+    boolean cancelled) {
+  /** Creates the record of an open load. */
+  public LoadRecord(int tableId, String loadId, long rowVersion, long openedAtMillis) {
+    this(tableId, loadId, rowVersion, openedAtMillis, null, false);
+  }
+
+  /** Returns the time that the row version {@code micros} stands for. */
+  public static Instant toInstant(long micros) {
+    return Instant.EPOCH.plus(micros, ChronoUnit.MICROS);
+  }
+
+  /** Returns the record of the complete load, or throws CONFLICT if it has ended in another way. */
+  public LoadRecord complete(long finalChunkCount) {
+    requireNotCancelled();
+    if (chunkCount != null && chunkCount != finalChunkCount) {
+      throw new BatonException(
+          ErrorCode.CONFLICT,
+          "loadId=%s was completed with chunkCount=%d, not %d"
+              .formatted(loadId, chunkCount, finalChunkCount));
+    }
+    return new LoadRecord(tableId, loadId, rowVersion, openedAtMillis, finalChunkCount, false);
+  }
+
+  /** Returns the record of the cancelled load, or throws CONFLICT if it is complete. */
+  public LoadRecord cancel() {
+    if (chunkCount != null) {
+      throw new BatonException(
+          ErrorCode.CONFLICT,
+          "loadId=%s is already complete with chunkCount=%d".formatted(loadId, chunkCount));
+    }
+    return new LoadRecord(tableId, loadId, rowVersion, openedAtMillis, null, true);
+  }
+
+  /** Throws CONFLICT if the load is cancelled. */
+  public void requireNotCancelled() {
+    if (cancelled) {
+      throw new BatonException(
+          ErrorCode.CONFLICT, "loadId=%s was cancelled; use another id".formatted(loadId));
+    }
+  }
+}

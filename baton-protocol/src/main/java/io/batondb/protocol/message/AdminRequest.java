@@ -4,6 +4,7 @@ import io.batondb.protocol.cluster.LoadRecord;
 import io.batondb.protocol.cluster.PairStatus;
 import io.batondb.protocol.cluster.RoleChange;
 import io.batondb.protocol.cluster.Switchover;
+import io.batondb.protocol.schema.Catalog;
 import io.batondb.protocol.schema.Column;
 import io.batondb.protocol.schema.TableSchema;
 import org.jspecify.annotations.Nullable;
@@ -66,6 +67,12 @@ public sealed interface AdminRequest extends Message {
    * chunk count.
    */
   record CompleteLoad(int tableId, String loadId, long chunkCount) implements AdminRequest {}
+
+  /**
+   * Makes servers refuse the load's chunks from the moment they learn of it, and returns a {@link
+   * LoadResponse}. Saved rows stay. CONFLICT if the load is complete.
+   */
+  record CancelLoad(int tableId, String loadId) implements AdminRequest {}
 
   /** The response to {@link GetStatus}. */
   record StatusResponse(PairStatus status) implements Message {}

@@ -87,6 +87,7 @@ final class ClientFormats {
         .addJson(50, AdminRequest.OpenLoad.class)
         .addJson(51, AdminRequest.GetLoad.class)
         .addJson(52, AdminRequest.CompleteLoad.class)
-        .addJson(53, AdminRequest.LoadResponse.class);
+        .addJson(53, AdminRequest.LoadResponse.class)
+        .addJson(54, AdminRequest.CancelLoad.class);
   }
 }

@@ -16,8 +16,6 @@ import io.batondb.protocol.routing.Destination;
 import io.batondb.protocol.routing.Router;
 import io.batondb.protocol.runtime.Scheduler;
 import java.time.Duration;
-import java.time.Instant;
-import java.time.temporal.ChronoUnit;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
@@ -29,7 +27,7 @@ import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** The requests of one load other than its writes. The router must have a view. */
-final class LoadRequests {
+final class LoadCalls {
   private static final Duration STANDBY_READ_TIMEOUT = Duration.ofSeconds(2);
 
   private final Router router;
@@ -44,7 +42,7 @@ final class LoadRequests {
    * @param deadlines gives the deadline of each request
    * @param onFailure gets the first failure, which cancels all requests in progress
    */
-  LoadRequests(
+  LoadCalls(
       Router router,
       LoadTarget target,
       LongSupplier deadlines,
@@ -134,7 +132,7 @@ final class LoadRequests {
       fail(
           BatonException.invalid(
               "asOf=%s must be after 1970 and not after the cluster's time=%s",
-              toInstant(asOfMicros), toInstant(cursors.getMaxClock())));
+              LoadRecord.toInstant(asOfMicros), LoadRecord.toInstant(cursors.getMaxClock())));
       return;
     }
     long rowVersion = asOfMicros != null ? asOfMicros : cursors.getMaxClock() + 1;
@@ -151,7 +149,9 @@ final class LoadRequests {
                     ErrorCode.CONFLICT,
                     "loadId=%s was opened as of %s, not asOf=%s"
                         .formatted(
-                            target.loadId(), toInstant(load.rowVersion()), toInstant(asOfMicros))));
+                            target.loadId(),
+                            LoadRecord.toInstant(load.rowVersion()),
+                            LoadRecord.toInstant(asOfMicros))));
           } else {
             onLoad.accept(load);
           }
@@ -206,9 +206,5 @@ final class LoadRequests {
 
   private PairView getView() {
     return Objects.requireNonNull(router.getView());
-  }
-
-  private static Instant toInstant(long micros) {
-    return Instant.EPOCH.plus(micros, ChronoUnit.MICROS);
   }
 }

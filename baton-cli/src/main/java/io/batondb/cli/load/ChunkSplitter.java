@@ -1,0 +1,139 @@
+package io.batondb.cli.load;
+
+import io.batondb.format.InputRecord;
+import io.batondb.format.RowReader;
+import io.batondb.protocol.schema.RowCodec;
+import java.io.FilterInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Groups the records of the input files into chunks. Not thread-safe.
+ *
+ * <p>The boundaries depend only on the records, so the same files give the same chunks on every
+ * machine and at every rate. Changing these rules makes loads that are in progress fail with
+ * CHUNK_MISMATCH when they resume.
+ */
+final class ChunkSplitter implements AutoCloseable {
+  private static final int MIN_RECORD_COUNT = 128;
+
+  /**
+   * With {@link #MAX_CHARACTER_COUNT}, this keeps a chunk of the widest table below the request
+   * limit.
+   */
+  private static final int MAX_RECORD_COUNT = 8192;
+
+  private static final int MAX_CHARACTER_COUNT = 1 << 20;
+
+  /**
+   * A chunk has this fraction of the records before it, so a small load also advances in small
+   * steps.
+   */
+  private static final int GROWTH_DIVISOR = 32;
+
+  /**
+   * A point between two chunks.
+   *
+   * @param chunkNumber the number of the next chunk
+   * @param recordCount the records before it
+   * @param byteCount the size of the files before {@code fileIndex}
+   */
+  record Position(int fileIndex, long chunkNumber, long recordCount, long byteCount) {
+    static final Position START = new Position(0, 1, 0, 0);
+  }
+
+  /** The records of one chunk, all from the file that starts at {@code fileStart}. */
+  record RecordChunk(
+      long number, List<InputRecord> records, Position fileStart, long inputByteCount) {}
+
+  private final InputFiles files;
+  private final RowCodec codec;
+  private Position fileStart;
+  private long chunkNumber;
+  private long recordCount;
+  private long byteCount;
+  private @Nullable InputStream input;
+  private @Nullable RowReader reader;
+
+  /** Creates a splitter that starts at {@code fileStart}, which is the start of a file. */
+  ChunkSplitter(InputFiles files, RowCodec codec, Position fileStart) {
+    this.files = files;
+    this.codec = codec;
+    this.fileStart = fileStart;
+    chunkNumber = fileStart.chunkNumber();
+    recordCount = fileStart.recordCount();
+    byteCount = fileStart.byteCount();
+  }
+
+  /** Returns the next chunk, or null after the last file. */
+  @Nullable RecordChunk readChunk() {
+    while (fileStart.fileIndex() < files.paths().size()) {
+      List<InputRecord> records = readRecords(reader != null ? reader : openReader());
+      if (!records.isEmpty()) {
+        recordCount += records.size();
+        return new RecordChunk(chunkNumber++, records, fileStart, byteCount);
+      }
+      close();
+      fileStart = new Position(fileStart.fileIndex() + 1, chunkNumber, recordCount, byteCount);
+    }
+    return null;
+  }
+
+  private List<InputRecord> readRecords(RowReader rowReader) {
+    int maxRecordCount =
+        Math.clamp(recordCount / GROWTH_DIVISOR, MIN_RECORD_COUNT, MAX_RECORD_COUNT);
+    List<InputRecord> records = new ArrayList<>(maxRecordCount);
+    int characterCount = 0;
+    while (records.size() < maxRecordCount && characterCount < MAX_CHARACTER_COUNT) {
+      InputRecord record = rowReader.readRecord();
+      if (record == null) {
+        break;
+      }
+      records.add(record);
+      characterCount += record.getLength();
+    }
+    return records;
+  }
+
+  private RowReader openReader() {
+    String name = files.getName(fileStart.fileIndex());
+    try {
+      input = new CountingStream(files.openFile(fileStart.fileIndex()));
+      input = RowReader.decompress(input);
+    } catch (IOException error) {
+      throw RowReader.createReadError(name, error);
+    }
+    reader = new RowReader(input, name, codec, files.options());
+    return reader;
+  }
+
+  @Override
+  public void close() {
+    InputStream opened = input;
+    input = null;
+    reader = null;
+    try {
+      if (opened != null) {
+        opened.close();
+      }
+    } catch (IOException error) {
+      throw RowReader.createReadError(files.getName(fileStart.fileIndex()), error);
+    }
+  }
+
+  private final class CountingStream extends FilterInputStream {
+    CountingStream(InputStream source) {
+      super(source);
+    }
+
+    @Override
+    public int read(byte[] target, int offset, int length) throws IOException {
+      int count = super.read(target, offset, length);
+      byteCount += Math.max(count, 0);
+      return count;
+    }
+  }
+}

@@ -1,0 +1,91 @@
+package io.batondb.cli.load;
+
+import io.batondb.cli.Failures;
+import io.batondb.core.load.ChunkSource;
+import io.batondb.core.load.LoadChunk;
+import io.batondb.protocol.BatonException;
+import io.batondb.protocol.schema.RowCodec;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The chunks of CSV or JSON Lines files. Thread-safe. */
+public final class FileChunkSource implements ChunkSource, AutoCloseable {
+  /** Stops the load at the first bad row. */
+  public static final Consumer<RejectedRow> FAIL_ON_BAD_ROW =
+      row -> {
+        throw BatonException.invalid("%s", row.error());
+      };
+
+  private final ChunkParser parser;
+  private final long inputByteCount;
+  private final Consumer<RejectedRow> onRejectedRow;
+  private final ExecutorService executor =
+      Executors.newSingleThreadExecutor(Thread.ofPlatform().name("load-source").daemon().factory());
+
+  private @Nullable ParsedChunk latestChunk;
+  private long latestChunkNumber;
+  private long highestChunkNumber;
+  private volatile long readByteCount;
+
+  /**
+   * Creates a source that has not opened any file yet.
+   *
+   * @param onRejectedRow gets each bad row once, in order and before its chunk is sent; it may
+   *     throw to stop the load
+   */
+  public FileChunkSource(InputFiles files, LoadTable table, Consumer<RejectedRow> onRejectedRow) {
+    parser = new ChunkParser(files, new RowCodec(table.table().schema()), table.partitionCount());
+    inputByteCount = files.computeByteCount();
+    this.onRejectedRow = onRejectedRow;
+  }
+
+  @Override
+  public void readChunk(
+      long chunkNumber, Consumer<@Nullable LoadChunk> onChunk, Consumer<BatonException> onFailure) {
+    executor.execute(() -> {
+      try {
+        onChunk.accept(awaitChunk(chunkNumber));
+      } catch (InterruptedException _) {
+        Thread.currentThread().interrupt(); // The source is closed.
+      } catch (RuntimeException | OutOfMemoryError failure) {
+        onFailure.accept(
+            failure instanceof BatonException error
+                ? error
+                : BatonException.invalid("%s", Failures.describe(failure)));
+      }
+    });
+  }
+
+  /** Like {@link #readChunk}, but blocks. Repeating the latest call reads nothing. */
+  synchronized @Nullable LoadChunk awaitChunk(long chunkNumber) throws InterruptedException {
+    if (chunkNumber != latestChunkNumber) {
+      latestChunk = parser.readChunk(chunkNumber);
+      latestChunkNumber = chunkNumber;
+    }
+    if (latestChunk == null) {
+      return null;
+    }
+    if (chunkNumber > highestChunkNumber) {
+      latestChunk.rejectedRows().forEach(onRejectedRow);
+      highestChunkNumber = chunkNumber;
+    }
+    readByteCount = latestChunk.inputByteCount();
+    return latestChunk.chunk();
+  }
+
+  /**
+   * Returns the fraction of the input, from 0 to 1, up to the latest chunk, or null if its size is
+   * unknown.
+   */
+  public @Nullable Double getReadFraction() {
+    return inputByteCount == 0 ? null : Math.min(1, (double) readByteCount / inputByteCount);
+  }
+
+  @Override
+  public void close() {
+    executor.shutdownNow();
+    parser.close();
+  }
+}

@@ -1,0 +1,20 @@
+package io.batondb.cli.load;
+
+import io.batondb.core.load.LoadProgress;
+import io.batondb.protocol.cluster.LoadRecord;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a {@link RunningLoad} has done so far.
+ *
+ * @param load null until the load is open
+ * @param rowCount the rows of all chunks before {@code progress.nextChunk()}
+ * @param resumedRowCount those of them that an earlier run had saved
+ * @param hasStandby whether the pair has a second cluster
+ */
+public record LoadState(
+    @Nullable LoadRecord load,
+    LoadProgress progress,
+    long rowCount,
+    long resumedRowCount,
+    boolean hasStandby) {}
