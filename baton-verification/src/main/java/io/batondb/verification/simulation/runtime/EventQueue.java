@@ -2,6 +2,7 @@ package io.batondb.verification.simulation.runtime;
 
 import io.batondb.protocol.schema.RowKeys;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.PriorityQueue;
@@ -21,6 +22,7 @@ public final class EventQueue {
   }
 
   private final Queue<Event> events = new PriorityQueue<>();
+  private final List<String> log = new ArrayList<>();
   private final SplittableRandom random;
   private long nowNanos;
   private long nextSequence;
@@ -84,8 +86,12 @@ public final class EventQueue {
     return traceDigest;
   }
 
-  /** Prefixes {@code text} with the simulated time. */
-  public String addTimestamp(String text) {
-    return String.format(Locale.ROOT, "%10.6f %s", nowNanos / 1e9, text);
+  /** Adds a line to the log that explains a failed run. */
+  public void logEvent(String text) {
+    log.add(String.format(Locale.ROOT, "%10.6f %s", nowNanos / 1e9, text));
+  }
+
+  public List<String> getLog() {
+    return List.copyOf(log);
   }
 }

@@ -34,6 +34,7 @@ final class RoleStoreSession implements RoleStore {
   private final List<Watch> watches = new ArrayList<>();
   private final Queue<Notification> notifications = new ArrayDeque<>();
   private boolean connected;
+  private long lastCommitNanos;
 
   RoleStoreSession(SimulatedRoleStore store, Network network, SimulatedProcess process) {
     this.store = store;
@@ -117,7 +118,10 @@ final class RoleStoreSession implements RoleStore {
           if (canSend()) {
             Document document =
                 store.getDocumentAt(
-                    path, events.getNanoTime() - store.getReadLagNanos(process.getMachine()));
+                    path,
+                    Math.max(
+                        lastCommitNanos,
+                        events.getNanoTime() - store.getReadLagNanos(process.getMachine())));
             response.send(() -> onRead.accept(document));
           }
         });
@@ -132,6 +136,7 @@ final class RoleStoreSession implements RoleStore {
         () -> {
           if (canSend() && !(store.isUnstable() && events.drawChance(0.5))) {
             Outcome outcome = store.applyTransaction(operations);
+            lastCommitNanos = events.getNanoTime();
             response.send(() -> onOutcome.accept(outcome));
             return;
           }

@@ -1,0 +1,98 @@
+package io.batondb.verification.simulation;
+
+import io.batondb.protocol.cluster.RoleChange;
+import io.batondb.verification.history.History;
+import io.batondb.verification.history.Write;
+import io.batondb.verification.simulation.cluster.DeploymentSettings;
+import io.batondb.verification.simulation.fault.FaultInjector;
+import io.batondb.verification.simulation.operator.RandomOperator;
+import io.batondb.verification.simulation.runtime.EventQueue;
+import io.batondb.verification.simulation.workload.LoadWorkload;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+
+/**
+ * One seed's run: workloads on every path under random faults and commands, then healing, progress
+ * and checks.
+ */
+public final class RandomScenario {
+  private static final Duration FAULT_PHASE = Duration.ofSeconds(20);
+  private static final Duration SWITCHOVER_LIMIT = Duration.ofSeconds(10);
+  private static final Duration SWITCHOVER_RETRY_DELAY = Duration.ofMillis(500);
+
+  /**
+   * What a run has done.
+   *
+   * @param traceDigest equal for two runs only if all their events and messages were
+   */
+  public record Result(long traceDigest, long finalEpoch, long acknowledgedCount, long readCount) {}
+
+  private RandomScenario() {}
+
+  /**
+   * Runs {@code seed}.
+   *
+   * @throws AssertionError with the seed and the log of faults and role changes, if a check fails
+   */
+  public static Result runSeed(long seed) {
+    var events = new EventQueue(seed);
+    try {
+      return runPhases(events);
+    } catch (AssertionError | RuntimeException e) {
+      events.logEvent("failed");
+      throw new AssertionError(
+          "seed=%d: %s\n%s".formatted(seed, e.getMessage(), String.join("\n", events.getLog())), e);
+    }
+  }
+
+  private static Result runPhases(EventQueue events) {
+    var simulation = new Simulation(events, DeploymentSettings.drawSettings(events));
+    LoadWorkload loader =
+        simulation
+            .getWorkloads()
+            .startAllPaths(events.drawDuration(300, 20_000), events.drawDuration(30, 200));
+    events.schedule(events.drawDuration(2000, FAULT_PHASE.toMillis()), loader::restart);
+    var operator = new RandomOperator(simulation.getOperator(), events);
+    var faults = new FaultInjector(simulation.getDeployment());
+    operator.start();
+    faults.start();
+    simulation.runFor(FAULT_PHASE);
+
+    operator.stop();
+    faults.stop();
+    simulation.runUntil("every command had ended", operator::isIdle);
+    requireSwitchover(simulation, events);
+    simulation.finishAndVerify();
+
+    History history = simulation.getHistory();
+    return new Result(
+        events.getTraceDigest(),
+        simulation.getPair().getRoles().epoch(),
+        history.getWrites().stream()
+            .filter(write -> write.getOutcome() == Write.Outcome.ACKNOWLEDGED)
+            .count(),
+        history.getReadCount());
+  }
+
+  /**
+   * Requires a completed switchover. The first attempts may be refused while the servers recover.
+   */
+  private static void requireSwitchover(Simulation simulation, EventQueue events) {
+    long deadlineNanos = events.getNanoTime() + Simulation.PROGRESS_TIMEOUT.toNanos();
+    while (true) {
+      CompletableFuture<RoleChange> attempt =
+          simulation.getOperator().startSwitchover(false, SWITCHOVER_LIMIT, SWITCHOVER_LIMIT);
+      simulation.runUntil("the final switchover had an outcome", attempt::isDone);
+      if (attempt.state() == Future.State.SUCCESS
+          && attempt.resultNow().outcome() == RoleChange.Outcome.COMPLETED) {
+        return;
+      }
+      if (events.getNanoTime() >= deadlineNanos) {
+        throw new AssertionError(
+            "no switchover completed after healing: " + simulation.awaitResult(attempt));
+      }
+      simulation.runFor(SWITCHOVER_RETRY_DELAY);
+    }
+  }
+}

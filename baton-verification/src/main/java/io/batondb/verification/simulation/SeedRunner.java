@@ -1,0 +1,82 @@
+package io.batondb.verification.simulation;
+
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs many seeds of {@link RandomScenario} on all cores. The system properties {@code
+ * batondb.simulation.firstSeed} and {@code batondb.simulation.seedCount} select them, and {@code
+ * batondb.simulation.trace} adds every message to the log of a failure.
+ */
+public final class SeedRunner {
+  private static final int SEEDS_PER_CORE = 32;
+  private static final int MIN_SEED_COUNT = 200;
+
+  /** The totals of some runs, with the first line of each failure and the whole first failure. */
+  public record Summary(
+      long seedCount,
+      long epochCount,
+      long acknowledgedCount,
+      long readCount,
+      List<String> failures,
+      @Nullable AssertionError firstFailure) {}
+
+  private SeedRunner() {}
+
+  /** Runs the selected seeds, prints a summary, and exits with status 1 if any has failed. */
+  static void main() {
+    System.setProperty("org.slf4j.simpleLogger.defaultLogLevel", "error");
+    long startNanos = System.nanoTime();
+    Summary summary = runSelectedSeeds();
+    if (summary.firstFailure() != null) {
+      summary.firstFailure().printStackTrace(System.out);
+    }
+    summary.failures().forEach(System.out::println);
+    System.out.printf(
+        Locale.ROOT,
+        "seedCount=%d failedCount=%d epochCount=%d acknowledgedCount=%d readCount=%d seconds=%.1f%n",
+        summary.seedCount(),
+        summary.failures().size(),
+        summary.epochCount(),
+        summary.acknowledgedCount(),
+        summary.readCount(),
+        (System.nanoTime() - startNanos) / 1e9);
+    System.exit(summary.failures().isEmpty() ? 0 : 1);
+  }
+
+  /**
+   * Runs the seeds that the system properties select. By default their number grows with the cores.
+   */
+  public static Summary runSelectedSeeds() {
+    long firstSeed = Long.getLong("batondb.simulation.firstSeed", 1);
+    long seedCount =
+        Long.getLong(
+            "batondb.simulation.seedCount",
+            Math.max(MIN_SEED_COUNT, SEEDS_PER_CORE * Runtime.getRuntime().availableProcessors()));
+    var failures = new ConcurrentSkipListMap<Long, String>();
+    var firstFailure = new AtomicReference<@Nullable AssertionError>();
+    var results = new ConcurrentLinkedQueue<RandomScenario.Result>();
+    LongStream.range(firstSeed, firstSeed + seedCount)
+        .parallel()
+        .forEach(seed -> {
+          try {
+            results.add(RandomScenario.runSeed(seed));
+          } catch (AssertionError e) {
+            failures.put(seed, String.valueOf(e.getMessage()).lines().findFirst().orElseThrow());
+            firstFailure.compareAndSet(null, e);
+          }
+        });
+    return new Summary(
+        seedCount,
+        results.stream().mapToLong(RandomScenario.Result::finalEpoch).sum(),
+        results.stream().mapToLong(RandomScenario.Result::acknowledgedCount).sum(),
+        results.stream().mapToLong(RandomScenario.Result::readCount).sum(),
+        List.copyOf(failures.values()),
+        firstFailure.get());
+  }
+}

@@ -1,0 +1,210 @@
+package io.batondb.verification.simulation;
+
+import io.batondb.protocol.schema.Catalog;
+import io.batondb.verification.history.History;
+import io.batondb.verification.history.Write;
+import io.batondb.verification.simulation.check.AcknowledgementCheck;
+import io.batondb.verification.simulation.check.Convergence;
+import io.batondb.verification.simulation.check.PromotionCheck;
+import io.batondb.verification.simulation.check.RoleTransitionCheck;
+import io.batondb.verification.simulation.check.StreamCheck;
+import io.batondb.verification.simulation.cluster.Deployment;
+import io.batondb.verification.simulation.cluster.DeploymentSettings;
+import io.batondb.verification.simulation.cluster.SimulatedPair;
+import io.batondb.verification.simulation.cluster.SimulatedServer;
+import io.batondb.verification.simulation.operator.Operator;
+import io.batondb.verification.simulation.runtime.EventQueue;
+import io.batondb.verification.simulation.runtime.Network;
+import io.batondb.verification.simulation.workload.ClientWorkload;
+import io.batondb.verification.simulation.workload.RowKey;
+import io.batondb.verification.simulation.workload.Workload;
+import io.batondb.verification.simulation.workload.WorkloadContext;
+import io.batondb.verification.simulation.workload.Workloads;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+
+/**
+ * A running deployment with its table, an operator and all checks. Time passes only in the {@code
+ * run} and {@code await} methods. A violation, a halted server or a timeout throws {@link
+ * AssertionError}.
+ */
+public final class Simulation {
+  /** How long any step may take while there is no fault. */
+  public static final Duration PROGRESS_TIMEOUT = Duration.ofSeconds(30);
+
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(10);
+  private static final Duration CONVERGENCE_POLL_INTERVAL = Duration.ofMillis(200);
+
+  private final EventQueue events;
+  private final Deployment deployment;
+  private final SimulatedPair pair;
+  private final History history;
+  private final StreamCheck pairStreams;
+  private final StreamCheck thirdStreams;
+  private final Operator operator;
+  private final Workloads workloads;
+
+  public Simulation(long seed) {
+    this(new EventQueue(seed), DeploymentSettings.DEFAULT);
+  }
+
+  /** Starts all servers, and returns once they are ready and have the table. */
+  public Simulation(EventQueue events, DeploymentSettings settings) {
+    this.events = events;
+    events.logEvent(settings.toString());
+    deployment = new Deployment(events, settings);
+    pair = deployment.getPair();
+    SimulatedPair thirdCluster = deployment.getThirdCluster();
+    history = new History(events::getNanoTime);
+    pair.addRoleObserver((_, roles) ->
+        events.logEvent(
+            "roles: epoch=%d %s switchover=%s"
+                .formatted(
+                    roles.epoch(),
+                    roles.roles(),
+                    roles.switchover() == null ? null : roles.switchover().id())));
+    RoleTransitionCheck.install(pair, history);
+    PromotionCheck.install(pair);
+    AcknowledgementCheck.install(pair, deployment.getNetwork());
+    AcknowledgementCheck.install(thirdCluster, deployment.getNetwork());
+    pairStreams = new StreamCheck(pair);
+    thirdStreams = new StreamCheck(thirdCluster);
+    if (Boolean.getBoolean("batondb.simulation.trace")) {
+      deployment
+          .getNetwork()
+          .addObserver((source, destination, message) ->
+              events.logEvent(source + " -> " + destination + " " + message));
+    }
+
+    deployment.getServers().forEach(SimulatedServer::start);
+    operator = new Operator(pair, deployment.addClientMachine("operator", "office"));
+    var thirdOperator =
+        new Operator(thirdCluster, deployment.addClientMachine("operator", "office"));
+    // The shared table gets another id in the third cluster, and the link has a table to ignore.
+    awaitResult(thirdOperator.createTable("unlinked", RowKey.SCHEMA));
+    workloads =
+        new Workloads(
+            deployment, createTable(pair, operator), createTable(thirdCluster, thirdOperator));
+    awaitReadyServers();
+  }
+
+  private WorkloadContext createTable(SimulatedPair target, Operator targetOperator) {
+    Catalog catalog = awaitResult(targetOperator.createTable(RowKey.TABLE, RowKey.SCHEMA));
+    return new WorkloadContext(
+        events,
+        target,
+        Objects.requireNonNull(catalog.findTable(RowKey.TABLE)).id(),
+        catalog.version(),
+        history);
+  }
+
+  public Deployment getDeployment() {
+    return deployment;
+  }
+
+  public Network getNetwork() {
+    return deployment.getNetwork();
+  }
+
+  public SimulatedPair getPair() {
+    return pair;
+  }
+
+  public Operator getOperator() {
+    return operator;
+  }
+
+  public Workloads getWorkloads() {
+    return workloads;
+  }
+
+  public History getHistory() {
+    return history;
+  }
+
+  public void runFor(Duration duration) {
+    events.runFor(duration);
+  }
+
+  /** Runs until {@code condition} holds, for at most {@link #PROGRESS_TIMEOUT}. */
+  public void runUntil(String description, BooleanSupplier condition) {
+    runUntil(description, condition, PROGRESS_TIMEOUT, POLL_INTERVAL);
+  }
+
+  private void runUntil(
+      String description, BooleanSupplier condition, Duration timeout, Duration pollInterval) {
+    long deadlineNanos = events.getNanoTime() + timeout.toNanos();
+    while (!condition.getAsBoolean()) {
+      if (events.getNanoTime() >= deadlineNanos) {
+        throw new AssertionError("timeout=%s passed before %s".formatted(timeout, description));
+      }
+      events.runFor(pollInterval);
+    }
+  }
+
+  public <T> T awaitResult(CompletableFuture<T> future) {
+    return awaitResult(future, PROGRESS_TIMEOUT);
+  }
+
+  /** Runs until {@code future} is done, and returns its result. */
+  public <T> T awaitResult(CompletableFuture<T> future, Duration timeout) {
+    runUntil("a request had a result", future::isDone, timeout, POLL_INTERVAL);
+    return future.join();
+  }
+
+  private void awaitReadyServers() {
+    runUntil(
+        "all servers were ready",
+        () -> deployment.getServers().stream().allMatch(SimulatedServer::isReady));
+  }
+
+  /** Stops the workloads, and runs until their pending requests have ended. */
+  public void stopWorkloads() {
+    workloads.getAll().forEach(Workload::stop);
+    workloads.getAll().forEach(workload -> runUntil(workload + " was idle", workload::isIdle));
+  }
+
+  /**
+   * Stops the workloads, requires progress, and checks the history and the final contents. Every
+   * fault must have been healed.
+   */
+  public void finishAndVerify() {
+    events.logEvent("finish");
+    awaitReadyServers();
+    runUntil("the switchover had ended", () -> pair.getRoles().switchover() == null);
+    stopWorkloads();
+    requireWritablePartitions();
+    runUntil(
+        "the third cluster's replicas were equal",
+        () -> Convergence.hasEqualReplicas(deployment.getThirdCluster()),
+        PROGRESS_TIMEOUT,
+        CONVERGENCE_POLL_INTERVAL);
+    runUntil(
+        "the inbound link had caught up",
+        () -> Convergence.hasReceivedInboundRows(thirdStreams, pairStreams),
+        PROGRESS_TIMEOUT,
+        CONVERGENCE_POLL_INTERVAL);
+    runUntil(
+        "the pair's replicas were equal",
+        () -> Convergence.hasEqualReplicas(pair),
+        PROGRESS_TIMEOUT,
+        CONVERGENCE_POLL_INTERVAL);
+    pair.getClusters()
+        .forEach(cluster ->
+            history.recordFinalContents(cluster, Convergence.exportValues(pair, cluster)));
+    history.verify();
+    pairStreams.verify(history.getWrites());
+  }
+
+  private void requireWritablePartitions() {
+    ClientWorkload client = workloads.addClient(Deployment.EAST, PROGRESS_TIMEOUT);
+    List<Write> writes =
+        RowKey.listKeysByPartition(pair.getPartitionCount()).stream().map(client::put).toList();
+    runUntil(
+        "every partition had saved a write",
+        () -> writes.stream().allMatch(write -> write.getOutcome() == Write.Outcome.ACKNOWLEDGED));
+  }
+}

@@ -1,0 +1,78 @@
+package io.batondb.verification.simulation.check;
+
+import io.batondb.core.metadata.Documents;
+import io.batondb.core.stream.StreamRecord;
+import io.batondb.protocol.Json;
+import io.batondb.protocol.cluster.RoleChange;
+import io.batondb.verification.simulation.cluster.SimulatedPair;
+import java.util.HashSet;
+import java.util.Objects;
+
+/**
+ * P4: when a switchover promotes, a majority in both clusters has the same fence on disk in every
+ * partition, and the report names its position. The fence's checksum covers all that precedes it.
+ */
+public final class PromotionCheck {
+  private final SimulatedPair pair;
+
+  private PromotionCheck(SimulatedPair pair) {
+    this.pair = pair;
+  }
+
+  public static void install(SimulatedPair pair) {
+    var check = new PromotionCheck(pair);
+    pair.addRoleObserver((previous, next) -> {
+      if (previous.switchover() != null && !previous.getOwner().equals(next.getOwner())) {
+        check.checkPromotion(previous.switchover().id(), previous.epoch());
+      }
+    });
+  }
+
+  private void checkPromotion(String switchoverId, long fencedEpoch) {
+    RoleChange report =
+        Json.decode(
+            pair.getRoleStore().getDocument(Documents.getHistoryPath(switchoverId)).data(),
+            RoleChange.class);
+    if (report.outcome() != RoleChange.Outcome.COMPLETED
+        || report.watermark().size() != pair.getPartitionCount()) {
+      throw new AssertionError("P4: a promotion has the report " + report);
+    }
+    for (int partition = 0; partition < pair.getPartitionCount(); partition++) {
+      checkWatermark(partition, fencedEpoch, report.watermark().get(partition).position());
+    }
+  }
+
+  private void checkWatermark(int partition, long fencedEpoch, long watermark) {
+    var checksums = new HashSet<Long>();
+    for (String cluster : pair.getClusters()) {
+      boolean drained =
+          pair.hasMajority(
+              cluster,
+              partition,
+              server -> {
+                StreamRecord fence =
+                    server.findDurableRecord(
+                        partition, record -> record.getEndPosition() <= watermark);
+                boolean found =
+                    fence != null
+                        && fence.getType() == StreamRecord.Type.FENCE
+                        && fence.getEpoch() == fencedEpoch
+                        && fence.getEndPosition() == watermark;
+                if (found) {
+                  checksums.add(Objects.requireNonNull(fence).computeChecksum());
+                }
+                return found;
+              });
+      if (!drained) {
+        throw new AssertionError(
+            "P4: promoted before cluster=%s had the fence of epoch=%d at watermark=%d of partition=%d on a majority of disks"
+                .formatted(cluster, fencedEpoch, watermark, partition));
+      }
+    }
+    if (checksums.size() > 1) {
+      throw new AssertionError(
+          "P4: the streams of partition=%d differ before watermark=%d"
+              .formatted(partition, watermark));
+    }
+  }
+}

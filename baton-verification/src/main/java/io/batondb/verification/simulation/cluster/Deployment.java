@@ -1,0 +1,88 @@
+package io.batondb.verification.simulation.cluster;
+
+import io.batondb.core.PeerMessages;
+import io.batondb.core.metadata.Documents;
+import io.batondb.core.metadata.InboundLink;
+import io.batondb.verification.simulation.runtime.EventQueue;
+import io.batondb.verification.simulation.runtime.Machine;
+import io.batondb.verification.simulation.runtime.Network;
+import io.batondb.verification.simulation.runtime.PathFilter;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/** A pair, and a third cluster with an inbound link to it, on one network. */
+public final class Deployment {
+  public static final String EAST = "east";
+  public static final String WEST = "west";
+  public static final String THIRD = "third";
+
+  private final Network network;
+  private final SimulatedPair pair;
+  private final SimulatedPair thirdCluster;
+  private int clientMachineCount;
+
+  /** Creates the deployment with {@link #EAST} as the Active. Its servers are not started. */
+  public Deployment(EventQueue events, DeploymentSettings settings) {
+    network =
+        new Network(
+            events, PeerMessages.CODEC, settings.siteDelay(), settings.highWatermarkBytes());
+    pair =
+        new SimulatedPair(
+            network,
+            "pair",
+            List.of(EAST, WEST),
+            settings.serverCount(),
+            settings.partitionCount(),
+            settings.node());
+    thirdCluster =
+        new SimulatedPair(
+            network,
+            THIRD,
+            List.of(THIRD),
+            settings.thirdServerCount(),
+            settings.thirdPartitionCount(),
+            settings.node());
+    thirdCluster
+        .getRoleStore()
+        .applyTransaction(
+            List.of(Documents.createLink(new InboundLink("inbound", pair.getSeeds()))));
+  }
+
+  /** Selects the machines of {@code site}, clients included. */
+  public static Predicate<Machine> selectSite(String site) {
+    return machine -> machine.getSite().equals(site);
+  }
+
+  /** Selects the traffic between the servers of the pair's two clusters. */
+  public PathFilter selectReplicationLink() {
+    Predicate<Machine> isServer = machine -> pair.findServer(machine) != null;
+    return PathFilter.between(selectSite(EAST).and(isServer), selectSite(WEST).and(isServer));
+  }
+
+  public EventQueue getEvents() {
+    return network.getEvents();
+  }
+
+  public Network getNetwork() {
+    return network;
+  }
+
+  public SimulatedPair getPair() {
+    return pair;
+  }
+
+  public SimulatedPair getThirdCluster() {
+    return thirdCluster;
+  }
+
+  /** Returns the servers of all three clusters. */
+  public List<SimulatedServer> getServers() {
+    return Stream.concat(pair.getServers().stream(), thirdCluster.getServers().stream()).toList();
+  }
+
+  /** Adds a machine whose name starts with {@code kind}. */
+  public Machine addClientMachine(String kind, String site) {
+    return network.addMachine(kind + "-" + ++clientMachineCount, site);
+  }
+}

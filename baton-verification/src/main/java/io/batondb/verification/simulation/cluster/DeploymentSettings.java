@@ -1,0 +1,52 @@
+package io.batondb.verification.simulation.cluster;
+
+import io.batondb.core.NodeSettings;
+import io.batondb.raft.RaftSettings;
+import io.batondb.verification.simulation.runtime.EventQueue;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * The shape of a simulated deployment.
+ *
+ * @param serverCount the servers of each cluster of the pair
+ * @param siteDelay the one-way delay between two sites
+ * @param highWatermarkBytes the unread bytes above which a connection is not writable
+ */
+public record DeploymentSettings(
+    int serverCount,
+    int partitionCount,
+    int thirdServerCount,
+    int thirdPartitionCount,
+    Duration siteDelay,
+    int highWatermarkBytes,
+    NodeSettings node) {
+  public static final DeploymentSettings DEFAULT =
+      new DeploymentSettings(3, 4, 3, 2, Duration.ofMillis(35), 4 << 20, NodeSettings.DEFAULT);
+
+  /** Returns random settings. Most limits are tiny, so that a short run reaches them. */
+  public static DeploymentSettings drawSettings(EventQueue events) {
+    int partitionCount = events.drawElement(List.of(1, 2, 2, 4, 4));
+    var node =
+        new NodeSettings(
+            RaftSettings.DEFAULT,
+            events.drawDuration(200, 30_000),
+            drawByteCount(events, 8, 24),
+            events.drawDuration(1, 20),
+            drawByteCount(events, 7, 18),
+            drawByteCount(events, 12, 23));
+    return new DeploymentSettings(
+        events.drawElement(List.of(3, 3, 4, 5)),
+        partitionCount,
+        events.drawElement(List.of(1, 3)),
+        events.drawElement(Stream.of(1, 2, 4).filter(count -> count != partitionCount).toList()),
+        events.drawDuration(1, 60),
+        drawByteCount(events, 13, 20),
+        node);
+  }
+
+  private static int drawByteCount(EventQueue events, int minExponent, int maxExponent) {
+    return 1 << events.getRandom().nextInt(minExponent, maxExponent + 1);
+  }
+}

@@ -1,0 +1,149 @@
+package io.batondb.verification.simulation.cluster;
+
+import io.batondb.core.Node;
+import io.batondb.core.NodeSettings;
+import io.batondb.core.port.NodeEnvironment;
+import io.batondb.core.stream.StreamRecord;
+import io.batondb.protocol.cluster.PairView;
+import io.batondb.protocol.cluster.ServerInfo;
+import io.batondb.raft.LogEntry;
+import io.batondb.verification.simulation.runtime.Machine;
+import io.batondb.verification.simulation.runtime.SimulatedProcess;
+import io.batondb.verification.simulation.storage.SimulatedDisk;
+import io.batondb.verification.simulation.storage.SimulatedLogStore;
+import io.batondb.verification.simulation.storage.SimulatedRoleStore;
+import io.batondb.verification.simulation.storage.SimulatedRowStore;
+import io.batondb.verification.simulation.storage.StoredRow;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** One server: a machine, its disk, and the production {@link Node} while a process runs. */
+public final class SimulatedServer {
+  private record Incarnation(
+      SimulatedProcess process,
+      Node node,
+      SimulatedLogStore logStore,
+      SimulatedRowStore rowStore) {}
+
+  private final ServerInfo info;
+  private final Machine machine;
+  private final SimulatedDisk disk;
+  private final NodeSettings settings;
+  private final SimulatedRoleStore roleStore;
+  private final SimulatedRowStore.Observer rowObserver;
+  private @Nullable Incarnation incarnation;
+
+  SimulatedServer(
+      ServerInfo info,
+      Machine machine,
+      SimulatedDisk disk,
+      NodeSettings settings,
+      SimulatedRoleStore roleStore,
+      SimulatedRowStore.Observer rowObserver) {
+    this.info = info;
+    this.machine = machine;
+    this.disk = disk;
+    this.settings = settings;
+    this.roleStore = roleStore;
+    this.rowObserver = rowObserver;
+  }
+
+  public ServerInfo getInfo() {
+    return info;
+  }
+
+  public Machine getMachine() {
+    return machine;
+  }
+
+  public SimulatedDisk getDisk() {
+    return disk;
+  }
+
+  /** Starts a process on the disk's current contents, unless one is running. */
+  public void start() {
+    if (incarnation != null) {
+      return;
+    }
+    SimulatedProcess process = machine.startProcess();
+    var logStore = new SimulatedLogStore(process, disk);
+    var rowStore = new SimulatedRowStore(process, disk, rowObserver);
+    var node =
+        new Node(
+            info.name(),
+            settings,
+            new NodeEnvironment(
+                process, process, logStore, rowStore, roleStore.openSession(process), () -> 0));
+    incarnation = new Incarnation(process, node, logStore, rowStore);
+    process.listen(node);
+    process.execute(node::start);
+  }
+
+  /**
+   * Ends the process, if there is one, and loses unsynced data. Its peers see their connections
+   * close.
+   */
+  public void kill() {
+    machine.killProcess();
+    if (incarnation != null) {
+      incarnation.logStore().crash();
+      incarnation.rowStore().crash();
+      incarnation = null;
+    }
+  }
+
+  /** Like {@link #kill}, but the peers only see silence. */
+  public void cutPower() {
+    machine.cutPower();
+    kill();
+  }
+
+  /** Asks the process, if there is one, to hand over its work and exit. */
+  public void stopGracefully() {
+    Incarnation stopping = incarnation;
+    if (stopping != null) {
+      stopping
+          .process()
+          .execute(
+              () -> stopping.node().stopGracefully(() -> stopping.process().execute(this::kill)));
+    }
+  }
+
+  /** Returns the documents that the running process has, or null. */
+  public @Nullable PairView findView() {
+    return incarnation == null ? null : incarnation.node().getView();
+  }
+
+  public boolean isReady() {
+    return incarnation != null && incarnation.node().isReady();
+  }
+
+  /** Returns the rows and tombstones that the running process has applied to {@code partition}. */
+  public List<StoredRow> getRows(int partition) {
+    return Objects.requireNonNull(incarnation, info.name()).rowStore().getRows(partition);
+  }
+
+  /**
+   * Returns the last stream record in the durable log of {@code partition} that matches {@code
+   * filter}, or null.
+   */
+  public @Nullable StreamRecord findDurableRecord(int partition, Predicate<StreamRecord> filter) {
+    for (LogEntry entry : disk.getImage().getLog(partition).getEntries().reversed()) {
+      if (entry.type() == LogEntry.Type.COMMAND) {
+        for (StreamRecord record : StreamRecord.parseAll(entry.payload()).reversed()) {
+          if (filter.test(record)) {
+            return record;
+          }
+        }
+      }
+    }
+    return null;
+  }
+
+  @Override
+  public String toString() {
+    return info.name();
+  }
+}

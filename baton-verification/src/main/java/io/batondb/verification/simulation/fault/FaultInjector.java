@@ -1,0 +1,92 @@
+package io.batondb.verification.simulation.fault;
+
+import io.batondb.verification.simulation.cluster.Deployment;
+import io.batondb.verification.simulation.runtime.EventQueue;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Injects overlapping faults at random times and right after changes of the role record. Each run
+ * uses a random subset of the kinds, so that some runs go deep into a few of them.
+ */
+public final class FaultInjector {
+  private static final List<Fault> FAULTS =
+      List.of(
+          MachineFaults::killServers,
+          MachineFaults::cutPower,
+          MachineFaults::stopGracefully,
+          MachineFaults::pauseProcesses,
+          MachineFaults::offsetClocks,
+          MachineFaults::slowDisks,
+          NetworkFaults::blockPath,
+          NetworkFaults::delayPath,
+          NetworkFaults::limitBandwidth,
+          NetworkFaults::resetConnections,
+          RoleStoreFaults::disconnectStore,
+          RoleStoreFaults::destabilizeStore,
+          RoleStoreFaults::delayReads,
+          RoleStoreFaults::freezeRoleRecords);
+  private static final long MAX_FAULT_MILLIS = 8000;
+  private static final double ROLE_CHANGE_FAULT_PROBABILITY = 0.3;
+
+  private final Deployment deployment;
+  private final EventQueue events;
+  private final List<Fault> enabledFaults = new ArrayList<>();
+  private final List<Fault.Injection> injections = new ArrayList<>();
+  private final Duration meanInterval;
+  private boolean stopped;
+
+  public FaultInjector(Deployment deployment) {
+    this.deployment = deployment;
+    events = deployment.getEvents();
+    meanInterval = events.drawDuration(300, 3000);
+    while (enabledFaults.isEmpty()) {
+      FAULTS.stream().filter(_ -> events.drawChance(0.5)).forEach(enabledFaults::add);
+    }
+  }
+
+  public void start() {
+    scheduleFault();
+    deployment
+        .getPair()
+        .addRoleObserver((_, _) -> {
+          if (events.drawChance(ROLE_CHANGE_FAULT_PROBABILITY)) {
+            events.schedule(events.drawDuration(1, 200), this::injectFault);
+          }
+        });
+  }
+
+  private void scheduleFault() {
+    events.scheduleNanos(
+        events.getRandom().nextLong(2 * meanInterval.toNanos()),
+        () -> {
+          if (!stopped) {
+            injectFault();
+            scheduleFault();
+          }
+        });
+  }
+
+  private void injectFault() {
+    if (!stopped) {
+      Fault.Injection injection = events.drawElement(enabledFaults).inject(deployment);
+      events.logEvent("inject: " + injection.description());
+      injections.add(injection);
+      events.schedule(events.drawDuration(100, MAX_FAULT_MILLIS), () -> healFault(injection));
+    }
+  }
+
+  private void healFault(Fault.Injection injection) {
+    if (injections.remove(injection)) {
+      events.logEvent("heal: " + injection.description());
+      injection.healing().cancel();
+    }
+  }
+
+  /** Heals every fault and injects no more. */
+  public void stop() {
+    stopped = true;
+    List.copyOf(injections).forEach(this::healFault);
+  }
+}

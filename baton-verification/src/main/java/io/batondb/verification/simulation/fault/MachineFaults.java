@@ -1,0 +1,83 @@
+package io.batondb.verification.simulation.fault;
+
+import io.batondb.protocol.runtime.Scheduler;
+import io.batondb.verification.simulation.cluster.Deployment;
+import io.batondb.verification.simulation.cluster.SimulatedServer;
+import io.batondb.verification.simulation.runtime.EventQueue;
+import io.batondb.verification.simulation.runtime.Machine;
+import io.batondb.verification.simulation.runtime.SimulatedProcess;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+
+/** Faults of processes, clocks and disks. */
+final class MachineFaults {
+  /** Servers refuse versions that are ten minutes ahead, so two offsets must add up to less. */
+  private static final long MAX_CLOCK_OFFSET_MILLIS = 120_000;
+
+  private MachineFaults() {}
+
+  static Fault.Injection killServers(Deployment deployment) {
+    return stopServers(deployment, "kill", SimulatedServer::kill);
+  }
+
+  static Fault.Injection cutPower(Deployment deployment) {
+    return stopServers(deployment, "cut the power of", SimulatedServer::cutPower);
+  }
+
+  static Fault.Injection stopGracefully(Deployment deployment) {
+    return stopServers(deployment, "gracefully stop", SimulatedServer::stopGracefully);
+  }
+
+  private static Fault.Injection stopServers(
+      Deployment deployment, String verb, Consumer<SimulatedServer> stop) {
+    List<SimulatedServer> servers = Targets.drawServers(deployment);
+    servers.forEach(stop);
+    return new Fault.Injection(
+        verb + " " + servers,
+        () -> {
+          servers.forEach(SimulatedServer::kill);
+          servers.forEach(SimulatedServer::start);
+        });
+  }
+
+  static Fault.Injection pauseProcesses(Deployment deployment) {
+    Targets.Group group = Targets.drawGroup(deployment);
+    return combineInjections(
+        "pause " + group.name(),
+        deployment.getNetwork().getMachines().stream()
+            .filter(group.members())
+            .map(Machine::findProcess)
+            .filter(Objects::nonNull)
+            .map(SimulatedProcess::pause)
+            .toList());
+  }
+
+  static Fault.Injection offsetClocks(Deployment deployment) {
+    EventQueue events = deployment.getEvents();
+    Targets.Group group = Targets.drawGroup(deployment);
+    Duration offset =
+        events
+            .drawDuration(10, MAX_CLOCK_OFFSET_MILLIS)
+            .multipliedBy(events.drawChance(0.5) ? 1 : -1);
+    deployment.getNetwork().getMachines().stream()
+        .filter(group.members())
+        .forEach(machine -> machine.setClockOffset(offset));
+    // The offset stays, because progress must not depend on synchronized clocks.
+    return new Fault.Injection("offset the clocks of " + group.name() + " by " + offset, () -> {});
+  }
+
+  static Fault.Injection slowDisks(Deployment deployment) {
+    List<SimulatedServer> servers = Targets.drawServers(deployment);
+    Duration latency = deployment.getEvents().drawDuration(10, 3000);
+    return combineInjections(
+        "delay the disks of " + servers + " by " + latency,
+        servers.stream().map(server -> server.getDisk().addLatency(latency)).toList());
+  }
+
+  private static Fault.Injection combineInjections(
+      String description, List<Scheduler.Cancellable> healings) {
+    return new Fault.Injection(description, () -> healings.forEach(Scheduler.Cancellable::cancel));
+  }
+}

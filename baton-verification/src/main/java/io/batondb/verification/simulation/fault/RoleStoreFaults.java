@@ -1,0 +1,49 @@
+package io.batondb.verification.simulation.fault;
+
+import io.batondb.protocol.runtime.Lane;
+import io.batondb.verification.simulation.cluster.Deployment;
+import io.batondb.verification.simulation.runtime.Machine;
+import io.batondb.verification.simulation.runtime.PathFilter;
+import io.batondb.verification.simulation.storage.SimulatedRoleStore;
+import java.time.Duration;
+
+/** Faults of the role store, and of the ways by which its documents reach a server. */
+final class RoleStoreFaults {
+  private RoleStoreFaults() {}
+
+  static Fault.Injection disconnectStore(Deployment deployment) {
+    Machine store = Targets.drawPair(deployment).getRoleStore().getMachine();
+    Targets.Group group =
+        deployment.getEvents().drawChance(0.3)
+            ? new Targets.Group("everyone", _ -> true)
+            : Targets.drawGroup(deployment);
+    return new Fault.Injection(
+        "disconnect " + store + " from " + group.name(),
+        deployment.getNetwork().block(PathFilter.between(store::equals, group.members())));
+  }
+
+  static Fault.Injection destabilizeStore(Deployment deployment) {
+    SimulatedRoleStore store = Targets.drawPair(deployment).getRoleStore();
+    return new Fault.Injection("destabilize " + store.getMachine(), store.destabilize());
+  }
+
+  static Fault.Injection delayReads(Deployment deployment) {
+    Targets.Group group = Targets.drawGroup(deployment);
+    Duration lag = deployment.getEvents().drawDuration(100, 8000);
+    return new Fault.Injection(
+        "delay the role store reads of " + group.name() + " by " + lag,
+        deployment.getPair().getRoleStore().addReadLag(group.members(), lag));
+  }
+
+  /** Keeps role records from some servers, which still replicate and answer clients. */
+  static Fault.Injection freezeRoleRecords(Deployment deployment) {
+    Targets.Group group = Targets.drawGroup(deployment);
+    return new Fault.Injection(
+        "freeze the role records of " + group.name(),
+        deployment
+            .getNetwork()
+            .block(
+                PathFilter.fromTo(group.members().negate(), group.members())
+                    .restrictToLane(Lane.CONTROL)));
+  }
+}
