@@ -4,9 +4,11 @@ import io.batondb.cli.Failures;
 import io.batondb.core.load.ChunkSource;
 import io.batondb.core.load.LoadChunk;
 import io.batondb.protocol.BatonException;
+import io.batondb.protocol.ErrorCode;
 import io.batondb.protocol.schema.RowCodec;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -44,18 +46,29 @@ public final class FileChunkSource implements ChunkSource, AutoCloseable {
   @Override
   public void readChunk(
       long chunkNumber, Consumer<@Nullable LoadChunk> onChunk, Consumer<BatonException> onFailure) {
-    executor.execute(() -> {
-      try {
-        onChunk.accept(awaitChunk(chunkNumber));
-      } catch (InterruptedException _) {
-        Thread.currentThread().interrupt(); // The source is closed.
-      } catch (RuntimeException | OutOfMemoryError failure) {
-        onFailure.accept(
-            failure instanceof BatonException error
-                ? error
-                : BatonException.invalid("%s", Failures.describe(failure)));
-      }
-    });
+    try {
+      executor.execute(() -> deliverChunk(chunkNumber, onChunk, onFailure));
+    } catch (RejectedExecutionException _) {
+      onFailure.accept(createClosedError());
+    }
+  }
+
+  private void deliverChunk(
+      long chunkNumber, Consumer<@Nullable LoadChunk> onChunk, Consumer<BatonException> onFailure) {
+    try {
+      onChunk.accept(awaitChunk(chunkNumber));
+    } catch (InterruptedException _) {
+      onFailure.accept(createClosedError());
+    } catch (RuntimeException | OutOfMemoryError failure) {
+      onFailure.accept(
+          failure instanceof BatonException error
+              ? error
+              : BatonException.invalid("%s", Failures.describe(failure)));
+    }
+  }
+
+  private static BatonException createClosedError() {
+    return new BatonException(ErrorCode.UNAVAILABLE, "the load's input files are closed");
   }
 
   /** Like {@link #readChunk}, but blocks. Repeating the latest call reads nothing. */
