@@ -1,0 +1,64 @@
+package io.batondb.server.rolestore;
+
+import io.batondb.protocol.net.Address;
+import java.util.HashMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import java.util.Map;
+import io.batondb.server.config.RoleStoreConfig;
+
+import java.net.InetSocketAddress;
+import javax.security.sasl.SaslException;
+import org.apache.zookeeper.server.quorum.MultipleAddresses;
+import org.apache.zookeeper.server.quorum.QuorumCnxManager;
+import org.apache.zookeeper.server.quorum.QuorumPeer;
+import org.apache.zookeeper.server.quorum.auth.NullQuorumAuthLearner;
+import org.apache.zookeeper.server.quorum.auth.NullQuorumAuthServer;
+import org.apache.zookeeper.server.quorum.flexible.QuorumMaj;
+
+/** A ZooKeeper member that dials its peers through the address map and logs its state changes. */
+final class MappedQuorumPeer extends QuorumPeer {
+  private static final Logger LOGGER = LoggerFactory.getLogger(RoleStoreMember.class);
+
+  private final RoleStoreConfig config;
+  private final Map<Long, Address> electionAddresses = new HashMap<>();
+
+  MappedQuorumPeer(RoleStoreConfig config) throws SaslException {
+    this.config = config;
+    var servers = new HashMap<Long, QuorumServer>();
+    for (RoleStoreConfig.Member member : config.members()) {
+      long id = member.id();
+      Map<String, String> addressMap = id == config.id() ? Map.of() : config.addressMap();
+      Address electionAddress = Address.translate(member.electionAddress(), addressMap);
+      InetSocketAddress quorumAddress = Address.translate(member.quorumAddress(), addressMap).resolve();
+      servers.put(id, new QuorumServer(id, quorumAddress, electionAddress.resolve()));
+      electionAddresses.put(id, electionAddress);
+    }
+    setMyid(config.id());
+    setQuorumVerifier(new QuorumMaj(servers), false);
+  }
+
+  @Override
+  public QuorumCnxManager createCnxnManager() {
+    return new QuorumCnxManager(
+        this, getMyId(), getView(), new NullQuorumAuthServer(), new NullQuorumAuthLearner(),
+        getTickTime() * getSyncLimit(), false, quorumCnxnThreadsSize, false) {
+      // ZooKeeper calls a peer back at the address that the peer announces, which is not mapped.
+      @Override
+      public void initiateConnection(MultipleAddresses announced, Long id) {
+        Address address = electionAddresses.get(id);
+        super.initiateConnection(address == null ? announced : new MultipleAddresses(address.resolve()), id);
+      }
+    };
+  }
+
+  @Override
+  public void setZabState(ZabState state) {
+    if (state != getZabState() && state == ZabState.BROADCAST) {
+      LOGGER.info("member id={} is {}", config.id(), getServerState());
+    } else if (state != getZabState() && state == ZabState.ELECTION) {
+      LOGGER.info("member id={} is looking for a quorum", config.id());
+    }
+    super.setZabState(state);
+  }
+}

@@ -1,0 +1,177 @@
+package io.batondb.server.rolestore;
+
+import io.batondb.protocol.net.Address;
+import io.batondb.protocol.BatonException;
+import java.time.Duration;
+import io.batondb.protocol.ErrorCode;
+import java.nio.file.Files;
+import io.batondb.server.config.ListenAddresses;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import java.util.Map;
+import java.nio.file.Path;
+import io.batondb.server.config.RoleStoreConfig;
+import java.util.stream.Stream;
+
+import java.io.File;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.BindException;
+import org.apache.zookeeper.server.DatadirCleanupManager;
+import org.apache.zookeeper.server.ServerCnxnFactory;
+import org.apache.zookeeper.server.ZKDatabase;
+import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
+import org.apache.zookeeper.server.quorum.QuorumPeer;
+
+/**
+ * One member of an embedded ZooKeeper ensemble, which may have a single member.
+ *
+ * <p>A member whose directory is empty and was not {@linkplain #initializeDirectory initialized}
+ * copies the leader's data before it votes. Among members with equal data, the highest id leads.
+ */
+public final class RoleStoreMember implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(RoleStoreMember.class);
+
+  private static final String INITIALIZE_FILE = "initialize";
+  private static final String DATABASE_DIRECTORY = "version-2";
+  private static final int FAST_LEADER_ELECTION = 3;
+  private static final int TICK_MILLIS = 500;
+  private static final int SYNC_LIMIT_TICKS = 8;
+  private static final int INIT_LIMIT_TICKS = 20;
+  private static final int UNLIMITED_CONNECTIONS = 0;
+  private static final int RETAINED_SNAPSHOT_COUNT = 3;
+  private static final int PURGE_INTERVAL_HOURS = 1;
+  private static final Duration FIRST_ELECTION_DELAY = Duration.ofMillis(500);
+  private static final Duration STOP_TIMEOUT = Duration.ofSeconds(10);
+
+  /** ZooKeeper reads these settings only from system properties. */
+  private static final Map<String, String> DEFAULT_PROPERTIES =
+      Map.of(
+          "zookeeper.admin.enableServer", "false",
+          "zookeeper.tcpKeepAlive", "true",
+          "zookeeper.fastleader.maxNotificationInterval", "1000",
+          "zookeeper.leader.maxTimeToWaitForEpoch", "4000",
+          "zookeeper.preAllocSize", "4096",
+          "zookeeper.snapCount", "20000",
+          "zookeeper.nio.numSelectorThreads", "1",
+          "zookeeper.nio.numWorkerThreads", "2",
+          "zookeeper.commitProcessor.numWorkerThreads", "2");
+
+  private final QuorumPeer peer;
+  private final DatadirCleanupManager purger;
+
+  private RoleStoreMember(QuorumPeer peer, DatadirCleanupManager purger) {
+    this.peer = peer;
+    this.purger = purger;
+  }
+
+  /**
+   * Allows the member to vote with an empty database. Do this only once, for a new ensemble: on a
+   * replaced disk it could make the ensemble forget committed transactions.
+   *
+   * @throws BatonException if the directory already holds a database
+   */
+  public static void initializeDirectory(RoleStoreConfig config) {
+    Path directory = config.dataDirectory();
+    try {
+      if (hasDatabase(directory)) {
+        throw new BatonException(ErrorCode.CONFLICT, "dataDirectory=%s already holds a role store".formatted(directory));
+      }
+      Files.write(Files.createDirectories(directory).resolve(INITIALIZE_FILE), new byte[0]);
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot initialize dataDirectory=%s: %s".formatted(directory, e), e);
+    }
+  }
+
+  /**
+   * Starts the member, without waiting for a quorum.
+   *
+   * @param insecure whether addresses other than loopback may be bound
+   */
+  public static RoleStoreMember start(RoleStoreConfig config, boolean insecure) {
+    RoleStoreConfig.Member self = config.getSelf();
+    ListenAddresses.requireAllowed("clientAddress", self.clientAddress(), insecure);
+    ListenAddresses.requireAllowed("quorumAddress", self.quorumAddress(), insecure);
+    ListenAddresses.requireAllowed("electionAddress", self.electionAddress(), insecure);
+    DEFAULT_PROPERTIES.forEach(System.getProperties()::putIfAbsent);
+    System.setProperty("zookeeper.db.autocreate", "false");
+    File directory = config.dataDirectory().toFile();
+    try {
+      prepareFirstElection(config);
+      QuorumPeer peer = createPeer(config);
+      peer.start();
+      var purger = new DatadirCleanupManager(directory, directory, RETAINED_SNAPSHOT_COUNT, PURGE_INTERVAL_HOURS);
+      purger.start();
+      LOGGER.info("member id={} listens on clientAddress={}", config.id(), self.clientAddress());
+      return new RoleStoreMember(peer, purger);
+    } catch (BindException e) {
+      throw new UncheckedIOException("cannot listen on clientAddress=%s: %s".formatted(self.clientAddress(), e.getMessage()), e);
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot open dataDirectory=%s: %s".formatted(directory, e), e);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new IllegalStateException("interrupted while starting member id=" + config.id(), e);
+    }
+  }
+
+  private static void prepareFirstElection(RoleStoreConfig config) throws IOException, InterruptedException {
+    Path directory = config.dataDirectory();
+    if (Files.exists(directory.resolve(INITIALIZE_FILE))) {
+      // Members that start together then leave the first election to the highest id.
+      if (config.members().stream().anyMatch(member -> member.id() > config.id())) {
+        Thread.sleep(FIRST_ELECTION_DELAY);
+      }
+    } else if (!hasDatabase(directory)) {
+      if (config.members().size() == 1) {
+        throw BatonException.invalid(
+            "dataDirectory=%s is empty and there is no other member to copy from; initialize it to create a new role store", directory);
+      }
+      LOGGER.warn("dataDirectory={} is empty and not initialized; this member votes once it has copied the leader's data", directory);
+    }
+  }
+
+  private static boolean hasDatabase(Path directory) throws IOException {
+    Path database = directory.resolve(DATABASE_DIRECTORY);
+    if (!Files.isDirectory(database)) {
+      return false;
+    }
+    try (Stream<Path> files = Files.list(database)) {
+      return files.anyMatch(file -> file.getFileName().toString().matches("(snapshot|log)\\..*"));
+    }
+  }
+
+  private static QuorumPeer createPeer(RoleStoreConfig config) throws IOException {
+    File directory = config.dataDirectory().toFile();
+    var peer = new MappedQuorumPeer(config);
+    peer.setTxnFactory(new FileTxnSnapLog(directory, directory));
+    peer.setZKDatabase(new ZKDatabase(peer.getTxnFactory()));
+    peer.initConfigInZKDatabase();
+    peer.setElectionType(FAST_LEADER_ELECTION);
+    peer.setTickTime(TICK_MILLIS);
+    peer.setSyncLimit(SYNC_LIMIT_TICKS);
+    peer.setInitLimit(INIT_LIMIT_TICKS);
+    peer.setMultiAddressEnabled(false);
+    peer.setCnxnFactory(
+        ServerCnxnFactory.createFactory(Address.parse("clientAddress", config.getSelf().clientAddress()).resolve(), UNLIMITED_CONNECTIONS));
+    peer.initialize();
+    return peer;
+  }
+
+  /** Returns whether this member leads a quorum. */
+  public boolean isLeader() {
+    return peer.getPeerState() == QuorumPeer.ServerState.LEADING && peer.getZabState() == QuorumPeer.ZabState.BROADCAST;
+  }
+
+  @Override
+  public void close() {
+    purger.shutdown();
+    peer.shutdown();
+    try {
+      if (!peer.join(STOP_TIMEOUT)) {
+        LOGGER.warn("member id={} did not stop within timeout={}", peer.getMyId(), STOP_TIMEOUT);
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+}

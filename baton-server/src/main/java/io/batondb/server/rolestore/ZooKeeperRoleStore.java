@@ -1,0 +1,263 @@
+package io.batondb.server.rolestore;
+
+import io.batondb.protocol.net.Address;
+import java.util.ArrayList;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import io.batondb.core.port.RoleStore;
+import io.batondb.server.config.RoleStoreAccess;
+import io.batondb.protocol.runtime.Scheduler;
+import java.util.stream.Stream;
+
+import java.util.LinkedHashSet;
+
+/**
+ * The {@link RoleStore} on a ZooKeeper ensemble. It is confined to the owner thread.
+ *
+ * <p>One session serves all requests. Without one, the members are dialed in order of preference,
+ * staggered, and the first to answer is used. While that is not a preferred member, those keep being
+ * dialed. A request is sent at most once. After every change of session, the watched documents are
+ * delivered again, in the order in which the watches were added.
+ */
+public final class ZooKeeperRoleStore implements RoleStore, AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ZooKeeperRoleStore.class);
+
+  private static final Duration TICK_INTERVAL = Duration.ofMillis(250);
+
+  /** Counted in ticks, so that a pause of this process is not mistaken for silence. */
+  private static final int REQUEST_TIMEOUT_TICKS = 24;
+
+  private static final int OUTAGE_WARNING_TICKS = 40;
+  private static final int MAX_REQUEST_COUNT = 10_000;
+
+  private record Watch(String path, Consumer<Document> listener) {
+    boolean covers(String documentPath) {
+      return documentPath.equals(path) || documentPath.startsWith(path + "/");
+    }
+  }
+
+  private final class Request<T extends @Nullable Object> {
+    private final BiConsumer<MemberSession, Consumer<T>> sender;
+    private final Consumer<T> callback;
+    private final T failureResult;
+    private final long deadlineTick = tickCount + REQUEST_TIMEOUT_TICKS;
+
+    Request(BiConsumer<MemberSession, Consumer<T>> sender, Consumer<T> callback, T failureResult) {
+      this.sender = sender;
+      this.callback = callback;
+      this.failureResult = failureResult;
+    }
+
+    void send(MemberSession session) {
+      sender.accept(session, result -> {
+        requests.remove(this);
+        callback.accept(result);
+      });
+    }
+
+    void fail() {
+      requests.remove(this);
+      scheduler.execute(() -> callback.accept(failureResult));
+    }
+  }
+
+  private final Scheduler scheduler;
+  private final DocumentNodes nodes;
+  private final Map<String, String> addressMap;
+  private final List<String> members;
+  private final List<String> preferredMembers;
+  private final Map<String, MemberSession> candidates = new HashMap<>();
+  private final List<Watch> watches = new ArrayList<>();
+
+  /** All were sent on {@link #active} if there is one, and none was sent otherwise. */
+  private final LinkedHashSet<Request<?>> requests = new LinkedHashSet<>();
+
+  private @Nullable MemberSession active;
+  private boolean listed;
+  private long tickCount;
+  private long outageStartTick;
+  private boolean closed;
+
+  /**
+   * Starts to connect. May be called on any thread.
+   *
+   * @param access its near members are preferred, or else its first member
+   */
+  public static ZooKeeperRoleStore open(RoleStoreAccess access, Map<String, String> addressMap, Scheduler scheduler) {
+    var store = new ZooKeeperRoleStore(access, addressMap, scheduler);
+    scheduler.execute(store::tick);
+    return store;
+  }
+
+  private ZooKeeperRoleStore(RoleStoreAccess access, Map<String, String> addressMap, Scheduler scheduler) {
+    this.scheduler = scheduler;
+    this.addressMap = addressMap;
+    nodes = new DocumentNodes(access.rootPath());
+    preferredMembers = access.nearMembers().isEmpty() ? access.members().subList(0, 1) : access.nearMembers();
+    members = Stream.concat(preferredMembers.stream(), access.members().stream()).distinct().toList();
+  }
+
+  @Override
+  public void watch(String path, Consumer<Document> listener) {
+    var watch = new Watch(path, listener);
+    watches.add(watch);
+    MemberSession session = active;
+    if (session != null && listed) {
+      session.listDocuments(paths -> readWatchedDocuments(session, watch, paths));
+    }
+  }
+
+  @Override
+  public void read(String path, Consumer<@Nullable Document> onRead) {
+    submitRequest(new Request<@Nullable Document>((session, onResult) -> session.readDocument(path, onResult::accept), onRead, null));
+  }
+
+  @Override
+  public void commit(List<Operation> operations, Consumer<Outcome> onOutcome) {
+    if (operations.isEmpty()) {
+      throw new IllegalArgumentException("operations must not be empty");
+    }
+    List<Operation> copy = List.copyOf(operations);
+    submitRequest(new Request<>((session, onResult) -> session.commit(copy, onResult), onOutcome, Outcome.UNKNOWN));
+  }
+
+  @Override
+  public boolean isConnected() {
+    return active != null;
+  }
+
+  /** Returns the member that serves the requests, or null. */
+  public @Nullable String getConnectedMember() {
+    return active == null ? null : active.getMember();
+  }
+
+  /** Ends the sessions and fails the pending requests. */
+  @Override
+  public void close() {
+    closed = true;
+    closeActiveSession();
+    closeCandidates();
+  }
+
+  private void submitRequest(Request<?> request) {
+    if (closed || requests.size() >= MAX_REQUEST_COUNT) {
+      request.fail();
+      return;
+    }
+    requests.add(request);
+    if (active != null) {
+      request.send(active);
+    }
+  }
+
+  private void tick() {
+    if (closed) {
+      return;
+    }
+    scheduler.schedule(TICK_INTERVAL, this::tick);
+    while (!requests.isEmpty() && requests.getFirst().deadlineTick <= tickCount) {
+      if (active == null) {
+        requests.getFirst().fail();
+      } else {
+        abandonSession(active, "a request timed out");
+      }
+    }
+    if (active == null && tickCount - outageStartTick == OUTAGE_WARNING_TICKS) {
+      LOGGER.warn("no quorum of the role store answers at members={}", members);
+    }
+    selectSession();
+    tickCount++;
+  }
+
+  private void selectSession() {
+    if (active != null && preferredMembers.contains(active.getMember())) {
+      return;
+    }
+    long dialCount = active == null ? Math.min(members.size(), tickCount - outageStartTick + 1) : preferredMembers.size();
+    for (String member : members.subList(0, (int) dialCount)) {
+      MemberSession candidate = candidates.computeIfAbsent(member, this::openSession);
+      // Replacing a working session waits until no outcome would be lost.
+      if (candidate.isConnected() && (active == null || requests.isEmpty())) {
+        activateSession(candidate);
+        return;
+      }
+    }
+  }
+
+  private MemberSession openSession(String member) {
+    return new MemberSession(member, Address.translate(member, addressMap), nodes, scheduler, new MemberSession.Listener() {
+      @Override
+      public void onConnected(MemberSession session) {
+        selectSession();
+      }
+
+      @Override
+      public void onLost(MemberSession session, String cause) {
+        abandonSession(session, cause);
+      }
+
+      @Override
+      public void onDocumentChanged(String path) {
+        MemberSession session = active;
+        // A change that precedes the listing is covered by the reads that follow the listing.
+        if (session != null && listed) {
+          watches.stream().filter(watch -> watch.covers(path)).forEach(watch -> session.readDocument(path, watch.listener()));
+        }
+      }
+    });
+  }
+
+  private void activateSession(MemberSession session) {
+    LOGGER.info("connected to the role store at member={}", session.getMember());
+    if (active != null) {
+      closeActiveSession();
+    }
+    candidates.remove(session.getMember());
+    closeCandidates();
+    active = session;
+    listed = false;
+    session.subscribe();
+    requests.forEach(request -> request.send(session));
+    session.listDocuments(paths -> {
+      listed = true;
+      watches.forEach(watch -> readWatchedDocuments(session, watch, paths));
+    });
+  }
+
+  private static void readWatchedDocuments(MemberSession session, Watch watch, List<String> paths) {
+    Stream.concat(Stream.of(watch.path()), paths.stream().filter(watch::covers))
+        .distinct()
+        .forEach(path -> session.readDocument(path, watch.listener()));
+  }
+
+  private void abandonSession(MemberSession session, String cause) {
+    if (session.equals(active)) {
+      LOGGER.warn("lost the role store at member={}: {}", session.getMember(), cause);
+      closeActiveSession();
+      outageStartTick = tickCount;
+    } else {
+      candidates.remove(session.getMember());
+      session.close();
+    }
+  }
+
+  private void closeActiveSession() {
+    if (active != null) {
+      active.close();
+      active = null;
+    }
+    List.copyOf(requests).forEach(Request::fail);
+  }
+
+  private void closeCandidates() {
+    candidates.values().forEach(MemberSession::close);
+    candidates.clear();
+  }
+}

@@ -1,0 +1,33 @@
+package io.batondb.server;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/** Hands out unused loopback addresses below the ephemeral range, where no outgoing socket takes them. */
+public final class TestAddresses {
+  private static final int FIRST_PORT = 13_300;
+  private static final int PORT_COUNT = 700;
+  private static final AtomicInteger NEXT_INDEX = new AtomicInteger((int) (ProcessHandle.current().pid() * 211 % PORT_COUNT));
+
+  private TestAddresses() {}
+
+  public static String allocateAddress() {
+    for (int attempt = 0; attempt < PORT_COUNT; attempt++) {
+      int port = FIRST_PORT + NEXT_INDEX.getAndIncrement() % PORT_COUNT;
+      if (isUnused(port)) {
+        return "127.0.0.1:" + port;
+      }
+    }
+    throw new IllegalStateException("all %d ports from port=%d are in use".formatted(PORT_COUNT, FIRST_PORT));
+  }
+
+  private static boolean isUnused(int port) {
+    try (var socket = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
+      return socket.isBound();
+    } catch (IOException e) {
+      return false;
+    }
+  }
+}

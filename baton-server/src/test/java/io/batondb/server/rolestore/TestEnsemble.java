@@ -1,0 +1,91 @@
+package io.batondb.server.rolestore;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import io.batondb.server.Conditions;
+import java.util.HashMap;
+import java.util.stream.IntStream;
+import java.util.List;
+import java.util.Map;
+import java.nio.file.Path;
+import io.batondb.server.config.RoleStoreAccess;
+import io.batondb.server.config.RoleStoreConfig;
+import io.batondb.server.TestAddresses;
+import java.util.TreeMap;
+
+/** An embedded ensemble whose members reach each other through proxies. Ids count from 1. */
+public final class TestEnsemble implements AutoCloseable {
+  private record Link(int from, int to, DroppingProxy proxy) {}
+
+  private final Map<Integer, RoleStoreConfig> configs = new TreeMap<>();
+  private final Map<Integer, RoleStoreMember> running = new HashMap<>();
+  private final List<Link> links = new ArrayList<>();
+
+  public TestEnsemble(Path directory, int memberCount) {
+    List<RoleStoreConfig.Member> members =
+        IntStream.rangeClosed(1, memberCount)
+            .mapToObj(id -> new RoleStoreConfig.Member(id, TestAddresses.allocateAddress(), TestAddresses.allocateAddress(), TestAddresses.allocateAddress()))
+            .toList();
+    for (RoleStoreConfig.Member self : members) {
+      var addressMap = new HashMap<String, String>();
+      for (RoleStoreConfig.Member peer : members) {
+        if (!peer.equals(self)) {
+          for (String address : List.of(peer.quorumAddress(), peer.electionAddress())) {
+            links.add(new Link(self.id(), peer.id(), new DroppingProxy(address)));
+            addressMap.put(address, links.getLast().proxy().getAddress());
+          }
+        }
+      }
+      configs.put(self.id(), new RoleStoreConfig(self.id(), members, directory.resolve("member" + self.id()), addressMap));
+      RoleStoreMember.initializeDirectory(getConfig(self.id()));
+    }
+    for (int id = memberCount; id > 0; id--) {
+      startMember(id);
+    }
+  }
+
+  RoleStoreConfig getConfig(int id) {
+    return configs.get(id);
+  }
+
+  String getClientAddress(int id) {
+    return getConfig(id).getSelf().clientAddress();
+  }
+
+  /** Returns the access through the members {@code ids}, in that order. */
+  public RoleStoreAccess getAccess(int... ids) {
+    return new RoleStoreAccess(Arrays.stream(ids).mapToObj(this::getClientAddress).toList(), List.of(), "/baton/test");
+  }
+
+  void startMember(int id) {
+    running.put(id, RoleStoreMember.start(getConfig(id), false));
+  }
+
+  void stopMember(int id) {
+    running.remove(id).close();
+  }
+
+  int waitForLeader() {
+    var leaderIds = new ArrayList<Integer>();
+    Conditions.waitUntil("a member leads", () -> {
+      running.forEach((id, member) -> leaderIds.addAll(member.isLeader() ? List.of(id) : List.of()));
+      return !leaderIds.isEmpty();
+    });
+    return leaderIds.getFirst();
+  }
+
+  /** Silently cuts all links between member {@code id} and the others. */
+  void isolateMember(int id) {
+    links.stream().filter(link -> link.from() == id || link.to() == id).forEach(link -> link.proxy().setDropping(true, true));
+  }
+
+  void healLinks() {
+    links.forEach(link -> link.proxy().heal());
+  }
+
+  @Override
+  public void close() {
+    List.copyOf(running.keySet()).forEach(this::stopMember);
+    links.forEach(link -> link.proxy().close());
+  }
+}

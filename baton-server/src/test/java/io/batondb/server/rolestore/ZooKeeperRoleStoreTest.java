@@ -1,0 +1,215 @@
+package io.batondb.server.rolestore;
+
+import java.util.ArrayList;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import io.batondb.core.metadata.Documents;
+import java.time.Duration;
+import java.nio.file.Files;
+import io.batondb.core.metadata.InboundLink;
+import io.batondb.protocol.Json;
+import java.util.List;
+import io.batondb.server.config.ListenAddresses;
+import java.util.Map;
+import io.batondb.protocol.wire.MessageCodec;
+import io.batondb.protocol.net.NettyRuntime;
+import io.batondb.server.config.PairConfig;
+import java.nio.file.Path;
+import io.batondb.protocol.cluster.RoleRecord;
+import io.batondb.core.port.RoleStore;
+import io.batondb.server.config.RoleStoreConfig;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import static io.batondb.server.Conditions.waitUntil;
+
+import io.batondb.core.port.RoleStore.Check;
+import io.batondb.core.port.RoleStore.Document;
+import io.batondb.core.port.RoleStore.Operation;
+import io.batondb.core.port.RoleStore.Outcome;
+import io.batondb.core.port.RoleStore.Put;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(180)
+class ZooKeeperRoleStoreTest {
+  private static final Duration ADMIN_TIMEOUT = Duration.ofSeconds(60);
+
+  @TempDir Path directory;
+  private final NettyRuntime runtime = NettyRuntime.create("test", MessageCodec.CLIENT, 0, Map.of());
+  private final List<Throwable> fatalErrors = new CopyOnWriteArrayList<>();
+  private final List<ZooKeeperRoleStore> stores = new ArrayList<>();
+  private TestEnsemble ensemble;
+
+  @AfterEach
+  void stopEverything() {
+    stores.forEach(store -> runtime.getScheduler().execute(store::close));
+    runtime.close();
+    ensemble.close();
+    assertThat(fatalErrors).isEmpty();
+  }
+
+  private void startEnsemble(int memberCount) {
+    runtime.setFatalHandler(fatalErrors::add);
+    ensemble = new TestEnsemble(directory, memberCount);
+  }
+
+  private ZooKeeperRoleStore openStore(Map<String, String> addressMap, int... memberIds) {
+    var store = ZooKeeperRoleStore.open(ensemble.getAccess(memberIds), addressMap, runtime.getScheduler());
+    stores.add(store);
+    waitForMember(store, memberIds[0]);
+    return store;
+  }
+
+  private <T> T callOnOwner(Consumer<Consumer<T>> call) {
+    var result = new CompletableFuture<T>();
+    runtime.getScheduler().execute(() -> call.accept(result::complete));
+    return result.join();
+  }
+
+  private void waitForMember(ZooKeeperRoleStore store, int id) {
+    waitUntil("the store uses member " + id,
+        () -> ensemble.getClientAddress(id).equals(callOnOwner(onResult -> onResult.accept(store.getConnectedMember()))));
+  }
+
+  private Outcome commit(RoleStore store, Operation... operations) {
+    return callOnOwner(onOutcome -> store.commit(List.of(operations), onOutcome));
+  }
+
+  private Document read(RoleStore store, String path) {
+    return this.<Document>callOnOwner(onRead -> store.read(path, onRead));
+  }
+
+  private List<String> watch(RoleStore store, String... paths) {
+    var versions = new CopyOnWriteArrayList<String>();
+    runtime.getScheduler().execute(() -> {
+      for (String path : paths) {
+        store.watch(path, document -> versions.add(document.path() + "@" + document.version()));
+      }
+    });
+    return versions;
+  }
+
+  private static Put put(String path, long expectedVersion) {
+    return new Put(path, expectedVersion, new byte[] {(byte) (expectedVersion + 1)});
+  }
+
+  @Test
+  void transactionsAreAtomicAndVersionsCountFromOne() {
+    startEnsemble(1);
+    var store = openStore(Map.of(), 1);
+    assertThat(read(store, "roles").version()).isZero();
+    assertThat(commit(store, put("loads/1-a:b c", 0), put("roles", 0))).isEqualTo(Outcome.COMMITTED);
+    assertThat(read(store, "loads").version()).isZero();
+    assertThat(commit(store, put("loads", 0), put("roles", 1))).isEqualTo(Outcome.COMMITTED);
+    for (Operation conflicting : List.of(put("roles", 0), put("roles", 1), put("absent", 1), new Check("roles", 1), new Check("roles", 0), new Check("absent", 1))) {
+      assertThat(commit(store, put("loads", 1), conflicting)).isEqualTo(Outcome.CONFLICT);
+    }
+    assertThat(commit(store, new Check("roles", 2), new Check("loads", 1), new Check("loads/1-a:b c", 1))).isEqualTo(Outcome.COMMITTED);
+    assertThat(read(store, "roles").data()).containsExactly(2);
+  }
+
+  @Test
+  void watchesDeliverInTheirOrderAndSurviveRestartOfTheEnsemble() {
+    startEnsemble(1);
+    commit(openStore(Map.of(), 1), put("roles", 0), put("links/z", 0), put("linksNot", 0));
+    var store = ZooKeeperRoleStore.open(ensemble.getAccess(1), Map.of(), runtime.getScheduler());
+    stores.add(store);
+    List<String> versions = watch(store, "links", "roles");
+    waitUntil("the documents arrive", () -> versions.contains("roles@1"));
+    assertThat(versions).containsExactly("links@0", "links/z@1", "roles@1");
+
+    ensemble.stopMember(1);
+    assertThat(read(store, "roles")).isNull();
+    ensemble.startMember(1);
+    var writer = openStore(Map.of(), 1);
+    assertThat(commit(writer, put("roles", 1))).isEqualTo(Outcome.COMMITTED);
+    waitUntil("the change arrives", () -> versions.contains("roles@2"));
+    assertThat(commit(writer, put("links/a:b", 0))).isEqualTo(Outcome.COMMITTED);
+    waitUntil("the new document arrives", () -> versions.contains("links/a:b@1"));
+  }
+
+  @Test
+  void lostReplyIsUnknownAndTheStoreReturnsToItsPreferredMember() {
+    startEnsemble(3);
+    try (var proxy = new DroppingProxy(ensemble.getClientAddress(1))) {
+      var store = openStore(Map.of(ensemble.getClientAddress(1), proxy.getAddress()), 1, 2, 3);
+      List<String> versions = watch(store, "roles");
+      assertThat(commit(store, put("roles", 0))).isEqualTo(Outcome.COMMITTED);
+      proxy.setDropping(false, true);
+      // A retry would be answered with CONFLICT.
+      assertThat(commit(store, put("roles", 1))).isEqualTo(Outcome.UNKNOWN);
+      waitUntil("the missed change arrives", () -> versions.contains("roles@2"));
+      assertThat(commit(store, put("roles", 2))).isEqualTo(Outcome.COMMITTED);
+      proxy.heal();
+      waitForMember(store, 1);
+      assertThat(read(store, "roles").version()).isEqualTo(3);
+    }
+  }
+
+  @Test
+  void isolatedLeaderCannotConfirmCheck() {
+    startEnsemble(3);
+    int leaderId = ensemble.waitForLeader();
+    var isolated = openStore(Map.of(), leaderId);
+    assertThat(commit(isolated, put("roles", 0))).isEqualTo(Outcome.COMMITTED);
+    ensemble.isolateMember(leaderId);
+    assertThat(commit(isolated, new Check("roles", 1))).isEqualTo(Outcome.UNKNOWN);
+
+    var majority = openStore(Map.of(), leaderId % 3 + 1);
+    assertThat(commit(majority, put("roles", 1))).isEqualTo(Outcome.COMMITTED);
+    ensemble.healLinks();
+    waitForMember(isolated, leaderId);
+    assertThat(commit(isolated, new Check("roles", 1))).isEqualTo(Outcome.CONFLICT);
+  }
+
+  @Test
+  void memberWithEmptyDiskDoesNotVoteUntilItHasCopiedTheData() throws Exception {
+    startEnsemble(3);
+    ensemble.stopMember(1);
+    var store = openStore(Map.of(), 2);
+    assertThat(commit(store, put("roles", 0))).isEqualTo(Outcome.COMMITTED);
+    ensemble.stopMember(2);
+    ensemble.stopMember(3);
+    Files.move(ensemble.getConfig(2).dataDirectory(), directory.resolve("lost"));
+
+    // Member 1 never saw the document, and would form a quorum without it if member 2 voted.
+    ensemble.startMember(1);
+    ensemble.startMember(2);
+    waitUntil("the store is disconnected", () -> this.<Boolean>callOnOwner(onResult -> onResult.accept(!store.isConnected())));
+    assertThat(read(store, "roles")).isNull();
+    ensemble.startMember(3);
+    waitForMember(store, 2);
+    assertThat(read(store, "roles").version()).isEqualTo(1);
+  }
+
+  @Test
+  void memberRefusesUnsafeDirectoriesAndAddresses() throws Exception {
+    startEnsemble(1);
+    RoleStoreConfig config = ensemble.getConfig(1);
+    ensemble.waitForLeader();
+    ensemble.stopMember(1);
+    assertThatThrownBy(() -> RoleStoreMember.initializeDirectory(config)).hasMessageContaining("already holds a role store");
+    Files.move(config.dataDirectory(), directory.resolve("lost"));
+    assertThatThrownBy(() -> RoleStoreMember.start(config, false)).hasMessageContaining("is empty");
+    assertThatThrownBy(() -> ListenAddresses.requireAllowed("address", "0.0.0.0:1", false)).hasMessageContaining("--insecure");
+  }
+
+  @Test
+  void adminCreatesPairOnceAndLinksIdempotently() {
+    startEnsemble(1);
+    var servers = List.of(new PairConfig.Server("a", "east", null, "127.0.0.1:1", "127.0.0.1:2"));
+    var config = new PairConfig("pair", "east", null, ensemble.getAccess(1), servers, Map.of());
+    try (var admin = RoleStoreAdmin.connect(config.roleStore(), Map.of(), ADMIN_TIMEOUT)) {
+      String pairId = admin.createPair(config, 4);
+      assertThat(Json.decode(read(openStore(Map.of(), 1), Documents.ROLES).data(), RoleRecord.class).pairId()).isEqualTo(pairId);
+      assertThatThrownBy(() -> admin.createPair(config, 4)).hasMessage("rootPath=/baton/test already holds a pair");
+      admin.createLink(new InboundLink("main", List.of("127.0.0.1:3")));
+      admin.createLink(new InboundLink("main", List.of("127.0.0.1:3")));
+      assertThatThrownBy(() -> admin.createLink(new InboundLink("main", List.of("127.0.0.1:4")))).hasMessageContaining("name=main");
+    }
+  }
+}
