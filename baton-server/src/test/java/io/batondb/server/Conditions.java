@@ -1,10 +1,10 @@
 package io.batondb.server;
 
-import java.util.function.BooleanSupplier;
-import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 
 /** Waits for conditions in tests. */
 public final class Conditions {
@@ -16,7 +16,9 @@ public final class Conditions {
   public static void waitUntil(String description, BooleanSupplier condition) {
     long startNanos = System.nanoTime();
     while (!condition.getAsBoolean()) {
-      assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).as("waiting until " + description).isLessThan(TIMEOUT);
+      assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
+          .as("waiting until " + description)
+          .isLessThan(TIMEOUT);
       LockSupport.parkNanos(POLL_INTERVAL.toNanos());
     }
   }

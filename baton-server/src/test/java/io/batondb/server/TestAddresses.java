@@ -5,11 +5,15 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.util.concurrent.atomic.AtomicInteger;
 
-/** Hands out unused loopback addresses below the ephemeral range, where no outgoing socket takes them. */
+/**
+ * Hands out unused loopback addresses below the ephemeral range, where no outgoing socket takes
+ * them.
+ */
 public final class TestAddresses {
   private static final int FIRST_PORT = 13_300;
   private static final int PORT_COUNT = 700;
-  private static final AtomicInteger NEXT_INDEX = new AtomicInteger((int) (ProcessHandle.current().pid() * 211 % PORT_COUNT));
+  private static final AtomicInteger NEXT_INDEX =
+      new AtomicInteger((int) (ProcessHandle.current().pid() * 211 % PORT_COUNT));
 
   private TestAddresses() {}
 
@@ -20,7 +24,8 @@ public final class TestAddresses {
         return "127.0.0.1:" + port;
       }
     }
-    throw new IllegalStateException("all %d ports from port=%d are in use".formatted(PORT_COUNT, FIRST_PORT));
+    throw new IllegalStateException(
+        "all %d ports from port=%d are in use".formatted(PORT_COUNT, FIRST_PORT));
   }
 
   private static boolean isUnused(int port) {

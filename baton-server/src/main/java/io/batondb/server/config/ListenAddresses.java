@@ -1,8 +1,7 @@
 package io.batondb.server.config;
 
-import io.batondb.protocol.net.Address;
 import io.batondb.protocol.BatonException;
-
+import io.batondb.protocol.net.Address;
 import java.net.InetAddress;
 
 /** Guards the addresses that a process binds. */

@@ -1,17 +1,16 @@
 package io.batondb.server.rolestore;
 
-import java.util.stream.IntStream;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
 import io.batondb.core.port.RoleStore;
-import java.nio.charset.StandardCharsets;
-
 import java.net.URLDecoder;
 import java.net.URLEncoder;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.apache.zookeeper.CreateMode;
 import org.apache.zookeeper.Op;
 import org.apache.zookeeper.ZooDefs;
 import org.apache.zookeeper.data.Stat;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Maps documents to ZooKeeper nodes. Every document is a direct child of {@code rootPath}, with a
@@ -28,7 +27,8 @@ record DocumentNodes(String rootPath) {
 
   /** Returns the path of the document in {@code node}, a node's name or absolute path. */
   static String getDocumentPath(String node) {
-    return URLDecoder.decode(node.substring(node.lastIndexOf('/') + 1).replace(":", "%2F"), StandardCharsets.UTF_8);
+    return URLDecoder.decode(
+        node.substring(node.lastIndexOf('/') + 1).replace(":", "%2F"), StandardCharsets.UTF_8);
   }
 
   /** Returns {@code rootPath} and its ancestors, from the top down. */
@@ -39,16 +39,24 @@ record DocumentNodes(String rootPath) {
         .toList();
   }
 
-  static RoleStore.Document createDocument(String path, @Nullable Stat stat, byte @Nullable [] data) {
-    return new RoleStore.Document(path, stat == null ? 0 : stat.getVersion() + 1L, data == null ? new byte[0] : data);
+  static RoleStore.Document createDocument(
+      String path, @Nullable Stat stat, byte @Nullable [] data) {
+    return new RoleStore.Document(
+        path, stat == null ? 0 : stat.getVersion() + 1L, data == null ? new byte[0] : data);
   }
 
   Op convertOperation(RoleStore.Operation operation) {
     return switch (operation) {
-      case RoleStore.Check check -> Op.check(getNodePath(check.path()), convertVersion(check.expectedVersion()));
+      case RoleStore.Check check ->
+          Op.check(getNodePath(check.path()), convertVersion(check.expectedVersion()));
       case RoleStore.Put put when put.expectedVersion() == 0 ->
-          Op.create(getNodePath(put.path()), put.data(), ZooDefs.Ids.OPEN_ACL_UNSAFE, CreateMode.PERSISTENT);
-      case RoleStore.Put put -> Op.setData(getNodePath(put.path()), put.data(), convertVersion(put.expectedVersion()));
+          Op.create(
+              getNodePath(put.path()),
+              put.data(),
+              ZooDefs.Ids.OPEN_ACL_UNSAFE,
+              CreateMode.PERSISTENT);
+      case RoleStore.Put put ->
+          Op.setData(getNodePath(put.path()), put.data(), convertVersion(put.expectedVersion()));
     };
   }
 

@@ -1,13 +1,10 @@
 package io.batondb.server.rolestore;
 
 import io.batondb.protocol.net.Address;
-import java.util.HashMap;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import java.util.Map;
 import io.batondb.server.config.RoleStoreConfig;
-
 import java.net.InetSocketAddress;
+import java.util.HashMap;
+import java.util.Map;
 import javax.security.sasl.SaslException;
 import org.apache.zookeeper.server.quorum.MultipleAddresses;
 import org.apache.zookeeper.server.quorum.QuorumCnxManager;
@@ -15,6 +12,8 @@ import org.apache.zookeeper.server.quorum.QuorumPeer;
 import org.apache.zookeeper.server.quorum.auth.NullQuorumAuthLearner;
 import org.apache.zookeeper.server.quorum.auth.NullQuorumAuthServer;
 import org.apache.zookeeper.server.quorum.flexible.QuorumMaj;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** A ZooKeeper member that dials its peers through the address map and logs its state changes. */
 final class MappedQuorumPeer extends QuorumPeer {
@@ -30,7 +29,8 @@ final class MappedQuorumPeer extends QuorumPeer {
       long id = member.id();
       Map<String, String> addressMap = id == config.id() ? Map.of() : config.addressMap();
       Address electionAddress = Address.translate(member.electionAddress(), addressMap);
-      InetSocketAddress quorumAddress = Address.translate(member.quorumAddress(), addressMap).resolve();
+      InetSocketAddress quorumAddress =
+          Address.translate(member.quorumAddress(), addressMap).resolve();
       servers.put(id, new QuorumServer(id, quorumAddress, electionAddress.resolve()));
       electionAddresses.put(id, electionAddress);
     }
@@ -41,13 +41,21 @@ final class MappedQuorumPeer extends QuorumPeer {
   @Override
   public QuorumCnxManager createCnxnManager() {
     return new QuorumCnxManager(
-        this, getMyId(), getView(), new NullQuorumAuthServer(), new NullQuorumAuthLearner(),
-        getTickTime() * getSyncLimit(), false, quorumCnxnThreadsSize, false) {
+        this,
+        getMyId(),
+        getView(),
+        new NullQuorumAuthServer(),
+        new NullQuorumAuthLearner(),
+        getTickTime() * getSyncLimit(),
+        false,
+        quorumCnxnThreadsSize,
+        false) {
       // ZooKeeper calls a peer back at the address that the peer announces, which is not mapped.
       @Override
       public void initiateConnection(MultipleAddresses announced, Long id) {
         Address address = electionAddresses.get(id);
-        super.initiateConnection(address == null ? announced : new MultipleAddresses(address.resolve()), id);
+        super.initiateConnection(
+            address == null ? announced : new MultipleAddresses(address.resolve()), id);
       }
     };
   }

@@ -1,16 +1,15 @@
 package io.batondb.server.rolestore;
 
-import io.batondb.protocol.net.Address;
-import java.util.Collection;
-import java.util.function.Consumer;
-import java.util.concurrent.Executor;
-import java.util.List;
 import io.batondb.core.port.RoleStore;
-import java.util.Set;
-
+import io.batondb.protocol.net.Address;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
+import java.util.Collection;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import org.apache.zookeeper.AddWatchMode;
 import org.apache.zookeeper.CreateMode;
 import org.apache.zookeeper.KeeperException.Code;
@@ -50,7 +49,8 @@ final class MemberSession {
   private boolean connected;
   private boolean closed;
 
-  MemberSession(String member, Address address, DocumentNodes nodes, Executor owner, Listener listener) {
+  MemberSession(
+      String member, Address address, DocumentNodes nodes, Executor owner, Listener listener) {
     this.member = member;
     this.nodes = nodes;
     this.owner = owner;
@@ -60,7 +60,14 @@ final class MemberSession {
     config.setProperty(ZKClientConfig.JUTE_MAXBUFFER, String.valueOf(MAX_RESPONSE_BYTES));
     Watcher watcher = event -> owner.execute(() -> handleEvent(event));
     try {
-      client = new ZooKeeper(address.toString(), SESSION_TIMEOUT_MILLIS, watcher, false, new SingleHost(address), config);
+      client =
+          new ZooKeeper(
+              address.toString(),
+              SESSION_TIMEOUT_MILLIS,
+              watcher,
+              false,
+              new SingleHost(address),
+              config);
     } catch (IOException e) {
       throw new UncheckedIOException("cannot create a client for member=" + member, e);
     }
@@ -90,7 +97,10 @@ final class MemberSession {
     }
   }
 
-  /** Runs {@code onSuccess} if {@code resultCode} is OK or tolerated, and fails the session otherwise. */
+  /**
+   * Runs {@code onSuccess} if {@code resultCode} is OK or tolerated, and fails the session
+   * otherwise.
+   */
   private void handleResult(int resultCode, Set<Code> toleratedCodes, Runnable onSuccess) {
     owner.execute(() -> {
       Code code = Code.get(resultCode);
@@ -106,50 +116,86 @@ final class MemberSession {
   }
 
   /**
-   * Creates the root node if it is missing, and subscribes to all documents. Even a refused creation
-   * goes through the quorum, so later reads see all that an earlier session has committed.
+   * Creates the root node if it is missing, and subscribes to all documents. Even a refused
+   * creation goes through the quorum, so later reads see all that an earlier session has committed.
    */
   void subscribe() {
     for (String path : nodes.listRootAndAncestors()) {
-      client.create(path, new byte[0], ZooDefs.Ids.OPEN_ACL_UNSAFE, CreateMode.PERSISTENT,
-          (code, node, context, name) -> handleResult(code, Set.of(Code.NODEEXISTS, Code.NOAUTH), () -> {}), null);
+      client.create(
+          path,
+          new byte[0],
+          ZooDefs.Ids.OPEN_ACL_UNSAFE,
+          CreateMode.PERSISTENT,
+          (code, node, context, name) ->
+              handleResult(code, Set.of(Code.NODEEXISTS, Code.NOAUTH), () -> {}),
+          null);
     }
-    client.addWatch(nodes.rootPath(), AddWatchMode.PERSISTENT_RECURSIVE, (code, node, context) -> handleResult(code, Set.of(), () -> {}), null);
+    client.addWatch(
+        nodes.rootPath(),
+        AddWatchMode.PERSISTENT_RECURSIVE,
+        (code, node, context) -> handleResult(code, Set.of(), () -> {}),
+        null);
   }
 
   void listDocuments(Consumer<List<String>> onPaths) {
-    client.getChildren(nodes.rootPath(), false,
-        (code, node, context, children) -> handleResult(code, Set.of(),
-            () -> onPaths.accept(children.stream().map(DocumentNodes::getDocumentPath).sorted().toList())),
+    client.getChildren(
+        nodes.rootPath(),
+        false,
+        (code, node, context, children) ->
+            handleResult(
+                code,
+                Set.of(),
+                () ->
+                    onPaths.accept(
+                        children.stream().map(DocumentNodes::getDocumentPath).sorted().toList())),
         null);
   }
 
   void readDocument(String path, Consumer<RoleStore.Document> onRead) {
-    client.getData(nodes.getNodePath(path), false,
-        (code, node, context, data, stat) -> handleResult(code, Set.of(Code.NONODE),
-            () -> onRead.accept(DocumentNodes.createDocument(path, stat, data))),
+    client.getData(
+        nodes.getNodePath(path),
+        false,
+        (code, node, context, data, stat) ->
+            handleResult(
+                code,
+                Set.of(Code.NONODE),
+                () -> onRead.accept(DocumentNodes.createDocument(path, stat, data))),
         null);
   }
 
-  /** Sends one request. The leader logs it to a quorum even if it only checks, or if it conflicts. */
+  /**
+   * Sends one request. The leader logs it to a quorum even if it only checks, or if it conflicts.
+   */
   void commit(List<RoleStore.Operation> operations, Consumer<RoleStore.Outcome> onOutcome) {
     List<Op> transaction = operations.stream().map(nodes::convertOperation).toList();
-    client.multi(transaction,
-        (code, node, context, results) -> handleResult(code, Set.of(Code.BADVERSION, Code.NONODE, Code.NODEEXISTS),
-            () -> onOutcome.accept(code == Code.OK.intValue() ? RoleStore.Outcome.COMMITTED : RoleStore.Outcome.CONFLICT)),
+    client.multi(
+        transaction,
+        (code, node, context, results) ->
+            handleResult(
+                code,
+                Set.of(Code.BADVERSION, Code.NONODE, Code.NODEEXISTS),
+                () ->
+                    onOutcome.accept(
+                        code == Code.OK.intValue()
+                            ? RoleStore.Outcome.COMMITTED
+                            : RoleStore.Outcome.CONFLICT)),
         null);
   }
 
-  /** Suppresses all further callbacks, and ends the session on another thread, because that blocks. */
+  /**
+   * Suppresses all further callbacks, and ends the session on another thread, because that blocks.
+   */
   void close() {
     closed = true;
-    Thread.ofVirtual().name("role-store-close").start(() -> {
-      try {
-        client.close();
-      } catch (InterruptedException e) {
-        Thread.currentThread().interrupt();
-      }
-    });
+    Thread.ofVirtual()
+        .name("role-store-close")
+        .start(() -> {
+          try {
+            client.close();
+          } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+          }
+        });
   }
 
   /** Resolves the address for every attempt, and omits the default provider's delay of a second. */
@@ -168,7 +214,8 @@ final class MemberSession {
     public void onConnected() {}
 
     @Override
-    public boolean updateServerList(Collection<InetSocketAddress> addresses, InetSocketAddress current) {
+    public boolean updateServerList(
+        Collection<InetSocketAddress> addresses, InetSocketAddress current) {
       return false;
     }
   }

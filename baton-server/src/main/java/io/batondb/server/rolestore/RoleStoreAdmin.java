@@ -1,21 +1,21 @@
 package io.batondb.server.rolestore;
 
-import java.util.Arrays;
-import io.batondb.protocol.BatonException;
-import java.util.concurrent.CompletableFuture;
 import io.batondb.core.metadata.Documents;
-import java.time.Duration;
-import io.batondb.protocol.ErrorCode;
 import io.batondb.core.metadata.InboundLink;
+import io.batondb.core.port.RoleStore;
+import io.batondb.protocol.BatonException;
+import io.batondb.protocol.ErrorCode;
+import io.batondb.protocol.net.NettyRuntime;
+import io.batondb.protocol.wire.MessageCodec;
+import io.batondb.server.config.PairConfig;
+import io.batondb.server.config.RoleStoreAccess;
+import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import io.batondb.protocol.wire.MessageCodec;
-import io.batondb.protocol.net.NettyRuntime;
-import io.batondb.server.config.PairConfig;
-import io.batondb.core.port.RoleStore;
-import io.batondb.server.config.RoleStoreAccess;
-import java.util.concurrent.TimeUnit;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 
 /** Creates pairs and links. Each call blocks, and retries until the ensemble has a quorum. */
 public final class RoleStoreAdmin implements AutoCloseable {
@@ -34,7 +34,8 @@ public final class RoleStoreAdmin implements AutoCloseable {
   }
 
   /** Starts to connect. {@code timeout} limits each later call. */
-  public static RoleStoreAdmin connect(RoleStoreAccess access, Map<String, String> addressMap, Duration timeout) {
+  public static RoleStoreAdmin connect(
+      RoleStoreAccess access, Map<String, String> addressMap, Duration timeout) {
     return new RoleStoreAdmin(access, addressMap, timeout);
   }
 
@@ -42,11 +43,15 @@ public final class RoleStoreAdmin implements AutoCloseable {
    * Creates the pair, or the single cluster, that {@code config} describes.
    *
    * @return the new pairId
-   * @throws BatonException CONFLICT if the root path already holds a pair; OUTCOME_UNKNOWN after the timeout
+   * @throws BatonException CONFLICT if the root path already holds a pair; OUTCOME_UNKNOWN after
+   *     the timeout
    */
   public String createPair(PairConfig config, int partitionCount) {
     String pairId = UUID.randomUUID().toString();
-    createDocuments("a pair", Documents.createPair(pairId, config.name(), config.active(), config.createServerInfos(), partitionCount));
+    createDocuments(
+        "a pair",
+        Documents.createPair(
+            pairId, config.name(), config.active(), config.createServerInfos(), partitionCount));
     return pairId;
   }
 
@@ -62,36 +67,51 @@ public final class RoleStoreAdmin implements AutoCloseable {
   private void createDocuments(String description, List<RoleStore.Operation> operations) {
     var created = new CompletableFuture<Boolean>();
     runtime.getScheduler().execute(() -> attemptCreation(operations, created));
-    Boolean result = created.completeOnTimeout(null, timeout.toNanos(), TimeUnit.NANOSECONDS).join();
+    Boolean result =
+        created.completeOnTimeout(null, timeout.toNanos(), TimeUnit.NANOSECONDS).join();
     if (result == null) {
-      throw new BatonException(ErrorCode.OUTCOME_UNKNOWN,
-          "no quorum of the role store answered at members=%s within timeout=%s".formatted(access.members(), timeout));
+      throw new BatonException(
+          ErrorCode.OUTCOME_UNKNOWN,
+          "no quorum of the role store answered at members=%s within timeout=%s"
+              .formatted(access.members(), timeout));
     }
     if (!result) {
-      throw new BatonException(ErrorCode.CONFLICT, "rootPath=%s already holds %s".formatted(access.rootPath(), description));
+      throw new BatonException(
+          ErrorCode.CONFLICT,
+          "rootPath=%s already holds %s".formatted(access.rootPath(), description));
     }
   }
 
-  private void attemptCreation(List<RoleStore.Operation> operations, CompletableFuture<Boolean> created) {
+  private void attemptCreation(
+      List<RoleStore.Operation> operations, CompletableFuture<Boolean> created) {
     if (created.isDone()) {
       return;
     }
-    Runnable retry = () -> runtime.getScheduler().schedule(RETRY_DELAY, () -> attemptCreation(operations, created));
+    Runnable retry =
+        () ->
+            runtime
+                .getScheduler()
+                .schedule(RETRY_DELAY, () -> attemptCreation(operations, created));
     var first = (RoleStore.Put) operations.getFirst();
-    store.commit(operations, outcome -> {
-      switch (outcome) {
-        case COMMITTED -> created.complete(true);
-        case UNKNOWN -> retry.run();
-        // The conflict may be with an earlier attempt whose reply was lost.
-        case CONFLICT -> store.read(first.path(), document -> {
-          if (document == null) {
-            retry.run();
-          } else {
-            created.complete(Arrays.equals(document.data(), first.data()));
+    store.commit(
+        operations,
+        outcome -> {
+          switch (outcome) {
+            case COMMITTED -> created.complete(true);
+            case UNKNOWN -> retry.run();
+            // The conflict may be with an earlier attempt whose reply was lost.
+            case CONFLICT ->
+                store.read(
+                    first.path(),
+                    document -> {
+                      if (document == null) {
+                        retry.run();
+                      } else {
+                        created.complete(Arrays.equals(document.data(), first.data()));
+                      }
+                    });
           }
         });
-      }
-    });
   }
 
   @Override

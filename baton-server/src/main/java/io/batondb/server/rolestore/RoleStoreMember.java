@@ -1,27 +1,26 @@
 package io.batondb.server.rolestore;
 
-import io.batondb.protocol.net.Address;
 import io.batondb.protocol.BatonException;
-import java.time.Duration;
 import io.batondb.protocol.ErrorCode;
-import java.nio.file.Files;
+import io.batondb.protocol.net.Address;
 import io.batondb.server.config.ListenAddresses;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import java.util.Map;
-import java.nio.file.Path;
 import io.batondb.server.config.RoleStoreConfig;
-import java.util.stream.Stream;
-
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.BindException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Map;
+import java.util.stream.Stream;
 import org.apache.zookeeper.server.DatadirCleanupManager;
 import org.apache.zookeeper.server.ServerCnxnFactory;
 import org.apache.zookeeper.server.ZKDatabase;
 import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
 import org.apache.zookeeper.server.quorum.QuorumPeer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * One member of an embedded ZooKeeper ensemble, which may have a single member.
@@ -75,11 +74,13 @@ public final class RoleStoreMember implements AutoCloseable {
     Path directory = config.dataDirectory();
     try {
       if (hasDatabase(directory)) {
-        throw new BatonException(ErrorCode.CONFLICT, "dataDirectory=%s already holds a role store".formatted(directory));
+        throw new BatonException(
+            ErrorCode.CONFLICT, "dataDirectory=%s already holds a role store".formatted(directory));
       }
       Files.write(Files.createDirectories(directory).resolve(INITIALIZE_FILE), new byte[0]);
     } catch (IOException e) {
-      throw new UncheckedIOException("cannot initialize dataDirectory=%s: %s".formatted(directory, e), e);
+      throw new UncheckedIOException(
+          "cannot initialize dataDirectory=%s: %s".formatted(directory, e), e);
     }
   }
 
@@ -100,12 +101,16 @@ public final class RoleStoreMember implements AutoCloseable {
       prepareFirstElection(config);
       QuorumPeer peer = createPeer(config);
       peer.start();
-      var purger = new DatadirCleanupManager(directory, directory, RETAINED_SNAPSHOT_COUNT, PURGE_INTERVAL_HOURS);
+      var purger =
+          new DatadirCleanupManager(
+              directory, directory, RETAINED_SNAPSHOT_COUNT, PURGE_INTERVAL_HOURS);
       purger.start();
       LOGGER.info("member id={} listens on clientAddress={}", config.id(), self.clientAddress());
       return new RoleStoreMember(peer, purger);
     } catch (BindException e) {
-      throw new UncheckedIOException("cannot listen on clientAddress=%s: %s".formatted(self.clientAddress(), e.getMessage()), e);
+      throw new UncheckedIOException(
+          "cannot listen on clientAddress=%s: %s".formatted(self.clientAddress(), e.getMessage()),
+          e);
     } catch (IOException e) {
       throw new UncheckedIOException("cannot open dataDirectory=%s: %s".formatted(directory, e), e);
     } catch (InterruptedException e) {
@@ -114,7 +119,8 @@ public final class RoleStoreMember implements AutoCloseable {
     }
   }
 
-  private static void prepareFirstElection(RoleStoreConfig config) throws IOException, InterruptedException {
+  private static void prepareFirstElection(RoleStoreConfig config)
+      throws IOException, InterruptedException {
     Path directory = config.dataDirectory();
     if (Files.exists(directory.resolve(INITIALIZE_FILE))) {
       // Members that start together then leave the first election to the highest id.
@@ -124,9 +130,12 @@ public final class RoleStoreMember implements AutoCloseable {
     } else if (!hasDatabase(directory)) {
       if (config.members().size() == 1) {
         throw BatonException.invalid(
-            "dataDirectory=%s is empty and there is no other member to copy from; initialize it to create a new role store", directory);
+            "dataDirectory=%s is empty and there is no other member to copy from; initialize it to create a new role store",
+            directory);
       }
-      LOGGER.warn("dataDirectory={} is empty and not initialized; this member votes once it has copied the leader's data", directory);
+      LOGGER.warn(
+          "dataDirectory={} is empty and not initialized; this member votes once it has copied the leader's data",
+          directory);
     }
   }
 
@@ -152,14 +161,17 @@ public final class RoleStoreMember implements AutoCloseable {
     peer.setInitLimit(INIT_LIMIT_TICKS);
     peer.setMultiAddressEnabled(false);
     peer.setCnxnFactory(
-        ServerCnxnFactory.createFactory(Address.parse("clientAddress", config.getSelf().clientAddress()).resolve(), UNLIMITED_CONNECTIONS));
+        ServerCnxnFactory.createFactory(
+            Address.parse("clientAddress", config.getSelf().clientAddress()).resolve(),
+            UNLIMITED_CONNECTIONS));
     peer.initialize();
     return peer;
   }
 
   /** Returns whether this member leads a quorum. */
   public boolean isLeader() {
-    return peer.getPeerState() == QuorumPeer.ServerState.LEADING && peer.getZabState() == QuorumPeer.ZabState.BROADCAST;
+    return peer.getPeerState() == QuorumPeer.ServerState.LEADING
+        && peer.getZabState() == QuorumPeer.ZabState.BROADCAST;
   }
 
   @Override

@@ -1,30 +1,29 @@
 package io.batondb.server.rolestore;
 
+import io.batondb.core.port.RoleStore;
 import io.batondb.protocol.net.Address;
+import io.batondb.protocol.runtime.Scheduler;
+import io.batondb.server.config.RoleStoreAccess;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import java.time.Duration;
-import java.util.HashMap;
-import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import io.batondb.core.port.RoleStore;
-import io.batondb.server.config.RoleStoreAccess;
-import io.batondb.protocol.runtime.Scheduler;
-import java.util.stream.Stream;
-
-import java.util.LinkedHashSet;
 
 /**
  * The {@link RoleStore} on a ZooKeeper ensemble. It is confined to the owner thread.
  *
  * <p>One session serves all requests. Without one, the members are dialed in order of preference,
- * staggered, and the first to answer is used. While that is not a preferred member, those keep being
- * dialed. A request is sent at most once. After every change of session, the watched documents are
- * delivered again, in the order in which the watches were added.
+ * staggered, and the first to answer is used. While that is not a preferred member, those keep
+ * being dialed. A request is sent at most once. After every change of session, the watched
+ * documents are delivered again, in the order in which the watches were added.
  */
 public final class ZooKeeperRoleStore implements RoleStore, AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(ZooKeeperRoleStore.class);
@@ -56,10 +55,12 @@ public final class ZooKeeperRoleStore implements RoleStore, AutoCloseable {
     }
 
     void send(MemberSession session) {
-      sender.accept(session, result -> {
-        requests.remove(this);
-        callback.accept(result);
-      });
+      sender.accept(
+          session,
+          result -> {
+            requests.remove(this);
+            callback.accept(result);
+          });
     }
 
     void fail() {
@@ -90,18 +91,22 @@ public final class ZooKeeperRoleStore implements RoleStore, AutoCloseable {
    *
    * @param access its near members are preferred, or else its first member
    */
-  public static ZooKeeperRoleStore open(RoleStoreAccess access, Map<String, String> addressMap, Scheduler scheduler) {
+  public static ZooKeeperRoleStore open(
+      RoleStoreAccess access, Map<String, String> addressMap, Scheduler scheduler) {
     var store = new ZooKeeperRoleStore(access, addressMap, scheduler);
     scheduler.execute(store::tick);
     return store;
   }
 
-  private ZooKeeperRoleStore(RoleStoreAccess access, Map<String, String> addressMap, Scheduler scheduler) {
+  private ZooKeeperRoleStore(
+      RoleStoreAccess access, Map<String, String> addressMap, Scheduler scheduler) {
     this.scheduler = scheduler;
     this.addressMap = addressMap;
     nodes = new DocumentNodes(access.rootPath());
-    preferredMembers = access.nearMembers().isEmpty() ? access.members().subList(0, 1) : access.nearMembers();
-    members = Stream.concat(preferredMembers.stream(), access.members().stream()).distinct().toList();
+    preferredMembers =
+        access.nearMembers().isEmpty() ? access.members().subList(0, 1) : access.nearMembers();
+    members =
+        Stream.concat(preferredMembers.stream(), access.members().stream()).distinct().toList();
   }
 
   @Override
@@ -116,7 +121,9 @@ public final class ZooKeeperRoleStore implements RoleStore, AutoCloseable {
 
   @Override
   public void read(String path, Consumer<@Nullable Document> onRead) {
-    submitRequest(new Request<@Nullable Document>((session, onResult) -> session.readDocument(path, onResult::accept), onRead, null));
+    submitRequest(
+        new Request<@Nullable Document>(
+            (session, onResult) -> session.readDocument(path, onResult::accept), onRead, null));
   }
 
   @Override
@@ -125,7 +132,9 @@ public final class ZooKeeperRoleStore implements RoleStore, AutoCloseable {
       throw new IllegalArgumentException("operations must not be empty");
     }
     List<Operation> copy = List.copyOf(operations);
-    submitRequest(new Request<>((session, onResult) -> session.commit(copy, onResult), onOutcome, Outcome.UNKNOWN));
+    submitRequest(
+        new Request<>(
+            (session, onResult) -> session.commit(copy, onResult), onOutcome, Outcome.UNKNOWN));
   }
 
   @Override
@@ -180,7 +189,10 @@ public final class ZooKeeperRoleStore implements RoleStore, AutoCloseable {
     if (active != null && preferredMembers.contains(active.getMember())) {
       return;
     }
-    long dialCount = active == null ? Math.min(members.size(), tickCount - outageStartTick + 1) : preferredMembers.size();
+    long dialCount =
+        active == null
+            ? Math.min(members.size(), tickCount - outageStartTick + 1)
+            : preferredMembers.size();
     for (String member : members.subList(0, (int) dialCount)) {
       MemberSession candidate = candidates.computeIfAbsent(member, this::openSession);
       // Replacing a working session waits until no outcome would be lost.
@@ -192,26 +204,33 @@ public final class ZooKeeperRoleStore implements RoleStore, AutoCloseable {
   }
 
   private MemberSession openSession(String member) {
-    return new MemberSession(member, Address.translate(member, addressMap), nodes, scheduler, new MemberSession.Listener() {
-      @Override
-      public void onConnected(MemberSession session) {
-        selectSession();
-      }
+    return new MemberSession(
+        member,
+        Address.translate(member, addressMap),
+        nodes,
+        scheduler,
+        new MemberSession.Listener() {
+          @Override
+          public void onConnected(MemberSession session) {
+            selectSession();
+          }
 
-      @Override
-      public void onLost(MemberSession session, String cause) {
-        abandonSession(session, cause);
-      }
+          @Override
+          public void onLost(MemberSession session, String cause) {
+            abandonSession(session, cause);
+          }
 
-      @Override
-      public void onDocumentChanged(String path) {
-        MemberSession session = active;
-        // A change that precedes the listing is covered by the reads that follow the listing.
-        if (session != null && listed) {
-          watches.stream().filter(watch -> watch.covers(path)).forEach(watch -> session.readDocument(path, watch.listener()));
-        }
-      }
-    });
+          @Override
+          public void onDocumentChanged(String path) {
+            MemberSession session = active;
+            // A change that precedes the listing is covered by the reads that follow the listing.
+            if (session != null && listed) {
+              watches.stream()
+                  .filter(watch -> watch.covers(path))
+                  .forEach(watch -> session.readDocument(path, watch.listener()));
+            }
+          }
+        });
   }
 
   private void activateSession(MemberSession session) {

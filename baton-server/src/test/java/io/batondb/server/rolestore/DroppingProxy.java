@@ -1,15 +1,14 @@
 package io.batondb.server.rolestore;
 
 import io.batondb.protocol.net.Address;
-import java.util.function.BooleanSupplier;
-import java.util.List;
 import io.batondb.server.TestAddresses;
-
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.BooleanSupplier;
 
 /** A TCP proxy that can silently discard the bytes of either direction. */
 final class DroppingProxy implements AutoCloseable {

@@ -1,17 +1,17 @@
 package io.batondb.server.rolestore;
 
-import java.util.ArrayList;
-import java.util.Arrays;
 import io.batondb.server.Conditions;
-import java.util.HashMap;
-import java.util.stream.IntStream;
-import java.util.List;
-import java.util.Map;
-import java.nio.file.Path;
+import io.batondb.server.TestAddresses;
 import io.batondb.server.config.RoleStoreAccess;
 import io.batondb.server.config.RoleStoreConfig;
-import io.batondb.server.TestAddresses;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 
 /** An embedded ensemble whose members reach each other through proxies. Ids count from 1. */
 public final class TestEnsemble implements AutoCloseable {
@@ -24,7 +24,12 @@ public final class TestEnsemble implements AutoCloseable {
   public TestEnsemble(Path directory, int memberCount) {
     List<RoleStoreConfig.Member> members =
         IntStream.rangeClosed(1, memberCount)
-            .mapToObj(id -> new RoleStoreConfig.Member(id, TestAddresses.allocateAddress(), TestAddresses.allocateAddress(), TestAddresses.allocateAddress()))
+            .mapToObj(id ->
+                new RoleStoreConfig.Member(
+                    id,
+                    TestAddresses.allocateAddress(),
+                    TestAddresses.allocateAddress(),
+                    TestAddresses.allocateAddress()))
             .toList();
     for (RoleStoreConfig.Member self : members) {
       var addressMap = new HashMap<String, String>();
@@ -36,7 +41,10 @@ public final class TestEnsemble implements AutoCloseable {
           }
         }
       }
-      configs.put(self.id(), new RoleStoreConfig(self.id(), members, directory.resolve("member" + self.id()), addressMap));
+      configs.put(
+          self.id(),
+          new RoleStoreConfig(
+              self.id(), members, directory.resolve("member" + self.id()), addressMap));
       RoleStoreMember.initializeDirectory(getConfig(self.id()));
     }
     for (int id = memberCount; id > 0; id--) {
@@ -54,7 +62,8 @@ public final class TestEnsemble implements AutoCloseable {
 
   /** Returns the access through the members {@code ids}, in that order. */
   public RoleStoreAccess getAccess(int... ids) {
-    return new RoleStoreAccess(Arrays.stream(ids).mapToObj(this::getClientAddress).toList(), List.of(), "/baton/test");
+    return new RoleStoreAccess(
+        Arrays.stream(ids).mapToObj(this::getClientAddress).toList(), List.of(), "/baton/test");
   }
 
   void startMember(int id) {
@@ -67,16 +76,21 @@ public final class TestEnsemble implements AutoCloseable {
 
   int waitForLeader() {
     var leaderIds = new ArrayList<Integer>();
-    Conditions.waitUntil("a member leads", () -> {
-      running.forEach((id, member) -> leaderIds.addAll(member.isLeader() ? List.of(id) : List.of()));
-      return !leaderIds.isEmpty();
-    });
+    Conditions.waitUntil(
+        "a member leads",
+        () -> {
+          running.forEach(
+              (id, member) -> leaderIds.addAll(member.isLeader() ? List.of(id) : List.of()));
+          return !leaderIds.isEmpty();
+        });
     return leaderIds.getFirst();
   }
 
   /** Silently cuts all links between member {@code id} and the others. */
   void isolateMember(int id) {
-    links.stream().filter(link -> link.from() == id || link.to() == id).forEach(link -> link.proxy().setDropping(true, true));
+    links.stream()
+        .filter(link -> link.from() == id || link.to() == id)
+        .forEach(link -> link.proxy().setDropping(true, true));
   }
 
   void healLinks() {

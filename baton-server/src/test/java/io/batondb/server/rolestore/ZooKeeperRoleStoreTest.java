@@ -1,45 +1,45 @@
 package io.batondb.server.rolestore;
 
-import java.util.ArrayList;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
-import io.batondb.core.metadata.Documents;
-import java.time.Duration;
-import java.nio.file.Files;
-import io.batondb.core.metadata.InboundLink;
-import io.batondb.protocol.Json;
-import java.util.List;
-import io.batondb.server.config.ListenAddresses;
-import java.util.Map;
-import io.batondb.protocol.wire.MessageCodec;
-import io.batondb.protocol.net.NettyRuntime;
-import io.batondb.server.config.PairConfig;
-import java.nio.file.Path;
-import io.batondb.protocol.cluster.RoleRecord;
-import io.batondb.core.port.RoleStore;
-import io.batondb.server.config.RoleStoreConfig;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
+import static io.batondb.server.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import static io.batondb.server.Conditions.waitUntil;
-
+import io.batondb.core.metadata.Documents;
+import io.batondb.core.metadata.InboundLink;
+import io.batondb.core.port.RoleStore;
 import io.batondb.core.port.RoleStore.Check;
 import io.batondb.core.port.RoleStore.Document;
 import io.batondb.core.port.RoleStore.Operation;
 import io.batondb.core.port.RoleStore.Outcome;
 import io.batondb.core.port.RoleStore.Put;
+import io.batondb.protocol.Json;
+import io.batondb.protocol.cluster.RoleRecord;
+import io.batondb.protocol.net.NettyRuntime;
+import io.batondb.protocol.wire.MessageCodec;
+import io.batondb.server.config.ListenAddresses;
+import io.batondb.server.config.PairConfig;
+import io.batondb.server.config.RoleStoreConfig;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 
 @Timeout(180)
 class ZooKeeperRoleStoreTest {
   private static final Duration ADMIN_TIMEOUT = Duration.ofSeconds(60);
 
   @TempDir Path directory;
-  private final NettyRuntime runtime = NettyRuntime.create("test", MessageCodec.CLIENT, 0, Map.of());
+  private final NettyRuntime runtime =
+      NettyRuntime.create("test", MessageCodec.CLIENT, 0, Map.of());
   private final List<Throwable> fatalErrors = new CopyOnWriteArrayList<>();
   private final List<ZooKeeperRoleStore> stores = new ArrayList<>();
   private TestEnsemble ensemble;
@@ -58,7 +58,8 @@ class ZooKeeperRoleStoreTest {
   }
 
   private ZooKeeperRoleStore openStore(Map<String, String> addressMap, int... memberIds) {
-    var store = ZooKeeperRoleStore.open(ensemble.getAccess(memberIds), addressMap, runtime.getScheduler());
+    var store =
+        ZooKeeperRoleStore.open(ensemble.getAccess(memberIds), addressMap, runtime.getScheduler());
     stores.add(store);
     waitForMember(store, memberIds[0]);
     return store;
@@ -71,8 +72,12 @@ class ZooKeeperRoleStoreTest {
   }
 
   private void waitForMember(ZooKeeperRoleStore store, int id) {
-    waitUntil("the store uses member " + id,
-        () -> ensemble.getClientAddress(id).equals(callOnOwner(onResult -> onResult.accept(store.getConnectedMember()))));
+    waitUntil(
+        "the store uses member " + id,
+        () ->
+            ensemble
+                .getClientAddress(id)
+                .equals(callOnOwner(onResult -> onResult.accept(store.getConnectedMember()))));
   }
 
   private Outcome commit(RoleStore store, Operation... operations) {
@@ -85,11 +90,13 @@ class ZooKeeperRoleStoreTest {
 
   private List<String> watch(RoleStore store, String... paths) {
     var versions = new CopyOnWriteArrayList<String>();
-    runtime.getScheduler().execute(() -> {
-      for (String path : paths) {
-        store.watch(path, document -> versions.add(document.path() + "@" + document.version()));
-      }
-    });
+    runtime
+        .getScheduler()
+        .execute(() -> {
+          for (String path : paths) {
+            store.watch(path, document -> versions.add(document.path() + "@" + document.version()));
+          }
+        });
     return versions;
   }
 
@@ -102,13 +109,24 @@ class ZooKeeperRoleStoreTest {
     startEnsemble(1);
     var store = openStore(Map.of(), 1);
     assertThat(read(store, "roles").version()).isZero();
-    assertThat(commit(store, put("loads/1-a:b c", 0), put("roles", 0))).isEqualTo(Outcome.COMMITTED);
+    assertThat(commit(store, put("loads/1-a:b c", 0), put("roles", 0)))
+        .isEqualTo(Outcome.COMMITTED);
     assertThat(read(store, "loads").version()).isZero();
     assertThat(commit(store, put("loads", 0), put("roles", 1))).isEqualTo(Outcome.COMMITTED);
-    for (Operation conflicting : List.of(put("roles", 0), put("roles", 1), put("absent", 1), new Check("roles", 1), new Check("roles", 0), new Check("absent", 1))) {
+    for (Operation conflicting :
+        List.of(
+            put("roles", 0),
+            put("roles", 1),
+            put("absent", 1),
+            new Check("roles", 1),
+            new Check("roles", 0),
+            new Check("absent", 1))) {
       assertThat(commit(store, put("loads", 1), conflicting)).isEqualTo(Outcome.CONFLICT);
     }
-    assertThat(commit(store, new Check("roles", 2), new Check("loads", 1), new Check("loads/1-a:b c", 1))).isEqualTo(Outcome.COMMITTED);
+    assertThat(
+            commit(
+                store, new Check("roles", 2), new Check("loads", 1), new Check("loads/1-a:b c", 1)))
+        .isEqualTo(Outcome.COMMITTED);
     assertThat(read(store, "roles").data()).containsExactly(2);
   }
 
@@ -179,7 +197,9 @@ class ZooKeeperRoleStoreTest {
     // Member 1 never saw the document, and would form a quorum without it if member 2 voted.
     ensemble.startMember(1);
     ensemble.startMember(2);
-    waitUntil("the store is disconnected", () -> this.<Boolean>callOnOwner(onResult -> onResult.accept(!store.isConnected())));
+    waitUntil(
+        "the store is disconnected",
+        () -> this.<Boolean>callOnOwner(onResult -> onResult.accept(!store.isConnected())));
     assertThat(read(store, "roles")).isNull();
     ensemble.startMember(3);
     waitForMember(store, 2);
@@ -192,10 +212,12 @@ class ZooKeeperRoleStoreTest {
     RoleStoreConfig config = ensemble.getConfig(1);
     ensemble.waitForLeader();
     ensemble.stopMember(1);
-    assertThatThrownBy(() -> RoleStoreMember.initializeDirectory(config)).hasMessageContaining("already holds a role store");
+    assertThatThrownBy(() -> RoleStoreMember.initializeDirectory(config))
+        .hasMessageContaining("already holds a role store");
     Files.move(config.dataDirectory(), directory.resolve("lost"));
     assertThatThrownBy(() -> RoleStoreMember.start(config, false)).hasMessageContaining("is empty");
-    assertThatThrownBy(() -> ListenAddresses.requireAllowed("address", "0.0.0.0:1", false)).hasMessageContaining("--insecure");
+    assertThatThrownBy(() -> ListenAddresses.requireAllowed("address", "0.0.0.0:1", false))
+        .hasMessageContaining("--insecure");
   }
 
   @Test
@@ -205,11 +227,16 @@ class ZooKeeperRoleStoreTest {
     var config = new PairConfig("pair", "east", null, ensemble.getAccess(1), servers, Map.of());
     try (var admin = RoleStoreAdmin.connect(config.roleStore(), Map.of(), ADMIN_TIMEOUT)) {
       String pairId = admin.createPair(config, 4);
-      assertThat(Json.decode(read(openStore(Map.of(), 1), Documents.ROLES).data(), RoleRecord.class).pairId()).isEqualTo(pairId);
-      assertThatThrownBy(() -> admin.createPair(config, 4)).hasMessage("rootPath=/baton/test already holds a pair");
+      assertThat(
+              Json.decode(read(openStore(Map.of(), 1), Documents.ROLES).data(), RoleRecord.class)
+                  .pairId())
+          .isEqualTo(pairId);
+      assertThatThrownBy(() -> admin.createPair(config, 4))
+          .hasMessage("rootPath=/baton/test already holds a pair");
       admin.createLink(new InboundLink("main", List.of("127.0.0.1:3")));
       admin.createLink(new InboundLink("main", List.of("127.0.0.1:3")));
-      assertThatThrownBy(() -> admin.createLink(new InboundLink("main", List.of("127.0.0.1:4")))).hasMessageContaining("name=main");
+      assertThatThrownBy(() -> admin.createLink(new InboundLink("main", List.of("127.0.0.1:4"))))
+          .hasMessageContaining("name=main");
     }
   }
 }

@@ -1,0 +1,158 @@
+package io.batondb.server;
+
+import io.batondb.protocol.BatonException;
+import io.batondb.protocol.Json;
+import io.batondb.protocol.cluster.ServerInfo;
+import io.batondb.protocol.cluster.Topology;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A server's data directory. Its identity file ties it to one server of one pair, from the first
+ * time that the server reads the role store.
+ */
+final class DataDirectory {
+  private static final String IDENTITY_FILE = "identity.json";
+  private static final String TEMPORARY_FILE = IDENTITY_FILE + ".tmp";
+  private static final Set<String> IGNORED_FILES = Set.of(TEMPORARY_FILE, "lost+found");
+  private static final int FORMAT_VERSION = 1;
+
+  /** {@code pairId} is null while the directory belongs to nobody. */
+  record Identity(int formatVersion, @Nullable String pairId, String serverName, long checksum) {
+    static Identity create(@Nullable String pairId, String serverName) {
+      var checksum = new CRC32C();
+      checksum.update(
+          (FORMAT_VERSION + "/" + pairId + "/" + serverName).getBytes(StandardCharsets.UTF_8));
+      return new Identity(FORMAT_VERSION, pairId, serverName, checksum.getValue());
+    }
+  }
+
+  private final Path path;
+  private final String serverName;
+  private @Nullable String pairId;
+
+  private DataDirectory(Path path, String serverName) {
+    this.path = path;
+    this.serverName = serverName;
+  }
+
+  /**
+   * Opens {@code path}, and creates it if it is missing or empty.
+   *
+   * @throws BatonException if it holds anything but the data of {@code serverName}
+   */
+  static DataDirectory open(Path path, String serverName) throws IOException {
+    var directory = new DataDirectory(Files.createDirectories(path).toAbsolutePath(), serverName);
+    if (Files.exists(path.resolve(IDENTITY_FILE))) {
+      directory.readIdentity();
+    } else {
+      directory.requireEmpty();
+      directory.writeIdentity();
+    }
+    return directory;
+  }
+
+  Path getLogDirectory() {
+    return path.resolve("log");
+  }
+
+  Path getRowDirectory() {
+    return path.resolve("rows");
+  }
+
+  /**
+   * Records the pair of {@code topology}, unless the directory already belongs to it.
+   *
+   * @throws BatonException if the directory belongs to another pair, or the pair has no such server
+   */
+  void claimForPair(Topology topology) {
+    if (pairId != null) {
+      if (!pairId.equals(topology.pairId())) {
+        throw BatonException.invalid(
+            "dataDirectory=%s belongs to pairId=%s, but the role store holds pairId=%s",
+            path, pairId, topology.pairId());
+      }
+      return;
+    }
+    List<String> names = topology.servers().stream().map(ServerInfo::name).toList();
+    if (!names.contains(serverName)) {
+      throw BatonException.invalid(
+          "name=%s is not one of the pair's servers %s", serverName, names);
+    }
+    pairId = topology.pairId();
+    try {
+      writeIdentity();
+    } catch (IOException e) {
+      throw new UncheckedIOException(
+          "cannot write file=%s: %s".formatted(path.resolve(IDENTITY_FILE), e), e);
+    }
+  }
+
+  private void requireEmpty() throws IOException {
+    try (Stream<Path> files = Files.list(path)) {
+      Optional<String> foreign =
+          files
+              .map(file -> file.getFileName().toString())
+              .filter(name -> !IGNORED_FILES.contains(name))
+              .findFirst();
+      if (foreign.isPresent()) {
+        throw BatonException.invalid(
+            "dataDirectory=%s holds file=%s but no %s; use an empty directory",
+            path, foreign.get(), IDENTITY_FILE);
+      }
+    }
+  }
+
+  private void readIdentity() throws IOException {
+    Path file = path.resolve(IDENTITY_FILE);
+    Identity identity;
+    try {
+      identity = Objects.requireNonNull(Json.decode(Files.readAllBytes(file), Identity.class));
+    } catch (RuntimeException e) {
+      throw BatonException.invalid("file=%s is damaged: %s", file, e.getMessage());
+    }
+    if (identity.formatVersion() != FORMAT_VERSION) {
+      throw BatonException.invalid(
+          "file=%s has formatVersion=%d; expected %d",
+          file, identity.formatVersion(), FORMAT_VERSION);
+    }
+    if (!identity.equals(Identity.create(identity.pairId(), identity.serverName()))) {
+      throw BatonException.invalid(
+          "file=%s is damaged: checksum=%d does not match its content", file, identity.checksum());
+    }
+    pairId = identity.pairId();
+    if (pairId != null && !identity.serverName().equals(serverName)) {
+      throw BatonException.invalid(
+          "dataDirectory=%s belongs to server=%s, not to name=%s",
+          path, identity.serverName(), serverName);
+    }
+  }
+
+  private void writeIdentity() throws IOException {
+    Path temporary =
+        Files.write(path.resolve(TEMPORARY_FILE), Json.encode(Identity.create(pairId, serverName)));
+    syncFile(temporary);
+    Files.move(temporary, path.resolve(IDENTITY_FILE), StandardCopyOption.ATOMIC_MOVE);
+    syncFile(path);
+    syncFile(Objects.requireNonNullElse(path.getParent(), path));
+  }
+
+  private static void syncFile(Path file) throws IOException {
+    try (var channel = FileChannel.open(file, StandardOpenOption.READ)) {
+      channel.force(true);
+    }
+  }
+}
