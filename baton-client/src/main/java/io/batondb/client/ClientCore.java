@@ -219,6 +219,10 @@ public final class ClientCore {
                 .thenApply(catalog -> found));
   }
 
+  public CompletableFuture<Table> getTable(String table) {
+    return fetchTable(table, router.computeDeadline(timeout));
+  }
+
   public CompletableFuture<List<Table>> listTables() {
     return callAdmin(new AdminRequest.GetCatalog(), Catalog.class, router.computeDeadline(timeout))
         .thenApply(Catalog::tables);

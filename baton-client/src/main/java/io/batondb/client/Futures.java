@@ -33,17 +33,4 @@ public final class Futures {
         ? new WriteResult(receipt, null)
         : new WriteResult(null, (BatonException) unwrapFailure(failure));
   }
-
-  /**
-   * Completes {@code target} with {@code value}, or with the unwrapped {@code failure} if there is
-   * one.
-   */
-  static <T extends @Nullable Object> void completeFuture(
-      CompletableFuture<T> target, T value, @Nullable Throwable failure) {
-    if (failure == null) {
-      target.complete(value);
-    } else {
-      target.completeExceptionally(unwrapFailure(failure));
-    }
-  }
 }

@@ -12,7 +12,11 @@ import org.jspecify.annotations.Nullable;
 public record TableHandle(Table table, long catalogVersion, int partitionCount, RowCodec codec) {
   /** Encodes a put of {@code row}, or throws a {@link BatonException}. */
   public Mutation encodePut(Map<String, ?> row) {
-    @Nullable Object[] values = codec.toArray(row);
+    return encodePut(codec.toArray(row));
+  }
+
+  /** Like {@link #encodePut(Map)}, for {@code values} by column index. */
+  public Mutation encodePut(@Nullable Object[] values) {
     return createMutation(codec.encodeKey(values), codec.encodeValue(values));
   }
 

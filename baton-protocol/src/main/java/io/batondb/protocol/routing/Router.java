@@ -2,11 +2,13 @@ package io.batondb.protocol.routing;
 
 import io.batondb.protocol.BatonException;
 import io.batondb.protocol.ErrorCode;
+import io.batondb.protocol.OutcomeUnknownException;
 import io.batondb.protocol.cluster.PairView;
 import io.batondb.protocol.cluster.Role;
 import io.batondb.protocol.cluster.RoleRecord;
 import io.batondb.protocol.cluster.ServerInfo;
 import io.batondb.protocol.cluster.Topology;
+import io.batondb.protocol.message.AdminRequest;
 import io.batondb.protocol.message.Failure;
 import io.batondb.protocol.message.LeaderUpdate;
 import io.batondb.protocol.message.Message;
@@ -14,6 +16,7 @@ import io.batondb.protocol.message.PartitionRequest;
 import io.batondb.protocol.message.Subscribe;
 import io.batondb.protocol.runtime.Scheduler;
 import io.batondb.protocol.runtime.Transport;
+import io.batondb.protocol.schema.Catalog;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
@@ -325,8 +328,7 @@ public final class Router {
   }
 
   static BatonException createOutcomeUnknown(BatonException cause) {
-    return new BatonException(
-        ErrorCode.OUTCOME_UNKNOWN, "the request may have been applied: " + cause.getMessage());
+    return new OutcomeUnknownException("the request may have been applied: " + cause.getMessage());
   }
 
   private static BatonException createNotActive(String cluster, RoleRecord roles) {

@@ -1,0 +1,366 @@
+package io.batondb.client;
+
+import io.batondb.protocol.net.NettyRuntime;
+
+import io.batondb.client.OperationDispatcher.Operation;
+import io.batondb.protocol.BatonException;
+import io.batondb.protocol.OutcomeUnknownException;
+import io.batondb.protocol.Receipt;
+import io.batondb.protocol.cluster.PairStatus;
+import io.batondb.protocol.cluster.RoleRecord;
+import io.batondb.protocol.net.Address;
+import io.batondb.protocol.routing.Router;
+import io.batondb.protocol.runtime.Scheduler;
+import io.batondb.protocol.schema.Column;
+import io.batondb.protocol.schema.ColumnType;
+import io.batondb.protocol.schema.Table;
+import io.batondb.protocol.schema.TableSchema;
+import io.batondb.protocol.wire.MessageCodec;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A client of one pair. It is thread-safe, and a process needs only one.
+ *
+ * <p>It routes each request to its partition's leader, and retries until the deadline, across
+ * elections and switchovers. A retried write takes effect once. Successful writes that one thread
+ * makes to one key take effect in the order of the calls.
+ *
+ * <p>A row is a map from column name to a value of {@link ColumnType#getValueClass}; an absent
+ * column is null. Arguments are copied before a method returns.
+ *
+ * <p>A failure is a {@link BatonException}. An {@link OutcomeUnknownException} means that the write
+ * may have been applied. Any other means that it was not, and never will be.
+ *
+ * <p>Futures complete and listeners run on the client's event loop, where code must not block.
+ * Cancelling a future does not stop its operation.
+ */
+public final class BatonClient implements AutoCloseable {
+  public static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(30);
+  public static final long DEFAULT_MAX_BUFFER_BYTES = 64 << 20;
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(BatonClient.class);
+
+  private final NettyRuntime runtime;
+  private final boolean ownsRuntime;
+  private final Router router;
+  private final ClientCore core;
+  private final OperationDispatcher dispatcher;
+  private final AtomicBoolean closed = new AtomicBoolean();
+
+  private BatonClient(Builder builder) {
+    ownsRuntime = builder.runtime == null;
+    runtime =
+        builder.runtime != null
+            ? builder.runtime
+            : NettyRuntime.create("baton-client", MessageCodec.CLIENT, 0, builder.addressMap);
+    router = new Router(builder.seeds, runtime.getScheduler(), runtime.getTransport());
+    core = new ClientCore(router, builder.timeout);
+    dispatcher = new OperationDispatcher(runtime.getOwnerLoop(), builder.maxBufferBytes);
+    dispatcher.runOnLoop(router::start);
+  }
+
+  public static Builder builder() {
+    return new Builder();
+  }
+
+  /**
+   * Writes {@code row}, which replaces the whole row with its key. It is saved when this method
+   * returns.
+   */
+  public Receipt put(String table, Map<String, ?> row) {
+    return dispatcher.call(prepareRow(row, copy -> core.put(table, copy)));
+  }
+
+  public CompletableFuture<Receipt> putAsync(String table, Map<String, ?> row) {
+    return dispatcher.submit(prepareRow(row, copy -> core.put(table, copy)));
+  }
+
+  /** Deletes the row with the key columns of {@code key}, whether or not it exists. */
+  public Receipt delete(String table, Map<String, ?> key) {
+    return dispatcher.call(prepareRow(key, copy -> core.delete(table, copy)));
+  }
+
+  public CompletableFuture<Receipt> deleteAsync(String table, Map<String, ?> key) {
+    return dispatcher.submit(prepareRow(key, copy -> core.delete(table, copy)));
+  }
+
+  /**
+   * Writes {@code rows}, and returns their results in the same order. Each row succeeds or fails by
+   * itself.
+   */
+  public List<WriteResult> putAll(String table, List<? extends Map<String, ?>> rows) {
+    return dispatcher.call(preparePutAll(table, rows));
+  }
+
+  public CompletableFuture<List<WriteResult>> putAllAsync(
+      String table, List<? extends Map<String, ?>> rows) {
+    return dispatcher.submit(preparePutAll(table, rows));
+  }
+
+  /** Returns the row with the key columns of {@code key}, by a strong read. */
+  public Optional<Map<String, @Nullable Object>> get(String table, Map<String, ?> key) {
+    return get(table, key, ReadOptions.STRONG);
+  }
+
+  public Optional<Map<String, @Nullable Object>> get(
+      String table, Map<String, ?> key, ReadOptions options) {
+    return dispatcher.call(prepareRow(key, copy -> core.get(table, copy, options)));
+  }
+
+  public CompletableFuture<Optional<Map<String, @Nullable Object>>> getAsync(
+      String table, Map<String, ?> key) {
+    return getAsync(table, key, ReadOptions.STRONG);
+  }
+
+  public CompletableFuture<Optional<Map<String, @Nullable Object>>> getAsync(
+      String table, Map<String, ?> key, ReadOptions options) {
+    return dispatcher.submit(prepareRow(key, copy -> core.get(table, copy, options)));
+  }
+
+  /**
+   * Returns one page of the rows of a partition key, in sort key order. Pages do not share a
+   * snapshot.
+   */
+  public Page query(String table, KeyRange range, ReadOptions options) {
+    return dispatcher.call(prepareQuery(table, range, options));
+  }
+
+  public CompletableFuture<Page> queryAsync(String table, KeyRange range, ReadOptions options) {
+    return dispatcher.submit(prepareQuery(table, range, options));
+  }
+
+  /**
+   * Returns the rows of all pages of a {@link #query}. The stream blocks while it fetches a page.
+   */
+  public Stream<Map<String, @Nullable Object>> queryAll(
+      String table, KeyRange range, ReadOptions options) {
+    return streamRows(options, pageOptions -> query(table, range, pageOptions));
+  }
+
+  /** Returns one page of the whole table, in the order of the partition key's hash. */
+  public Page scan(String table, ReadOptions options) {
+    return dispatcher.call(prepareCall(() -> core.scan(table, options)));
+  }
+
+  public CompletableFuture<Page> scanAsync(String table, ReadOptions options) {
+    return dispatcher.submit(prepareCall(() -> core.scan(table, options)));
+  }
+
+  /**
+   * Returns the rows of all pages of a {@link #scan}. The stream blocks while it fetches a page.
+   */
+  public Stream<Map<String, @Nullable Object>> scanAll(String table, ReadOptions options) {
+    return streamRows(options, pageOptions -> scan(table, pageOptions));
+  }
+
+  /**
+   * Creates a table in both clusters, unless it exists. Fails with CONFLICT if it has another
+   * schema.
+   */
+  public Table createTable(String name, TableSchema schema) {
+    return dispatcher.call(prepareCall(() -> core.createTable(name, schema)));
+  }
+
+  /**
+   * Appends {@code column}, unless the table has it. Fails with CONFLICT if it has another type.
+   */
+  public Table addColumn(String table, Column column) {
+    return dispatcher.call(prepareCall(() -> core.addColumn(table, column)));
+  }
+
+  /** Drops {@code table} with all its rows, and returns its last definition. */
+  public Table dropTable(String table) {
+    return dispatcher.call(prepareCall(() -> core.dropTable(table)));
+  }
+
+  /** Returns the current definition of {@code table}, or fails with NOT_FOUND. */
+  public Table getTable(String table) {
+    return dispatcher.call(prepareCall(() -> core.getTable(table)));
+  }
+
+  public List<Table> listTables() {
+    return dispatcher.call(prepareCall(core::listTables));
+  }
+
+  public PairStatus getStatus() {
+    return dispatcher.call(prepareCall(core::getStatus));
+  }
+
+  /**
+   * Passes the current role record to {@code listener} as soon as it is known, and then each one
+   * with other roles or another epoch. A client that was disconnected skips to the newest.
+   *
+   * @return removes the listener; any thread may call it
+   */
+  public Scheduler.Cancellable addRoleListener(Consumer<RoleRecord> listener) {
+    var registration =
+        CompletableFuture.supplyAsync(
+            () -> core.addRoleListener(roles -> notifyListener(listener, roles)),
+            runtime.getScheduler());
+    return () -> registration.thenAccept(Scheduler.Cancellable::cancel);
+  }
+
+  private static void notifyListener(Consumer<RoleRecord> listener, RoleRecord roles) {
+    try {
+      listener.accept(roles);
+    } catch (RuntimeException e) {
+      LOGGER.warn("A role listener failed at epoch={}", roles.epoch(), e);
+    }
+  }
+
+  /**
+   * Refuses new operations, lets the unfinished ones run until they end or reach their deadline,
+   * and disconnects. It waits for that, unless it is called on the event loop.
+   */
+  @Override
+  public void close() {
+    if (closed.getAndSet(true) || runtime.getOwnerLoop().isShuttingDown()) {
+      return;
+    }
+    CompletableFuture<?> disconnected =
+        dispatcher.close().thenRunAsync(router::close, runtime.getOwnerLoop());
+    if (runtime.getOwnerLoop().inEventLoop()) {
+      disconnected.thenRun(this::closeOwnRuntime);
+    } else {
+      disconnected.join();
+      closeOwnRuntime();
+    }
+  }
+
+  private void closeOwnRuntime() {
+    if (ownsRuntime) {
+      runtime.close();
+    }
+  }
+
+  private static <T> Operation<T> prepareCall(Supplier<CompletableFuture<T>> body) {
+    return new Operation<>(new RowCopier().getByteCount(), body);
+  }
+
+  private static <T> Operation<T> prepareRow(
+      Map<String, ?> row, Function<Map<String, ?>, CompletableFuture<T>> body) {
+    var copier = new RowCopier();
+    Map<String, ?> copy = copier.copyRow(row);
+    return new Operation<>(copier.getByteCount(), () -> body.apply(copy));
+  }
+
+  private Operation<List<WriteResult>> preparePutAll(
+      String table, List<? extends Map<String, ?>> rows) {
+    var copier = new RowCopier();
+    List<Map<String, ?>> copies = rows.stream().<Map<String, ?>>map(copier::copyRow).toList();
+    return new Operation<>(copier.getByteCount(), () -> core.putAll(table, copies));
+  }
+
+  private Operation<Page> prepareQuery(String table, KeyRange range, ReadOptions options) {
+    var copier = new RowCopier();
+    KeyRange copy = copier.copyRange(range);
+    return new Operation<>(copier.getByteCount(), () -> core.query(table, copy, options));
+  }
+
+  private static Stream<Map<String, @Nullable Object>> streamRows(
+      ReadOptions options, Function<ReadOptions, Page> readPage) {
+    return Stream.iterate(
+            readPage.apply(options),
+            Objects::nonNull,
+            page ->
+                page.nextPageToken() == null
+                    ? null
+                    : readPage.apply(options.withPageToken(page.nextPageToken())))
+        .flatMap(page -> page.rows().stream());
+  }
+
+  /** The settings of a client. Only {@link #seeds} is required. */
+  public static final class Builder {
+    private List<String> seeds = List.of();
+    private Map<String, String> addressMap = Map.of();
+    private Duration timeout = DEFAULT_TIMEOUT;
+    private long maxBufferBytes = DEFAULT_MAX_BUFFER_BYTES;
+    private @Nullable NettyRuntime runtime;
+
+    private Builder() {}
+
+    /**
+     * Sets the {@code host:port} of some servers. With servers of both clusters, the client can
+     * start while either is down.
+     */
+    public Builder seeds(List<String> addresses) {
+      addresses.forEach(address -> Address.parse("seed", address));
+      seeds = List.copyOf(addresses);
+      return this;
+    }
+
+    public Builder seeds(String... addresses) {
+      return seeds(List.of(addresses));
+    }
+
+    /**
+     * Replaces each key of {@code addresses} with its value before it is dialed, for tunnels and
+     * address translation.
+     */
+    public Builder addressMap(Map<String, String> addresses) {
+      addresses.forEach((key, value) -> Address.parse("addressMap[" + key + "]", value));
+      addressMap = Map.copyOf(addresses);
+      return this;
+    }
+
+    /** Sets the time from the start of an operation to its deadline. */
+    public Builder timeout(Duration duration) {
+      if (duration.isNegative() || duration.isZero()) {
+        throw BatonException.invalid("timeout=%s must be positive", duration);
+      }
+      timeout = duration;
+      return this;
+    }
+
+    /**
+     * Sets the estimated memory of unfinished operations at which an asynchronous call fails with
+     * OVERLOADED.
+     */
+    public Builder maxBufferBytes(long byteCount) {
+      if (byteCount < 1) {
+        throw BatonException.invalid("maxBufferBytes=%d must be positive", byteCount);
+      }
+      maxBufferBytes = byteCount;
+      return this;
+    }
+
+    /**
+     * Runs the client on the event loop of {@code sharedRuntime} instead of a thread of its own. It
+     * still has its own connections and producers. The runtime's address map applies. Close the
+     * runtime after its clients.
+     */
+    public Builder runtime(NettyRuntime sharedRuntime) {
+      runtime = sharedRuntime;
+      return this;
+    }
+
+    /**
+     * Returns a client that connects in the background. An operation waits for the connection until
+     * its deadline.
+     */
+    public BatonClient build() {
+      if (seeds.isEmpty()) {
+        throw BatonException.invalid("seeds is empty; expected at least one host:port");
+      }
+      if (runtime != null && !addressMap.isEmpty()) {
+        throw BatonException.invalid(
+            "addressMap=%s has no effect with a shared runtime; pass it to NettyRuntime.create",
+            addressMap);
+      }
+      return new BatonClient(this);
+    }
+  }
+}

@@ -1,0 +1,52 @@
+package io.batondb.client;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Copies an operation's arguments, so that the caller may reuse them, and estimates the memory that
+ * the copies take.
+ */
+final class RowCopier {
+  private static final int OPERATION_OVERHEAD_BYTES = 256;
+  private static final int ROW_OVERHEAD_BYTES = 256;
+  private static final int COLUMN_OVERHEAD_BYTES = 48;
+
+  private long byteCount = OPERATION_OVERHEAD_BYTES;
+
+  long getByteCount() {
+    return byteCount;
+  }
+
+  Map<String, ?> copyRow(Map<String, ?> row) {
+    Map<String, @Nullable Object> copy = new HashMap<>(row.size() * 2);
+    row.forEach((column, value) -> copy.put(column, value == null ? null : copyValue(value)));
+    byteCount += ROW_OVERHEAD_BYTES + (long) COLUMN_OVERHEAD_BYTES * copy.size();
+    return copy;
+  }
+
+  KeyRange copyRange(KeyRange range) {
+    return new KeyRange(
+        copyValue(range.partitionKey()),
+        copyValues(range.fromInclusive()),
+        copyValues(range.toExclusive()),
+        range.reverse());
+  }
+
+  private List<Object> copyValues(List<?> values) {
+    return values.stream().map(this::copyValue).toList();
+  }
+
+  private Object copyValue(Object value) {
+    if (value instanceof byte[] bytes) {
+      byteCount += bytes.length;
+      return bytes.clone();
+    }
+    if (value instanceof String text) {
+      byteCount += text.length();
+    }
+    return value;
+  }
+}
