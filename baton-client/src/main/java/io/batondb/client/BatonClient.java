@@ -1,7 +1,5 @@
 package io.batondb.client;
 
-import io.batondb.protocol.net.NettyRuntime;
-
 import io.batondb.client.OperationDispatcher.Operation;
 import io.batondb.protocol.BatonException;
 import io.batondb.protocol.OutcomeUnknownException;
@@ -9,6 +7,7 @@ import io.batondb.protocol.Receipt;
 import io.batondb.protocol.cluster.PairStatus;
 import io.batondb.protocol.cluster.RoleRecord;
 import io.batondb.protocol.net.Address;
+import io.batondb.protocol.net.NettyRuntime;
 import io.batondb.protocol.routing.Router;
 import io.batondb.protocol.runtime.Scheduler;
 import io.batondb.protocol.schema.Column;
