@@ -265,6 +265,8 @@ public final class RaftNode {
 
   /**
    * Returns the members whose next entry this leader has discarded. They still receive heartbeats.
+   * The host must send the snapshots without waiting for a commit in this term, which may need
+   * those members.
    */
   public List<Long> getMembersNeedingSnapshot() {
     Leader leader = roles.getLeader();

@@ -226,10 +226,15 @@ final class RoleMachine {
     if (point.term() > state.getTerm()) {
       adoptTerm(point.term());
     }
-    // The state of every role refers to the log that is about to be replaced.
+    // The state of every role refers to the log that is about to be replaced. A follower keeps its
+    // leader, so that it still refuses votes.
     if (point.index() > log.getBaseIndex()
         && !log.getTerms().contains(point.index(), point.term())) {
-      becomeIdle();
+      if (follower == null) {
+        becomeIdle();
+      } else {
+        follower = new Follower(context, log, follower.getLeaderId());
+      }
     }
     log.moveBase(point, membership, onDurable);
     context.requestFlush();

@@ -1,0 +1,199 @@
+package io.batondb.raft;
+
+import static io.batondb.raft.ScriptedNode.THREE_VOTERS;
+import static io.batondb.raft.ScriptedNode.createAppend;
+import static io.batondb.raft.ScriptedNode.createFollower;
+import static io.batondb.raft.ScriptedNode.createLeader;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.batondb.raft.RaftMessage.TimeoutNow;
+import io.batondb.raft.RaftMessage.VoteKind;
+import io.batondb.raft.RaftMessage.VoteRequest;
+import io.batondb.raft.RaftMessage.VoteResponse;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+final class ElectionTest {
+  private static final LogPoint FIRST_POINT = new LogPoint(1, 1);
+
+  @Test
+  void isolatedNodeRepeatsPreVotesWithoutRaisingItsTerm() {
+    var node = createFollower(1);
+    node.runTicks(100);
+    assertThat(node.takeMessagesTo(2))
+        .hasSizeGreaterThan(20)
+        .containsOnly(new VoteRequest(2, VoteKind.PRE_VOTE, FIRST_POINT));
+    assertThat(node.raft.getTerm()).isEqualTo(1);
+    assertThat(node.raft.getLeaderId()).isZero();
+  }
+
+  @Test
+  void followerRefusesVotesUntilItsLeaderIsSilent() {
+    var node = createFollower(1);
+    node.receive(3, new VoteRequest(2, VoteKind.PRE_VOTE, FIRST_POINT));
+    node.receive(3, new VoteRequest(2, VoteKind.VOTE, FIRST_POINT));
+    assertThat(node.takeMessagesTo(3))
+        .containsExactly(new VoteResponse(1, true, false), new VoteResponse(1, false, false));
+    node.runTicks(10);
+    node.receive(3, new VoteRequest(2, VoteKind.PRE_VOTE, FIRST_POINT));
+    assertThat(node.takeMessagesTo(3)).contains(new VoteResponse(2, true, true));
+    assertThat(node.raft.getTerm()).isEqualTo(1);
+  }
+
+  @Test
+  void voteIsSentOnlyWhenDurableAndSurvivesRestart() {
+    var node = new ScriptedNode(THREE_VOTERS);
+    node.receive(2, new VoteRequest(1, VoteKind.VOTE, LogPoint.ORIGIN));
+    node.receive(2, new VoteRequest(1, VoteKind.VOTE, LogPoint.ORIGIN));
+    assertThat(node.takeMessages()).isEmpty();
+    node.syncDisk();
+    assertThat(node.takeMessagesTo(2)).containsExactly(new VoteResponse(1, false, true));
+    node.restart();
+    node.receive(3, new VoteRequest(1, VoteKind.VOTE, LogPoint.ORIGIN));
+    assertThat(node.takeMessagesTo(3)).containsExactly(new VoteResponse(1, false, false));
+  }
+
+  @Test
+  void candidateRequestsVotesOnlyWhenItsOwnVoteIsDurable() {
+    var node = new ScriptedNode(THREE_VOTERS);
+    node.raft.campaign();
+    node.flush();
+    node.takeMessages();
+    node.receive(2, new VoteResponse(1, true, true));
+    assertThat(node.takeMessages()).isEmpty();
+    node.syncDisk();
+    assertThat(node.takeMessagesTo(2))
+        .containsExactly(new VoteRequest(1, VoteKind.VOTE, LogPoint.ORIGIN));
+  }
+
+  @Test
+  void latePreVoteAndNonVoterDoNotCountAsVotes() {
+    var node = new ScriptedNode(THREE_VOTERS.withLearner(4));
+    node.raft.campaign();
+    node.receive(2, new VoteResponse(1, true, true));
+    node.syncDisk();
+    node.receive(3, new VoteResponse(1, true, true));
+    node.receive(4, new VoteResponse(1, false, true));
+    assertThat(node.raft.isLeader()).isFalse();
+  }
+
+  @Test
+  void simultaneousPreCandidatesDoNotSplitTheVote() {
+    for (int seed = 0; seed < 50; seed++) {
+      var group = new SimulatedGroup(seed, 3);
+      group.getMember(3).crash();
+      for (SimulatedMember member : group.members) {
+        member.execute(() -> member.getRaft().campaign());
+      }
+      group.runFor(100);
+      assertThat(group.getLeaders()).as("leaders with seed=%d", seed).hasSize(1);
+    }
+  }
+
+  @Test
+  void candidateWithOlderLogIsRefused() {
+    var node = createFollower(1, 2);
+    node.receive(3, new VoteRequest(3, VoteKind.TRANSFER, new LogPoint(5, 1)));
+    node.receive(3, new VoteRequest(4, VoteKind.TRANSFER, new LogPoint(1, 2)));
+    node.syncDisk();
+    assertThat(node.takeMessagesTo(3))
+        .containsExactly(new VoteResponse(3, false, false), new VoteResponse(4, false, false));
+  }
+
+  @Test
+  void pausedFollowerReadsQueuedMessagesBeforeItCampaigns() {
+    var node = createFollower(1);
+    node.tickAfter(Duration.ofSeconds(30));
+    node.tickAfter(Duration.ZERO);
+    assertThat(node.takeMessages()).isEmpty();
+    node.receive(2, createAppend(1, FIRST_POINT, 1));
+    node.runTicks(9);
+    assertThat(node.takeMessagesTo(3)).isEmpty();
+    assertThat(node.raft.getLeaderId()).isEqualTo(2);
+  }
+
+  @Test
+  void followerWhoseTicksAreAlwaysLateStillCampaigns() {
+    var node = createFollower(1);
+    node.tickAfter(Duration.ofSeconds(1));
+    node.tickAfter(Duration.ofSeconds(1));
+    assertThat(node.takeMessagesTo(3))
+        .containsExactly(new VoteRequest(2, VoteKind.PRE_VOTE, FIRST_POINT));
+  }
+
+  @Test
+  void pausedLeaderReportsNoQuorumButWaitsForResponses() {
+    var node = createLeader(THREE_VOTERS);
+    node.tickAfter(Duration.ofSeconds(30));
+    assertThat(node.raft.hasRecentQuorum()).isFalse();
+    node.acknowledgeAppends();
+    node.runTicks(10);
+    assertThat(node.raft.hasRecentQuorum()).isTrue();
+  }
+
+  @Test
+  void leaderWithoutQuorumStepsDown() {
+    var node = createLeader(THREE_VOTERS);
+    node.runTicks(17);
+    assertThat(node.raft.isLeader()).isTrue();
+    node.runTicks(1);
+    assertThat(node.raft.isLeader()).isFalse();
+    assertThatThrownBy(() -> node.proposeEntries(1)).isInstanceOf(IllegalStateException.class);
+  }
+
+  @Test
+  void singleVoterLeadsAndCommitsOnlyWhatIsDurable() {
+    var node = new ScriptedNode(new Membership(List.of(1L), List.of()));
+    node.raft.campaign();
+    node.flush();
+    assertThat(node.raft.isLeader()).isFalse();
+    node.syncDisk();
+    node.proposeEntries(1);
+    assertThat(node.raft.getCommitIndex()).isZero();
+    node.syncDisk();
+    node.runTicks(100);
+    assertThat(node.raft.getCommitIndex()).isEqualTo(2);
+    assertThat(node.raft.hasRecentQuorum()).isTrue();
+  }
+
+  @Test
+  void secondLeaderOfATermViolatesAnInvariant() {
+    var node = createFollower(1);
+    assertThatThrownBy(() -> node.receive(3, createAppend(1, FIRST_POINT, 0)))
+        .isInstanceOf(IllegalStateException.class)
+        .hasMessageContaining("two leaders");
+  }
+
+  @Test
+  void transferWaitsUntilTheTargetHasTheWholeLog() {
+    var node = createLeader(THREE_VOTERS);
+    node.proposeEntries(1);
+    node.raft.transferLeadership(2);
+    node.flush();
+    assertThat(node.raft.canPropose()).isFalse();
+    node.acknowledge(2, node.takeOnlyAppendTo(2));
+    assertThat(node.takeMessagesTo(2)).containsExactly(new TimeoutNow(1));
+  }
+
+  @Test
+  void transferIsAbortedAfterAnElectionTimeout() {
+    var node = createLeader(THREE_VOTERS);
+    node.raft.transferLeadership(2);
+    node.runTicks(9);
+    assertThat(node.raft.canPropose()).isFalse();
+    node.runTicks(1);
+    assertThat(node.raft.canPropose()).isTrue();
+  }
+
+  @Test
+  void timeoutNowSkipsThePreVoteAndItsDuplicateIsIgnored() {
+    var node = createFollower(1);
+    node.receive(2, new TimeoutNow(1));
+    node.receive(2, new TimeoutNow(1));
+    node.syncDisk();
+    assertThat(node.takeMessagesTo(3))
+        .containsExactly(new VoteRequest(2, VoteKind.TRANSFER, FIRST_POINT));
+  }
+}
