@@ -62,4 +62,16 @@ public final class Durations {
         UNITS.stream().filter(each -> micros % each.getMicros() == 0).findFirst().orElseThrow();
     return micros == 0 ? "0ms" : micros / unit.getMicros() + unit.suffix;
   }
+
+  /** The converter of an option that must be at least a millisecond. */
+  public static final class Positive implements picocli.CommandLine.ITypeConverter<Duration> {
+    @Override
+    public Duration convert(String text) {
+      Duration duration = parse(text);
+      if (duration.toMillis() < 1) {
+        throw new TypeConversionException("'%s' is below the minimum of 1ms".formatted(text));
+      }
+      return duration;
+    }
+  }
 }

@@ -13,8 +13,14 @@ import java.util.concurrent.ExecutionException;
 public final class Failures {
   private Failures() {}
 
-  /** Returns one line. The class name is included only if the exception is unexpected. */
+  /**
+   * Returns one line, except for a {@link StartException}. The class name is included only if the
+   * exception is unexpected.
+   */
   public static String describe(Throwable failure) {
+    if (failure instanceof StartException) {
+      return String.valueOf(failure.getMessage());
+    }
     Throwable cause = failure.getCause();
     String text =
         switch (failure) {

@@ -1,7 +1,20 @@
 package io.batondb.cli;
 
+import io.batondb.cli.admin.StatusCommand;
+import io.batondb.cli.admin.SwitchoverCommand;
+import io.batondb.cli.admin.TableCommand;
+import io.batondb.cli.data.DeleteCommand;
+import io.batondb.cli.data.ExportCommand;
+import io.batondb.cli.data.GetCommand;
+import io.batondb.cli.data.PutCommand;
+import io.batondb.cli.data.QueryCommand;
 import io.batondb.cli.load.LoadCommand;
 import io.batondb.cli.load.LoadsCommand;
+import io.batondb.cli.local.LocalCommand;
+import io.batondb.cli.node.InitCommand;
+import io.batondb.cli.node.RoleStoreCommand;
+import io.batondb.cli.node.ServerCommand;
+import io.batondb.cli.verify.VerifyCommand;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.PrintWriter;
@@ -23,7 +36,22 @@ import picocli.CommandLine.ScopeType;
     synopsisSubcommandLabel = "COMMAND")
 public final class Main {
   private static final List<Class<?>> BUILT_IN_COMMANDS =
-      List.of(LoadCommand.class, LoadsCommand.class);
+      List.of(
+          LocalCommand.class,
+          StatusCommand.class,
+          SwitchoverCommand.class,
+          VerifyCommand.class,
+          TableCommand.class,
+          PutCommand.class,
+          GetCommand.class,
+          QueryCommand.class,
+          DeleteCommand.class,
+          LoadCommand.class,
+          LoadsCommand.class,
+          ExportCommand.class,
+          InitCommand.class,
+          ServerCommand.class,
+          RoleStoreCommand.class);
 
   @Option(
       names = {"-h", "--help"},

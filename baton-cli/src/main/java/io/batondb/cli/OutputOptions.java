@@ -1,7 +1,9 @@
 package io.batondb.cli;
 
+import io.batondb.protocol.BatonException;
 import io.batondb.protocol.Json;
 import java.io.PrintWriter;
+import java.util.function.Supplier;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
@@ -36,6 +38,23 @@ public final class OutputOptions {
   public void requireUsage(boolean valid, String message) {
     if (!valid) {
       throw new ParameterException(command.commandLine(), message);
+    }
+  }
+
+  /** Prints a line that precedes the result: on stdout, or on stderr under {@code --json}. */
+  public void printHeading(String text) {
+    (json ? command.commandLine().getErr() : getOut()).println(text);
+  }
+
+  /**
+   * Returns the result of {@code parser}, whose {@link BatonException} gives {@link
+   * ExitStatus#WRONG_USAGE}.
+   */
+  public <T> T parseUsage(Supplier<T> parser) {
+    try {
+      return parser.get();
+    } catch (BatonException exception) {
+      throw new ParameterException(command.commandLine(), exception.getMessage(), exception);
     }
   }
 }

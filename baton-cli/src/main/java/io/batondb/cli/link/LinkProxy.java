@@ -1,21 +1,14 @@
 package io.batondb.cli.link;
 
 import io.batondb.protocol.BatonException;
+import io.batondb.protocol.net.Sockets;
 import io.netty.bootstrap.Bootstrap;
-import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.channel.epoll.Epoll;
-import io.netty.channel.epoll.EpollIoHandler;
-import io.netty.channel.epoll.EpollServerSocketChannel;
-import io.netty.channel.epoll.EpollSocketChannel;
-import io.netty.channel.nio.NioIoHandler;
-import io.netty.channel.socket.nio.NioServerSocketChannel;
-import io.netty.channel.socket.nio.NioSocketChannel;
 import java.net.Inet4Address;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -38,10 +31,7 @@ final class LinkProxy implements AutoCloseable {
 
   /** Above {@code memoryBudgetBytes} of queued data, only nearly empty connections are read. */
   LinkProxy(LinkSettings settings, int threadCount, long memoryBudgetBytes) {
-    group =
-        new MultiThreadIoEventLoopGroup(
-            threadCount,
-            Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+    group = new MultiThreadIoEventLoopGroup(threadCount, Sockets.createIoHandlerFactory());
     for (var executor : group) {
       var eventLoop = (EventLoop) executor;
       workers.put(eventLoop, new LinkWorker(eventLoop, settings, memoryBudgetBytes / threadCount));
@@ -68,8 +58,7 @@ final class LinkProxy implements AutoCloseable {
 
   private int bindRoute(LinkConfig.Route route, Transmitter toTarget, Transmitter toClient) {
     Bootstrap targetBootstrap =
-        new Bootstrap()
-            .channel(Epoll.isAvailable() ? EpollSocketChannel.class : NioSocketChannel.class)
+        Sockets.createBootstrap()
             .option(ChannelOption.SO_RCVBUF, RECEIVE_BUFFER_BYTES)
             .disableResolver()
             .remoteAddress(LOOPBACK, route.targetPort());
@@ -88,10 +77,8 @@ final class LinkProxy implements AutoCloseable {
           }
         };
     var binding =
-        new ServerBootstrap()
+        Sockets.createServerBootstrap()
             .group(group)
-            .channel(
-                Epoll.isAvailable() ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
             .option(ChannelOption.SO_REUSEADDR, true)
             .option(ChannelOption.SO_RCVBUF, RECEIVE_BUFFER_BYTES)
             .childHandler(initializer)

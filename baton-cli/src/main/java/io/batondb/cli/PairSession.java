@@ -1,0 +1,138 @@
+package io.batondb.cli;
+
+import io.batondb.client.ClientCore;
+import io.batondb.client.TableHandle;
+import io.batondb.protocol.BatonException;
+import io.batondb.protocol.cluster.PairStatus;
+import io.batondb.protocol.cluster.PairView;
+import io.batondb.protocol.message.AdminRequest;
+import io.batondb.protocol.message.Message;
+import io.batondb.protocol.net.NettyRuntime;
+import io.batondb.protocol.routing.Destination;
+import io.batondb.protocol.routing.Router;
+import io.batondb.protocol.wire.MessageCodec;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.function.Function;
+
+/**
+ * A command's connection to a pair, with blocking calls. Thread-safe. Failures are {@link
+ * BatonException}s.
+ */
+public final class PairSession implements AutoCloseable {
+  public static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(30);
+
+  /**
+   * Shorter than a request's timeout, so that a wrong address or a stopped pair is reported soon.
+   */
+  private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(10);
+
+  private final Duration timeout;
+  private final NettyRuntime runtime;
+  private final Router router;
+  private final ClientCore client;
+
+  /** Starts to connect. Each request is retried for {@code timeout}. */
+  public PairSession(ClientConfig config, Duration timeout) {
+    this.timeout = timeout;
+    runtime = NettyRuntime.create("baton-command", MessageCodec.CLIENT, 0, config.addressMap());
+    router = new Router(config.seeds(), runtime.getScheduler(), runtime.getTransport());
+    client = new ClientCore(router, timeout);
+    runtime.getScheduler().execute(router::start);
+  }
+
+  /**
+   * Returns the result of {@code future}, or throws the unchecked exception that it failed with.
+   */
+  public static <T> T await(Future<T> future) throws InterruptedException {
+    try {
+      return future.get();
+    } catch (ExecutionException exception) {
+      throw exception.getCause() instanceof RuntimeException cause
+          ? cause
+          : new CompletionException(exception.getCause());
+    }
+  }
+
+  /** Returns the newest view, once a server has sent one. */
+  public PairView getView() throws InterruptedException {
+    return callClient(_ -> {
+      var view = new CompletableFuture<PairView>();
+      router.awaitView(
+          router.computeDeadline(Collections.min(List.of(timeout, CONNECT_TIMEOUT))),
+          view::complete,
+          view::completeExceptionally);
+      return view;
+    });
+  }
+
+  public PairStatus getStatus() throws InterruptedException {
+    return call(ClientCore::getStatus);
+  }
+
+  /**
+   * Returns {@code table} as the role store has it now, because a server's copy may lack a recent
+   * change.
+   */
+  public TableHandle resolveTable(String table) throws InterruptedException {
+    call(ClientCore::listTables);
+    return call(core -> core.resolveTable(table, List.of()));
+  }
+
+  /** Runs an operation of the client library. */
+  public <T> T call(Function<ClientCore, CompletableFuture<T>> operation)
+      throws InterruptedException {
+    getView();
+    return callClient(operation);
+  }
+
+  /** Sends {@code request} to any server. */
+  public <T extends Message> T call(AdminRequest request, Class<T> responseType)
+      throws InterruptedException {
+    return await(send(Destination.ANY_SERVER, _ -> request, responseType, timeout));
+  }
+
+  /** Sends an idempotent request; see {@link Router#callWithView}. */
+  public <T extends Message> CompletableFuture<T> send(
+      Destination destination,
+      Function<PairView, Message> createRequest,
+      Class<T> responseType,
+      Duration requestTimeout) {
+    return submit(_ -> {
+      var response = new CompletableFuture<T>();
+      router.callWithView(
+          destination,
+          createRequest,
+          responseType,
+          router.computeDeadline(requestTimeout),
+          response::complete,
+          response::completeExceptionally);
+      return response;
+    });
+  }
+
+  public Duration getTimeout() {
+    return timeout;
+  }
+
+  private <T> T callClient(Function<ClientCore, CompletableFuture<T>> operation)
+      throws InterruptedException {
+    return await(submit(operation));
+  }
+
+  private <T> CompletableFuture<T> submit(Function<ClientCore, CompletableFuture<T>> operation) {
+    return CompletableFuture.completedFuture(client)
+        .thenComposeAsync(operation, runtime.getScheduler());
+  }
+
+  @Override
+  public void close() {
+    runtime.getScheduler().execute(router::close);
+    runtime.close();
+  }
+}

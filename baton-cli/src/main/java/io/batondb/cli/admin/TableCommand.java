@@ -1,0 +1,180 @@
+package io.batondb.cli.admin;
+
+import io.batondb.cli.OutputOptions;
+import io.batondb.cli.PairSession;
+import io.batondb.cli.SessionOptions;
+import io.batondb.cli.TextTable;
+import io.batondb.client.ClientCore;
+import io.batondb.protocol.Diagnostics;
+import io.batondb.protocol.Names;
+import io.batondb.protocol.schema.Column;
+import io.batondb.protocol.schema.ColumnType;
+import io.batondb.protocol.schema.RowCodec;
+import io.batondb.protocol.schema.Table;
+import io.batondb.protocol.schema.TableSchema;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code baton table}. */
+@Command(
+    name = "table",
+    description = "Creates, lists, changes and drops tables.",
+    synopsisSubcommandLabel = "COMMAND")
+public final class TableCommand {
+  /** The options of {@code create}. */
+  static final class SchemaOptions {
+    @Option(
+        names = "--columns",
+        required = true,
+        split = ",",
+        paramLabel = "NAME:TYPE",
+        converter = ColumnConverter.class,
+        description = "The types are text, bigint, double, boolean, timestamp and blob.")
+    List<Column> columns = new ArrayList<>();
+
+    @Option(
+        names = "--partition-key",
+        required = true,
+        paramLabel = "COLUMN",
+        description = "The column that selects a row's partition.")
+    String partitionKey = "";
+
+    @Option(
+        names = "--sort-key",
+        split = ",",
+        paramLabel = "COLUMN",
+        description = "The columns that order the rows of one partition key.")
+    List<String> sortKey = new ArrayList<>();
+
+    TableSchema createSchema() {
+      return new RowCodec(new TableSchema(columns, partitionKey, sortKey)).getSchema();
+    }
+  }
+
+  /** Parses {@code NAME:TYPE}. */
+  static final class ColumnConverter implements picocli.CommandLine.ITypeConverter<Column> {
+    @Override
+    public Column convert(String text) {
+      String[] parts = text.split(":", -1);
+      for (ColumnType type : ColumnType.values()) {
+        if (parts.length == 2 && type.toString().equalsIgnoreCase(parts[1].strip())) {
+          return new Column(parts[0].strip(), type);
+        }
+      }
+      throw new picocli.CommandLine.TypeConversionException(
+          "'%s' is not NAME:TYPE with a type from %s"
+              .formatted(text, List.of(ColumnType.values())));
+    }
+  }
+
+  /** A table in JSON output, with the fields of the HTTP request that creates it. */
+  record TableDescription(
+      String name, int id, @com.fasterxml.jackson.annotation.JsonUnwrapped TableSchema schema) {
+    TableDescription(Table table) {
+      this(table.name(), table.id(), table.schema());
+    }
+  }
+
+  @Command(name = "create", description = "Creates a table, unless it exists with the same schema.")
+  void createTable(
+      @Parameters(paramLabel = "TABLE") String name,
+      @Mixin SchemaOptions options,
+      @Mixin SessionOptions connection,
+      @Mixin OutputOptions output)
+      throws InterruptedException {
+    TableSchema schema =
+        output.parseUsage(() -> {
+          Names.validate("table", name);
+          return options.createSchema();
+        });
+    try (PairSession session = connection.openSession()) {
+      printTable(session.call(client -> client.createTable(name, schema)), output);
+    }
+  }
+
+  @Command(name = "list", description = "Lists the tables.")
+  void listTables(@Mixin SessionOptions connection, @Mixin OutputOptions output)
+      throws InterruptedException {
+    try (PairSession session = connection.openSession()) {
+      List<Table> tables =
+          session.call(ClientCore::listTables).stream()
+              .sorted(Comparator.comparing(Table::name))
+              .toList();
+      var text = new TextTable("TABLE", "COLUMNS", "PARTITION KEY", "SORT KEY");
+      tables.forEach(table ->
+          text.addRow(
+              table.name(),
+              table.schema().columns().size(),
+              table.schema().partitionKey(),
+              String.join(",", table.schema().sortKey())));
+      output.printResult(tables.stream().map(TableDescription::new).toList(), text.toString());
+    }
+  }
+
+  @Command(name = "describe", description = "Shows a table's columns and key.")
+  void describeTable(
+      @Parameters(paramLabel = "TABLE") String name,
+      @Mixin SessionOptions connection,
+      @Mixin OutputOptions output)
+      throws InterruptedException {
+    try (PairSession session = connection.openSession()) {
+      printTable(session.resolveTable(name).table(), output);
+    }
+  }
+
+  @Command(name = "add-column", description = "Appends a column, which is null in existing rows.")
+  void addColumn(
+      @Parameters(index = "0", paramLabel = "TABLE") String name,
+      @Parameters(index = "1", paramLabel = "NAME:TYPE", converter = ColumnConverter.class)
+          Column column,
+      @Mixin SessionOptions connection,
+      @Mixin OutputOptions output)
+      throws InterruptedException {
+    try (PairSession session = connection.openSession()) {
+      printTable(session.call(client -> client.addColumn(name, column)), output);
+    }
+  }
+
+  @Command(name = "drop", description = "Deletes a table and its rows from both clusters.")
+  void dropTable(
+      @Parameters(paramLabel = "TABLE") String name,
+      @Option(
+              names = "--confirm",
+              required = true,
+              paramLabel = "TABLE",
+              description = "The table's name again.")
+          String confirmation,
+      @Mixin SessionOptions connection,
+      @Mixin OutputOptions output)
+      throws InterruptedException {
+    output.requireUsage(
+        name.equals(confirmation),
+        "--confirm %s is not the table's name %s"
+            .formatted(Diagnostics.describeValue(confirmation), Diagnostics.describeValue(name)));
+    try (PairSession session = connection.openSession()) {
+      output.printResult(
+          new TableDescription(session.call(client -> client.dropTable(name))),
+          "Dropped table " + name);
+    }
+  }
+
+  private static void printTable(Table table, OutputOptions output) {
+    TableSchema schema = table.schema();
+    var text = new TextTable("COLUMN", "TYPE", "KEY");
+    for (Column column : schema.columns()) {
+      int sortIndex = schema.sortKey().indexOf(column.name());
+      text.addRow(
+          column.name(),
+          column.type(),
+          column.name().equals(schema.partitionKey())
+              ? "partition key"
+              : sortIndex < 0 ? "" : "sort key " + (sortIndex + 1));
+    }
+    output.printResult(new TableDescription(table), "Table " + table.name() + "\n" + text);
+  }
+}

@@ -1,0 +1,39 @@
+package io.batondb.cli.data;
+
+import io.batondb.cli.OutputOptions;
+import io.batondb.cli.PairSession;
+import io.batondb.cli.SessionOptions;
+import io.batondb.cli.Subcommand;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+
+/** {@code baton put}. */
+@Command(name = "put", description = "Writes one row, replacing the row with its key.")
+public final class PutCommand implements Subcommand {
+  @Parameters(index = "0", paramLabel = "TABLE")
+  String table = "";
+
+  @Parameters(
+      index = "1..*",
+      arity = "1..*",
+      paramLabel = "COLUMN=VALUE",
+      description = "The columns, or one JSON object. An absent column is null.")
+  List<String> arguments = new ArrayList<>();
+
+  @Mixin SessionOptions connection = new SessionOptions();
+  @Mixin OutputOptions output = new OutputOptions();
+
+  @Override
+  public Integer call() throws InterruptedException {
+    try (PairSession session = connection.openSession()) {
+      Map<String, @Nullable Object> row =
+          RowArguments.parseRow(session.resolveTable(table).codec(), arguments);
+      return Receipts.printReceipt(session.call(client -> client.put(table, row)), output);
+    }
+  }
+}

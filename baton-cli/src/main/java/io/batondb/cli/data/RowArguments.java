@@ -1,0 +1,54 @@
+package io.batondb.cli.data;
+
+import io.batondb.format.RowJson;
+import io.batondb.format.ValueText;
+import io.batondb.protocol.BatonException;
+import io.batondb.protocol.Diagnostics;
+import io.batondb.protocol.schema.Column;
+import io.batondb.protocol.schema.RowCodec;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Converts command-line arguments to rows and keys. Failures are {@link BatonException}s. */
+final class RowArguments {
+  private RowArguments() {}
+
+  /** Parses one JSON object, or {@code COLUMN=VALUE} assignments. */
+  static Map<String, @Nullable Object> parseRow(RowCodec codec, List<String> arguments) {
+    if (arguments.size() == 1 && arguments.getFirst().stripLeading().startsWith("{")) {
+      return new RowJson(codec).parseRow(arguments.getFirst());
+    }
+    Map<String, @Nullable Object> row = new LinkedHashMap<>();
+    for (String argument : arguments) {
+      String[] parts = argument.split("=", 2);
+      if (parts.length < 2) {
+        throw BatonException.invalid(
+            "expected COLUMN=VALUE or one JSON object, found %s",
+            Diagnostics.describeValue(argument));
+      }
+      Column column = codec.getSchema().columns().get(codec.getColumnIndex(parts[0]));
+      if (row.put(column.name(), ValueText.DEFAULT.parse(column, parts[1])) != null) {
+        throw BatonException.invalid("column %s appears twice in the row", column.name());
+      }
+    }
+    return row;
+  }
+
+  /** Parses one value for each key column, the partition key first. */
+  static Map<String, Object> parseKey(RowCodec codec, List<String> arguments) {
+    List<Column> columns = codec.getKeyColumns();
+    if (arguments.size() != columns.size()) {
+      throw BatonException.invalid(
+          "expected one value for each of the key columns %s, found %d",
+          columns.stream().map(Column::name).toList(), arguments.size());
+    }
+    List<Object> values = ValueText.DEFAULT.parseAll(columns, arguments);
+    return IntStream.range(0, columns.size())
+        .boxed()
+        .collect(Collectors.toMap(index -> columns.get(index).name(), values::get));
+  }
+}

@@ -1,0 +1,210 @@
+package io.batondb.cli.local;
+
+import io.batondb.cli.Main;
+import io.batondb.cli.StartException;
+import io.batondb.cli.link.LinkProcess;
+import io.batondb.cli.link.LinkSettings;
+import io.batondb.server.config.ConfigFiles;
+import io.batondb.server.config.RoleStoreConfig;
+import io.batondb.server.config.ServerConfig;
+import io.batondb.server.rolestore.RoleStoreMember;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * One process of a local deployment. Its state is in its directory, so any command can control it.
+ */
+final class LocalProcess {
+  private static final int PROBE_TIMEOUT_MILLIS = 1000;
+  private static final List<Path> SETSID_PATHS =
+      List.of(Path.of("/usr/bin/setsid"), Path.of("/bin/setsid"));
+
+  private final ProcessPlan plan;
+  private final Path directory;
+  private final Path configFile;
+  private final Path logFile;
+  private final Path pidFile;
+  private final Path linkSettingsFile;
+  private volatile long launchLogOffset;
+
+  LocalProcess(Path deploymentDirectory, ProcessPlan plan) {
+    this.plan = plan;
+    directory = deploymentDirectory.resolve(plan.name());
+    configFile = directory.resolve(plan.kind() == ProcessKind.LINK ? "config.json" : "config.yaml");
+    logFile = directory.resolve("output.log");
+    pidFile = directory.resolve("pid.json");
+    linkSettingsFile = directory.resolve(Layout.DATA_DIRECTORY).resolve("settings.json");
+  }
+
+  String getName() {
+    return plan.name();
+  }
+
+  ProcessKind getKind() {
+    return plan.kind();
+  }
+
+  Path getDirectory() {
+    return directory;
+  }
+
+  void createFiles(Duration roundTripTime) throws IOException {
+    Files.createDirectories(directory.resolve(Layout.DATA_DIRECTORY));
+    if (plan.kind() == ProcessKind.LINK) {
+      LocalFiles.writeJson(configFile, plan.config());
+      LocalFiles.writeJson(
+          linkSettingsFile, new LinkSettings(roundTripTime, LinkSettings.UNLIMITED, false));
+    } else {
+      ConfigFiles.write(configFile, plan.config());
+    }
+    if (plan.kind() == ProcessKind.ROLE_STORE) {
+      RoleStoreMember.initializeDirectory(ConfigFiles.read(configFile, RoleStoreConfig.class));
+    }
+  }
+
+  void requireFreePorts() throws IOException {
+    for (int port : plan.ports()) {
+      try (var socket = new ServerSocket()) {
+        socket.setReuseAddress(true);
+        socket.bind(new InetSocketAddress(Layout.HOST, port));
+      } catch (java.net.BindException exception) {
+        throw new IOException(
+            "%s cannot listen on port %d: %s; stop the process that uses it, or create the deployment with another --base-port"
+                .formatted(getName(), port, exception.getMessage()),
+            exception);
+      }
+    }
+  }
+
+  /**
+   * Starts the process with this JVM's JDK and class path.
+   *
+   * @param detached whether to start it in its own session, out of reach of the terminal's signals
+   */
+  void launch(List<String> jvmOptions, boolean detached) throws IOException {
+    var command = new ArrayList<String>();
+    if (detached) {
+      SETSID_PATHS.stream()
+          .filter(Files::isExecutable)
+          .limit(1)
+          .forEach(path -> command.add(path.toString()));
+    }
+    command.addAll(
+        List.of(
+            Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+            "-cp",
+            getAbsoluteClassPath()));
+    command.addAll(jvmOptions);
+    command.addAll(
+        plan.kind() == ProcessKind.LINK
+            ? List.of(
+                LinkProcess.class.getName(), configFile.toString(), linkSettingsFile.toString())
+            : List.of(
+                Main.class.getName(), plan.kind().toString(), "--config", configFile.toString()));
+    launchLogOffset = logFile.toFile().length();
+    Process process =
+        new ProcessBuilder(command)
+            .directory(directory.toFile())
+            .redirectErrorStream(true)
+            .redirectOutput(ProcessBuilder.Redirect.appendTo(logFile.toFile()))
+            .start();
+    try {
+      process.getOutputStream().close();
+      LocalFiles.writeJson(
+          pidFile,
+          ProcessIdentity.find(process.pid()).orElse(new ProcessIdentity(process.pid(), "exited")));
+    } catch (IOException exception) {
+      process.destroyForcibly();
+      throw exception;
+    }
+  }
+
+  Optional<ProcessIdentity> findRunning() throws IOException {
+    return Files.exists(pidFile)
+        ? Optional.of(LocalFiles.readJson(pidFile, ProcessIdentity.class))
+            .filter(ProcessIdentity::isAlive)
+        : Optional.empty();
+  }
+
+  boolean isRunning() throws IOException {
+    return findRunning().isPresent();
+  }
+
+  /** Throws an exception with the end of the log if the process has exited. */
+  void requireRunning() throws IOException {
+    if (!isRunning()) {
+      throw new StartException(
+          "%s has exited; see %s".formatted(getName(), logFile),
+          LocalFiles.readTail(logFile, launchLogOffset));
+    }
+  }
+
+  boolean isListening() {
+    try (var socket = new Socket()) {
+      socket.connect(
+          new InetSocketAddress(Layout.HOST, plan.ports().getFirst()), PROBE_TIMEOUT_MILLIS);
+      return true;
+    } catch (IOException _) {
+      return false;
+    }
+  }
+
+  /** Sends {@code signal} if the process is running. */
+  void sendSignal(String signal) throws IOException, InterruptedException {
+    Optional<ProcessIdentity> identity = findRunning();
+    if (identity.isPresent()) {
+      identity.get().sendSignal(signal);
+    }
+  }
+
+  /** Changes a link's settings. A link that is not running applies them when it starts. */
+  LinkSettings updateLink(UnaryOperator<LinkSettings> change) throws IOException {
+    LinkSettings settings = change.apply(LocalFiles.readJson(linkSettingsFile, LinkSettings.class));
+    LocalFiles.writeJson(linkSettingsFile, settings);
+    if (isRunning()) {
+      LinkProcess.reloadSettings(plan.ports().getFirst());
+    }
+    return settings;
+  }
+
+  ProcessStatus getStatus() throws IOException {
+    Optional<ProcessIdentity> identity = findRunning();
+    String address =
+        switch (plan.config()) {
+          case ServerConfig server -> server.address();
+          case RoleStoreConfig member -> member.getSelf().clientAddress();
+          default -> null;
+        };
+    return new ProcessStatus(
+        getName(),
+        plan.site(),
+        plan.kind(),
+        identity.map(ProcessIdentity::pid).orElse(null),
+        identity.isPresent(),
+        identity.filter(ProcessIdentity::isPaused).isPresent(),
+        address,
+        plan.config() instanceof ServerConfig server ? "http://" + server.httpAddress() : null,
+        directory.resolve(Layout.DATA_DIRECTORY).toString(),
+        logFile.toString(),
+        Files.exists(linkSettingsFile)
+            ? LocalFiles.readJson(linkSettingsFile, LinkSettings.class)
+            : null);
+  }
+
+  private static String getAbsoluteClassPath() {
+    return Stream.of(System.getProperty("java.class.path").split(java.io.File.pathSeparator))
+        .map(entry -> Path.of(entry).toAbsolutePath().toString())
+        .collect(Collectors.joining(java.io.File.pathSeparator));
+  }
+}

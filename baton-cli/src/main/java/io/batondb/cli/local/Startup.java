@@ -1,0 +1,221 @@
+package io.batondb.cli.local;
+
+import io.batondb.cli.ClientConfig;
+import io.batondb.cli.Durations;
+import io.batondb.cli.PairSession;
+import io.batondb.cli.Polling;
+import io.batondb.cli.link.LinkSettings;
+import io.batondb.core.metadata.InboundLink;
+import io.batondb.protocol.BatonException;
+import io.batondb.protocol.cluster.PairStatus;
+import io.batondb.server.config.PairConfig;
+import io.batondb.server.rolestore.RoleStoreAdmin;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Brings a deployment up: creates it if it is new, starts the processes that are not running, and
+ * waits until it is writable.
+ */
+final class Startup {
+  private static final Logger LOG = LoggerFactory.getLogger(Startup.class);
+
+  /**
+   * Exists until the role stores hold both clusters. A deployment with this file has no data, and
+   * is created again.
+   */
+  private static final String INCOMPLETE_FILE = "incomplete";
+
+  private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(3);
+  private static final Duration STANDBY_TIMEOUT = Duration.ofSeconds(15);
+
+  private final LocalDeployment deployment;
+  private final Path directory;
+  private final LocalSettings settings;
+  private final Layout layout;
+  private final ProcessGroup allProcesses;
+  private String lastProblem = "";
+
+  Startup(LocalDeployment deployment) {
+    this.deployment = deployment;
+    directory = deployment.getDirectory();
+    settings = deployment.getSettings();
+    layout = deployment.getLayout();
+    allProcesses = deployment.getProcesses();
+  }
+
+  static boolean isCreated(Path directory) {
+    return Files.exists(directory.resolve(LocalDeployment.SETTINGS_FILE))
+        && !Files.exists(directory.resolve(INCOMPLETE_FILE));
+  }
+
+  /**
+   * Needs the directory's lock. After a failure or an interrupt, no process that it has started is
+   * running.
+   */
+  void run(boolean detached) throws IOException, InterruptedException {
+    boolean created = isCreated(directory);
+    if (!created) {
+      deleteIncompleteDeployment();
+      createFiles();
+    }
+    ProcessGroup stopped = allProcesses.selectRunning(false);
+    if (created) {
+      prepareRestart(stopped);
+    }
+    var cleanup = new Thread(() -> killQuietly(stopped), "local-cleanup");
+    Runtime.getRuntime().addShutdownHook(cleanup);
+    try {
+      stopped.launch(settings, detached);
+      stopped.waitUntilListening();
+      if (!created) {
+        createClusters();
+      }
+      writeClientConfigs();
+      waitUntilWritable(deployment.getClientConfig(Site.EAST), true);
+      waitUntilWritable(deployment.getThirdClientConfig(), false);
+    } catch (IOException | InterruptedException | RuntimeException exception) {
+      killQuietly(stopped);
+      throw exception;
+    } finally {
+      Runtime.getRuntime().removeShutdownHook(cleanup);
+    }
+  }
+
+  private void deleteIncompleteDeployment() throws IOException, InterruptedException {
+    if (Files.exists(directory.resolve(LocalDeployment.SETTINGS_FILE))) {
+      ProcessGroup previous = LocalDeployment.open(directory).getProcesses();
+      previous.kill();
+      for (LocalProcess process : previous.processes()) {
+        LocalFiles.deleteTree(process.getDirectory());
+      }
+      Files.delete(directory.resolve(LocalDeployment.SETTINGS_FILE));
+    }
+  }
+
+  private void createFiles() throws IOException {
+    for (LocalProcess process : allProcesses.processes()) {
+      if (Files.exists(process.getDirectory())) {
+        throw BatonException.invalid(
+            "%s exists, but %s has no %s; use another --dir",
+            process.getDirectory(), directory, LocalDeployment.SETTINGS_FILE);
+      }
+    }
+    allProcesses.requireFreePorts();
+    Files.writeString(directory.resolve(INCOMPLETE_FILE), "");
+    LocalFiles.writeJson(directory.resolve(LocalDeployment.SETTINGS_FILE), settings);
+    for (LocalProcess process : allProcesses.processes()) {
+      process.createFiles(settings.roundTripTime());
+    }
+  }
+
+  private void prepareRestart(ProcessGroup stopped) throws IOException {
+    LocalSettings stored = LocalDeployment.open(directory).getSettings();
+    if (!stored.hasSameLayout(settings)) {
+      throw BatonException.invalid(
+          "%s was created with %s, which cannot change to %s; use another --dir",
+          directory, stored.describeLayout(), settings.describeLayout());
+    }
+    stopped.requireFreePorts();
+    LocalFiles.writeJson(directory.resolve(LocalDeployment.SETTINGS_FILE), settings);
+    for (LocalProcess process : stopped.processes()) {
+      if (process.getKind() == ProcessKind.LINK) {
+        process.updateLink(
+            _ -> new LinkSettings(settings.roundTripTime(), LinkSettings.UNLIMITED, false));
+      }
+    }
+  }
+
+  private void createClusters() throws IOException, InterruptedException {
+    CompletableFuture<?> creation =
+        CompletableFuture.allOf(
+            CompletableFuture.runAsync(
+                () -> createCluster(layout.createPairConfig(), null), Thread::startVirtualThread),
+            CompletableFuture.runAsync(
+                () ->
+                    createCluster(
+                        layout.createThirdConfig(),
+                        new InboundLink("to-pair", deployment.getClientConfig(Site.THIRD).seeds())),
+                Thread::startVirtualThread));
+    Polling.waitUntil(
+        ProcessGroup.START_TIMEOUT,
+        () -> {
+          allProcesses.requireRunning();
+          return creation.isDone();
+        });
+    PairSession.await(creation);
+    Files.delete(directory.resolve(INCOMPLETE_FILE));
+    LocalFiles.syncDirectory(directory);
+  }
+
+  private static void createCluster(PairConfig config, @Nullable InboundLink link) {
+    try (var admin =
+        RoleStoreAdmin.connect(
+            config.roleStore(), config.addressMap(), ProcessGroup.START_TIMEOUT)) {
+      admin.createPair(config, Objects.requireNonNull(config.partitionCount()));
+      if (link != null) {
+        admin.createLink(link);
+      }
+    }
+  }
+
+  private void writeClientConfigs() {
+    deployment.getClientConfig(Site.EAST).write(deployment.getClientConfigFile(Site.EAST));
+    deployment.getClientConfig(Site.WEST).write(deployment.getClientConfigFile(Site.WEST));
+    deployment.getThirdClientConfig().write(deployment.getThirdClientConfigFile());
+  }
+
+  /** Also gives a pair's Standby some time to follow, so that a switchover can start at once. */
+  private void waitUntilWritable(ClientConfig config, boolean hasStandby)
+      throws IOException, InterruptedException {
+    try (var session = new PairSession(config, STATUS_TIMEOUT)) {
+      if (!Polling.waitUntil(
+          ProcessGroup.START_TIMEOUT, () -> checkStatus(session, PairStatus::writable))) {
+        throw new IOException(
+            "the cluster at seeds=%s was not writable within %s: %s; the logs are %s/*/output.log"
+                .formatted(
+                    config.seeds(),
+                    Durations.format(ProcessGroup.START_TIMEOUT),
+                    lastProblem,
+                    directory));
+      }
+      if (hasStandby
+          && !Polling.waitUntil(
+              STANDBY_TIMEOUT,
+              () -> checkStatus(session, status -> status.switchoverBlockers().isEmpty()))) {
+        LOG.warn("the pair is writable, but cannot switch over: {}", lastProblem);
+      }
+    }
+  }
+
+  private boolean checkStatus(PairSession session, Predicate<PairStatus> condition)
+      throws IOException, InterruptedException {
+    allProcesses.requireRunning();
+    try {
+      PairStatus status = session.getStatus();
+      lastProblem = String.join("; ", status.switchoverBlockers());
+      return condition.test(status);
+    } catch (BatonException exception) {
+      lastProblem = exception.getMessage();
+      return false;
+    }
+  }
+
+  private static void killQuietly(ProcessGroup processes) {
+    try {
+      processes.kill();
+    } catch (IOException exception) {
+      LOG.warn("cannot kill {}", processes.getNames(), exception);
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+    }
+  }
+}

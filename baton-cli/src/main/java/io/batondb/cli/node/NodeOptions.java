@@ -1,0 +1,28 @@
+package io.batondb.cli.node;
+
+import io.batondb.cli.ExitStatus;
+import java.nio.file.Path;
+import picocli.CommandLine.Option;
+
+/** The mixin of the commands that run one node. */
+final class NodeOptions {
+  @Option(
+      names = "--config",
+      required = true,
+      paramLabel = "FILE",
+      description = "The node's configuration; see docs/configuration.md.")
+  Path configFile = Path.of("");
+
+  @Option(
+      names = "--insecure",
+      description =
+          "Allows addresses other than loopback, although traffic is neither encrypted nor authenticated.")
+  boolean insecure;
+
+  /** Blocks until the process ends. SIGTERM and SIGINT run {@code stop} first. */
+  static int awaitShutdown(Runnable stop) throws InterruptedException {
+    Runtime.getRuntime().addShutdownHook(new Thread(stop, "baton-shutdown"));
+    Thread.currentThread().join();
+    return ExitStatus.OK;
+  }
+}

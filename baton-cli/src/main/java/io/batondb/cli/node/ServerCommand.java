@@ -1,0 +1,22 @@
+package io.batondb.cli.node;
+
+import io.batondb.cli.Subcommand;
+import io.batondb.server.BatonServer;
+import io.batondb.server.config.ConfigFiles;
+import io.batondb.server.config.ServerConfig;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+
+/** {@code baton server}. */
+@Command(name = "server", description = "Runs one storage server until it gets SIGTERM or SIGINT.")
+public final class ServerCommand implements Subcommand {
+  @Mixin NodeOptions options = new NodeOptions();
+
+  @Override
+  public Integer call() throws InterruptedException {
+    BatonServer server =
+        BatonServer.start(
+            ConfigFiles.read(options.configFile, ServerConfig.class), options.insecure);
+    return NodeOptions.awaitShutdown(server::close);
+  }
+}

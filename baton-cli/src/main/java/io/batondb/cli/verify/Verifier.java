@@ -1,0 +1,127 @@
+package io.batondb.cli.verify;
+
+import io.batondb.cli.PairSession;
+import io.batondb.cli.Partitions;
+import io.batondb.client.ClientCore;
+import io.batondb.protocol.BatonException;
+import io.batondb.protocol.ErrorCode;
+import io.batondb.protocol.Limits;
+import io.batondb.protocol.schema.RowRange;
+import io.batondb.protocol.schema.Table;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/** Compares every replica of a pair while it takes writes. Use an instance once. */
+public final class Verifier {
+  private static final int CONCURRENCY = 16;
+
+  /**
+   * A server that restarts loses its snapshots, and the partition continues from a new checkpoint.
+   */
+  private static final int MAX_CHECKPOINT_COUNT = 5;
+
+  private static final long PROGRESS_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+  private final PairSession session;
+  private final long rowsPerSecond;
+  private final Consumer<String> progress;
+  private final Findings findings = new Findings();
+  private long nextReadNanos = System.nanoTime();
+  private long reportedAtNanos = System.nanoTime();
+  private int finishedPartitionCount;
+
+  /**
+   * Each replica's rows are read at {@code rowsPerSecond} at most. A replica may lag by the
+   * session's timeout.
+   */
+  public Verifier(PairSession session, long rowsPerSecond, Consumer<String> progress) {
+    this.session = session;
+    this.rowsPerSecond = rowsPerSecond;
+    this.progress = progress;
+  }
+
+  public VerifyReport compareTables(List<Table> tables) throws InterruptedException {
+    int partitionCount = session.getView().topology().partitionCount();
+    if (!tables.isEmpty()) {
+      Partitions.runConcurrently(
+          partitionCount, CONCURRENCY, partition -> comparePartition(partition, tables));
+    }
+    return findings.createReport(partitionCount);
+  }
+
+  private void comparePartition(int partition, List<Table> tables) throws InterruptedException {
+    var cursor = new Cursor(tables);
+    for (int checkpointCount = 1; !cursor.tables.isEmpty(); checkpointCount++) {
+      try {
+        int pageRowCount = Math.clamp(rowsPerSecond / CONCURRENCY, 1, Limits.MAX_PAGE_ROWS);
+        compareAtCheckpoint(
+            new PartitionVerifier(session, findings, partition, pageRowCount), cursor);
+      } catch (BatonException exception) {
+        if (exception.getCode() != ErrorCode.NOT_FOUND || checkpointCount == MAX_CHECKPOINT_COUNT) {
+          findings.addError(
+              "partition=%d was not compared: %s".formatted(partition, exception.getMessage()));
+          break;
+        }
+        if (session.call(ClientCore::listTables).stream()
+            .noneMatch(table -> table.id() == cursor.tables.getFirst().id())) {
+          cursor.advanceTable();
+        }
+      }
+    }
+    synchronized (this) {
+      finishedPartitionCount++;
+    }
+  }
+
+  private void compareAtCheckpoint(PartitionVerifier verifier, Cursor cursor)
+      throws InterruptedException {
+    while (!cursor.tables.isEmpty()) {
+      PageComparison page = verifier.comparePage(cursor.tables.getFirst(), cursor.range);
+      findings.addRows(page.rowCount());
+      if (page.lastKey() != null) {
+        cursor.range = RowRange.ALL.resumeAfter(page.lastKey());
+      } else {
+        if (cursor.tables.size() == 1) {
+          verifier.releaseSnapshots(cursor.tables.getFirst(), cursor.range);
+        }
+        cursor.advanceTable();
+      }
+      TimeUnit.NANOSECONDS.sleep(chargeRows(page.rowCount()));
+    }
+  }
+
+  /**
+   * Returns how long the caller must wait to keep the rate, and reports progress when it is due.
+   */
+  private synchronized long chargeRows(int rowCount) {
+    long nowNanos = System.nanoTime();
+    if (nowNanos - reportedAtNanos >= PROGRESS_INTERVAL_NANOS) {
+      reportedAtNanos = nowNanos;
+      VerifyReport report = findings.createReport(finishedPartitionCount);
+      progress.accept(
+          "%d partitions finished, %d rows compared, %d differences"
+              .formatted(finishedPartitionCount, report.rowCount(), report.differenceCount()));
+    }
+    long waitNanos =
+        Math.max(0, nextReadNanos - nowNanos) + TimeUnit.SECONDS.toNanos(rowCount) / rowsPerSecond;
+    nextReadNanos = nowNanos + waitNanos;
+    return waitNanos;
+  }
+
+  /** What remains of one partition: {@code range} of the first table, and the other tables. */
+  private static final class Cursor {
+    private final ArrayDeque<Table> tables;
+    private RowRange range = RowRange.ALL;
+
+    Cursor(List<Table> tables) {
+      this.tables = new ArrayDeque<>(tables);
+    }
+
+    void advanceTable() {
+      tables.removeFirst();
+      range = RowRange.ALL;
+    }
+  }
+}
