@@ -14,6 +14,9 @@ import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
+import tools.jackson.core.ObjectReadContext;
+import tools.jackson.core.json.JsonFactory;
+import tools.jackson.core.util.JsonRecyclerPools;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -23,6 +26,13 @@ import tools.jackson.databind.JsonNode;
  * blobs and non-finite doubles are written that way. A text column accepts only strings.
  */
 public final class RowJson {
+  /**
+   * Jackson's default buffer pool is one shared deque, on which parallel parsers spend most of
+   * their time.
+   */
+  private static final JsonFactory PARSERS =
+      JsonFactory.builder().recyclerPool(JsonRecyclerPools.threadLocalPool()).build();
+
   private final RowCodec codec;
   private final List<Column> columns;
   private final ValueText valueText;
@@ -72,7 +82,7 @@ public final class RowJson {
 
   /** Like {@link #parseRow(String)}, but returns the values by column index. */
   public @Nullable Object[] parseValues(String json) {
-    try (JsonParser parser = Json.MAPPER.createParser(json)) {
+    try (JsonParser parser = PARSERS.createParser(ObjectReadContext.empty(), json)) {
       @Nullable Object[] values = readValues(parser);
       if (parser.nextToken() != null) {
         throw BatonException.invalid("expected one JSON object, but more follows it");
