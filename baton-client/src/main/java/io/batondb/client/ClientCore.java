@@ -134,12 +134,17 @@ public final class ClientCore {
 
   public CompletableFuture<Optional<Map<String, @Nullable Object>>> get(
       String table, Map<String, ?> key, ReadOptions options) {
+    return getPage(table, key, options).thenApply(page -> page.rows().stream().findFirst());
+  }
+
+  /** Like {@link #get}, but returns the row with its staleness. */
+  public CompletableFuture<Page> getPage(String table, Map<String, ?> key, ReadOptions options) {
     return readPage(
             table,
             key.keySet(),
             codec -> createPointRange(codec.encodeKey(key)),
             options.withLimit(1).withPageToken(null))
-        .thenApply(page -> page.rows().stream().findFirst());
+        .thenApply(page -> new Page(page.rows(), null, page.stalenessMillis()));
   }
 
   private static RowRange createPointRange(byte[] key) {

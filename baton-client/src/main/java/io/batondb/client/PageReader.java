@@ -23,7 +23,14 @@ final class PageReader {
   /** Bounds the time for one page if the range is sparse. */
   private static final int MAX_REQUEST_COUNT = 16;
 
+  /**
+   * Bounds the memory of a page of a wide table, whose null columns take no space until they are
+   * decoded.
+   */
+  private static final int MAX_CELL_COUNT = 256_000;
+
   private final Router router;
+  private final int rowLimit;
   private final TableResolver tables;
   private final TableHandle table;
   private final RowRange range;
@@ -48,6 +55,7 @@ final class PageReader {
     this.range = range;
     this.options = options;
     this.deadlineNanos = deadlineNanos;
+    rowLimit = Math.min(options.limit(), MAX_CELL_COUNT / table.table().schema().columns().size());
   }
 
   CompletableFuture<Page> readPage() {
@@ -72,7 +80,7 @@ final class PageReader {
             table.table().id(),
             options.consistency(),
             start.getRemainder(range),
-            options.limit() - rows.size()),
+            rowLimit - rows.size()),
         ReadResponse.class,
         deadlineNanos,
         response -> receiveResponse(start.partition(), response),
@@ -89,7 +97,7 @@ final class PageReader {
     stalenessMillis = Math.max(stalenessMillis, response.stalenessMillis());
     PageToken next = findNextToken(partition, response.page().lastKey());
     if (next != null
-        && rows.size() < options.limit()
+        && rows.size() < rowLimit
         && byteCount < Limits.MAX_PAGE_BYTES
         && requestCount < MAX_REQUEST_COUNT) {
       sendRequest(next);

@@ -96,7 +96,16 @@ public final class RowJson {
   }
 
   private @Nullable Object[] readValues(JsonParser parser) {
-    if (parser.nextToken() != JsonToken.START_OBJECT) {
+    parser.nextToken();
+    return readCurrentRow(parser);
+  }
+
+  /**
+   * Reads the row object that starts at the current token of {@code parser}, and returns its values
+   * by column index.
+   */
+  public @Nullable Object[] readCurrentRow(JsonParser parser) {
+    if (parser.currentToken() != JsonToken.START_OBJECT) {
       throw BatonException.invalid(
           "expected a row as a JSON object, found %s",
           Diagnostics.describeValue(parser.getString()));

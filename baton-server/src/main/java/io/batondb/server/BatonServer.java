@@ -10,6 +10,7 @@ import io.batondb.protocol.net.NettyRuntime;
 import io.batondb.protocol.runtime.Scheduler;
 import io.batondb.server.config.ListenAddresses;
 import io.batondb.server.config.ServerConfig;
+import io.batondb.server.http.HttpApi;
 import io.batondb.server.rolestore.ZooKeeperRoleStore;
 import io.batondb.storage.log.WriteAheadLog;
 import io.batondb.storage.rows.RocksRowStore;
@@ -37,6 +38,7 @@ public final class BatonServer implements AutoCloseable {
   private final ServerConfig config;
   private final NettyRuntime runtime;
   private final Node node;
+  private final HttpApi http;
   private final AtomicBoolean closed = new AtomicBoolean();
 
   /** Releases what the server has opened; the first element runs first. */
@@ -73,6 +75,7 @@ public final class BatonServer implements AutoCloseable {
     try {
       node = createNode(onFatal);
       runtime.listen(config.address(), node);
+      http = startHttp();
     } catch (RuntimeException e) {
       releaseResources();
       throw e;
@@ -109,6 +112,20 @@ public final class BatonServer implements AutoCloseable {
     }
   }
 
+  private HttpApi startHttp() {
+    var started =
+        HttpApi.start(
+            config, new HttpApi.Health(runtime.getScheduler(), node::isActive, node::isReady));
+    runtime
+        .getScheduler()
+        .execute(() ->
+            node.addViewListener(view ->
+                view.topology().servers().stream()
+                    .filter(server -> server.name().equals(config.name()))
+                    .forEach(started::connectToCluster)));
+    return started;
+  }
+
   private static long getCpuMicros() {
     return ((OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean())
             .getProcessCpuTime()
@@ -139,6 +156,7 @@ public final class BatonServer implements AutoCloseable {
     if (!stopped.completeOnTimeout(false, STOP_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS).join()) {
       LOGGER.warn("the leaderships were not transferred within timeout={}", STOP_TIMEOUT);
     }
+    http.close();
     releaseResources();
     LOGGER.info("server={} has stopped", config.name());
   }

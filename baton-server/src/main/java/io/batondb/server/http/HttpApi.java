@@ -1,0 +1,170 @@
+package io.batondb.server.http;
+
+import io.batondb.client.ClientCore;
+import io.batondb.protocol.BatonException;
+import io.batondb.protocol.ErrorCode;
+import io.batondb.protocol.cluster.PairView;
+import io.batondb.protocol.cluster.ServerInfo;
+import io.batondb.protocol.net.Address;
+import io.batondb.protocol.net.NettyRuntime;
+import io.batondb.protocol.routing.Router;
+import io.batondb.protocol.wire.MessageCodec;
+import io.batondb.server.config.ServerConfig;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.socket.SocketChannel;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.net.InetAddress;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A server's HTTP listener. It has a thread of its own and reaches its server through a socket, so
+ * no HTTP request can delay or stop the owner thread.
+ */
+public final class HttpApi implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(HttpApi.class);
+  private static final int MAX_CONNECTION_COUNT = 10_000;
+  private static final int CORES_PER_PARSER_THREAD = 4;
+
+  /** The server's health checks, which run on {@code owner}. */
+  public record Health(Executor owner, BooleanSupplier isActive, BooleanSupplier isReady) {}
+
+  private final NettyRuntime runtime;
+  private final ExecutorService parserPool;
+  private final Health health;
+  private final ErrorRenderer errors = new ErrorRenderer(this::findView);
+  private final HttpConnection.Services services;
+
+  /**
+   * Null until {@link #connectToCluster}. Like all mutable state, used only on the runtime's
+   * thread.
+   */
+  private @Nullable Router router;
+
+  private @Nullable Routes routes;
+  private int connectionCount;
+
+  private HttpApi(ServerConfig config, Health health) {
+    this.health = health;
+    Address address = Address.parse("httpAddress", config.httpAddress());
+    InetAddress resolved = address.resolve().getAddress();
+    runtime = NettyRuntime.create("baton-http", MessageCodec.CLIENT, 0, config.addressMap());
+    parserPool =
+        Executors.newFixedThreadPool(
+            Math.ceilDiv(Runtime.getRuntime().availableProcessors(), CORES_PER_PARSER_THREAD),
+            new DefaultThreadFactory("baton-http-parser", true));
+    services =
+        new HttpConnection.Services(
+            this::dispatchRequest,
+            errors,
+            new OriginPolicy(address.host(), resolved != null && resolved.isLoopbackAddress()),
+            MemoryBudget.forHeap(Runtime.getRuntime().maxMemory()));
+  }
+
+  /**
+   * Listens on the {@code httpAddress} of {@code config}. Requests get UNAVAILABLE until {@link
+   * #connectToCluster}.
+   *
+   * @throws UncheckedIOException if the address cannot be bound
+   */
+  public static HttpApi start(ServerConfig config, Health health) {
+    var api = new HttpApi(config, health);
+    try {
+      api.runtime.bind(
+          config.httpAddress(),
+          new ChannelInitializer<SocketChannel>() {
+            @Override
+            protected void initChannel(SocketChannel socket) {
+              api.acceptSocket(socket);
+            }
+          });
+      return api;
+    } catch (RuntimeException e) {
+      api.close();
+      throw e;
+    }
+  }
+
+  /**
+   * Starts to serve the cluster of {@code self}, which is this server in the topology. Later calls
+   * have no effect.
+   */
+  public void connectToCluster(ServerInfo self) {
+    runtime
+        .getScheduler()
+        .execute(() -> {
+          if (router == null) {
+            router =
+                new Router(
+                    List.of(self.address()),
+                    self.cluster(),
+                    runtime.getScheduler(),
+                    runtime.getTransport());
+            routes =
+                createRoutes(
+                    new Gateway(
+                        router,
+                        new ClientCore(router, Gateway.REQUEST_TIMEOUT),
+                        errors,
+                        parserPool),
+                    self.cluster());
+            router.start();
+          }
+        });
+  }
+
+  private Routes createRoutes(Gateway gateway, String cluster) {
+    var created = new Routes(errors);
+    new WriteEndpoints(gateway).addRoutes(created);
+    new ReadEndpoints(gateway).addRoutes(created);
+    new LoadEndpoints(gateway).addRoutes(created);
+    new TableEndpoints(gateway).addRoutes(created);
+    new StatusEndpoints(gateway, cluster, health).addRoutes(created);
+    return created;
+  }
+
+  private @Nullable PairView findView() {
+    return router == null ? null : router.getView();
+  }
+
+  private CompletableFuture<Response> dispatchRequest(Request request) {
+    if (routes == null) {
+      throw new BatonException(
+          ErrorCode.UNAVAILABLE, "the server has not yet read its pair from the role store");
+    }
+    return routes.dispatchRequest(request);
+  }
+
+  private void acceptSocket(SocketChannel socket) {
+    if (connectionCount >= MAX_CONNECTION_COUNT) {
+      socket.close();
+      return;
+    }
+    if (++connectionCount == MAX_CONNECTION_COUNT) {
+      LOGGER.warn(
+          "HTTP has reached its limit of {} connections, and closes further ones",
+          MAX_CONNECTION_COUNT);
+    }
+    socket.closeFuture().addListener(_ -> connectionCount--);
+    socket.config().setAllowHalfClosure(true);
+    HttpConnection.addHandlers(socket.pipeline(), services);
+  }
+
+  /**
+   * Answers the requests in progress as if their deadline had passed, and closes all connections.
+   */
+  @Override
+  public void close() {
+    runtime.getScheduler().execute(() -> Optional.ofNullable(router).ifPresent(Router::close));
+    runtime.close();
+    parserPool.shutdownNow();
+  }
+}

@@ -1,0 +1,73 @@
+package io.batondb.server.http;
+
+import io.batondb.protocol.BatonException;
+import io.batondb.protocol.Diagnostics;
+import io.batondb.protocol.ErrorCode;
+import io.batondb.protocol.Names;
+import io.batondb.protocol.routing.PartitionWrite;
+import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpMethod;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A complete request. {@code reservation} covers its memory until the response has been written.
+ */
+record Request(
+    HttpMethod method,
+    RequestTarget target,
+    HttpHeaders headers,
+    byte[] body,
+    MemoryBudget.Reservation reservation) {
+  private static final String EPOCH_HEADER = "Baton-Epoch";
+
+  /** Returns the only value of header {@code name}, or null. */
+  @Nullable String findHeader(String name) {
+    return findOnlyValue(name, headers.getAll(name));
+  }
+
+  /** Returns the value for {@link PartitionWrite#requiredEpoch}. */
+  long getRequiredEpoch() {
+    String text = findHeader(EPOCH_HEADER);
+    if (text == null) {
+      return PartitionWrite.ANY_EPOCH;
+    }
+    long epoch = parseNumber(EPOCH_HEADER, text, 0, Long.MAX_VALUE);
+    if (epoch == 0) {
+      throw new BatonException(ErrorCode.STALE_EPOCH, "epoch=0 is older than the first epoch=1");
+    }
+    return epoch;
+  }
+
+  /** Returns the table of a path that starts with {@code /v1/tables/{table}}. */
+  String getTableName() {
+    String name = target.segments().get(2);
+    Names.validate("table", name);
+    return name;
+  }
+
+  /** Returns the segments that follow {@code /v1/tables/{table}/{collection}}. */
+  List<String> getItemSegments() {
+    return target.segments().subList(4, target.segments().size());
+  }
+
+  static @Nullable String findOnlyValue(String name, List<String> values) {
+    if (values.size() > 1) {
+      throw BatonException.invalid("%s appears %d times; expected it once", name, values.size());
+    }
+    return values.isEmpty() ? null : values.getFirst();
+  }
+
+  static long parseNumber(String name, String text, long min, long max) {
+    try {
+      long number = Long.parseLong(text);
+      if (number >= min && number <= max) {
+        return number;
+      }
+    } catch (NumberFormatException _) {
+      // The error below covers this case.
+    }
+    throw BatonException.invalid(
+        "%s=%s must be an integer from %d to %d", name, Diagnostics.describeValue(text), min, max);
+  }
+}

@@ -1,0 +1,73 @@
+package io.batondb.server.http;
+
+import io.batondb.protocol.BatonException;
+import io.batondb.protocol.Diagnostics;
+import io.batondb.protocol.ErrorCode;
+import io.batondb.protocol.Limits;
+import io.netty.buffer.ByteBuf;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpUtil;
+import java.util.Arrays;
+
+/** Collects the body of one request, within the size limit and the memory budget. */
+final class RequestBuffer {
+  private static final int OVERHEAD_BYTES = 4 << 10;
+
+  /** The body, its encoded rows and the frames that carry them may exist at the same time. */
+  private static final int BODY_COPY_COUNT = 3;
+
+  private final HttpRequest head;
+  private final MemoryBudget.Reservation reservation;
+  private byte[] body = new byte[0];
+  private int length;
+
+  /**
+   * Throws, before any of the body has been read, if the headers show that it cannot be accepted.
+   */
+  RequestBuffer(HttpRequest head, MemoryBudget.Reservation reservation) {
+    this.head = head;
+    this.reservation = reservation;
+    String encoding = head.headers().get(HttpHeaderNames.CONTENT_ENCODING, "identity");
+    if (!encoding.equalsIgnoreCase("identity")) {
+      throw new HttpException(
+          HttpException.Kind.UNSUPPORTED_MEDIA_TYPE,
+          "Content-Encoding=%s is not supported; send the body uncompressed"
+              .formatted(Diagnostics.describeValue(encoding)));
+    }
+    resizeBody(validateLength(HttpUtil.getContentLength(head, 0L)));
+  }
+
+  void appendContent(ByteBuf content) {
+    int newLength = validateLength((long) length + content.readableBytes());
+    if (newLength > body.length) {
+      resizeBody(Math.clamp(2L * body.length, newLength, Limits.MAX_REQUEST_BYTES));
+    }
+    content.readBytes(body, length, newLength - length);
+    length = newLength;
+  }
+
+  Request toRequest() {
+    return new Request(
+        head.method(),
+        RequestTarget.parse(head.uri()),
+        head.headers(),
+        length == body.length ? body : Arrays.copyOf(body, length),
+        reservation);
+  }
+
+  private void resizeBody(int capacity) {
+    reservation.ensureBytes(OVERHEAD_BYTES + (long) BODY_COPY_COUNT * capacity);
+    body = Arrays.copyOf(body, capacity);
+  }
+
+  private static int validateLength(long byteCount) {
+    if (byteCount > Limits.MAX_REQUEST_BYTES) {
+      throw new BatonException(
+          ErrorCode.TOO_LARGE,
+          "the request body has at least %d bytes; the limit is %d (16 MiB)"
+              .formatted(byteCount, Limits.MAX_REQUEST_BYTES));
+    }
+    return (int) byteCount;
+  }
+}
