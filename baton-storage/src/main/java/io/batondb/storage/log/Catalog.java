@@ -38,6 +38,7 @@ final class Catalog {
   private final Map<Integer, EntryTable> activeTables = new TreeMap<>();
   private Segment activeSegment;
   private long activeBytes;
+  private long activeEntryCount;
   private long sealedBytes;
   private long sequence;
 
@@ -98,6 +99,7 @@ final class Catalog {
       group.log = change.result();
       offset += RecordCodec.computePrefixBytes(write);
       if (!write.entries().isEmpty()) {
+        activeEntryCount += write.entries().size();
         group.startExtent(write.entries().getFirst().index(), activeSegment);
         EntryTable table = activeTables.computeIfAbsent(write.groupId(), _ -> new EntryTable());
         for (LogEntry entry : write.entries()) {
@@ -118,6 +120,7 @@ final class Catalog {
     activeSegment = next;
     activeBytes = checkpointBytes;
     activeTables.clear();
+    activeEntryCount = 0;
   }
 
   /** Removes and returns the segments that precede every retained entry, oldest first. */
@@ -188,7 +191,7 @@ final class Catalog {
   private static long findLastIndexBefore(Group group, long segmentNumber) {
     for (Map.Entry<Long, Segment> extent : group.extents.entrySet()) {
       if (extent.getValue().number() >= segmentNumber) {
-        return extent.getKey() - 1;
+        return Math.min(extent.getKey() - 1, group.log.lastIndex());
       }
     }
     return group.log.lastIndex();
@@ -204,6 +207,11 @@ final class Catalog {
   /** Returns the tables in order of group. Only for the thread that changes the catalog. */
   synchronized Map<Integer, EntryTable> getActiveTables() {
     return activeTables;
+  }
+
+  /** Returns an upper bound for the size of the active segment's index. */
+  synchronized long estimateIndexBytes() {
+    return SegmentIndex.estimateBytes(groups.size(), activeEntryCount);
   }
 
   synchronized Segment getActiveSegment() {

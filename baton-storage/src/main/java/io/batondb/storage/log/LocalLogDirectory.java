@@ -4,12 +4,12 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
-import com.sun.nio.file.ExtendedOpenOption;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.FileStore;
 import java.nio.file.Files;
+import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
@@ -24,6 +24,7 @@ final class LocalLogDirectory implements LogDirectory {
   private static final Logger LOGGER = LoggerFactory.getLogger(LocalLogDirectory.class);
   private static final String LOCK_FILE = "lock";
   private static final String PROBE_FILE = "probe";
+  private static final Set<OpenOption> BUFFERED_OPTIONS = Set.of(CREATE, WRITE);
 
   /** Closing any descriptor of a file drops its POSIX lock, so a process opens it only once. */
   private static final Set<Path> OPEN_DIRECTORIES = ConcurrentHashMap.newKeySet();
@@ -31,13 +32,13 @@ final class LocalLogDirectory implements LogDirectory {
   private final Path path;
   private final FileStore fileStore;
   private final FileChannel lockFile;
-  private final boolean directIo;
+  private final Set<OpenOption> writeOptions;
 
   private LocalLogDirectory(Path path, boolean directIo) throws IOException {
     this.path = path;
     this.fileStore = Files.getFileStore(path);
     this.lockFile = lockDirectory(path);
-    this.directIo = directIo && supportsDirectIo(path);
+    this.writeOptions = directIo ? probeDirectOptions(path) : BUFFERED_OPTIONS;
   }
 
   /** Creates {@code directory} if necessary, and locks it. */
@@ -80,16 +81,23 @@ final class LocalLogDirectory implements LogDirectory {
     }
   }
 
-  private static boolean supportsDirectIo(Path path) {
-    Path probe = path.resolve(PROBE_FILE);
-    try (FileChannel channel = FileChannel.open(probe, CREATE, WRITE, ExtendedOpenOption.DIRECT)) {
-      Files.delete(probe);
-      channel.write(Frame.allocateAligned(Frame.BLOCK_BYTES), 0);
-      return true;
-    } catch (IOException | UnsupportedOperationException e) {
+  /** Returns the options for direct writes if one succeeds in {@code path}. */
+  private static Set<OpenOption> probeDirectOptions(Path path) {
+    try {
+      // javac warns about any reference to this class of jdk.unsupported, with no way to suppress
+      // it.
+      Object direct =
+          Class.forName("com.sun.nio.file.ExtendedOpenOption").getField("DIRECT").get(null);
+      Set<OpenOption> options = Set.of(CREATE, WRITE, (OpenOption) direct);
+      try (FileChannel channel = FileChannel.open(path.resolve(PROBE_FILE), options)) {
+        Files.delete(path.resolve(PROBE_FILE));
+        channel.write(Frame.allocateAligned(Frame.BLOCK_BYTES), 0);
+      }
+      return options;
+    } catch (IOException | ReflectiveOperationException | UnsupportedOperationException e) {
       LOGGER.info(
           "Using buffered writes: direct I/O in directory={} failed with {}", path, e.toString());
-      return false;
+      return BUFFERED_OPTIONS;
     }
   }
 
@@ -118,12 +126,7 @@ final class LocalLogDirectory implements LogDirectory {
 
   @Override
   public LogFile openForWriting(String name) throws IOException {
-    Path file = path.resolve(name);
-    return new LocalFile(
-        getPath(name),
-        directIo
-            ? FileChannel.open(file, CREATE, WRITE, ExtendedOpenOption.DIRECT)
-            : FileChannel.open(file, CREATE, WRITE));
+    return new LocalFile(getPath(name), FileChannel.open(path.resolve(name), writeOptions));
   }
 
   @Override
@@ -133,7 +136,7 @@ final class LocalLogDirectory implements LogDirectory {
 
   @Override
   public void delete(String name) throws IOException {
-    Files.delete(path.resolve(name));
+    Files.deleteIfExists(path.resolve(name));
   }
 
   @Override

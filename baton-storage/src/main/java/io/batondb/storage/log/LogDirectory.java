@@ -43,6 +43,7 @@ interface LogDirectory extends Closeable {
 
   void rename(String sourceName, String targetName) throws IOException;
 
+  /** Does nothing if {@code name} does not exist. */
   void delete(String name) throws IOException;
 
   void sync() throws IOException;

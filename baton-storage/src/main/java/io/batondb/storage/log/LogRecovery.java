@@ -103,7 +103,7 @@ final class LogRecovery {
             "batches end at sequence=%d, but the next segment follows sequence=%d"
                 .formatted(catalog.getSequence(), expectedSequence));
       }
-      SegmentIndex.sealSegment(output, catalog, frames);
+      SegmentIndex.sealSegment(output, catalog, frames, 0);
     }
   }
 

@@ -5,7 +5,7 @@ import java.time.Duration;
 /**
  * The settings of a {@link WriteAheadLog}. All of them may change between runs.
  *
- * @param segmentBytes the size at which a segment is sealed; a multiple of 4096, at most 1 GiB
+ * @param segmentBytes the size of a segment file; a multiple of 4096, at most 1 GiB
  * @param minSyncInterval the minimum time between the starts of two batches. A positive value saves
  *     CPU and disk operations and adds up to that much commit latency, so it is zero by default.
  *     Raise it if the disk limits operations per second; see journal/write-ahead-log.md.

@@ -17,12 +17,13 @@ record SegmentIndex(long segmentNumber, Map<Integer, TableReference> tables) {
   record TableReference(long firstIndex, long offset) {}
 
   /**
-   * Writes and syncs the index of the active segment of {@code catalog}. The result depends only on
-   * the segment's batches, so sealing again changes no byte.
+   * Writes and syncs the index of the active segment of {@code catalog}.
    *
+   * @param minSizeBytes the size that the file keeps, so that it can be recycled
    * @return the size of the file
    */
-  static long sealSegment(LogFile file, Catalog catalog, FrameBuffer frames) throws IOException {
+  static long sealSegment(LogFile file, Catalog catalog, FrameBuffer frames, long minSizeBytes)
+      throws IOException {
     Segment segment = catalog.getActiveSegment();
     long sequence = catalog.getSequence();
     frames.reset(segment.salt(), catalog.getActiveBytes());
@@ -39,11 +40,19 @@ record SegmentIndex(long segmentNumber, Map<Integer, TableReference> tables) {
     long directoryOffset =
         frames.addFrame(
             Frame.Kind.DIRECTORY, sequence, index.computeEncodedBytes(), index::writeTo);
+    frames.writeTo(file);
+    frames.reset(segment.salt(), Math.max(frames.getEndOffset(), minSizeBytes - Frame.BLOCK_BYTES));
     frames.addFrame(Frame.Kind.FOOTER, sequence, Long.BYTES, body -> body.putLong(directoryOffset));
     frames.writeTo(file);
     file.truncate(frames.getEndOffset());
     file.sync();
     return frames.getEndOffset();
+  }
+
+  /** Returns an upper bound for the size of an index. */
+  static long estimateBytes(int groupCount, long entryCount) {
+    long tableOverheadBytes = Frame.BLOCK_BYTES + Frame.HEADER_BYTES + 2 * REFERENCE_BYTES;
+    return (groupCount + 2) * tableOverheadBytes + Long.BYTES * entryCount;
   }
 
   static long getFooterOffset(LogFile file) throws IOException {

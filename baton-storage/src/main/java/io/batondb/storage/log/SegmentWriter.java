@@ -45,7 +45,7 @@ final class SegmentWriter implements Closeable {
     } else {
       catalog = recovered;
       try (LogFile file = directory.openForWriting(catalog.getActiveSegment().getFileName())) {
-        active = rotateSegment(file);
+        active = rotateSegment(file, 0);
       }
     }
   }
@@ -56,6 +56,9 @@ final class SegmentWriter implements Closeable {
 
   /** Writes and syncs {@code changes}, whose records total {@code bodyBytes}, as one frame. */
   void appendBatch(List<Catalog.Change> changes, int bodyBytes) throws IOException {
+    if (!hasCapacity(bodyBytes) && catalog.getActiveBytes() > active.checkpointBytes()) {
+      rotateActiveSegment(segmentBytes);
+    }
     long salt = active.segment().salt();
     frames.reset(salt, catalog.getActiveBytes());
     frames.addFrame(
@@ -74,18 +77,29 @@ final class SegmentWriter implements Closeable {
     }
   }
 
-  /** Rotates if the active segment is full, or if it is a growing file and a spare is ready. */
-  void rotateIfNeeded() throws IOException {
-    long activeBytes = catalog.getActiveBytes();
-    if (activeBytes >= segmentBytes || (!active.preallocated() && spares.hasSpare())) {
-      try (LogFile file = active.file()) {
-        active = rotateSegment(file);
-      }
-      releaseUnusedSegments();
-    } else if (activeBytes
-        >= segmentBytes / (active.preallocated() ? 2 : SPARE_THRESHOLD_DIVISOR)) {
+  /** A segment that includes its index within {@code segmentBytes} needs no new disk space. */
+  private boolean hasCapacity(int bodyBytes) {
+    long maxNewIndexBytes = (long) Long.BYTES * (bodyBytes / RecordCodec.ENTRY_HEADER_BYTES);
+    long indexBytes = catalog.estimateIndexBytes() + maxNewIndexBytes;
+    return catalog.getActiveBytes() + Frame.computeFrameBytes(bodyBytes) + indexBytes
+        <= segmentBytes;
+  }
+
+  /** Requests the next spare in time, and leaves a growing file as soon as a spare is ready. */
+  void prepareNextBatch() throws IOException {
+    int divisor = active.preallocated() ? 2 : SPARE_THRESHOLD_DIVISOR;
+    if (!active.preallocated() && spares.hasSpare()) {
+      rotateActiveSegment(0);
+    } else if (catalog.getActiveBytes() >= segmentBytes / divisor) {
       spares.requestSpare();
     }
+  }
+
+  private void rotateActiveSegment(long minSizeBytes) throws IOException {
+    try (LogFile file = active.file()) {
+      active = rotateSegment(file, minSizeBytes);
+    }
+    releaseUnusedSegments();
   }
 
   void releaseUnusedSegments() {
@@ -93,12 +107,12 @@ final class SegmentWriter implements Closeable {
   }
 
   /** Creates the successor first, so that a sealed last segment proves that a file is missing. */
-  private ActiveFile rotateSegment(LogFile currentFile) throws IOException {
+  private ActiveFile rotateSegment(LogFile currentFile, long minSizeBytes) throws IOException {
     Checkpoint checkpoint =
         new Checkpoint(catalog.getActiveSegment().number() + 1, catalog.getLogs());
     ActiveFile next = createSegment(checkpoint, catalog.getSequence());
     try {
-      long sizeBytes = SegmentIndex.sealSegment(currentFile, catalog, frames);
+      long sizeBytes = SegmentIndex.sealSegment(currentFile, catalog, frames, minSizeBytes);
       catalog.switchSegment(sizeBytes, next.segment(), next.checkpointBytes());
       return next;
     } catch (IOException e) {

@@ -95,7 +95,7 @@ final class SparePool implements AutoCloseable {
 
   /** Starts to zero-fill a spare, unless one is ready or the disk is nearly full. */
   void requestSpare() {
-    if (!hasSpare() && usableBytes > 2L * segmentBytes && preparing.compareAndSet(false, true)) {
+    if (!hasSpare() && !isDiskNearlyFull() && preparing.compareAndSet(false, true)) {
       submitTask(() -> {
         if (!hasSpare()) {
           prepareSpare();
@@ -105,8 +105,25 @@ final class SparePool implements AutoCloseable {
     }
   }
 
+  private boolean isDiskNearlyFull() {
+    return usableBytes < 2L * segmentBytes;
+  }
+
   private void prepareSpare() throws IOException {
     String name = createSpareName();
+    try {
+      fillSpare(name);
+    } catch (IOException e) {
+      // A spare is optional, so losing a race for the last disk space is not fatal.
+      refreshUsableBytes();
+      if (!isDiskNearlyFull()) {
+        throw e;
+      }
+      directory.delete(name);
+    }
+  }
+
+  private void fillSpare(String name) throws IOException {
     ByteBuffer zeros = Frame.allocateAligned(Math.min(FILL_CHUNK_BYTES, segmentBytes));
     try (LogFile file = directory.openForWriting(name)) {
       for (int offset = 0; offset < segmentBytes; offset += zeros.capacity()) {

@@ -159,7 +159,7 @@ public final class WriteAheadLog implements LogStore, AutoCloseable {
     }
     writer.appendBatch(changes, bodyBytes);
     runOnOwner(() -> completeWrites(batch));
-    writer.rotateIfNeeded();
+    writer.prepareNextBatch();
   }
 
   private void completeWrites(List<PendingWrite> batch) {
