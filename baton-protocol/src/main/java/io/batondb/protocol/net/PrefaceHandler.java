@@ -70,7 +70,8 @@ final class PrefaceHandler extends ChannelInboundHandlerAdapter {
       startFrames(socket, lane, null);
       return;
     }
-    socket.config().setAutoRead(false);
+    // The end of the stream must not close the socket before its frames have been delivered.
+    socket.config().setAutoRead(false).setAllowHalfClosure(true);
     socket
         .deregister()
         .addListener(deregistration ->
@@ -91,6 +92,10 @@ final class PrefaceHandler extends ChannelInboundHandlerAdapter {
       channel.handleError(refusal);
     }
     socket.pipeline().fireChannelRead(received);
+    socket.config().setAllowHalfClosure(false);
+    if (socket.isInputShutdown()) {
+      channel.closeSocket();
+    }
   }
 
   @Override

@@ -1,0 +1,115 @@
+package io.batondb.server;
+
+import io.batondb.protocol.message.AdminRequest;
+import io.batondb.client.ClientCore;
+import java.util.concurrent.CompletableFuture;
+import io.batondb.protocol.routing.Destination;
+import java.time.Duration;
+import java.util.function.Function;
+import java.util.List;
+import java.util.Map;
+import io.batondb.protocol.wire.MessageCodec;
+import io.batondb.protocol.net.NettyRuntime;
+import io.batondb.server.config.PairConfig;
+import java.nio.file.Path;
+import io.batondb.protocol.cluster.RoleChange;
+import io.batondb.server.config.RoleStoreAccess;
+import io.batondb.server.rolestore.RoleStoreAdmin;
+import io.batondb.protocol.routing.Router;
+import io.batondb.server.config.ServerConfig;
+import java.util.stream.Stream;
+import io.batondb.protocol.cluster.Switchover;
+import io.batondb.server.rolestore.TestEnsemble;
+import java.util.TreeMap;
+
+import java.util.Deque;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+
+/** Servers and a one-member role store in this process, on real sockets and disks, with a client. */
+final class TestPair implements AutoCloseable {
+  private static final Duration TIMEOUT = Duration.ofSeconds(90);
+  private static final int PARTITION_COUNT = 4;
+
+  private final Path directory;
+  private final TestEnsemble ensemble;
+  private final PairConfig config;
+  private final Map<String, BatonServer> running = new TreeMap<>();
+  private final BlockingQueue<Throwable> fatalErrors = new LinkedBlockingQueue<>();
+  private final NettyRuntime runtime = NettyRuntime.create("test-client", MessageCodec.CLIENT, 0, Map.of());
+  private final Router router;
+  private final ClientCore client;
+
+  /** Starts servers named {@code cluster-number}. The first one's cluster is the Active. */
+  TestPair(Path directory, String... serverNames) {
+    this.directory = directory;
+    ensemble = new TestEnsemble(directory, 1);
+    List<PairConfig.Server> servers =
+        Stream.of(serverNames)
+            .map(name -> new PairConfig.Server(name, name.substring(0, name.indexOf('-')), null, TestAddresses.allocateAddress(), TestAddresses.allocateAddress()))
+            .toList();
+    config = new PairConfig("test", servers.getFirst().cluster(), null, ensemble.getAccess(1), servers, Map.of());
+    Stream.of(serverNames).forEach(this::startServer);
+    createPair(config.roleStore().rootPath());
+    router = new Router(servers.stream().map(PairConfig.Server::address).toList(), runtime.getScheduler(), runtime.getTransport());
+    client = new ClientCore(router, TIMEOUT);
+    runtime.setFatalHandler(fatalErrors::add);
+    runtime.getScheduler().execute(router::start);
+  }
+
+  RoleStoreAccess createPair(String rootPath) {
+    var access = new RoleStoreAccess(config.roleStore().members(), List.of(), rootPath);
+    try (var admin = RoleStoreAdmin.connect(access, Map.of(), TIMEOUT)) {
+      admin.createPair(config, PARTITION_COUNT);
+    }
+    return access;
+  }
+
+  ServerConfig getServerConfig(String name) {
+    PairConfig.Server server = config.servers().stream().filter(each -> each.name().equals(name)).findFirst().orElseThrow();
+    return new ServerConfig(name, server.address(), server.httpAddress(), directory.resolve(name), config.roleStore(), Map.of(), 1);
+  }
+
+  void startServer(String name) {
+    startServer(getServerConfig(name));
+  }
+
+  void startServer(ServerConfig server) {
+    running.put(server.name(), BatonServer.start(server, false, fatalErrors::add));
+  }
+
+  void stopServer(String name) {
+    running.remove(name).close();
+  }
+
+  BlockingQueue<Throwable> getFatalErrors() {
+    return fatalErrors;
+  }
+
+  <T> T callClient(Function<ClientCore, CompletableFuture<T>> call) {
+    return CompletableFuture.supplyAsync(() -> call.apply(client), runtime.getScheduler()).join().join();
+  }
+
+  RoleChange switchOver(String target, long expectedEpoch) {
+    var switchover = new Switchover("from-" + expectedEpoch, target, TIMEOUT.toMillis(), TIMEOUT.toMillis(), false, "test", System.currentTimeMillis());
+    RoleChange result = requestResult(new AdminRequest.StartSwitchover(switchover, expectedEpoch));
+    while (result == null) {
+      result = requestResult(new AdminRequest.AwaitSwitchover(switchover.id()));
+    }
+    return result;
+  }
+
+  private RoleChange requestResult(AdminRequest request) {
+    var response = new CompletableFuture<AdminRequest.SwitchoverResponse>();
+    runtime.getScheduler().execute(() ->
+        router.call(Destination.ANY_SERVER, request, AdminRequest.SwitchoverResponse.class, router.computeDeadline(TIMEOUT), response::complete, response::completeExceptionally));
+    return response.join().result();
+  }
+
+  @Override
+  public void close() {
+    runtime.close();
+    running.values().parallelStream().forEach(BatonServer::close);
+    ensemble.close();
+  }
+}
