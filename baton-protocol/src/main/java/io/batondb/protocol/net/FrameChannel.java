@@ -155,7 +155,7 @@ final class FrameChannel extends ByteToMessageDecoder {
     closing = true;
     reportClose();
     if (socket == null
-        || writesInFlight == 0 && !socket.isActive()
+        || (writesInFlight == 0 && !socket.isActive())
         || worker.getLoop().isShuttingDown()) {
       closeSocket();
       return;
