@@ -1,32 +1,35 @@
 package io.batondb.server;
 
-import java.util.ArrayList;
-import io.batondb.protocol.schema.Column;
-import io.batondb.protocol.schema.ColumnType;
-import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
-import java.util.List;
-import java.util.Map;
-import java.nio.file.Path;
-import io.batondb.client.ReadOptions;
-import io.batondb.protocol.cluster.RoleChange;
-import io.batondb.server.config.RoleStoreAccess;
-import io.batondb.server.config.ServerConfig;
-import java.util.stream.Stream;
-import io.batondb.protocol.schema.TableSchema;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.batondb.client.ReadOptions;
+import io.batondb.protocol.cluster.RoleChange;
+import io.batondb.protocol.schema.Column;
+import io.batondb.protocol.schema.ColumnType;
+import io.batondb.protocol.schema.TableSchema;
+import io.batondb.server.config.RoleStoreAccess;
+import io.batondb.server.config.ServerConfig;
 import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 
 @Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class BatonServerTest {
   private static final TableSchema SCHEMA =
-      new TableSchema(List.of(new Column("id", ColumnType.BIGINT), new Column("note", ColumnType.TEXT)), "id", List.of());
+      new TableSchema(
+          List.of(new Column("id", ColumnType.BIGINT), new Column("note", ColumnType.TEXT)),
+          "id",
+          List.of());
   private static final int ROW_COUNT = 200;
 
   @TempDir Path directory;
@@ -46,14 +49,23 @@ class BatonServerTest {
 
   private void writeRows(String note) {
     List<Map<String, Object>> rows =
-        IntStream.range(0, ROW_COUNT).mapToObj(index -> Map.<String, Object>of("id", (long) expectedRows.size() + index, "note", note)).toList();
-    pair.callClient(client -> CompletableFuture.allOf(rows.stream().map(row -> client.put("notes", row)).toArray(CompletableFuture[]::new)));
+        IntStream.range(0, ROW_COUNT)
+            .mapToObj(index ->
+                Map.<String, Object>of("id", (long) expectedRows.size() + index, "note", note))
+            .toList();
+    pair.callClient(client ->
+        CompletableFuture.allOf(
+            rows.stream().map(row -> client.put("notes", row)).toArray(CompletableFuture[]::new)));
     expectedRows.addAll(rows);
   }
 
   private void assertAllRowsReadable() {
     for (Map<String, Object> row : expectedRows) {
-      assertThat(pair.callClient(client -> client.get("notes", Map.of("id", row.get("id")), ReadOptions.STRONG)).orElseThrow()).isEqualTo(row);
+      assertThat(
+              pair.callClient(client ->
+                      client.get("notes", Map.of("id", row.get("id")), ReadOptions.STRONG))
+                  .orElseThrow())
+          .isEqualTo(row);
     }
   }
 
@@ -87,11 +99,21 @@ class BatonServerTest {
     startPair("east-1");
     writeRows("kept");
     ServerConfig own = pair.getServerConfig("east-1");
-    assertThatThrownBy(() -> pair.startServer(own)).isInstanceOf(UncheckedIOException.class).hasMessageContaining("dataDirectory=");
+    assertThatThrownBy(() -> pair.startServer(own))
+        .isInstanceOf(UncheckedIOException.class)
+        .hasMessageContaining("dataDirectory=");
     pair.stopServer("east-1");
 
     RoleStoreAccess otherPair = pair.createPair("/baton/other");
-    pair.startServer(new ServerConfig(own.name(), own.address(), own.httpAddress(), own.dataDirectory(), otherPair, Map.of(), 0));
+    pair.startServer(
+        new ServerConfig(
+            own.name(),
+            own.address(),
+            own.httpAddress(),
+            own.dataDirectory(),
+            otherPair,
+            Map.of(),
+            0));
     assertThat(pair.getFatalErrors().take()).hasMessageContaining("belongs to pairId=");
     pair.stopServer("east-1");
     pair.getFatalErrors().clear();

@@ -1,38 +1,46 @@
 package io.batondb.server;
 
-import java.nio.file.Files;
-import java.util.List;
-import java.util.Map;
-import java.nio.file.Path;
-import io.batondb.core.metadata.Placement;
-import io.batondb.server.config.RoleStoreAccess;
-import io.batondb.server.config.ServerConfig;
-import io.batondb.protocol.cluster.ServerInfo;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
-import io.batondb.protocol.cluster.Topology;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.batondb.core.metadata.Placement;
+import io.batondb.protocol.cluster.ServerInfo;
+import io.batondb.protocol.cluster.Topology;
+import io.batondb.server.config.RoleStoreAccess;
+import io.batondb.server.config.ServerConfig;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class DataDirectoryTest {
   @TempDir Path directory;
 
   private static Topology createTopology(String pairId) {
-    return Placement.createTopology(pairId, List.of(new ServerInfo(1, "east-1", "east", "a", "127.0.0.1:1", "http://127.0.0.1:2")), 1);
+    return Placement.createTopology(
+        pairId,
+        List.of(new ServerInfo(1, "east-1", "east", "a", "127.0.0.1:1", "http://127.0.0.1:2")),
+        1);
   }
 
   @Test
   void claimedDirectoryRefusesOtherServersAndPairs() throws Exception {
     DataDirectory.open(directory, "east-1").claimForPair(createTopology("first"));
-    assertThatThrownBy(() -> DataDirectory.open(directory, "east-2")).hasMessageContaining("belongs to server=east-1");
+    assertThatThrownBy(() -> DataDirectory.open(directory, "east-2"))
+        .hasMessageContaining("belongs to server=east-1");
     var reopened = DataDirectory.open(directory, "east-1");
     reopened.claimForPair(createTopology("first"));
-    assertThatThrownBy(() -> reopened.claimForPair(createTopology("second"))).hasMessageContaining("belongs to pairId=first");
+    assertThatThrownBy(() -> reopened.claimForPair(createTopology("second")))
+        .hasMessageContaining("belongs to pairId=first");
   }
 
   @Test
   void mistypedNameDoesNotClaimTheDirectory() throws Exception {
-    assertThatThrownBy(() -> DataDirectory.open(directory, "eats-1").claimForPair(createTopology("first"))).hasMessageContaining("name=eats-1");
+    assertThatThrownBy(
+            () -> DataDirectory.open(directory, "eats-1").claimForPair(createTopology("first")))
+        .hasMessageContaining("name=eats-1");
     DataDirectory.open(directory, "east-1").claimForPair(createTopology("first"));
     assertThat(directory.resolve("identity.json")).content().contains("east-1");
   }
@@ -40,7 +48,8 @@ class DataDirectoryTest {
   @Test
   void refusesDirectoryWithOtherFiles() throws Exception {
     Files.writeString(directory.resolve("notes.txt"), "");
-    assertThatThrownBy(() -> DataDirectory.open(directory, "east-1")).hasMessageContaining("file=notes.txt");
+    assertThatThrownBy(() -> DataDirectory.open(directory, "east-1"))
+        .hasMessageContaining("file=notes.txt");
   }
 
   @Test
@@ -50,17 +59,22 @@ class DataDirectoryTest {
     String identity = Files.readString(file);
     for (String damaged : List.of("", "null", "{", identity.replace("first", "firsu"))) {
       Files.writeString(file, damaged);
-      assertThatThrownBy(() -> DataDirectory.open(directory, "east-1")).hasMessageContaining("is damaged");
+      assertThatThrownBy(() -> DataDirectory.open(directory, "east-1"))
+          .hasMessageContaining("is damaged");
     }
     Files.writeString(file, identity.replace("\"formatVersion\":1", "\"formatVersion\":2"));
-    assertThatThrownBy(() -> DataDirectory.open(directory, "east-1")).hasMessageContaining("formatVersion=2");
+    assertThatThrownBy(() -> DataDirectory.open(directory, "east-1"))
+        .hasMessageContaining("formatVersion=2");
   }
 
   @Test
   void serverRefusesPublicAddressBeforeItTouchesTheDirectory() {
     var access = new RoleStoreAccess(List.of("127.0.0.1:1"), List.of(), "/baton/test");
-    var config = new ServerConfig("east-1", "0.0.0.0:13001", "127.0.0.1:13002", directory, access, Map.of(), 0);
-    assertThatThrownBy(() -> BatonServer.start(config, false)).hasMessageContainingAll("address=0.0.0.0:13001", "--insecure");
+    var config =
+        new ServerConfig(
+            "east-1", "0.0.0.0:13001", "127.0.0.1:13002", directory, access, Map.of(), 0);
+    assertThatThrownBy(() -> BatonServer.start(config, false))
+        .hasMessageContainingAll("address=0.0.0.0:13001", "--insecure");
     assertThat(directory).isEmptyDirectory();
   }
 }

@@ -1,32 +1,32 @@
 package io.batondb.server;
 
-import io.batondb.protocol.message.AdminRequest;
 import io.batondb.client.ClientCore;
-import java.util.concurrent.CompletableFuture;
+import io.batondb.protocol.cluster.RoleChange;
+import io.batondb.protocol.cluster.Switchover;
+import io.batondb.protocol.message.AdminRequest;
+import io.batondb.protocol.net.NettyRuntime;
 import io.batondb.protocol.routing.Destination;
+import io.batondb.protocol.routing.Router;
+import io.batondb.protocol.wire.MessageCodec;
+import io.batondb.server.config.PairConfig;
+import io.batondb.server.config.RoleStoreAccess;
+import io.batondb.server.config.ServerConfig;
+import io.batondb.server.rolestore.RoleStoreAdmin;
+import io.batondb.server.rolestore.TestEnsemble;
+import java.nio.file.Path;
 import java.time.Duration;
-import java.util.function.Function;
 import java.util.List;
 import java.util.Map;
-import io.batondb.protocol.wire.MessageCodec;
-import io.batondb.protocol.net.NettyRuntime;
-import io.batondb.server.config.PairConfig;
-import java.nio.file.Path;
-import io.batondb.protocol.cluster.RoleChange;
-import io.batondb.server.config.RoleStoreAccess;
-import io.batondb.server.rolestore.RoleStoreAdmin;
-import io.batondb.protocol.routing.Router;
-import io.batondb.server.config.ServerConfig;
-import java.util.stream.Stream;
-import io.batondb.protocol.cluster.Switchover;
-import io.batondb.server.rolestore.TestEnsemble;
 import java.util.TreeMap;
-
-import java.util.Deque;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.function.Function;
+import java.util.stream.Stream;
 
-/** Servers and a one-member role store in this process, on real sockets and disks, with a client. */
+/**
+ * Servers and a one-member role store in this process, on real sockets and disks, with a client.
+ */
 final class TestPair implements AutoCloseable {
   private static final Duration TIMEOUT = Duration.ofSeconds(90);
   private static final int PARTITION_COUNT = 4;
@@ -36,7 +36,8 @@ final class TestPair implements AutoCloseable {
   private final PairConfig config;
   private final Map<String, BatonServer> running = new TreeMap<>();
   private final BlockingQueue<Throwable> fatalErrors = new LinkedBlockingQueue<>();
-  private final NettyRuntime runtime = NettyRuntime.create("test-client", MessageCodec.CLIENT, 0, Map.of());
+  private final NettyRuntime runtime =
+      NettyRuntime.create("test-client", MessageCodec.CLIENT, 0, Map.of());
   private final Router router;
   private final ClientCore client;
 
@@ -46,12 +47,24 @@ final class TestPair implements AutoCloseable {
     ensemble = new TestEnsemble(directory, 1);
     List<PairConfig.Server> servers =
         Stream.of(serverNames)
-            .map(name -> new PairConfig.Server(name, name.substring(0, name.indexOf('-')), null, TestAddresses.allocateAddress(), TestAddresses.allocateAddress()))
+            .map(name ->
+                new PairConfig.Server(
+                    name,
+                    name.substring(0, name.indexOf('-')),
+                    null,
+                    TestAddresses.allocateAddress(),
+                    TestAddresses.allocateAddress()))
             .toList();
-    config = new PairConfig("test", servers.getFirst().cluster(), null, ensemble.getAccess(1), servers, Map.of());
+    config =
+        new PairConfig(
+            "test", servers.getFirst().cluster(), null, ensemble.getAccess(1), servers, Map.of());
     Stream.of(serverNames).forEach(this::startServer);
     createPair(config.roleStore().rootPath());
-    router = new Router(servers.stream().map(PairConfig.Server::address).toList(), runtime.getScheduler(), runtime.getTransport());
+    router =
+        new Router(
+            servers.stream().map(PairConfig.Server::address).toList(),
+            runtime.getScheduler(),
+            runtime.getTransport());
     client = new ClientCore(router, TIMEOUT);
     runtime.setFatalHandler(fatalErrors::add);
     runtime.getScheduler().execute(router::start);
@@ -66,8 +79,19 @@ final class TestPair implements AutoCloseable {
   }
 
   ServerConfig getServerConfig(String name) {
-    PairConfig.Server server = config.servers().stream().filter(each -> each.name().equals(name)).findFirst().orElseThrow();
-    return new ServerConfig(name, server.address(), server.httpAddress(), directory.resolve(name), config.roleStore(), Map.of(), 1);
+    PairConfig.Server server =
+        config.servers().stream()
+            .filter(each -> each.name().equals(name))
+            .findFirst()
+            .orElseThrow();
+    return new ServerConfig(
+        name,
+        server.address(),
+        server.httpAddress(),
+        directory.resolve(name),
+        config.roleStore(),
+        Map.of(),
+        1);
   }
 
   void startServer(String name) {
@@ -87,11 +111,21 @@ final class TestPair implements AutoCloseable {
   }
 
   <T> T callClient(Function<ClientCore, CompletableFuture<T>> call) {
-    return CompletableFuture.supplyAsync(() -> call.apply(client), runtime.getScheduler()).join().join();
+    return CompletableFuture.supplyAsync(() -> call.apply(client), runtime.getScheduler())
+        .join()
+        .join();
   }
 
   RoleChange switchOver(String target, long expectedEpoch) {
-    var switchover = new Switchover("from-" + expectedEpoch, target, TIMEOUT.toMillis(), TIMEOUT.toMillis(), false, "test", System.currentTimeMillis());
+    var switchover =
+        new Switchover(
+            "from-" + expectedEpoch,
+            target,
+            TIMEOUT.toMillis(),
+            TIMEOUT.toMillis(),
+            false,
+            "test",
+            System.currentTimeMillis());
     RoleChange result = requestResult(new AdminRequest.StartSwitchover(switchover, expectedEpoch));
     while (result == null) {
       result = requestResult(new AdminRequest.AwaitSwitchover(switchover.id()));
@@ -101,8 +135,16 @@ final class TestPair implements AutoCloseable {
 
   private RoleChange requestResult(AdminRequest request) {
     var response = new CompletableFuture<AdminRequest.SwitchoverResponse>();
-    runtime.getScheduler().execute(() ->
-        router.call(Destination.ANY_SERVER, request, AdminRequest.SwitchoverResponse.class, router.computeDeadline(TIMEOUT), response::complete, response::completeExceptionally));
+    runtime
+        .getScheduler()
+        .execute(() ->
+            router.call(
+                Destination.ANY_SERVER,
+                request,
+                AdminRequest.SwitchoverResponse.class,
+                router.computeDeadline(TIMEOUT),
+                response::complete,
+                response::completeExceptionally));
     return response.join().result();
   }
 

@@ -1,34 +1,34 @@
 package io.batondb.protocol.net;
 
-import io.batondb.protocol.message.AdminRequest;
-import java.util.ArrayList;
-import java.util.Collections;
-import io.batondb.protocol.runtime.Connection;
-import io.batondb.protocol.runtime.ConnectionListener;
-import io.batondb.protocol.message.Envelope;
-import io.batondb.protocol.message.Failure;
-import io.batondb.protocol.runtime.Lane;
-import java.util.List;
-import java.util.Map;
-import io.batondb.protocol.message.Message;
-import io.batondb.protocol.wire.MessageCodec;
-import org.junit.jupiter.params.ParameterizedTest;
-import io.batondb.protocol.message.Ping;
-import java.util.Random;
-import java.nio.charset.StandardCharsets;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.batondb.protocol.message.AdminRequest;
+import io.batondb.protocol.message.Envelope;
+import io.batondb.protocol.message.Failure;
+import io.batondb.protocol.message.Message;
+import io.batondb.protocol.message.Ping;
+import io.batondb.protocol.runtime.Connection;
+import io.batondb.protocol.runtime.ConnectionListener;
+import io.batondb.protocol.runtime.Lane;
+import io.batondb.protocol.wire.MessageCodec;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import java.io.IOException;
 import java.net.Socket;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Sends seeded byte streams, fragmented and damaged, to a runtime that echoes messages. */
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -36,25 +36,28 @@ class FrameChannelTest {
   private static final FrameCodec FRAMES = new FrameCodec(MessageCodec.CLIENT);
   private static final int TRIAL_COUNT = 200;
 
-  private final NettyRuntime runtime = NettyRuntime.create("test", MessageCodec.CLIENT, 1, Map.of());
+  private final NettyRuntime runtime =
+      NettyRuntime.create("test", MessageCodec.CLIENT, 1, Map.of());
   private final List<Throwable> fatalErrors = new CopyOnWriteArrayList<>();
   private final String address = TestPorts.allocateAddress();
 
   @BeforeEach
   void startEchoServer() {
     runtime.setFatalHandler(fatalErrors::add);
-    runtime.listen(address, new ConnectionListener() {
-      @Override
-      public void onMessage(Connection connection, Message message) {
-        connection.send(message);
-        if (message instanceof Ping) {
-          connection.close();
-        }
-      }
+    runtime.listen(
+        address,
+        new ConnectionListener() {
+          @Override
+          public void onMessage(Connection connection, Message message) {
+            connection.send(message);
+            if (message instanceof Ping) {
+              connection.close();
+            }
+          }
 
-      @Override
-      public void onClose(Connection connection) {}
-    });
+          @Override
+          public void onClose(Connection connection) {}
+        });
   }
 
   @AfterEach
@@ -67,7 +70,10 @@ class FrameChannelTest {
   private static List<Message> generateMessages(Random random) {
     var messages = new ArrayList<Message>();
     for (int count = random.nextInt(20); count > 0; count--) {
-      messages.add(new Envelope(random.nextLong(), new AdminRequest.AwaitSwitchover("x".repeat(random.nextInt(500)))));
+      messages.add(
+          new Envelope(
+              random.nextLong(),
+              new AdminRequest.AwaitSwitchover("x".repeat(random.nextInt(500)))));
     }
     messages.add(new Ping());
     return messages;
@@ -79,12 +85,14 @@ class FrameChannelTest {
     return ByteBufUtil.getBytes(buffer);
   }
 
-  private byte[] exchangeBytes(byte[] request, Random random, boolean endOutput) throws IOException {
+  private byte[] exchangeBytes(byte[] request, Random random, boolean endOutput)
+      throws IOException {
     try (var socket = new Socket()) {
       socket.connect(Address.parse("address", address).resolve());
       socket.setTcpNoDelay(true);
       for (int offset = 0; offset < request.length; ) {
-        int length = 1 + random.nextInt(Math.min(request.length - offset, random.nextBoolean() ? 4 : 4_000));
+        int length =
+            1 + random.nextInt(Math.min(request.length - offset, random.nextBoolean() ? 4 : 4_000));
         socket.getOutputStream().write(request, offset, length);
         offset += length;
       }
@@ -112,7 +120,8 @@ class FrameChannelTest {
       var random = new Random(seed);
       List<Message> sent = generateMessages(random);
       byte[] stream = encodeStream(lane, sent);
-      stream[Preface.SIZE + random.nextInt(stream.length - Preface.SIZE)] ^= (byte) (1 << random.nextInt(8));
+      stream[Preface.SIZE + random.nextInt(stream.length - Preface.SIZE)] ^=
+          (byte) (1 << random.nextInt(8));
       ByteBuf response = Unpooled.wrappedBuffer(exchangeBytes(stream, random, true));
       assertThat(Preface.decode(response)).isEqualTo(lane);
       for (int index = 0; response.isReadable(); index++) {
@@ -120,7 +129,10 @@ class FrameChannelTest {
         if (message instanceof Failure) {
           assertThat(response.isReadable()).as("seed=" + seed).isFalse();
         } else {
-          assertThat(message).as("seed=" + seed).isInstanceOf(Envelope.class).isEqualTo(sent.get(index));
+          assertThat(message)
+              .as("seed=" + seed)
+              .isInstanceOf(Envelope.class)
+              .isEqualTo(sent.get(index));
         }
       }
     }
@@ -129,7 +141,10 @@ class FrameChannelTest {
   @Test
   void uncompressedBytesOnTheStreamLaneCloseTheConnection() throws IOException {
     var random = new Random(1);
-    byte[] response = exchangeBytes(encodeStream(Lane.STREAM, Collections.nCopies(10, new Ping())), random, false);
-    assertThat(new String(response, StandardCharsets.ISO_8859_1)).contains("unexpected block identifier");
+    byte[] response =
+        exchangeBytes(
+            encodeStream(Lane.STREAM, Collections.nCopies(10, new Ping())), random, false);
+    assertThat(new String(response, StandardCharsets.ISO_8859_1))
+        .contains("unexpected block identifier");
   }
 }
