@@ -100,6 +100,7 @@ final class SnapshotTest {
     var node = createFollower(1, 1, 1, 1);
     node.raft.restoreSnapshot(new LogPoint(2, 1), THREE_VOTERS, () -> {});
     node.raft.restoreSnapshot(new LogPoint(1, 1), THREE_VOTERS, () -> {});
+    assertThat(node.raft.getLastIndex()).isEqualTo(4);
     node.syncDisk();
     node.restart();
     assertThat(node.raft.getBaseIndex()).isEqualTo(2);
