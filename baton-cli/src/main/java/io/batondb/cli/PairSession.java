@@ -116,6 +116,11 @@ public final class PairSession implements AutoCloseable {
     });
   }
 
+  /** Returns the router, which may be used only on its scheduler's thread. */
+  public Router getRouter() {
+    return router;
+  }
+
   public Duration getTimeout() {
     return timeout;
   }

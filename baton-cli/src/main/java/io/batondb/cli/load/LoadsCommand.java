@@ -3,21 +3,24 @@ package io.batondb.cli.load;
 import io.batondb.cli.ConfigOptions;
 import io.batondb.cli.ExitStatus;
 import io.batondb.cli.OutputOptions;
+import io.batondb.cli.PairSession;
+import io.batondb.cli.TextTable;
 import io.batondb.core.load.LoadProgress;
+import io.batondb.core.load.LoadService;
 import io.batondb.core.load.LoadTarget;
 import io.batondb.protocol.BatonException;
 import io.batondb.protocol.ErrorCode;
 import io.batondb.protocol.cluster.LoadRecord;
 import io.batondb.protocol.message.AdminRequest;
+import io.batondb.protocol.routing.Router;
 import io.batondb.protocol.schema.Catalog;
 import io.batondb.protocol.schema.Table;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.Callable;
-import java.util.stream.Collectors;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -44,16 +47,9 @@ public final class LoadsCommand {
   /** The result of {@code loads cancel}. */
   record Cancellation(String table, String loadId, boolean cancelled) {}
 
-  private static Map<Integer, String> getTableNames(Loader loader) {
-    return loader.sendRequest(new AdminRequest.GetCatalog(), Catalog.class).tables().stream()
-        .collect(Collectors.toMap(Table::id, Table::name));
-  }
-
-  private static List<LoadRecord> getOpenLoads(Loader loader) {
-    return loader
-        .sendRequest(new AdminRequest.GetStatus(), AdminRequest.StatusResponse.class)
-        .status()
-        .loads();
+  private static List<Table> listTables(PairSession session) throws InterruptedException {
+    session.getView();
+    return session.call(new AdminRequest.GetCatalog(), Catalog.class).tables();
   }
 
   @Command(name = "list", description = "Lists the loads that are neither complete nor cancelled.")
@@ -64,61 +60,69 @@ public final class LoadsCommand {
     @Mixin OutputOptions output = new OutputOptions();
 
     @Override
-    public Integer call() {
-      try (var loader = new Loader(configOptions.readConfig())) {
-        List<LoadRecord> records = getOpenLoads(loader);
-        Map<Integer, String> tableNames = getTableNames(loader);
-        List<OpenLoad> loads =
-            records.stream()
-                .filter(load -> tableNames.containsKey(load.tableId()))
-                .map(load ->
-                    describeLoad(
-                        loader, Objects.requireNonNull(tableNames.get(load.tableId())), load))
-                .toList();
-        output.printResult(loads, loads.isEmpty() ? "No open loads." : formatLoads(loads));
-        return ExitStatus.OK;
+    public Integer call() throws InterruptedException {
+      List<OpenLoad> loads = new ArrayList<>();
+      try (var session = new PairSession(configOptions.readConfig(), PairSession.DEFAULT_TIMEOUT)) {
+        List<LoadRecord> records = session.getStatus().loads();
+        for (Table table : listTables(session)) {
+          for (LoadRecord load : records) {
+            if (load.tableId() == table.id()) {
+              loads.add(describeLoad(table, load, findProgress(session.getRouter(), load)));
+            }
+          }
+        }
       }
+      var text = new TextTable("TABLE", "LOAD ID", "OPENED", "NEXT CHUNK", "REPLICATED CHUNK");
+      loads.forEach(load ->
+          text.addRow(
+              load.table(),
+              load.loadId(),
+              load.openedAt(),
+              load.nextChunk(),
+              load.replicatedChunk()));
+      output.printResult(loads, loads.isEmpty() ? "No open loads." : text.toString());
+      return ExitStatus.OK;
     }
 
-    private OpenLoad describeLoad(Loader loader, String table, LoadRecord load) {
-      LoadProgress progress = null;
+    private @Nullable LoadProgress findProgress(Router router, LoadRecord load)
+        throws InterruptedException {
+      var progress = new CompletableFuture<LoadProgress>();
+      var target = new LoadTarget(load.tableId(), 0, load.loadId(), null);
+      router
+          .getScheduler()
+          .execute(() ->
+              new LoadService(router)
+                  .getProgress(
+                      target,
+                      router.computeDeadline(PROGRESS_TIMEOUT),
+                      progress::complete,
+                      progress::completeExceptionally));
       try {
-        progress =
-            loader.getProgress(
-                new LoadTarget(load.tableId(), 0, load.loadId(), null), PROGRESS_TIMEOUT);
+        return PairSession.await(progress);
       } catch (BatonException exception) {
         output.printProgress(
             "cannot read the progress of loadId=%s: %s"
                 .formatted(load.loadId(), exception.getMessage()));
+        return null;
       }
+    }
+
+    private static OpenLoad describeLoad(
+        Table table, LoadRecord load, @Nullable LoadProgress progress) {
       return new OpenLoad(
-          table,
+          table.name(),
           load.loadId(),
           Instant.ofEpochMilli(load.openedAtMillis()).toString(),
           LoadRecord.toInstant(load.rowVersion()).toString(),
           progress == null ? null : progress.nextChunk(),
           progress == null ? null : progress.replicatedChunk());
     }
-
-    private static String formatLoads(List<OpenLoad> loads) {
-      String format = "%-20s  %-24s  %-24s  %10s  %16s%n";
-      return format.formatted("TABLE", "LOAD ID", "OPENED", "NEXT CHUNK", "REPLICATED CHUNK")
-          + loads.stream()
-              .map(load ->
-                  format.formatted(
-                      load.table(),
-                      load.loadId(),
-                      load.openedAt(),
-                      Objects.toString(load.nextChunk(), "-"),
-                      Objects.toString(load.replicatedChunk(), "-")))
-              .collect(Collectors.joining());
-    }
   }
 
   @Command(
       name = "cancel",
       description =
-          "Cancels an open load. Its saved rows stay; its loader fails, and its id cannot be used again.")
+          "Cancels an open load. Its saved rows stay, its loader fails, and its id cannot be used again.")
   static final class CancelCommand implements Callable<Integer> {
     @Parameters(paramLabel = "ID")
     String loadId = "";
@@ -133,10 +137,11 @@ public final class LoadsCommand {
     @Mixin OutputOptions output = new OutputOptions();
 
     @Override
-    public Integer call() {
-      try (var loader = new Loader(configOptions.readConfig())) {
-        Table table = tableName != null ? loader.getTable(tableName).table() : findTable(loader);
-        loader.sendRequest(
+    public Integer call() throws InterruptedException {
+      try (var session = new PairSession(configOptions.readConfig(), PairSession.DEFAULT_TIMEOUT)) {
+        Table table =
+            tableName != null ? session.resolveTable(tableName).table() : findTable(session);
+        session.call(
             new AdminRequest.CancelLoad(table.id(), loadId), AdminRequest.LoadResponse.class);
         output.printResult(
             new Cancellation(table.name(), loadId, true),
@@ -145,11 +150,19 @@ public final class LoadsCommand {
       }
     }
 
-    private Table findTable(Loader loader) {
-      List<Table> tables =
-          loader.sendRequest(new AdminRequest.GetCatalog(), Catalog.class).tables().stream()
-              .filter(table -> hasLoad(loader, table))
-              .toList();
+    private Table findTable(PairSession session) throws InterruptedException {
+      List<Table> tables = new ArrayList<>();
+      for (Table table : listTables(session)) {
+        try {
+          session.call(
+              new AdminRequest.GetLoad(table.id(), loadId), AdminRequest.LoadResponse.class);
+          tables.add(table);
+        } catch (BatonException exception) {
+          if (exception.getCode() != ErrorCode.NOT_FOUND) {
+            throw exception;
+          }
+        }
+      }
       if (tables.isEmpty()) {
         throw new BatonException(
             ErrorCode.NOT_FOUND,
@@ -160,19 +173,6 @@ public final class LoadsCommand {
           "tables %s all have loadId=%s; pass --table"
               .formatted(tables.stream().map(Table::name).toList(), loadId));
       return tables.getFirst();
-    }
-
-    private boolean hasLoad(Loader loader, Table table) {
-      try {
-        loader.sendRequest(
-            new AdminRequest.GetLoad(table.id(), loadId), AdminRequest.LoadResponse.class);
-        return true;
-      } catch (BatonException exception) {
-        if (exception.getCode() != ErrorCode.NOT_FOUND) {
-          throw exception;
-        }
-        return false;
-      }
     }
   }
 }
