@@ -20,4 +20,17 @@
       <scope>test</scope>
     </dependency>
   </dependencies>
+  <build>
+    <plugins>
+      <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <configuration>
+          <systemPropertyVariables>
+            <!-- The simulator runs thousands of servers, whose role changes would fill the output. -->
+            <org.slf4j.simpleLogger.log.io.batondb.core>error</org.slf4j.simpleLogger.log.io.batondb.core>
+          </systemPropertyVariables>
+        </configuration>
+      </plugin>
+    </plugins>
+  </build>
 </project>

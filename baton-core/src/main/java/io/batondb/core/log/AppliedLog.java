@@ -32,6 +32,14 @@ public final class AppliedLog {
   private final RowStore rowStore;
   private final Listener listener;
   private final PositionIndex positionIndex = new PositionIndex();
+
+  /**
+   * The end of the log at start-up. The row store may have rows from beyond any checkpoint up to
+   * here, so those get no snapshot. A checkpoint is applied only once it is durable, so it cannot
+   * have rows from beyond a later one.
+   */
+  private final long recoveredIndex;
+
   private PartitionState state = new PartitionState();
   private long appliedIndex;
   private long appliedTerm;
@@ -55,6 +63,7 @@ public final class AppliedLog {
     this.context = context;
     this.listener = listener;
     rowStore = context.environment().rowStore();
+    recoveredIndex = raft.getLastIndex();
     byte[] saved = rowStore.getRecoveredState(partition);
     if (saved != null) {
       decodeState(Unpooled.wrappedBuffer(saved));
@@ -111,10 +120,18 @@ public final class AppliedLog {
               .formatted(partition, raft.getBaseIndex(), appliedIndex));
     }
     List<RowBatch> rows = new ArrayList<>();
+    boolean awaitsDisk = false;
     for (LogEntry entry : entries) {
-      for (StreamRecord record : parseRecords(entry)) {
+      List<StreamRecord> records = parseRecords(entry);
+      awaitsDisk =
+          entry.index() > raft.getDurableIndex()
+              && records.stream().anyMatch(AppliedLog::isCheckpoint);
+      if (awaitsDisk) {
+        break;
+      }
+      for (StreamRecord record : records) {
         state.applyRecord(record, rows);
-        if (record.getType() == StreamRecord.Type.CHECKPOINT) {
+        if (isCheckpoint(record) && entry.index() > recoveredIndex) {
           rows = storeRows(rows);
           listener.onCheckpoint(record.getEndPosition());
         }
@@ -124,13 +141,17 @@ public final class AppliedLog {
       positionIndex.addEntry(entry, getHead().position());
     }
     storeRows(rows);
-    if (appliedIndex < raft.getCommitIndex()) {
+    if (appliedIndex < raft.getCommitIndex() && !awaitsDisk) {
       // Other partitions get a turn before the next batch.
       context.getScheduler().execute(this::resumeApplying);
     } else {
       applyPending = false;
     }
     listener.onApplied();
+  }
+
+  private static boolean isCheckpoint(StreamRecord record) {
+    return record.getType() == StreamRecord.Type.CHECKPOINT;
   }
 
   /** Hands {@code rows} to the row store, and returns an empty list for the next rows. */

@@ -35,6 +35,7 @@ public final class StreamSender {
   private long sentAtNanos;
   private long shippedRolePosition;
   private long appliedPosition;
+  private boolean shipping;
 
   /** About the time of the first record that has not been sent. */
   private long unsentTimeMillis;
@@ -113,18 +114,26 @@ public final class StreamSender {
 
   /** Sends what the window and the connection allow. */
   public void shipRecords() {
+    shipping = true;
     while (tail.isCurrent()
         && reader != null
         && hasUnsentRecords()
         && context.peers().isWritable(remote.getServerId(), Lane.STREAM)) {
       long readSession = session;
       reader.read(
-          context.settings().maxPushBytes(),
-          records -> {
-            if (readSession == session && !records.isEmpty() && tail.isCurrent()) {
-              pushRecords(records);
-            }
-          });
+          context.settings().maxPushBytes(), records -> onRecordsRead(readSession, records));
+    }
+    shipping = false;
+  }
+
+  private void onRecordsRead(long readSession, List<StreamRecord> records) {
+    if (readSession == session && !records.isEmpty() && tail.isCurrent()) {
+      pushRecords(records);
+    }
+    if (!shipping) {
+      // The records came from disk, so the sender is behind and must not wait for the ship
+      // interval.
+      shipRecords();
     }
   }
 

@@ -23,6 +23,7 @@ public final class SeedRunner {
       long epochCount,
       long acknowledgedCount,
       long readCount,
+      long traceDigest,
       List<String> failures,
       @Nullable AssertionError firstFailure) {}
 
@@ -30,7 +31,7 @@ public final class SeedRunner {
 
   /** Runs the selected seeds, prints a summary, and exits with status 1 if any has failed. */
   static void main() {
-    System.setProperty("org.slf4j.simpleLogger.defaultLogLevel", "error");
+    System.setProperty("org.slf4j.simpleLogger.log.io.batondb.core", "error");
     long startNanos = System.nanoTime();
     Summary summary = runSelectedSeeds();
     if (summary.firstFailure() != null) {
@@ -39,12 +40,13 @@ public final class SeedRunner {
     summary.failures().forEach(System.out::println);
     System.out.printf(
         Locale.ROOT,
-        "seedCount=%d failedCount=%d epochCount=%d acknowledgedCount=%d readCount=%d seconds=%.1f%n",
+        "seedCount=%d failedCount=%d epochCount=%d acknowledgedCount=%d readCount=%d traceDigest=%d seconds=%.1f%n",
         summary.seedCount(),
         summary.failures().size(),
         summary.epochCount(),
         summary.acknowledgedCount(),
         summary.readCount(),
+        summary.traceDigest(),
         (System.nanoTime() - startNanos) / 1e9);
     System.exit(summary.failures().isEmpty() ? 0 : 1);
   }
@@ -58,6 +60,10 @@ public final class SeedRunner {
         Long.getLong(
             "batondb.simulation.seedCount",
             Math.max(MIN_SEED_COUNT, SEEDS_PER_CORE * Runtime.getRuntime().availableProcessors()));
+    return runSeeds(firstSeed, seedCount);
+  }
+
+  static Summary runSeeds(long firstSeed, long seedCount) {
     var failures = new ConcurrentSkipListMap<Long, String>();
     var firstFailure = new AtomicReference<@Nullable AssertionError>();
     var results = new ConcurrentLinkedQueue<RandomScenario.Result>();
@@ -76,6 +82,7 @@ public final class SeedRunner {
         results.stream().mapToLong(RandomScenario.Result::finalEpoch).sum(),
         results.stream().mapToLong(RandomScenario.Result::acknowledgedCount).sum(),
         results.stream().mapToLong(RandomScenario.Result::readCount).sum(),
+        results.stream().mapToLong(RandomScenario.Result::traceDigest).sum(),
         List.copyOf(failures.values()),
         firstFailure.get());
   }

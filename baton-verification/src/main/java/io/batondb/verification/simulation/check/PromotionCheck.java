@@ -5,8 +5,10 @@ import io.batondb.core.stream.StreamRecord;
 import io.batondb.protocol.Json;
 import io.batondb.protocol.cluster.RoleChange;
 import io.batondb.verification.simulation.cluster.SimulatedPair;
-import java.util.HashSet;
-import java.util.Objects;
+import io.batondb.verification.simulation.cluster.SimulatedServer;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
 
 /**
  * P4: when a switchover promotes, a majority in both clusters has the same fence on disk in every
@@ -43,36 +45,41 @@ public final class PromotionCheck {
   }
 
   private void checkWatermark(int partition, long fencedEpoch, long watermark) {
-    var checksums = new HashSet<Long>();
-    for (String cluster : pair.getClusters()) {
-      boolean drained =
-          pair.hasMajority(
-              cluster,
-              partition,
-              server -> {
-                StreamRecord fence =
-                    server.findDurableRecord(
-                        partition, record -> record.getEndPosition() <= watermark);
-                boolean found =
-                    fence != null
-                        && fence.getType() == StreamRecord.Type.FENCE
-                        && fence.getEpoch() == fencedEpoch
-                        && fence.getEndPosition() == watermark;
-                if (found) {
-                  checksums.add(Objects.requireNonNull(fence).computeChecksum());
-                }
-                return found;
-              });
-      if (!drained) {
-        throw new AssertionError(
-            "P4: promoted before cluster=%s had the fence of epoch=%d at watermark=%d of partition=%d on a majority of disks"
-                .formatted(cluster, fencedEpoch, watermark, partition));
-      }
-    }
-    if (checksums.size() > 1) {
+    List<Long> checksums =
+        pair.getClusters().stream()
+            .map(cluster -> getCommittedFenceChecksum(cluster, partition, fencedEpoch, watermark))
+            .toList();
+    if (!checksums.getFirst().equals(checksums.getLast())) {
       throw new AssertionError(
           "P4: the streams of partition=%d differ before watermark=%d"
               .formatted(partition, watermark));
     }
+  }
+
+  /**
+   * A deposed leader may have an uncommitted fence at the same position, so the majority must agree
+   * on the checksum.
+   */
+  private long getCommittedFenceChecksum(
+      String cluster, int partition, long fencedEpoch, long watermark) {
+    List<SimulatedServer> replicas = pair.getReplicas(cluster, partition);
+    List<Long> checksums = new ArrayList<>();
+    for (SimulatedServer server : replicas) {
+      StreamRecord fence =
+          server.findDurableRecord(partition, record -> record.getEndPosition() <= watermark);
+      if (fence != null
+          && fence.getType() == StreamRecord.Type.FENCE
+          && fence.getEpoch() == fencedEpoch
+          && fence.getEndPosition() == watermark) {
+        checksums.add(fence.computeChecksum());
+      }
+    }
+    return checksums.stream()
+        .filter(checksum -> Collections.frequency(checksums, checksum) > replicas.size() / 2)
+        .findFirst()
+        .orElseThrow(() ->
+            new AssertionError(
+                "P4: promoted before cluster=%s had the fence of epoch=%d at watermark=%d of partition=%d on a majority of disks"
+                    .formatted(cluster, fencedEpoch, watermark, partition)));
   }
 }

@@ -28,9 +28,17 @@ public record DeploymentSettings(
   /** Returns random settings. Most limits are tiny, so that a short run reaches them. */
   public static DeploymentSettings drawSettings(EventQueue events) {
     int partitionCount = events.drawElement(List.of(1, 2, 2, 4, 4));
+    RaftSettings defaults = RaftSettings.DEFAULT;
+    var raft =
+        new RaftSettings(
+            defaults.heartbeatInterval(),
+            defaults.minElectionTimeout(),
+            defaults.maxElectionTimeout(),
+            drawByteCount(events, 7, 12),
+            drawByteCount(events, 12, 22));
     var node =
         new NodeSettings(
-            RaftSettings.DEFAULT,
+            raft,
             events.drawDuration(200, 30_000),
             drawByteCount(events, 8, 24),
             events.drawDuration(1, 20),

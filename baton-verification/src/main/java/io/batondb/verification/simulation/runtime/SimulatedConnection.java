@@ -146,7 +146,7 @@ public final class SimulatedConnection implements Connection {
     if (peer.closed) {
       frames.clear();
     } else if (network.isBlocked(machine, peer.machine, lane)) {
-      network.stallDelivery(this::deliverFrames);
+      network.stallDelivery(this::retransmitFrames);
       return;
     }
     while (!frames.isEmpty() && frames.getFirst().arrivalNanos() <= events.getNanoTime()) {
@@ -154,6 +154,18 @@ public final class SimulatedConnection implements Connection {
     }
     deliveryPending = false;
     scheduleDelivery();
+  }
+
+  /** Sends the frames of a stalled connection again, at the bandwidth that the path has now. */
+  private void retransmitFrames() {
+    long endNanos = events.getNanoTime();
+    for (int count = frames.size(); count > 0; count--) {
+      Frame frame = frames.removeFirst();
+      endNanos += network.computeTransferNanos(machine, peer.machine, lane, frame.data().length);
+      frames.add(new Frame(frame.type(), frame.data(), Math.max(frame.arrivalNanos(), endNanos)));
+    }
+    busyUntilNanos = Math.max(busyUntilNanos, endNanos);
+    deliverFrames();
   }
 
   private void receiveFrame(Frame frame) {

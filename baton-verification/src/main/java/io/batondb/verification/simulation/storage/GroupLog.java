@@ -29,7 +29,7 @@ public final class GroupLog {
   void applyWrite(LogWrite write) {
     LogPoint nextBase = write.base();
     if (nextBase != null) {
-      if (!nextBase.equals(base) && !contains(nextBase)) {
+      if (!contains(nextBase)) {
         entries.clear();
       }
       base = nextBase;

@@ -52,7 +52,7 @@ public final class MisroutedWorkload extends Workload {
    * Sends one put of a new producer, and passes its {@link WriteResponse} or {@link Failure} to
    * {@code onResponse}.
    */
-  public void put(SimulatedServer server, RowKey key, long epoch, Consumer<Message> onResponse) {
+  public Write put(SimulatedServer server, RowKey key, long epoch, Consumer<Message> onResponse) {
     String producer = this + "-" + writeCount++;
     Write write = context.history().createWriter(producer, WritePath.HTTP).beginPut(key.getName());
     var batch =
@@ -86,6 +86,7 @@ public final class MisroutedWorkload extends Workload {
           }
           onResponse.accept(response);
         });
+    return write;
   }
 
   /**

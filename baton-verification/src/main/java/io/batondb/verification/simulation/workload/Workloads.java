@@ -58,6 +58,11 @@ public final class Workloads {
         new MisroutedWorkload(pairContext, deployment.addClientMachine("misrouted", site)));
   }
 
+  public Workload addVerifier(String site) {
+    return addWorkload(
+        new CheckpointWorkload(pairContext, deployment.addClientMachine("verifier", site)));
+  }
+
   private <T extends Workload> T addWorkload(T workload) {
     workloads.add(workload);
     return workload;
@@ -76,6 +81,7 @@ public final class Workloads {
     addInboundClient(timeout).start(meanInterval.multipliedBy(2));
     addNamedProducer(events.drawElement(sites)).start(meanInterval);
     addMisroutedClient(events.drawElement(sites)).start(meanInterval.dividedBy(3));
+    addVerifier(events.drawElement(sites)).start(meanInterval.multipliedBy(20));
     LoadWorkload loader = addLoader(events.drawElement(sites));
     loader.start(meanInterval.multipliedBy(5));
     return loader;
