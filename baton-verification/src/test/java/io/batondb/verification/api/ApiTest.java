@@ -1,0 +1,54 @@
+package io.batondb.verification.api;
+
+import java.nio.file.Path;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Nested;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Runs the cases of the HTTP API and the Java client on one deployment of real processes. */
+@Timeout(180)
+class ApiTest {
+  private static TestPair sharedPair;
+
+  @BeforeAll
+  static void startPair(@TempDir Path directory) throws Exception {
+    sharedPair = new TestPair(directory);
+  }
+
+  @AfterAll
+  static void stopPair() throws Exception {
+    if (sharedPair != null) {
+      sharedPair.close();
+    }
+  }
+
+  @Nested
+  class HttpRows extends HttpRowCases {
+    HttpRows() {
+      super(sharedPair);
+    }
+  }
+
+  @Nested
+  class HttpLoads extends HttpLoadCases {
+    HttpLoads() {
+      super(sharedPair);
+    }
+  }
+
+  @Nested
+  class HttpErrors extends HttpErrorCases {
+    HttpErrors() {
+      super(sharedPair);
+    }
+  }
+
+  @Nested
+  class JavaClient extends ClientCases {
+    JavaClient() {
+      super(sharedPair);
+    }
+  }
+}
