@@ -169,6 +169,35 @@ class WriteAheadLogTest {
   }
 
   @Test
+  void crashThenPowerLossAtEveryStepOfRecoveryLosesNothing() throws IOException {
+    int stepCount = 25;
+    for (int crashStep = 0; crashStep < stepCount; crashStep++) {
+      for (int powerLossStep = 0; powerLossStep < stepCount; powerLossStep++) {
+        MemoryLogDirectory disk = new MemoryLogDirectory(1);
+        try (LogDriver driver = new LogDriver(disk)) {
+          driver.commitEntries(0, 1, 2, 10);
+        }
+        crashDuringOpen(disk, crashStep);
+        disk.restartProcess();
+        crashDuringOpen(disk, powerLossStep);
+        disk.losePower(0);
+        try (LogDriver driver = new LogDriver(disk)) {
+          assertThat(driver.readRecoveredEntries(0)).hasSize(2);
+        }
+      }
+    }
+  }
+
+  private static void crashDuringOpen(MemoryLogDirectory disk, int step) {
+    disk.injectFault(step, true);
+    try {
+      new LogDriver(disk).close();
+    } catch (IOException e) {
+      assertThat(e).hasMessage("injected fault");
+    }
+  }
+
+  @Test
   void fullDiskIsFatalAndLosesNoAcknowledgedWrite() throws IOException {
     directory.limitFreeSpace(3 * SEGMENT_BYTES);
     LogDriver driver = new LogDriver(directory);
