@@ -12,16 +12,18 @@ import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The load operations of the HTTP API. It keeps no state, so each request may go to another server.
- * All methods run on the router's owner thread, once the router has a view. Each calls exactly one
- * of its callbacks, possibly before it returns.
+ * The load operations of the HTTP API. It keeps no state but a cache, so each request may go to
+ * another server. All methods run on the router's owner thread, once the router has a view. Each
+ * calls exactly one of its callbacks, possibly before it returns.
  */
 public final class LoadService {
   private final Router router;
+  private final LoadRecordCache records;
 
   /** Creates the service. With a pinned {@code router}, chunks never go to the other cluster. */
   public LoadService(Router router) {
     this.router = router;
+    records = new LoadRecordCache(router);
   }
 
   /**
@@ -57,7 +59,9 @@ public final class LoadService {
             onFailure.accept(new ChunkGapException(target.loadId(), cursors.getNextChunk()));
             return;
           }
-          requests.openLoad(
+          records.openLoad(
+              target,
+              requests,
               cursors,
               load -> {
                 var writer =
@@ -111,7 +115,8 @@ public final class LoadService {
   }
 
   /**
-   * Closes a load. It does not wait for the Standby.
+   * Closes a load. It waits until no server has the open record in its cache, so that every later
+   * chunk is refused. It does not wait for the Standby.
    *
    * @param expectedChunkCount the number of chunks that the caller has sent, or null for as many as
    *     are saved
@@ -143,7 +148,13 @@ public final class LoadService {
                 onFailure.accept(new ChunkGapException(target.loadId(), cursors.getNextChunk()));
               } else {
                 requests.completeLoad(
-                    chunkCount, _ -> reportProgress(requests, cursors, onProgress));
+                    chunkCount,
+                    _ ->
+                        router
+                            .getScheduler()
+                            .schedule(
+                                LoadRecordCache.LIFETIME_WITH_DRIFT,
+                                () -> reportProgress(requests, cursors, onProgress)));
               }
             }));
   }

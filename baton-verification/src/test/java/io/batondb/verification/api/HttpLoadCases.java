@@ -54,7 +54,11 @@ abstract class HttpLoadCases {
     TestPair.waitUntil(
         () -> first.get(load).requireSuccess().path("replicatedChunk").asLong(0) == 2);
     assertThat(
-            second.send("POST", load + "/complete", "").requireSuccess().path("nextChunk").asLong())
+            pair.getHttp(pair.getActiveCluster() + "-2")
+                .send("POST", load + "/complete", "")
+                .requireSuccess()
+                .path("nextChunk")
+                .asLong())
         .isEqualTo(3);
     putCsv(second, 3, formatCsv(3, "late")).requireError(409, "CONFLICT", "complete");
   }
