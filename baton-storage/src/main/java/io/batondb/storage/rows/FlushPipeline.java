@@ -214,9 +214,9 @@ final class FlushPipeline {
     flushThread.execute(
         workers.guardTask(() -> {
           files.deleteSegments(segmentIds);
-          // Compaction keeps the rows that a view can see, so it must start after the flush thread
-          // has closed the old view.
-          publishView(() -> flushThread.execute(() -> reclaimThread.execute(reclaim)));
+          // Compaction keeps the rows that any view can see.
+          files.runAfterOpenViews(() -> reclaimThread.execute(reclaim));
+          publishView(() -> {});
         }));
   }
 

@@ -21,7 +21,7 @@ final class RocksOptions implements AutoCloseable {
   static final int SORTED_RUN_TARGET = 16;
 
   private static final int BLOOM_BITS_PER_KEY = 10;
-  private static final int BLOCK_BYTES = 4 << 10;
+  private static final int BLOCK_BYTES = 16 << 10;
   private static final int MAX_OPEN_FILES = 4096;
 
   /**

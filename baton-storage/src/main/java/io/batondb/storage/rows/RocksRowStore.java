@@ -203,8 +203,8 @@ public final class RocksRowStore implements RowStore, AutoCloseable {
   }
 
   /**
-   * Discards the buffers and pending callbacks, as a crash would, and closes the files. It blocks;
-   * any thread may call it.
+   * Discards the buffers and pending callbacks, as a crash would, and closes the files. It blocks.
+   * Any thread may call it, except from within {@code onFatal}.
    */
   @Override
   public void close() {

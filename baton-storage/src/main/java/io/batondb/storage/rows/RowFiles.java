@@ -6,13 +6,17 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.CompactRangeOptions;
@@ -44,7 +48,12 @@ final class RowFiles implements AutoCloseable {
   private final RocksDB database;
   private final CompactRangeOptions fullCompaction =
       new CompactRangeOptions().setExclusiveManualCompaction(false).setAllowWriteStall(true);
-  private final Set<FileView> openViews = ConcurrentHashMap.newKeySet();
+
+  /** The oldest first. Only the flush thread uses it while the store is open. */
+  private final SequencedSet<FileView> openViews = new LinkedHashSet<>();
+
+  /** Actions that wait until a view, and every older one, is closed. */
+  private final Map<FileView, List<Runnable>> actionsByView = new HashMap<>();
 
   /** Segments that are hidden by a range tombstone, and may still occupy space. */
   private final Set<Long> deletedSegmentIds = new HashSet<>();
@@ -212,9 +221,25 @@ final class RowFiles implements AutoCloseable {
     return view;
   }
 
+  /** Runs {@code action} once all views that are open now have been closed. */
+  void runAfterOpenViews(Runnable action) {
+    actionsByView.computeIfAbsent(openViews.getLast(), _ -> new ArrayList<>()).add(action);
+  }
+
   void closeView(FileView view) {
+    FileView olderView =
+        openViews.stream()
+            .takeWhile(Predicate.isEqual(view).negate())
+            .reduce((_, newer) -> newer)
+            .orElse(null);
     openViews.remove(view);
     view.close();
+    List<Runnable> actions = Objects.requireNonNullElse(actionsByView.remove(view), List.of());
+    if (olderView == null) {
+      actions.forEach(Runnable::run);
+    } else {
+      actionsByView.computeIfAbsent(olderView, _ -> new ArrayList<>()).addAll(actions);
+    }
   }
 
   void closeIdleIterators() {
@@ -228,7 +253,7 @@ final class RowFiles implements AutoCloseable {
 
   @Override
   public void close() {
-    openViews.forEach(this::closeView);
+    openViews.forEach(FileView::close);
     database.close();
     fullCompaction.close();
     options.close();

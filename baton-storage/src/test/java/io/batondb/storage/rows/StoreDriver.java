@@ -20,7 +20,7 @@ import java.util.function.Consumer;
  * test allows it.
  */
 final class StoreDriver implements AutoCloseable {
-  private static final long TIMEOUT_SECONDS = 120;
+  private static final long TIMEOUT_SECONDS = 60;
 
   private final BlockingQueue<Runnable> ownerTasks = new LinkedBlockingQueue<>();
   private final RocksRowStore store;

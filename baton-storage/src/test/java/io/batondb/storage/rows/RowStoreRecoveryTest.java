@@ -1,0 +1,174 @@
+package io.batondb.storage.rows;
+
+import static io.batondb.storage.rows.TestRows.SCAN;
+import static io.batondb.storage.rows.TestRows.createLookup;
+import static io.batondb.storage.rows.TestRows.createRows;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.Map;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.rocksdb.RocksDB;
+
+final class RowStoreRecoveryTest {
+  private static final int BUFFER_BYTES = 64 << 10;
+  private static final int ROWS_PER_SAVE = 300;
+
+  @TempDir Path directory;
+
+  /**
+   * Writes one partition key per save until it is killed, and prints the number of each durable
+   * save.
+   */
+  public static final class WriterProcess {
+    private WriterProcess() {}
+
+    public static void main(String[] arguments) throws IOException {
+      try (var driver = new StoreDriver(Path.of(arguments[0]), BUFFER_BYTES)) {
+        for (int saveNumber = getSaveNumber(driver) + 1; !System.out.checkError(); saveNumber++) {
+          driver
+              .getStore()
+              .write(saveNumber % 3, createRows(saveNumber, 0, ROWS_PER_SAVE, saveNumber % 7 * 50));
+          driver.saveStates(
+              Map.of(0, ByteBuffer.allocate(Integer.BYTES).putInt(saveNumber).array()));
+          System.out.println(saveNumber);
+        }
+      }
+    }
+  }
+
+  private static int getSaveNumber(StoreDriver driver) {
+    byte[] state = driver.getStore().getRecoveredState(0);
+    return state == null ? 0 : ByteBuffer.wrap(state).getInt();
+  }
+
+  @Test
+  void killedProcessKeepsEverySavedRow() throws Exception {
+    var random = new SplittableRandom(1);
+    for (int round = 0; round < 3; round++) {
+      int confirmedNumber = runAndKillWriter(10 + random.nextInt(20), random.nextInt(10));
+      try (var driver = new StoreDriver(directory, BUFFER_BYTES)) {
+        assertThat(getSaveNumber(driver)).isGreaterThanOrEqualTo(confirmedNumber);
+        for (int saveNumber = 1; saveNumber <= getSaveNumber(driver); saveNumber++) {
+          assertThat(
+                  driver
+                      .readPage(saveNumber % 3, createLookup(saveNumber, 1000, false))
+                      .rows()
+                      .rowCount())
+              .isEqualTo(ROWS_PER_SAVE);
+        }
+      }
+    }
+  }
+
+  private int runAndKillWriter(int saveCount, int delayMillis) throws Exception {
+    Process writer =
+        new ProcessBuilder(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-Xmx128m",
+                "--enable-native-access=ALL-UNNAMED",
+                "-cp",
+                System.getProperty("java.class.path"),
+                WriterProcess.class.getName(),
+                directory.toString())
+            .redirectError(ProcessBuilder.Redirect.INHERIT)
+            .start();
+    try {
+      String lastLine = writer.inputReader().lines().skip(saveCount - 1).findFirst().orElseThrow();
+      Thread.sleep(delayMillis);
+      return Integer.parseInt(lastLine);
+    } finally {
+      writer.destroyForcibly().waitFor();
+    }
+  }
+
+  private Path createStoreWithRows() throws IOException {
+    try (var driver = new StoreDriver(directory, 4 << 20)) {
+      driver.getStore().write(0, createRows(1, 0, 1000, 500));
+      driver.saveStates(Map.of(0, new byte[1]));
+    }
+    return TestRows.listTableFiles(directory).getFirst().toPath();
+  }
+
+  private static void invertByte(Path file, long offset) throws IOException {
+    byte[] contents = Files.readAllBytes(file);
+    contents[(int) offset] ^= (byte) 0xff;
+    Files.write(file, contents);
+  }
+
+  private void openAndClose() throws IOException {
+    new StoreDriver(directory, BUFFER_BYTES).close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "missingTable",
+        "truncatedTable",
+        "damagedFooter",
+        "missingCurrent",
+        "missingManifest",
+        "damagedManifest",
+        "emptyManifest"
+      })
+  void damageIsReportedAtOpen(String damage) throws IOException {
+    Path table = createStoreWithRows();
+    Path manifest = directory.resolve(Files.readString(directory.resolve("CURRENT")).trim());
+    switch (damage) {
+      case "missingTable" -> Files.delete(table);
+      case "truncatedTable" -> Files.write(table, Arrays.copyOf(Files.readAllBytes(table), 1000));
+      case "damagedFooter" -> invertByte(table, Files.size(table) - 1);
+      case "missingCurrent" -> Files.delete(directory.resolve("CURRENT"));
+      case "missingManifest" -> Files.delete(manifest);
+      case "damagedManifest" -> invertByte(manifest, Files.size(manifest) - 10);
+      default -> Files.write(manifest, new byte[0]);
+    }
+    assertThatThrownBy(this::openAndClose)
+        .isInstanceOf(CorruptRowStoreException.class)
+        .hasMessageContaining(directory.toString());
+  }
+
+  @Test
+  void damagedDataBlockIsFatalAndFailsTheNextOpen() throws IOException {
+    Path table = createStoreWithRows();
+    invertByte(table, Files.size(table) / 2);
+    try (var driver = new StoreDriver(directory, BUFFER_BYTES)) {
+      assertThatThrownBy(() -> driver.readPage(0, SCAN))
+          .hasCauseInstanceOf(CorruptRowStoreException.class);
+    }
+    assertThatThrownBy(this::openAndClose)
+        .isInstanceOf(CorruptRowStoreException.class)
+        .hasMessageContaining("checksum");
+  }
+
+  @Test
+  void secondOpenIsRefusedButIsNotCorruption() throws IOException {
+    try (var _ = new StoreDriver(directory, BUFFER_BYTES)) {
+      assertThatThrownBy(this::openAndClose)
+          .isExactlyInstanceOf(IOException.class)
+          .hasMessageContaining("lock");
+    }
+    openAndClose();
+  }
+
+  @Test
+  void unknownFormatVersionIsRefusedButIsNotCorruption() throws Exception {
+    createStoreWithRows();
+    try (var options = new RocksOptions(RowStoreSettings.forHeap(64 << 20));
+        var database = RocksDB.open(options.get(), directory.toString())) {
+      database.put(new byte[RowFormat.BLOOM_PREFIX_BYTES], new byte[] {0, 0, 0, 2});
+    }
+    assertThatThrownBy(this::openAndClose)
+        .isExactlyInstanceOf(IOException.class)
+        .hasMessageContaining("formatVersion=2");
+  }
+}
