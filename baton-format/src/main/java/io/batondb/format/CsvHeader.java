@@ -16,6 +16,9 @@ final class CsvHeader {
   /** A field without a name, as spreadsheets write after the last column. It must stay empty. */
   private static final int UNNAMED = -1;
 
+  /** A field that names no column, under {@link ReadOptions#ignoreUnknownColumns}. */
+  private static final int IGNORED = -2;
+
   private final List<Column> columns;
   private final ReadOptions options;
   private final ValueText valueText;
@@ -32,7 +35,7 @@ final class CsvHeader {
     padded = Arrays.stream(names).anyMatch(CsvHeader::hasPadding);
     Set<Column> found = new HashSet<>();
     for (int index : columnIndexes) {
-      if (index != UNNAMED && !found.add(columns.get(index))) {
+      if (index >= 0 && !found.add(columns.get(index))) {
         throw BatonException.invalid("the header has column %s twice", columns.get(index).name());
       }
     }
@@ -44,7 +47,7 @@ final class CsvHeader {
   }
 
   private int findColumn(String name) {
-    if (name.isEmpty()) {
+    if (name.isEmpty() && !options.ignoreUnknownColumns()) {
       return UNNAMED;
     }
     for (int index = 0; index < columns.size(); index++) {
@@ -52,8 +55,11 @@ final class CsvHeader {
         return index;
       }
     }
+    if (options.ignoreUnknownColumns()) {
+      return IGNORED;
+    }
     throw BatonException.invalid(
-        "the header has unknown column %s; the table has %s. If lines precede the header, load with --skip-lines",
+        "the header has unknown column %s; the table has %s. If lines precede the header, load with --skip-lines; to skip the column, with --ignore-unknown-columns",
         Diagnostics.describeValue(name), columns.stream().map(Column::name).toList());
   }
 
@@ -71,9 +77,9 @@ final class CsvHeader {
     @Nullable Object[] values = new Object[columns.size()];
     for (int field = 0; field < texts.length; field++) {
       int index = columnIndexes[field];
-      if (index != UNNAMED) {
+      if (index >= 0) {
         values[index] = parseField(columns.get(index), texts[field], fields.quoted()[field]);
-      } else if (!texts[field].isBlank()) {
+      } else if (index == UNNAMED && !texts[field].isBlank()) {
         throw BatonException.invalid(
             "field %d has value %s but no name in the header",
             field + 1, Diagnostics.describeValue(texts[field]));
@@ -85,7 +91,8 @@ final class CsvHeader {
   private @Nullable Object parseField(Column column, String text, boolean quoted) {
     if (quoted) {
       boolean hasEmptyValue = column.type() == ColumnType.TEXT || column.type() == ColumnType.BLOB;
-      return text.isBlank() && !hasEmptyValue ? null : valueText.parse(column, text);
+      boolean isNull = hasEmptyValue ? text.isEmpty() && options.emptyIsNull() : text.isBlank();
+      return isNull ? null : valueText.parse(column, text);
     }
     String value = column.type() != ColumnType.TEXT || options.trimText() ? text.strip() : text;
     if (padded && hasPadding(value)) {

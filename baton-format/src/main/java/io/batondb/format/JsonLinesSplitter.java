@@ -11,10 +11,10 @@ final class JsonLinesSplitter implements RecordSplitter {
   private final Origin origin;
   private final RowJson rowJson;
 
-  JsonLinesSplitter(LineReader lines, Origin origin, ValueText valueText) {
+  JsonLinesSplitter(LineReader lines, Origin origin, ReadOptions options, ValueText valueText) {
     this.lines = lines;
     this.origin = origin;
-    rowJson = new RowJson(origin.codec(), valueText);
+    rowJson = new RowJson(origin.codec(), valueText, options.ignoreUnknownColumns());
   }
 
   @Override

@@ -2,6 +2,7 @@ package io.batondb.format;
 
 import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,6 +14,8 @@ import org.jspecify.annotations.Nullable;
  * @param delimiter if null, whichever of comma, semicolon, tab and vertical bar the header has
  * @param nullText an unquoted CSV field that means null, besides the empty one
  * @param trimText whether to remove whitespace around unquoted CSV text
+ * @param emptyIsNull whether {@code ""} in CSV is null too, for writers that quote every field
+ * @param ignoreUnknownColumns whether to skip columns that the table lacks, instead of failing
  */
 public record ReadOptions(
     @Nullable TextFormat format,
@@ -21,10 +24,30 @@ public record ReadOptions(
     @Nullable Character delimiter,
     String nullText,
     boolean trimText,
+    boolean emptyIsNull,
+    boolean ignoreUnknownColumns,
     ValueOptions values) {
+  private static final Pattern JSON_LINES_NAME = Pattern.compile("(?i)\\.(jsonl|ndjson)(\\.gz)?$");
+
   /** Returns the default options for {@code format}. */
   public static ReadOptions forFormat(@Nullable TextFormat format) {
     return new ReadOptions(
-        format, StandardCharsets.UTF_8, 0, null, "", false, ValueOptions.DEFAULT);
+        format, StandardCharsets.UTF_8, 0, null, "", false, false, false, ValueOptions.DEFAULT);
+  }
+
+  /** Returns these options with the format that {@code fileName} implies, unless they have one. */
+  public ReadOptions forFileName(String fileName) {
+    return format != null || !JSON_LINES_NAME.matcher(fileName).find()
+        ? this
+        : new ReadOptions(
+            TextFormat.JSONL,
+            charset,
+            skippedLineCount,
+            delimiter,
+            nullText,
+            trimText,
+            emptyIsNull,
+            ignoreUnknownColumns,
+            values);
   }
 }

@@ -36,12 +36,14 @@ public final class RowJson {
   private final RowCodec codec;
   private final List<Column> columns;
   private final ValueText valueText;
+  private final boolean ignoreUnknownColumns;
 
   public RowJson(RowCodec codec) {
-    this(codec, ValueText.DEFAULT);
+    this(codec, ValueText.DEFAULT, false);
   }
 
-  RowJson(RowCodec codec, ValueText valueText) {
+  RowJson(RowCodec codec, ValueText valueText, boolean ignoreUnknownColumns) {
+    this.ignoreUnknownColumns = ignoreUnknownColumns;
     this.codec = codec;
     this.columns = codec.getSchema().columns();
     this.valueText = valueText;
@@ -91,7 +93,12 @@ public final class RowJson {
     } catch (JacksonException error) {
       String position =
           error.getLocation() == null ? "" : " at character " + error.getLocation().getColumnNr();
-      throw BatonException.invalid("invalid JSON%s: %s", position, error.getOriginalMessage());
+      // Jackson advises a parser feature for NaN and Infinity, which users cannot set.
+      String reason =
+          error
+              .getOriginalMessage()
+              .replaceFirst("(?<=token '[\\w+-]{1,9}'): enable .*", "; write it in quotes");
+      throw BatonException.invalid("invalid JSON%s: %s", position, reason);
     }
   }
 
@@ -113,6 +120,11 @@ public final class RowJson {
     @Nullable Object[] values = new Object[columns.size()];
     boolean[] isPresent = new boolean[columns.size()];
     for (String name = parser.nextName(); name != null; name = parser.nextName()) {
+      if (ignoreUnknownColumns && !codec.hasColumn(name)) {
+        parser.nextToken();
+        parser.skipChildren();
+        continue;
+      }
       int index = codec.getColumnIndex(name);
       if (isPresent[index]) {
         throw BatonException.invalid("column %s appears twice in the row", name);

@@ -86,7 +86,7 @@ public final class RowReader {
     boolean startsWithBracket = line != null && "{[".indexOf(line.strip().charAt(0)) >= 0;
     var valueText = new ValueText(options.values());
     return options.format() == TextFormat.JSONL || (options.format() == null && startsWithBracket)
-        ? new JsonLinesSplitter(lines, origin, valueText)
+        ? new JsonLinesSplitter(lines, origin, options, valueText)
         : new CsvSplitter(lines, origin, options, valueText);
   }
 

@@ -113,9 +113,36 @@ class RowReaderTest {
 
   @Test
   void optionsResolveAmbiguousInput() {
-    var options = new ReadOptions(null, ISO_8859_1, 1, ':', "\\N", true, ValueOptions.DEFAULT);
+    var options =
+        new ReadOptions(null, ISO_8859_1, 1, ':', "\\N", true, false, false, ValueOptions.DEFAULT);
     assertThat(readNotes("A \"title\nid: note\n1: é\n2: \\N\n".getBytes(ISO_8859_1), options))
         .isEqualTo(EXPECTED_NOTES);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "\"id\",\"extra\",\"note\",\"\"\n\"1\",\"x\",\"é\",\"y\"\n\"2\",\"\",\"\",\"\"\n",
+        "{\"id\": 1, \"extra\": {\"note\": [1]}, \"note\": \"é\"}\n{\"extra\": 1, \"id\": 2}\n"
+      })
+  void optionsSkipUnknownColumnsAndReadQuotedEmptyTextAsNull(String content) {
+    var options =
+        new ReadOptions(null, UTF_8, 0, null, "", false, true, true, ValueOptions.DEFAULT);
+    assertThat(readNotes(content.getBytes(UTF_8), options)).isEqualTo(EXPECTED_NOTES);
+  }
+
+  @Test
+  void fileNameSelectsJsonLinesUnlessAFormatIsGiven() {
+    assertThat(DEFAULT.forFileName("a.NDJSON.gz").format()).isEqualTo(TextFormat.JSONL);
+    assertThat(DEFAULT.forFileName("a.jsonl.csv").format()).isNull();
+    assertThat(ReadOptions.forFormat(TextFormat.CSV).forFileName("a.jsonl").format())
+        .isEqualTo(TextFormat.CSV);
+  }
+
+  @Test
+  void bareNanInJsonGetsAdviceThatUsersCanFollow() {
+    assertThatThrownBy(() -> new RowJson(CODEC).parseRow("{\"double\": NaN}"))
+        .hasMessageEndingWith("'NaN'; write it in quotes");
   }
 
   @Test

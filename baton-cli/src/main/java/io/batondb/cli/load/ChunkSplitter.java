@@ -106,7 +106,7 @@ final class ChunkSplitter implements AutoCloseable {
     } catch (IOException error) {
       throw RowReader.createReadError(name, error);
     }
-    reader = new RowReader(input, name, codec, files.options());
+    reader = new RowReader(input, name, codec, files.options().forFileName(name));
     return reader;
   }
 

@@ -18,7 +18,8 @@ final class FormatOptions {
   @Option(
       names = "--format",
       paramLabel = "csv|jsonl",
-      description = "Default: jsonl for a file that starts with a bracket, else csv.")
+      description =
+          "Default: jsonl for a file that is named *.jsonl or *.ndjson or starts with a bracket, else csv.")
   @Nullable TextFormat format;
 
   @Option(
@@ -51,6 +52,15 @@ final class FormatOptions {
   boolean trimText;
 
   @Option(
+      names = "--empty-is-null",
+      description =
+          "Reads \"\" in CSV as null, not as empty text. For files that quote every field.")
+  boolean emptyIsNull;
+
+  @Option(names = "--ignore-unknown-columns", description = "Skips columns that the table lacks.")
+  boolean ignoreUnknownColumns;
+
+  @Option(
       names = "--time-zone",
       paramLabel = "ZONE",
       description = "The zone of times without an offset, such as UTC or Europe/Paris.")
@@ -74,7 +84,15 @@ final class FormatOptions {
     var values = new ValueOptions(timeZone, timeFormat, decimalComma);
     var _ = new ValueText(values);
     return new ReadOptions(
-        format, charset, skippedLineCount, delimiter, nullText, trimText, values);
+        format,
+        charset,
+        skippedLineCount,
+        delimiter,
+        nullText,
+        trimText,
+        emptyIsNull,
+        ignoreUnknownColumns,
+        values);
   }
 
   static final class DelimiterConverter implements ITypeConverter<Character> {

@@ -109,6 +109,9 @@ public final class LoadCommand implements Subcommand {
   public Integer call() throws IOException, InterruptedException {
     validateUsage();
     var files = new InputFiles(paths, formatOptions.createReadOptions());
+    paths.stream()
+        .filter(path -> Files.isRegularFile(path) && path.toFile().length() == 0)
+        .forEach(path -> output.printProgress("warning: %s is empty".formatted(path)));
     try (var loader = new Loader(configOptions.readConfig())) {
       LoadTable table = loader.getTable(tableName);
       try (var rejects = new RejectLog(rejectsPath, output::printProgress);

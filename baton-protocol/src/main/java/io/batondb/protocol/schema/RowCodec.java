@@ -1,6 +1,7 @@
 package io.batondb.protocol.schema;
 
 import io.batondb.protocol.BatonException;
+import io.batondb.protocol.Limits;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -39,6 +40,10 @@ public final class RowCodec {
   /** Returns the index of column {@code name} in the schema, or throws if there is none. */
   public int getColumnIndex(String name) {
     return layout.getIndex(name);
+  }
+
+  public boolean hasColumn(String name) {
+    return layout.hasColumn(name);
   }
 
   /** Returns the partition key column, followed by the sort key columns. */

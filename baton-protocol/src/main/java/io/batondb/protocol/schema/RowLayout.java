@@ -68,6 +68,10 @@ final class RowLayout {
     return value;
   }
 
+  boolean hasColumn(String name) {
+    return indexesByName.containsKey(name);
+  }
+
   int getIndex(String name) {
     Integer index = indexesByName.get(name);
     if (index == null) {

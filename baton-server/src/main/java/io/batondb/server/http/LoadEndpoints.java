@@ -103,7 +103,7 @@ final class LoadEndpoints {
                       .formatted(Diagnostics.describeValue(contentType)));
         };
     return new ReadOptions(
-        format, parseCharset(contentType), 0, null, "", false, ValueOptions.DEFAULT);
+        format, parseCharset(contentType), 0, null, "", false, false, false, ValueOptions.DEFAULT);
   }
 
   private static Charset parseCharset(String contentType) {
