@@ -1,6 +1,7 @@
 package io.batondb.client;
 
 import io.batondb.protocol.ErrorCode;
+import io.batondb.protocol.cluster.FailoverPolicy;
 import io.batondb.protocol.cluster.PairStatus;
 import io.batondb.protocol.cluster.RoleRecord;
 import io.batondb.protocol.cluster.ServerInfo;
@@ -138,6 +139,8 @@ final class FakeServer {
                   null,
                   null,
                   List.of(),
+                  List.of(),
+                  FailoverPolicy.MANUAL,
                   List.of(),
                   List.of()));
     } else {

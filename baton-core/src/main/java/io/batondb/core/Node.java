@@ -1,5 +1,7 @@
 package io.batondb.core;
 
+import io.batondb.core.disk.DiskCheck;
+import io.batondb.core.disk.DiskRegistration;
 import io.batondb.core.metadata.MetadataCache;
 import io.batondb.core.peer.PeerMessage;
 import io.batondb.core.peer.Responder;
@@ -18,6 +20,7 @@ import io.batondb.protocol.runtime.Connection;
 import io.batondb.protocol.runtime.ConnectionListener;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -35,8 +38,9 @@ public final class Node implements ConnectionListener {
   private final NodeEnvironment environment;
   private final MetadataCache metadata = new MetadataCache();
   private final Subscriptions subscriptions = new Subscriptions();
-  private final Map<Connection, Integer> peerIdsByConnection = new HashMap<>();
+  private final Map<Connection, PeerMessage.Hello> peersByConnection = new HashMap<>();
   private @Nullable RunningNode running;
+  private boolean checkingDisk;
 
   public Node(String serverName, NodeSettings settings, NodeEnvironment environment) {
     this.serverName = serverName;
@@ -52,14 +56,17 @@ public final class Node implements ConnectionListener {
     metadata.addListener(listener);
   }
 
-  /** Reads the role store, and starts the replicas once it has answered. */
+  /** Reads the role store, and starts the replicas once it has confirmed the disk. */
   public void start() {
     metadata.addListener(this::onViewChanged);
     metadata.watch(environment.roleStore());
   }
 
   private void onViewChanged(PairView view) {
-    if (running == null) {
+    if (running != null) {
+      running.onViewChanged(view);
+    } else if (!checkingDisk) {
+      checkingDisk = true;
       ServerInfo self =
           view.topology().servers().stream()
               .filter(server -> server.name().equals(serverName))
@@ -67,11 +74,16 @@ public final class Node implements ConnectionListener {
               .orElseThrow(() ->
                   BatonException.invalid(
                       "name=%s is not a server of pair=%s", serverName, view.roles().pairName()));
-      running = new RunningNode(self, settings, environment, metadata, subscriptions);
-      running.start();
-      running.answerSubscriptions();
+      new DiskCheck(self, environment, metadata, registration -> startRunning(self, registration))
+          .start();
     }
-    running.onViewChanged(view);
+  }
+
+  private void startRunning(ServerInfo self, DiskRegistration registration) {
+    running = new RunningNode(self, settings, environment, metadata, subscriptions, registration);
+    running.start();
+    running.onViewChanged(metadata.getView());
+    running.answerSubscriptions();
   }
 
   public @Nullable PairView getView() {
@@ -86,6 +98,14 @@ public final class Node implements ConnectionListener {
   /** Returns whether every replica of this server has caught up. */
   public boolean isReady() {
     return running != null && running.isReady();
+  }
+
+  /**
+   * Returns the row store keyspace with the rows of {@code partition}, of which this server must
+   * run a replica.
+   */
+  public int getKeyspace(int partition) {
+    return Objects.requireNonNull(running).getKeyspace(partition);
   }
 
   /** Transfers this server's leaderships, and then runs {@code onStopped}. */
@@ -119,7 +139,8 @@ public final class Node implements ConnectionListener {
         responder.respond(request);
       } else if (running == null) {
         responder.fail(
-            ErrorCode.UNAVAILABLE, "server=" + serverName + " has not read the role store yet");
+            ErrorCode.UNAVAILABLE,
+            "server=" + serverName + " is starting, and waits for the role store");
       } else {
         running.handleRequest(request, responder);
       }
@@ -132,7 +153,7 @@ public final class Node implements ConnectionListener {
     if (running == null) {
       connection.close();
     } else if (running.isKnownPeer(hello)) {
-      peerIdsByConnection.put(connection, hello.serverId());
+      peersByConnection.put(connection, hello);
     } else {
       String cause =
           "serverId=%d of pairId=%s is not a peer of server=%s"
@@ -143,9 +164,9 @@ public final class Node implements ConnectionListener {
   }
 
   private void handlePeerMessage(Connection connection, Message message) {
-    Integer serverId = peerIdsByConnection.get(connection);
-    if (running != null && serverId != null) {
-      running.handlePeerMessage(serverId, message);
+    PeerMessage.Hello sender = peersByConnection.get(connection);
+    if (running != null && sender != null) {
+      running.handlePeerMessage(sender, message);
     } else {
       refuseConnection(
           connection,
@@ -161,7 +182,7 @@ public final class Node implements ConnectionListener {
 
   @Override
   public void onClose(Connection connection) {
-    peerIdsByConnection.remove(connection);
+    peersByConnection.remove(connection);
     subscriptions.removeSubscription(connection);
   }
 }

@@ -14,6 +14,10 @@ import java.time.Duration;
  * @param maxPushBytes the size at which a batch for the other cluster is cut
  * @param streamWindowBytes how much of a partition's stream may be sent and not yet applied by the
  *     other cluster
+ * @param logBudgetBytes the most log that is kept for others; never more than half of the space
+ *     that is left for it
+ * @param diskReserveBytes the free space below which writes are refused, and only role records are
+ *     appended
  */
 public record NodeSettings(
     RaftSettings raft,
@@ -21,7 +25,9 @@ public record NodeSettings(
     long cacheBytes,
     Duration shipInterval,
     int maxPushBytes,
-    long streamWindowBytes) {
+    long streamWindowBytes,
+    long logBudgetBytes,
+    long diskReserveBytes) {
   public static final NodeSettings DEFAULT = forHeap(1L << 30);
 
   public static NodeSettings forHeap(long heapBytes) {
@@ -31,6 +37,20 @@ public record NodeSettings(
         heapBytes / 8,
         Duration.ofMillis(5),
         256 << 10,
-        8 << 20);
+        8 << 20,
+        Long.MAX_VALUE,
+        512 << 20);
+  }
+
+  public NodeSettings withDiskLimits(long budgetBytes, long reserveBytes) {
+    return new NodeSettings(
+        raft,
+        saveInterval,
+        cacheBytes,
+        shipInterval,
+        maxPushBytes,
+        streamWindowBytes,
+        budgetBytes,
+        reserveBytes);
   }
 }

@@ -1,14 +1,22 @@
 package io.batondb.core;
 
+import io.batondb.core.peer.PeerMessage.DiskAnswer;
+import io.batondb.core.peer.PeerMessage.DiskQuery;
 import io.batondb.core.peer.PeerMessage.DrainNotice;
 import io.batondb.core.peer.PeerMessage.Heartbeat;
 import io.batondb.core.peer.PeerMessage.Hello;
+import io.batondb.core.peer.PeerMessage.JoinRequest;
 import io.batondb.core.peer.PeerMessage.RaftEnvelope;
 import io.batondb.core.peer.PeerMessage.Report;
 import io.batondb.core.peer.PeerMessage.ReportRequest;
+import io.batondb.core.peer.PeerMessage.SnapshotOffer;
+import io.batondb.core.peer.PeerMessage.SnapshotPage;
+import io.batondb.core.peer.PeerMessage.SnapshotRequest;
+import io.batondb.core.peer.PeerMessage.Stamp;
 import io.batondb.core.peer.PeerMessage.StreamProgress;
 import io.batondb.core.peer.PeerMessage.StreamPush;
 import io.batondb.protocol.wire.MessageCodec;
+import io.batondb.protocol.wire.WireFields;
 import io.batondb.raft.RaftMessage;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
@@ -28,6 +36,16 @@ public final class PeerMessages {
           .addJson(105, DrainNotice.class)
           .addJson(106, ReportRequest.class)
           .addJson(107, Report.class)
+          .addJson(108, JoinRequest.class)
+          .addJson(109, DiskQuery.class)
+          .addJson(110, DiskAnswer.class)
+          .addJson(111, SnapshotOffer.class)
+          .addJson(112, SnapshotRequest.class)
+          .addBinary(
+              113,
+              SnapshotPage.class,
+              PeerMessages::writeSnapshotPage,
+              PeerMessages::readSnapshotPage)
           .build();
 
   private PeerMessages() {}
@@ -38,7 +56,12 @@ public final class PeerMessages {
         .writeLong(heartbeat.topologyVersion())
         .writeLong(heartbeat.catalogVersion());
     output.writeBoolean(heartbeat.roleStoreConnected()).writeBoolean(heartbeat.acceptsLeadership());
-    output.writeLong(heartbeat.sentAtNanos()).writeLong(heartbeat.echoNanos());
+    output.writeBoolean(heartbeat.diskFull()).writeLong(heartbeat.durableSequence());
+    output.writeLong(heartbeat.stamp().runId()).writeLong(heartbeat.stamp().nanos());
+    output
+        .writeLong(heartbeat.echo().runId())
+        .writeLong(heartbeat.echo().nanos())
+        .writeLong(heartbeat.echoDelayNanos());
   }
 
   private static Heartbeat readHeartbeat(ByteBuf input) {
@@ -48,20 +71,31 @@ public final class PeerMessages {
         input.readLong(),
         input.readBoolean(),
         input.readBoolean(),
+        input.readBoolean(),
         input.readLong(),
+        new Stamp(input.readLong(), input.readLong()),
+        new Stamp(input.readLong(), input.readLong()),
         input.readLong());
   }
 
   private static void writeRaft(RaftEnvelope envelope, ByteBuf output) {
     int length = envelope.message().getEncodedSize();
-    output.writeInt(envelope.partition()).ensureWritable(length);
+    output
+        .writeInt(envelope.partition())
+        .writeLong(envelope.fromMemberId())
+        .writeLong(envelope.toMemberId());
+    output.writeLong(envelope.durableSequence()).ensureWritable(length);
     envelope.message().writeTo(output.nioBuffer(output.writerIndex(), length));
     output.writerIndex(output.writerIndex() + length);
   }
 
   private static RaftEnvelope readRaft(ByteBuf input) {
     return new RaftEnvelope(
-        input.readInt(), RaftMessage.readFrom(input.readSlice(input.readableBytes()).nioBuffer()));
+        input.readInt(),
+        input.readLong(),
+        input.readLong(),
+        input.readLong(),
+        RaftMessage.readFrom(input.readSlice(input.readableBytes()).nioBuffer()));
   }
 
   private static void writePush(StreamPush push, ByteBuf output) {
@@ -89,7 +123,10 @@ public final class PeerMessages {
         .writeLong(progress.appliedPosition())
         .writeLong(progress.appliedByteCount())
         .writeLong(progress.appliedTimeMillis());
-    output.writeLong(progress.rejectedSession());
+    output
+        .writeLong(progress.rejectedSession())
+        .writeLong(progress.roleEpoch())
+        .writeBoolean(progress.needsSnapshot());
   }
 
   private static StreamProgress readProgress(ByteBuf input) {
@@ -100,6 +137,27 @@ public final class PeerMessages {
         input.readLong(),
         input.readLong(),
         input.readLong(),
-        input.readLong());
+        input.readLong(),
+        input.readLong(),
+        input.readBoolean());
+  }
+
+  private static void writeSnapshotPage(SnapshotPage page, ByteBuf output) {
+    WireFields.writeBytes(
+        page.header(),
+        output
+            .writeInt(page.partition())
+            .writeLong(page.snapshotId())
+            .writeLong(page.pageNumber()));
+    WireFields.writePage(page.page(), output);
+  }
+
+  private static SnapshotPage readSnapshotPage(ByteBuf input) {
+    return new SnapshotPage(
+        input.readInt(),
+        input.readLong(),
+        input.readLong(),
+        WireFields.readBytes(input),
+        WireFields.readPage(input));
   }
 }

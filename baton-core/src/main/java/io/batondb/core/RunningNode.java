@@ -1,13 +1,17 @@
 package io.batondb.core;
 
 import io.batondb.core.admin.AdminService;
+import io.batondb.core.control.AutomaticFailover;
+import io.batondb.core.control.Controller;
 import io.batondb.core.control.DrainTracker;
+import io.batondb.core.control.LossReporter;
 import io.batondb.core.control.StatusCollector;
-import io.batondb.core.control.SwitchoverController;
-import io.batondb.core.control.SwitchoverRequests;
+import io.batondb.core.control.TransitionRequests;
+import io.batondb.core.disk.DiskRegistration;
 import io.batondb.core.metadata.MetadataCache;
 import io.batondb.core.partition.Replica;
 import io.batondb.core.partition.ReplicaSet;
+import io.batondb.core.peer.Lease;
 import io.batondb.core.peer.NodeContext;
 import io.batondb.core.peer.PeerMessage;
 import io.batondb.core.peer.PeerNetwork;
@@ -18,13 +22,14 @@ import io.batondb.protocol.cluster.PairStatus;
 import io.batondb.protocol.cluster.PairView;
 import io.batondb.protocol.cluster.Role;
 import io.batondb.protocol.cluster.ServerInfo;
+import io.batondb.protocol.cluster.Transition;
 import io.batondb.protocol.message.AdminRequest;
 import io.batondb.protocol.message.LeaderUpdate;
 import io.batondb.protocol.message.Message;
 import io.batondb.protocol.message.PartitionRequest;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.function.Consumer;
+import java.util.Objects;
 
 /**
  * A server that knows its pair. It owns the parts of the state machine, their timers, and the
@@ -45,48 +50,79 @@ final class RunningNode implements ReplicaSet.Listener {
   private final ReplicaSet replicas;
   private final StatusCollector statusCollector;
   private final DrainTracker drainTracker = new DrainTracker();
-  private final SwitchoverController controller;
+  private final Controller controller;
+  private final LossReporter lossReporter;
+  private final AutomaticFailover automaticFailover;
+  private final DiskRegistration registration;
   private final AdminService adminService;
   private long tickCount;
   private boolean stopping;
+  private boolean setAsideDeleted;
 
   RunningNode(
       ServerInfo self,
       NodeSettings settings,
       NodeEnvironment environment,
       MetadataCache metadata,
-      Subscriptions subscriptions) {
+      Subscriptions subscriptions,
+      DiskRegistration registration) {
+    this.registration = registration;
     this.subscriptions = subscriptions;
+    var peers =
+        new PeerNetwork(
+            self,
+            registration.getIdentity().diskId(),
+            environment,
+            metadata,
+            this::reportUnreachable);
     context =
         new NodeContext(
             self,
             settings,
             environment,
             metadata,
-            new PeerNetwork(self, environment, metadata, this::reportUnreachable));
+            peers,
+            new Lease(self.cluster(), environment, metadata, peers),
+            registration.getIdentity().generation());
     replicas = new ReplicaSet(context, this);
     statusCollector = new StatusCollector(context, this::createReport);
-    controller = new SwitchoverController(context, statusCollector, drainTracker);
-    adminService =
-        new AdminService(context, statusCollector, new SwitchoverRequests(context, controller));
+    controller = new Controller(context, statusCollector, drainTracker);
+    var transitions = new TransitionRequests(context, controller, statusCollector);
+    adminService = new AdminService(context, statusCollector, transitions);
+    lossReporter = new LossReporter(context, statusCollector);
+    automaticFailover = new AutomaticFailover(context, statusCollector, transitions);
   }
 
   void start() {
-    replicas.start();
+    replicas.start(registration.getIdentity());
     tick();
   }
 
   private void tick() {
+    if (isDiscarded()) {
+      return;
+    }
     context.getScheduler().schedule(TICK_INTERVAL, this::tick);
+    context.lease().renew();
     replicas.tick();
     controller.advance();
     if (tickCount % MAINTENANCE_TICKS == 0) {
-      context.peers().sendHeartbeats(isReady());
+      context.peers().sendHeartbeats(isReady(), context.isDiskFull());
+      lossReporter.advance();
       replicas.runMaintenance();
     }
     if (tickCount % HEARTBEAT_RECORD_TICKS == 0) {
       replicas.getReplicas().forEach(Replica::appendHeartbeat);
-      if (context.metadata().getRoles().switchover() == null) {
+      registration.updateRecord();
+      automaticFailover.advance();
+      if (!setAsideDeleted
+          && (isReady()
+              || (context.isDiskFull()
+                  && replicas.getReplicas().stream().allMatch(Replica::hasLeader)))) {
+        setAsideDeleted = true;
+        context.environment().disk().deleteSetAside();
+      }
+      if (!context.metadata().getRoles().hasTransition(Transition.Kind.SWITCHOVER)) {
         replicas.getReplicas().forEach(replica -> replica.balanceLeadership(stopping));
       }
     }
@@ -95,9 +131,22 @@ final class RunningNode implements ReplicaSet.Listener {
 
   /** The replicas come first: a switchover waits for their role records. */
   void onViewChanged(PairView view) {
+    if (isDiscarded()) {
+      context
+          .environment()
+          .disk()
+          .setAsideAndRestart(
+              "the data of cluster=" + context.getCluster() + " has been discarded");
+      return;
+    }
     replicas.getReplicas().forEach(Replica::onViewChanged);
     controller.advance();
     subscriptions.publishView(view);
+  }
+
+  private boolean isDiscarded() {
+    return context.metadata().getTopology().getGeneration(context.getCluster())
+        != context.generation();
   }
 
   void answerSubscriptions() {
@@ -110,6 +159,7 @@ final class RunningNode implements ReplicaSet.Listener {
   void handleRequest(Message request, Responder responder) {
     switch (request) {
       case PartitionRequest partitionRequest -> replicas.handleRequest(partitionRequest, responder);
+      case PeerMessage.DiskQuery query -> responder.respond(context.peers().answerDiskQuery(query));
       case AdminRequest adminRequest -> adminService.handleRequest(adminRequest, responder);
       default ->
           throw BatonException.invalid("%s is not a request", request.getClass().getSimpleName());
@@ -120,27 +170,26 @@ final class RunningNode implements ReplicaSet.Listener {
     return context.peers().isKnown(hello);
   }
 
-  void handlePeerMessage(int serverId, Message message) {
+  void handlePeerMessage(PeerMessage.Hello sender, Message message) {
+    int serverId = sender.serverId();
     switch (message) {
-      case PeerMessage.RaftEnvelope envelope ->
-          withReplica(
-              envelope.partition(), replica -> replica.receiveRaft(serverId, envelope.message()));
-      case PeerMessage.StreamPush push ->
-          withReplica(push.partition(), replica -> replica.receivePush(serverId, push));
-      case PeerMessage.StreamProgress progress ->
-          withReplica(progress.partition(), replica -> replica.receiveProgress(serverId, progress));
-      case PeerMessage.Heartbeat heartbeat -> context.peers().onHeartbeat(serverId, heartbeat);
+      case PeerMessage.ForPartition forPartition -> {
+        if (message instanceof PeerMessage.RaftEnvelope envelope) {
+          context.peers().recordDisk(sender, envelope.durableSequence());
+        }
+        Replica replica = replicas.findReplica(forPartition.partition());
+        if (replica != null) {
+          replica.receive(serverId, forPartition);
+        }
+      }
+      case PeerMessage.Heartbeat heartbeat -> {
+        context.peers().recordDisk(sender, heartbeat.durableSequence());
+        context.peers().onHeartbeat(serverId, heartbeat);
+      }
       case PeerMessage.DrainNotice notice -> recordDrain(notice);
       case PeerMessage.ReportRequest request -> statusCollector.answerRequest(serverId, request);
       case PeerMessage.Report report -> statusCollector.receiveReport(serverId, report);
       default -> context.metadata().offer(message);
-    }
-  }
-
-  private void withReplica(int partition, Consumer<Replica> action) {
-    Replica replica = replicas.findReplica(partition);
-    if (replica != null) {
-      action.accept(replica);
     }
   }
 
@@ -179,12 +228,14 @@ final class RunningNode implements ReplicaSet.Listener {
             context.environment().roleStore().isConnected(),
             context.metadata().getRoles().epoch(),
             partitions.size(),
-            context.environment().cpuMicros().getAsLong());
+            context.environment().cpuMicros().getAsLong(),
+            isReady(),
+            context.lease().isValid());
     return new PeerMessage.Report(requestId, server, partitions, links);
   }
 
   boolean isActive() {
-    return !stopping && context.getRole() == Role.ACTIVE;
+    return !stopping && context.getRole() == Role.ACTIVE && context.lease().isValid();
   }
 
   boolean isReady() {
@@ -193,7 +244,7 @@ final class RunningNode implements ReplicaSet.Listener {
 
   void stopGracefully(Runnable onStopped) {
     stopping = true;
-    context.peers().sendHeartbeats(false);
+    context.peers().sendHeartbeats(false, context.isDiskFull());
     transferLeaderships(context.getNanoTime(), onStopped);
   }
 
@@ -207,5 +258,9 @@ final class RunningNode implements ReplicaSet.Listener {
     } else {
       context.getScheduler().schedule(STOP_DELAY, onStopped);
     }
+  }
+
+  int getKeyspace(int partition) {
+    return Objects.requireNonNull(replicas.findReplica(partition)).getKeyspace();
   }
 }

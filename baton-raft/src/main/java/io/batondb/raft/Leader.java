@@ -257,6 +257,12 @@ final class Leader {
     }
     return !progress.isProbing()
         && progress.getMatchIndex() >= Math.max(termStartIndex, heartbeatCommitIndex)
+        && hasRecentResponse(memberId);
+  }
+
+  boolean hasRecentResponse(long memberId) {
+    FollowerProgress progress = findProgress(memberId);
+    return progress != null
         && progress.getResponseNanos() > context.getNanos() - context.minElectionNanos;
   }
 

@@ -178,6 +178,15 @@ public final class RaftNode {
   }
 
   /**
+   * Returns whether this node leads, and {@code memberId} has responded within the minimum election
+   * timeout.
+   */
+  public boolean hasRecentResponse(long memberId) {
+    Leader leader = roles.getLeader();
+    return leader != null && leader.hasRecentResponse(memberId);
+  }
+
+  /**
    * Returns whether this node leads and a quorum has responded within the maximum election timeout.
    */
   public boolean hasRecentQuorum() {

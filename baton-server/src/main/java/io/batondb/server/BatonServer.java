@@ -1,48 +1,29 @@
 package io.batondb.server;
 
-import com.sun.management.OperatingSystemMXBean;
-import io.batondb.core.Node;
-import io.batondb.core.NodeSettings;
-import io.batondb.core.PeerMessages;
-import io.batondb.core.port.NodeEnvironment;
 import io.batondb.protocol.BatonException;
-import io.batondb.protocol.net.NettyRuntime;
-import io.batondb.protocol.runtime.Scheduler;
 import io.batondb.server.config.ListenAddresses;
 import io.batondb.server.config.ServerConfig;
-import io.batondb.server.http.HttpApi;
-import io.batondb.server.rolestore.ZooKeeperRoleStore;
-import io.batondb.storage.log.WriteAheadLog;
-import io.batondb.storage.rows.RocksRowStore;
+import io.batondb.storage.log.CorruptLogException;
+import io.batondb.storage.rows.CorruptRowStoreException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.lang.management.ManagementFactory;
-import java.time.Duration;
-import java.util.ArrayDeque;
-import java.util.Deque;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * One storage server: a {@link Node} on its owner thread, with sockets, disks and the role store.
+ * One storage server. It starts again on empty stores, inside the same process, if its disk turns
+ * out to be unusable.
  */
 public final class BatonServer implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(BatonServer.class);
-  private static final Duration STOP_TIMEOUT = Duration.ofSeconds(10);
   private static final int FATAL_EXIT_STATUS = 1;
 
   private final ServerConfig config;
-  private final NettyRuntime runtime;
-  private final Node node;
-  private final HttpApi http;
-  private final AtomicBoolean closed = new AtomicBoolean();
-
-  /** Releases what the server has opened; the first element runs first. */
-  private final Deque<Runnable> closeActions = new ArrayDeque<>();
+  private final Consumer<Throwable> onFatal;
+  private final DataDirectory directory;
+  private @Nullable ServerInstance instance;
 
   /**
    * Opens the data directory and listens. Does not wait for the role store. From then on, a fatal
@@ -63,73 +44,50 @@ public final class BatonServer implements AutoCloseable {
   static BatonServer start(ServerConfig config, boolean insecure, Consumer<Throwable> onFatal) {
     ListenAddresses.requireAllowed("address", config.address(), insecure);
     ListenAddresses.requireAllowed("httpAddress", config.httpAddress(), insecure);
-    return new BatonServer(config, onFatal);
-  }
-
-  private BatonServer(ServerConfig config, Consumer<Throwable> onFatal) {
-    this.config = config;
-    int ioThreadCount = config.getIoThreadCount(Runtime.getRuntime().availableProcessors());
-    runtime =
-        NettyRuntime.create("baton-owner", PeerMessages.CODEC, ioThreadCount, config.addressMap());
-    runtime.setFatalHandler(onFatal);
     try {
-      node = createNode(onFatal);
-      runtime.listen(config.address(), node);
-      http = startHttp();
-    } catch (RuntimeException e) {
-      releaseResources();
-      throw e;
-    }
-    runtime.getScheduler().execute(node::start);
-    LOGGER.info(
-        "server={} listens on address={} with ioThreads={}",
-        config.name(),
-        config.address(),
-        ioThreadCount);
-  }
-
-  private Node createNode(Consumer<Throwable> onFatal) {
-    Scheduler scheduler = runtime.getScheduler();
-    try {
-      var directory = DataDirectory.open(config.dataDirectory(), config.name());
-      var log = WriteAheadLog.open(directory.getLogDirectory(), scheduler, onFatal);
-      closeActions.addFirst(log::close);
-      var rows = RocksRowStore.open(directory.getRowDirectory(), scheduler, onFatal);
-      closeActions.addFirst(rows::close);
-      var roleStore = ZooKeeperRoleStore.open(config.roleStore(), config.addressMap(), scheduler);
-      closeActions.addFirst(roleStore::close);
-      var environment =
-          new NodeEnvironment(
-              scheduler, runtime.getTransport(), log, rows, roleStore, BatonServer::getCpuMicros);
-      var created =
-          new Node(
-              config.name(), NodeSettings.forHeap(Runtime.getRuntime().maxMemory()), environment);
-      created.addViewListener(view -> directory.claimForPair(view.topology()));
-      return created;
+      var server = new BatonServer(config, onFatal);
+      server.startInstance();
+      return server;
     } catch (IOException e) {
       throw new UncheckedIOException(
           "cannot open dataDirectory=%s: %s".formatted(config.dataDirectory(), e), e);
     }
   }
 
-  private HttpApi startHttp() {
-    var started =
-        HttpApi.start(
-            config, new HttpApi.Health(runtime.getScheduler(), node::isActive, node::isReady));
-    runtime
-        .getScheduler()
-        .execute(() ->
-            node.addViewListener(view ->
-                view.topology().servers().stream()
-                    .filter(server -> server.name().equals(config.name()))
-                    .forEach(started::connectToCluster)));
-    return started;
+  private BatonServer(ServerConfig config, Consumer<Throwable> onFatal) throws IOException {
+    this.config = config;
+    this.onFatal = onFatal;
+    directory = DataDirectory.open(config.dataDirectory(), config.name());
   }
 
-  private static long getCpuMicros() {
-    return ((OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean())
-            .getProcessCpuTime()
-        / 1000;
+  private synchronized void startInstance() throws IOException {
+    try {
+      instance = new ServerInstance(config, directory, this::requestRestart, onFatal);
+    } catch (CorruptLogException | CorruptRowStoreException e) {
+      directory.setAside(e.toString());
+      instance = new ServerInstance(config, directory, this::requestRestart, onFatal);
+    }
+  }
+
+  private void requestRestart(String reason) {
+    Thread.ofPlatform()
+        .name("baton-restart")
+        .uncaughtExceptionHandler((_, error) -> onFatal.accept(error))
+        .start(() -> restartEmpty(reason));
+  }
+
+  private synchronized void restartEmpty(String reason) {
+    if (instance == null) {
+      return;
+    }
+    instance.stopAbruptly();
+    instance = null;
+    try {
+      directory.setAside(reason);
+      startInstance();
+    } catch (IOException e) {
+      onFatal.accept(e);
+    }
   }
 
   /** Skips the shutdown hooks: after a fatal error, no more state may be written or sent. */
@@ -147,23 +105,11 @@ public final class BatonServer implements AutoCloseable {
 
   /** Transfers this server's leaderships, waiting for a limited time, and then stops. */
   @Override
-  public void close() {
-    if (closed.getAndSet(true)) {
-      return;
+  public synchronized void close() {
+    if (instance != null) {
+      instance.stopGracefully();
+      instance = null;
+      LOGGER.info("server={} has stopped", config.name());
     }
-    var stopped = new CompletableFuture<Boolean>();
-    runtime.getScheduler().execute(() -> node.stopGracefully(() -> stopped.complete(true)));
-    if (!stopped.completeOnTimeout(false, STOP_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS).join()) {
-      LOGGER.warn("the leaderships were not transferred within timeout={}", STOP_TIMEOUT);
-    }
-    http.close();
-    releaseResources();
-    LOGGER.info("server={} has stopped", config.name());
-  }
-
-  private void releaseResources() {
-    // The owner thread ends first, because it uses everything else.
-    runtime.close();
-    closeActions.forEach(Runnable::run);
   }
 }

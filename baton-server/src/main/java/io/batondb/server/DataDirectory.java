@@ -19,12 +19,16 @@ import java.util.Set;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A server's data directory. Its identity file ties it to one server of one pair, from the first
  * time that the server reads the role store.
  */
 final class DataDirectory {
+  private static final Logger LOGGER = LoggerFactory.getLogger(DataDirectory.class);
+  private static final String SET_ASIDE_DIRECTORY = "set-aside";
   private static final String IDENTITY_FILE = "identity.json";
   private static final String TEMPORARY_FILE = IDENTITY_FILE + ".tmp";
   private static final Set<String> IGNORED_FILES = Set.of(TEMPORARY_FILE, "lost+found");
@@ -122,7 +126,8 @@ final class DataDirectory {
     try {
       identity = Objects.requireNonNull(Json.decode(Files.readAllBytes(file), Identity.class));
     } catch (RuntimeException e) {
-      throw BatonException.invalid("file=%s is damaged: %s", file, e.getMessage());
+      replaceDamagedIdentity(e.toString());
+      return;
     }
     if (identity.formatVersion() != FORMAT_VERSION) {
       throw BatonException.invalid(
@@ -130,14 +135,56 @@ final class DataDirectory {
           file, identity.formatVersion(), FORMAT_VERSION);
     }
     if (!identity.equals(Identity.create(identity.pairId(), identity.serverName()))) {
-      throw BatonException.invalid(
-          "file=%s is damaged: checksum=%d does not match its content", file, identity.checksum());
+      replaceDamagedIdentity("checksum=" + identity.checksum() + " does not match the content");
+      return;
     }
     pairId = identity.pairId();
     if (pairId != null && !identity.serverName().equals(serverName)) {
       throw BatonException.invalid(
           "dataDirectory=%s belongs to server=%s, not to name=%s",
           path, identity.serverName(), serverName);
+    }
+  }
+
+  private void replaceDamagedIdentity(String cause) throws IOException {
+    setAside("file=%s is damaged: %s".formatted(IDENTITY_FILE, cause));
+    writeIdentity();
+  }
+
+  /**
+   * Moves the log and the rows out of use. They are kept until the replicas have caught up, since
+   * they may be the last copy.
+   */
+  void setAside(String reason) throws IOException {
+    Path target =
+        Files.createTempDirectory(
+            Files.createDirectories(path.resolve(SET_ASIDE_DIRECTORY)), "data-");
+    LOGGER.warn(
+        "{}; moving the data to directory={} and catching up from the other replicas",
+        reason,
+        target);
+    // The rows go first: a log without rows is detected again after a crash.
+    for (Path source : List.of(getRowDirectory(), getLogDirectory())) {
+      if (Files.exists(source)) {
+        Files.move(source, target.resolve(source.getFileName()));
+        syncFile(target);
+        syncFile(path);
+      }
+    }
+  }
+
+  void deleteSetAside() {
+    Path directory = path.resolve(SET_ASIDE_DIRECTORY);
+    if (!Files.exists(directory)) {
+      return;
+    }
+    try (Stream<Path> files = Files.walk(directory)) {
+      for (Path file : files.toList().reversed()) {
+        Files.delete(file);
+      }
+      LOGGER.info("deleted directory={}", directory);
+    } catch (IOException e) {
+      LOGGER.warn("cannot delete directory={}: {}", directory, e.toString());
     }
   }
 

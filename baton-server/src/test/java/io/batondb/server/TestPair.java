@@ -2,7 +2,7 @@ package io.batondb.server;
 
 import io.batondb.client.ClientCore;
 import io.batondb.protocol.cluster.RoleChange;
-import io.batondb.protocol.cluster.Switchover;
+import io.batondb.protocol.cluster.Transition;
 import io.batondb.protocol.message.AdminRequest;
 import io.batondb.protocol.net.NettyRuntime;
 import io.batondb.protocol.routing.Destination;
@@ -118,7 +118,7 @@ final class TestPair implements AutoCloseable {
 
   RoleChange switchOver(String target, long expectedEpoch) {
     var switchover =
-        new Switchover(
+        Transition.forSwitchover(
             "from-" + expectedEpoch,
             target,
             TIMEOUT.toMillis(),
@@ -126,22 +126,22 @@ final class TestPair implements AutoCloseable {
             false,
             "test",
             System.currentTimeMillis());
-    RoleChange result = requestResult(new AdminRequest.StartSwitchover(switchover, expectedEpoch));
+    RoleChange result = requestResult(new AdminRequest.StartTransition(switchover, expectedEpoch));
     while (result == null) {
-      result = requestResult(new AdminRequest.AwaitSwitchover(switchover.id()));
+      result = requestResult(new AdminRequest.AwaitTransition(switchover.id()));
     }
     return result;
   }
 
   private RoleChange requestResult(AdminRequest request) {
-    var response = new CompletableFuture<AdminRequest.SwitchoverResponse>();
+    var response = new CompletableFuture<AdminRequest.TransitionResponse>();
     runtime
         .getScheduler()
         .execute(() ->
             router.call(
                 Destination.ANY_SERVER,
                 request,
-                AdminRequest.SwitchoverResponse.class,
+                AdminRequest.TransitionResponse.class,
                 router.computeDeadline(TIMEOUT),
                 response::complete,
                 response::completeExceptionally));

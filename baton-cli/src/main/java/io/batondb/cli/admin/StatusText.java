@@ -4,7 +4,7 @@ import io.batondb.cli.ByteSizes;
 import io.batondb.cli.TextTable;
 import io.batondb.protocol.cluster.LoadRecord;
 import io.batondb.protocol.cluster.PairStatus;
-import io.batondb.protocol.cluster.Switchover;
+import io.batondb.protocol.cluster.Transition;
 import java.time.Instant;
 import java.util.Objects;
 import java.util.stream.Collectors;
@@ -78,7 +78,7 @@ final class StatusText {
   }
 
   private static String formatSwitchover(PairStatus status) {
-    Switchover switchover = status.switchover();
+    Transition switchover = status.transition();
     String blockers =
         status.switchoverBlockers().stream()
             .map(blocker -> "\n  " + blocker)

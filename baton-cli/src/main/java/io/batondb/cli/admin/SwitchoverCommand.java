@@ -10,7 +10,7 @@ import io.batondb.protocol.Diagnostics;
 import io.batondb.protocol.cluster.PairStatus;
 import io.batondb.protocol.cluster.RoleChange;
 import io.batondb.protocol.cluster.RoleRecord;
-import io.batondb.protocol.cluster.Switchover;
+import io.batondb.protocol.cluster.Transition;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -109,7 +109,7 @@ public final class SwitchoverCommand implements Subcommand {
 
   private int abortSwitchover(SwitchoverRunner runner) throws IOException, InterruptedException {
     RoleRecord roles = runner.fetchRoles();
-    Switchover current = roles.switchover();
+    Transition current = roles.transition();
     if (current == null) {
       output.printResult(
           new Unchanged(roles, "no switchover is in progress", null, List.of()),
@@ -124,9 +124,9 @@ public final class SwitchoverCommand implements Subcommand {
     RoleRecord roles = session.getView().roles();
     boolean active = cluster.equals(roles.getActive());
     var blockers = new ArrayList<>(active ? List.<String>of() : status.switchoverBlockers());
-    if (roles.switchover() != null) {
+    if (roles.transition() != null) {
       blockers.addFirst(
-          "a switchover to cluster=" + roles.switchover().target() + " is in progress");
+          "a switchover to cluster=" + roles.transition().target() + " is in progress");
     }
     String reason =
         !blockers.isEmpty()

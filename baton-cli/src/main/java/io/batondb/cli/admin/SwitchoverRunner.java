@@ -7,7 +7,7 @@ import io.batondb.protocol.ErrorCode;
 import io.batondb.protocol.cluster.PairStatus;
 import io.batondb.protocol.cluster.RoleChange;
 import io.batondb.protocol.cluster.RoleRecord;
-import io.batondb.protocol.cluster.Switchover;
+import io.batondb.protocol.cluster.Transition;
 import io.batondb.protocol.message.AdminRequest;
 import io.batondb.protocol.routing.Destination;
 import java.io.IOException;
@@ -38,9 +38,9 @@ public final class SwitchoverRunner {
   }
 
   /** Returns a request with a new id, in the name of the current user. */
-  public static Switchover createRequest(
+  public static Transition createRequest(
       String target, Duration maxPause, Duration timeout, boolean immediate) {
-    return new Switchover(
+    return Transition.forSwitchover(
         UUID.randomUUID().toString(),
         target,
         maxPause.toMillis(),
@@ -62,9 +62,9 @@ public final class SwitchoverRunner {
    *
    * @throws BatonException if the outcome is unknown
    */
-  public RoleChange run(Switchover request) throws IOException, InterruptedException {
+  public RoleChange run(Transition request) throws IOException, InterruptedException {
     RoleRecord roles = fetchRoles();
-    Switchover current = roles.switchover();
+    Transition current = roles.transition();
     if (current != null && current.target().equals(request.target())) {
       progress.accept(
           "Following the switchover to %s that %s requested, with its options"
@@ -76,8 +76,8 @@ public final class SwitchoverRunner {
     }
     try {
       session.call(
-          new AdminRequest.StartSwitchover(request, roles.epoch()),
-          AdminRequest.SwitchoverResponse.class);
+          new AdminRequest.StartTransition(request, roles.epoch()),
+          AdminRequest.TransitionResponse.class);
     } catch (BatonException exception) {
       if (exception.getCode() == ErrorCode.OUTCOME_UNKNOWN) {
         throw createOutcomeUnknown(request, exception.getMessage());
@@ -97,17 +97,17 @@ public final class SwitchoverRunner {
   /**
    * Ends {@code switchover} and returns its outcome, which is COMPLETED if the abort came too late.
    */
-  public RoleChange abort(Switchover switchover) throws IOException, InterruptedException {
+  public RoleChange abort(Transition switchover) throws IOException, InterruptedException {
     RoleChange result =
         session
             .call(
-                new AdminRequest.AbortSwitchover(switchover.id()),
-                AdminRequest.SwitchoverResponse.class)
+                new AdminRequest.AbortTransition(switchover.id()),
+                AdminRequest.TransitionResponse.class)
             .result();
     return result != null ? waitUntilWritable(result) : followSwitchover(switchover);
   }
 
-  private RoleChange followSwitchover(Switchover switchover)
+  private RoleChange followSwitchover(Transition switchover)
       throws IOException, InterruptedException {
     long timeoutMillis =
         switchover.timeoutMillis() + switchover.maxPauseMillis() + RESULT_GRACE_PERIOD.toMillis();
@@ -127,8 +127,8 @@ public final class SwitchoverRunner {
         RoleChange result =
             session
                 .call(
-                    new AdminRequest.AwaitSwitchover(switchover.id()),
-                    AdminRequest.SwitchoverResponse.class)
+                    new AdminRequest.AwaitTransition(switchover.id()),
+                    AdminRequest.TransitionResponse.class)
                 .result();
         if (result != null) {
           return waitUntilWritable(result);
@@ -184,7 +184,7 @@ public final class SwitchoverRunner {
   }
 
   private static RoleChange createResult(
-      Switchover request, RoleChange.Outcome outcome, RoleRecord roles, @Nullable String reason) {
+      Transition request, RoleChange.Outcome outcome, RoleRecord roles, @Nullable String reason) {
     return new RoleChange(
         request,
         outcome,
@@ -193,10 +193,11 @@ public final class SwitchoverRunner {
         0,
         List.of(),
         reason,
-        System.currentTimeMillis());
+        System.currentTimeMillis(),
+        null);
   }
 
-  private static BatonException createOutcomeUnknown(Switchover switchover, String cause) {
+  private static BatonException createOutcomeUnknown(Transition switchover, String cause) {
     return new BatonException(
         ErrorCode.OUTCOME_UNKNOWN,
         "the outcome of switchover=%s is unknown, see 'baton status': %s"

@@ -1,13 +1,18 @@
 package io.batondb.core.admin;
 
 import io.batondb.core.control.StatusCollector;
-import io.batondb.core.control.SwitchoverRequests;
+import io.batondb.core.control.TransitionRequests;
 import io.batondb.core.metadata.Documents;
 import io.batondb.core.peer.DocumentUpdate;
+import io.batondb.core.peer.Lease;
 import io.batondb.core.peer.NodeContext;
 import io.batondb.core.peer.Responder;
 import io.batondb.protocol.BatonException;
 import io.batondb.protocol.ErrorCode;
+import io.batondb.protocol.cluster.FailoverPolicy;
+import io.batondb.protocol.cluster.LossReport;
+import io.batondb.protocol.cluster.RoleRecord;
+import io.batondb.protocol.cluster.Transition;
 import io.batondb.protocol.message.AdminRequest;
 import io.batondb.protocol.message.Failure;
 import io.batondb.protocol.schema.Catalog;
@@ -20,15 +25,15 @@ public final class AdminService {
 
   private final NodeContext context;
   private final StatusCollector statusCollector;
-  private final SwitchoverRequests switchovers;
+  private final TransitionRequests transitions;
   private final LoadRequests loads;
   private int pendingCount;
 
   public AdminService(
-      NodeContext context, StatusCollector statusCollector, SwitchoverRequests switchovers) {
+      NodeContext context, StatusCollector statusCollector, TransitionRequests transitions) {
     this.context = context;
     this.statusCollector = statusCollector;
-    this.switchovers = switchovers;
+    this.transitions = transitions;
     loads = new LoadRequests(context);
   }
 
@@ -71,11 +76,13 @@ public final class AdminService {
       case AdminRequest.GetStatus _ ->
           statusCollector.collectStatus(
               status -> responder.respond(new AdminRequest.StatusResponse(status)));
-      case AdminRequest.StartSwitchover start -> switchovers.startSwitchover(start, responder);
-      case AdminRequest.AwaitSwitchover await ->
-          switchovers.awaitResult(await.switchoverId(), false, responder);
-      case AdminRequest.AbortSwitchover abort ->
-          switchovers.awaitResult(abort.switchoverId(), true, responder);
+      case AdminRequest.StartTransition start -> transitions.startTransition(start, responder);
+      case AdminRequest.AwaitTransition await ->
+          transitions.awaitResult(await.transitionId(), false, responder);
+      case AdminRequest.AbortTransition abort ->
+          transitions.awaitResult(abort.transitionId(), true, responder);
+      case AdminRequest.GetLossReport get -> responder.respond(getLossReport(get.epoch()));
+      case AdminRequest.SetFailoverPolicy set -> setFailoverPolicy(set.policy(), responder);
       case AdminRequest.OpenLoad open -> loads.openLoad(open, responder);
       case AdminRequest.GetLoad get -> loads.getLoad(get, responder);
       case AdminRequest.CompleteLoad complete -> loads.completeLoad(complete, responder);
@@ -109,6 +116,38 @@ public final class AdminService {
             context.metadata().offer(next);
             responder.respond(next);
           };
+        });
+  }
+
+  private LossReport getLossReport(long epoch) {
+    LossReport report = context.metadata().findLossReport(epoch);
+    if (report != null) {
+      return report;
+    }
+    RoleRecord roles = context.metadata().getRoles();
+    boolean expected =
+        roles.lossEpochs().contains(epoch)
+            || (epoch >= roles.epoch() && roles.hasTransition(Transition.Kind.FAILOVER));
+    throw new BatonException(
+        expected ? ErrorCode.UNAVAILABLE : ErrorCode.NOT_FOUND,
+        "this server has no loss report for epoch=" + epoch);
+  }
+
+  private void setFailoverPolicy(FailoverPolicy policy, Responder responder) {
+    if (policy.automatic()
+        && (policy.silenceMillis() < Lease.DURATION_MILLIS
+            || policy.maxLossMillis() < 2 * Lease.DURATION_MILLIS)) {
+      throw BatonException.invalid(
+          "silenceMillis=%d must be at least %d, and maxLossMillis=%d at least twice that, since a cut-off Active accepts writes for one lease",
+          policy.silenceMillis(), Lease.DURATION_MILLIS, policy.maxLossMillis());
+    }
+    DocumentUpdate.run(
+        context,
+        responder,
+        List.of(Documents.FAILOVER_POLICY),
+        update -> {
+          update.put(Documents.FAILOVER_POLICY, policy);
+          return () -> responder.respond(policy);
         });
   }
 }

@@ -46,7 +46,17 @@ final class StatusBuilder {
       if (report == null) {
         servers.add(
             new PairStatus.ServerStatus(
-                server.name(), server.address(), server.httpUrl(), false, false, false, 0, 0, 0));
+                server.name(),
+                server.address(),
+                server.httpUrl(),
+                false,
+                false,
+                false,
+                0,
+                0,
+                0,
+                false,
+                false));
       } else {
         servers.add(report.server());
         report
@@ -76,8 +86,10 @@ final class StatusBuilder {
         writable,
         lagMillis,
         combineLag(PairStatus.PartitionStatus::lagBytes, Long::sum),
-        roles.switchover(),
+        roles.transition(),
         findBlockers(lagMillis),
+        findFailoverBlockers(),
+        metadata.getFailoverPolicy(),
         combineLinks(),
         metadata.getOpenLoads());
   }
@@ -99,11 +111,26 @@ final class StatusBuilder {
   }
 
   private List<String> findBlockers(@Nullable Long lagMillis) {
-    if (clusters.size() == 1) {
-      return List.of("pair=" + roles.pairName() + " has a single cluster");
+    var blockers = new ArrayList<>(findFailoverBlockers());
+    if (clusters.size() > 1) {
+      addBlockers(roles.getOwner(), blockers);
     }
-    var blockers = new ArrayList<String>();
-    clusters.forEach((name, cluster) -> addBlockers(name, cluster, blockers));
+    clusters.forEach((name, cluster) ->
+        cluster.partitions().stream()
+            .filter(partition -> partition.error() != null)
+            .limit(MAX_LISTED_PARTITIONS)
+            .forEach(partition ->
+                blockers.add(
+                    "cluster=%s, partition=%d: %s"
+                        .formatted(name, partition.partition(), partition.error()))));
+    long snapshotCount =
+        getOwnerPartitions().stream().filter(PairStatus.PartitionStatus::awaitsSnapshot).count();
+    if (snapshotCount > 0) {
+      blockers.add(
+          "the Standby is behind the log in "
+              + snapshotCount
+              + " partitions, which are being copied");
+    }
     if (blockers.isEmpty() && lagMillis == null) {
       blockers.add(
           "the replication lag is unknown, because not every partition's leader hears from the Standby");
@@ -111,7 +138,21 @@ final class StatusBuilder {
     return blockers;
   }
 
-  private void addBlockers(String name, PairStatus.ClusterStatus cluster, List<String> blockers) {
+  private List<String> findFailoverBlockers() {
+    String target = roles.getPeer(roles.getOwner());
+    if (target == null) {
+      return List.of("pair=" + roles.pairName() + " has a single cluster");
+    }
+    if (roles.getRole(target) != Role.STANDBY) {
+      return List.of("cluster=" + target + " is " + roles.getRole(target));
+    }
+    var blockers = new ArrayList<String>();
+    addBlockers(target, blockers);
+    return blockers;
+  }
+
+  private void addBlockers(String name, List<String> blockers) {
+    PairStatus.ClusterStatus cluster = Objects.requireNonNull(clusters.get(name));
     if (cluster.servers().stream().noneMatch(PairStatus.ServerStatus::reachable)) {
       blockers.add("no server of cluster=" + name + " is reachable");
       return;
@@ -129,13 +170,6 @@ final class StatusBuilder {
                   leaderless.size(),
                   leaderless.stream().limit(MAX_LISTED_PARTITIONS).toList()));
     }
-    cluster.partitions().stream()
-        .filter(partition -> partition.error() != null)
-        .limit(MAX_LISTED_PARTITIONS)
-        .forEach(partition ->
-            blockers.add(
-                "cluster=%s, partition=%d: %s"
-                    .formatted(name, partition.partition(), partition.error())));
   }
 
   private List<PairStatus.LinkStatus> combineLinks() {

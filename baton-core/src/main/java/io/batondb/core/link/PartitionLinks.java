@@ -18,14 +18,14 @@ import org.jspecify.annotations.Nullable;
 public final class PartitionLinks {
   private final NodeContext context;
   private final AppliedLog log;
-  private final LinkTargets targets;
+  private final RouterPool targets;
   private final Map<String, LinkState> linksByName = new TreeMap<>();
 
   /** The tables of one link, as matched in {@code sourceCatalog} and {@code targetView}. */
   private record LinkState(
       Catalog sourceCatalog, @Nullable PairView targetView, List<TableLink> tables) {}
 
-  public PartitionLinks(NodeContext context, AppliedLog log, LinkTargets targets) {
+  public PartitionLinks(NodeContext context, AppliedLog log, RouterPool targets) {
     this.context = context;
     this.log = log;
     this.targets = targets;
@@ -39,7 +39,7 @@ public final class PartitionLinks {
   }
 
   private LinkState updateState(InboundLink link) {
-    Router router = targets.getRouter(link);
+    Router router = targets.getRouter(link.targetSeeds());
     Catalog sourceCatalog = context.metadata().getCatalog();
     PairView targetView = router.getView();
     LinkState state = linksByName.get(link.name());

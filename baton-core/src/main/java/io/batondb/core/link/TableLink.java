@@ -21,6 +21,7 @@ import io.batondb.protocol.schema.Table;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -173,13 +174,15 @@ final class TableLink {
   }
 
   private void addRows(RowMapper mapper, Batch batch, long firstPosition) {
-    long position = firstPosition;
-    for (RowBlock.Reader row = batch.rows().createReader();
+    RowBlock.Reader row = batch.rows().createReader();
+    Consumer<RowBlock.Builder> writeRow =
+        rows -> mapper.addMapped(batch.rows().data(), row, row.getVersion(batch.version()), rows);
+    for (long position = firstPosition;
         batch.tableId() == source.id() && row.advance();
         position++) {
       partitions
           .get(RowKeys.getPartition(batch.rows().data(), row.getKeyOffset(), partitions.size()))
-          .addRow(position, mapper, batch, row);
+          .addRow(position, writeRow);
     }
   }
 

@@ -1,19 +1,17 @@
 package io.batondb.core.link;
 
 import io.batondb.protocol.BatonException;
-import io.batondb.protocol.message.Batch;
 import io.batondb.protocol.routing.PartitionWrite;
 import io.batondb.protocol.routing.ProducerPipeline;
 import io.batondb.protocol.routing.Router;
 import io.batondb.protocol.schema.RowBlock;
-import io.batondb.protocol.schema.RowMapper;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
 /** The rows of one source partition and table that are bound for one partition of the target. */
-final class TargetPartition {
+public final class TargetPartition {
   private static final int MAX_BATCH_BYTES = 1 << 20;
 
   private final ProducerPipeline pipeline;
@@ -31,7 +29,7 @@ final class TargetPartition {
   /** The rows with source positions in {@code (previous, sequence]}. */
   private record Range(long previous, long sequence, RowBlock rows) {}
 
-  TargetPartition(
+  public TargetPartition(
       ProducerPipeline pipeline,
       long cursor,
       Function<RowBlock, PartitionWrite> createWrite,
@@ -43,14 +41,14 @@ final class TargetPartition {
   }
 
   /** Adds the source row at {@code position}, unless the target has it. */
-  void addRow(long position, RowMapper mapper, Batch batch, RowBlock.Reader row) {
+  public void addRow(long position, Consumer<RowBlock.Builder> writeRow) {
     if (position <= cursor) {
       return;
     }
     if (openRows.getRowCount() == 0) {
       openStart = position - 1;
     }
-    mapper.addMapped(batch.rows().data(), row, row.getVersion(batch.version()), openRows);
+    writeRow.accept(openRows);
     if (openRows.getByteCount() >= MAX_BATCH_BYTES) {
       endRange(position, false);
     }
@@ -60,7 +58,7 @@ final class TargetPartition {
    * Queues the rows up to {@code position}. A range without rows is queued only if {@code
    * advanceIdle}.
    */
-  void endRange(long position, boolean advanceIdle) {
+  public void endRange(long position, boolean advanceIdle) {
     boolean hasRows = openRows.getRowCount() > 0;
     if (position > cursor && (hasRows || (advanceIdle && unconfirmedStarts.isEmpty()))) {
       unsentRanges.add(new Range(cursor, position, openRows.build()));
@@ -74,7 +72,7 @@ final class TargetPartition {
    * Submits queued ranges while the window has room. {@code onConfirmed} runs after each
    * acknowledgement.
    */
-  void sendRanges(Runnable onConfirmed) {
+  public void sendRanges(Runnable onConfirmed) {
     while (!unsentRanges.isEmpty() && pipeline.hasCapacity()) {
       Range range = unsentRanges.removeFirst();
       pipeline.submit(
@@ -91,16 +89,16 @@ final class TargetPartition {
     }
   }
 
-  boolean hasUnsentRanges() {
+  public boolean hasUnsentRanges() {
     return !unsentRanges.isEmpty();
   }
 
   /** Returns the position up to which every queued row is saved in the target. */
-  long getConfirmedPosition() {
+  public long getConfirmedPosition() {
     return unconfirmedStarts.stream().mapToLong(Long::longValue).min().orElse(Long.MAX_VALUE);
   }
 
-  void close() {
+  public void close() {
     unsentRanges.clear();
     pipeline.clear();
   }

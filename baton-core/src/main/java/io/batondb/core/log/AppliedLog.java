@@ -6,7 +6,10 @@ import io.batondb.core.port.RowStore;
 import io.batondb.core.stream.PartitionState;
 import io.batondb.core.stream.StreamHead;
 import io.batondb.core.stream.StreamRecord;
+import io.batondb.protocol.schema.RowBlock;
+import io.batondb.protocol.wire.WireFields;
 import io.batondb.raft.LogEntry;
+import io.batondb.raft.LogPoint;
 import io.batondb.raft.RaftNode;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
@@ -31,6 +34,7 @@ public final class AppliedLog {
   private final NodeContext context;
   private final RowStore rowStore;
   private final Listener listener;
+  private final Keyspaces keyspaces;
   private final PositionIndex positionIndex = new PositionIndex();
 
   /**
@@ -45,6 +49,8 @@ public final class AppliedLog {
   private long appliedTerm;
   private long savedIndex;
   private long evictableIndex;
+  private long installCount;
+  private long savedInstallCount;
   private boolean applyPending;
 
   /** Learns of applied records. */
@@ -64,6 +70,7 @@ public final class AppliedLog {
     this.listener = listener;
     rowStore = context.environment().rowStore();
     recoveredIndex = raft.getLastIndex();
+    keyspaces = new Keyspaces(partition, rowStore);
     byte[] saved = rowStore.getRecoveredState(partition);
     if (saved != null) {
       decodeState(Unpooled.wrappedBuffer(saved));
@@ -72,6 +79,29 @@ public final class AppliedLog {
 
   public int getPartition() {
     return partition;
+  }
+
+  /** Returns the index up to which {@code rowStore} had saved {@code partition} at start-up. */
+  public static long getSavedIndex(RowStore rowStore, int partition) {
+    byte[] saved = rowStore.getRecoveredState(partition);
+    return saved == null ? 0 : readHeader(Unpooled.wrappedBuffer(saved), partition).index();
+  }
+
+  public Keyspaces getKeyspaces() {
+    return keyspaces;
+  }
+
+  /**
+   * Returns how often the stream has been replaced. Whatever was derived from it is obsolete after
+   * a change.
+   */
+  public long getInstallCount() {
+    return installCount;
+  }
+
+  /** Returns the position after which the log has every record. */
+  public long getFirstPosition() {
+    return positionIndex.getFirst().position();
   }
 
   public PartitionState getState() {
@@ -103,8 +133,12 @@ public final class AppliedLog {
     if (rowStore.isOverloaded()) {
       context.getScheduler().schedule(OVERLOAD_RETRY_DELAY, this::resumeApplying);
     } else {
+      long expectedInstallCount = installCount;
       raft.readEntries(
-          appliedIndex + 1, raft.getCommitIndex(), APPLY_BATCH_BYTES, this::applyEntries);
+          appliedIndex + 1,
+          raft.getCommitIndex(),
+          APPLY_BATCH_BYTES,
+          entries -> applyEntries(expectedInstallCount, entries));
     }
   }
 
@@ -113,7 +147,11 @@ public final class AppliedLog {
     applyCommitted();
   }
 
-  private void applyEntries(List<LogEntry> entries) {
+  private void applyEntries(long expectedInstallCount, List<LogEntry> entries) {
+    if (installCount != expectedInstallCount) {
+      resumeApplying();
+      return;
+    }
     if (entries.isEmpty()) {
       throw new IllegalStateException(
           "the log of partition=%d starts after index=%d, but the row store ends at index=%d"
@@ -129,15 +167,20 @@ public final class AppliedLog {
       if (awaitsDisk) {
         break;
       }
+      appliedIndex = entry.index();
+      appliedTerm = entry.term();
+      if (LocalCommand.isLocal(entry)) {
+        rows = storeRows(rows);
+        applyLocal(LocalCommand.decode(entry.payload()));
+      }
       for (StreamRecord record : records) {
+        keyspaces.cancelStaging();
         state.applyRecord(record, rows);
         if (isCheckpoint(record) && entry.index() > recoveredIndex) {
           rows = storeRows(rows);
           listener.onCheckpoint(record.getEndPosition());
         }
       }
-      appliedIndex = entry.index();
-      appliedTerm = entry.term();
       positionIndex.addEntry(entry, getHead().position());
     }
     storeRows(rows);
@@ -154,17 +197,49 @@ public final class AppliedLog {
     return record.getType() == StreamRecord.Type.CHECKPOINT;
   }
 
+  private void applyLocal(LocalCommand command) {
+    switch (command) {
+      case LocalCommand.BeginStaging _ -> keyspaces.beginStaging();
+      case LocalCommand.StageRows(int tableId, RowBlock rows) -> keyspaces.stageRows(tableId, rows);
+      case LocalCommand.ReplaceRows(int tableId, RowBlock keys, RowBlock rows) ->
+          keyspaces.replaceRows(tableId, keys, rows);
+      case LocalCommand.InstallState(boolean staged, byte[] encodedState) -> {
+        if (staged) {
+          keyspaces.installStaged();
+        }
+        installState(encodedState);
+      }
+    }
+  }
+
+  /**
+   * Continues at {@code point} with the state of the group's leader, whose rows {@link
+   * Keyspaces#restoreRows} has received.
+   */
+  public void restore(LogPoint point, byte[] encodedState, @Nullable List<Integer> stagedTables) {
+    appliedIndex = point.index();
+    appliedTerm = point.term();
+    keyspaces.finishRestore(stagedTables);
+    installState(encodedState);
+  }
+
+  private void installState(byte[] encodedState) {
+    state = PartitionState.decode(encodedState);
+    positionIndex.reset(appliedIndex, getHead().position());
+    installCount++;
+  }
+
   /** Hands {@code rows} to the row store, and returns an empty list for the next rows. */
   private List<RowBatch> storeRows(List<RowBatch> rows) {
     if (rows.isEmpty()) {
       return rows;
     }
-    rowStore.write(partition, rows);
+    rowStore.write(keyspaces.getLive(), rows);
     return new ArrayList<>();
   }
 
   static List<StreamRecord> parseRecords(LogEntry entry) {
-    return entry.type() == LogEntry.Type.COMMAND
+    return entry.type() == LogEntry.Type.COMMAND && !LocalCommand.isLocal(entry)
         ? StreamRecord.parseAll(entry.payload())
         : List.of();
   }
@@ -189,20 +264,33 @@ public final class AppliedLog {
   }
 
   /**
-   * Truncates the log, and evicts the entries that were applied before the previous call or exceed
-   * {@code cacheBytes}.
+   * Evicts the entries that were applied before the previous call, or all if they exceed {@code
+   * cacheBytes}.
    */
-  public void releaseMemoryAndDisk(long cacheBytes) {
+  public void releaseMemory(long cacheBytes) {
     raft.evictCache(raft.getCachedBytes() > cacheBytes ? raft.getLastIndex() : evictableIndex);
     evictableIndex = appliedIndex;
+  }
+
+  /**
+   * Truncates what nobody needs, and also what others still need up to {@code budgetIndex}.
+   *
+   * @return whether the state must be saved before the log can be truncated that far
+   */
+  public boolean releaseDisk(long budgetIndex) {
+    long releasedIndex =
+        Math.max(
+            raft.getCompactableIndex(),
+            budgetIndex == 0 ? 0 : positionIndex.findCeilingIndex(budgetIndex));
     long limit =
         Math.min(
-            Math.min(savedIndex, raft.getCompactableIndex()),
+            Math.min(savedIndex, releasedIndex),
             Math.min(raft.getDurableIndex(), raft.getCommitIndex()));
     long baseIndex = positionIndex.truncate(limit);
     if (baseIndex > raft.getBaseIndex() && baseIndex <= limit) {
       raft.compactLog(baseIndex);
     }
+    return budgetIndex > 0 && savedIndex < Math.min(appliedIndex, releasedIndex);
   }
 
   /**
@@ -211,30 +299,41 @@ public final class AppliedLog {
    */
   public Runnable prepareSave(Map<Integer, byte[]> states) {
     long index = appliedIndex;
-    if (index > savedIndex) {
+    long savedInstalls = installCount;
+    if (index > savedIndex || installCount > savedInstallCount) {
       ByteBuf output =
           Unpooled.buffer()
               .writeByte(STATE_FORMAT_VERSION)
               .writeLong(appliedIndex)
               .writeLong(appliedTerm);
       positionIndex.writeTo(output);
-      state.writeTo(output);
+      keyspaces.writeTo(output);
+      WireFields.writeBytes(state.encode(), output);
       states.put(partition, ByteBufUtil.getBytes(output));
     }
-    return () -> savedIndex = index;
+    return () -> {
+      savedIndex = index;
+      savedInstallCount = savedInstalls;
+    };
   }
 
-  private void decodeState(ByteBuf input) {
+  private static LogPoint readHeader(ByteBuf input, int partition) {
     int formatVersion = input.readUnsignedByte();
     if (formatVersion != STATE_FORMAT_VERSION) {
       throw new IllegalStateException(
           "the state of partition=%d has formatVersion=%d, expected %d"
               .formatted(partition, formatVersion, STATE_FORMAT_VERSION));
     }
-    appliedIndex = input.readLong();
-    appliedTerm = input.readLong();
+    return new LogPoint(input.readLong(), input.readLong());
+  }
+
+  private void decodeState(ByteBuf input) {
+    LogPoint point = readHeader(input, partition);
+    appliedIndex = point.index();
+    appliedTerm = point.term();
     savedIndex = appliedIndex;
     positionIndex.readFrom(input, raft.getBaseIndex());
-    state = PartitionState.readFrom(input);
+    keyspaces.readFrom(input);
+    state = PartitionState.decode(WireFields.readBytes(input));
   }
 }

@@ -22,6 +22,28 @@ final class PositionIndex {
 
   private long bytesSinceSample;
 
+  /** Starts again after the entry at {@code index}, which has replaced the stream. */
+  void reset(long index, long position) {
+    samples.clear();
+    samples.add(new Sample(index, position));
+  }
+
+  Sample getFirst() {
+    return samples.getFirst();
+  }
+
+  /**
+   * Returns the index of the first sample at or after {@code index}, or of the last sample if there
+   * is none.
+   */
+  long findCeilingIndex(long index) {
+    return samples.stream()
+        .filter(sample -> sample.index() >= index)
+        .findFirst()
+        .orElse(samples.getLast())
+        .index();
+  }
+
   void addEntry(LogEntry entry, long endPosition) {
     bytesSinceSample += entry.payload().length;
     if (bytesSinceSample < SAMPLE_BYTES

@@ -1,6 +1,7 @@
 package io.batondb.core.log;
 
 import io.batondb.core.peer.NodeContext;
+import io.batondb.core.stream.PartitionState;
 import io.batondb.core.stream.RoleEntry;
 import io.batondb.core.stream.StreamHead;
 import io.batondb.core.stream.StreamRecord;
@@ -25,6 +26,7 @@ public final class StreamTail {
   private final AppliedLog log;
   private final NodeContext context;
   private final long term;
+  private final long installCount;
 
   /** The last sequence of each producer that has batches which are appended and not yet applied. */
   private final Map<ProducerId, Long> pendingSequences = new HashMap<>();
@@ -36,12 +38,14 @@ public final class StreamTail {
   private long timeMillis;
   private long clock;
   private long receivedPosition;
+  private boolean replaced;
 
   public StreamTail(RaftNode raft, AppliedLog log, NodeContext context) {
     this.raft = raft;
     this.log = log;
     this.context = context;
     term = raft.getTerm();
+    installCount = log.getInstallCount();
     head = log.getHead();
     position = head.position();
   }
@@ -50,14 +54,20 @@ public final class StreamTail {
     return term;
   }
 
-  /** Returns whether this replica still leads the term that the tail belongs to. */
+  /**
+   * Returns whether this replica still leads the term, and has the stream, that the tail belongs
+   * to.
+   */
   public boolean isCurrent() {
-    return raft.isLeader() && raft.getTerm() == term;
+    return raft.isLeader() && raft.getTerm() == term && log.getInstallCount() == installCount;
   }
 
-  /** Returns false during a leadership transfer and after the term. */
+  /**
+   * Returns false during a leadership transfer, after the term, and after an entry that replaces
+   * the stream.
+   */
   public boolean canAppend() {
-    return isCurrent() && raft.canPropose();
+    return !replaced && isCurrent() && raft.canPropose();
   }
 
   /** Returns the partition's own role: the last role record in the log. */
@@ -149,7 +159,21 @@ public final class StreamTail {
     propose(
         List.of(
             StreamRecord.encodeControl(type, head, epoch, advanceTime(), context.getCluster())));
+    if (type == StreamRecord.Type.ACTIVATE) {
+      clock = PartitionState.raiseClock(getClock(), timeMillis);
+    }
     return true;
+  }
+
+  /** Appends {@code command}, which needs {@link #canAppend}. */
+  public void appendLocal(LocalCommand command) {
+    seal();
+    replaced = command instanceof LocalCommand.InstallState;
+    raft.propose(command.encode());
+  }
+
+  public long getPendingEntryCount() {
+    return raft.getLastIndex() - log.getAppliedIndex();
   }
 
   /**

@@ -19,6 +19,8 @@ public final class Documents {
   public static final String LOADS = "loads";
   public static final String LINKS = "links";
   public static final String HISTORY = "history";
+  public static final String LOSSES = "losses";
+  public static final String FAILOVER_POLICY = "failover-policy";
 
   private Documents() {}
 
@@ -45,7 +47,22 @@ public final class Documents {
         .keySet()
         .forEach(name -> roles.put(name, name.equals(activeCluster) ? Role.ACTIVE : Role.STANDBY));
     return List.of(
-        put(ROLES, 0, new RoleRecord(pairId, pairName, 1, 1, roles, null)),
+        put(
+            ROLES,
+            0,
+            new RoleRecord(
+                pairId,
+                pairName,
+                1,
+                1,
+                roles,
+                null,
+                null,
+                null,
+                List.of(),
+                roles.keySet().stream()
+                    .map(name -> new RoleRecord.Grantors(name, topology.getReplicas(name, 0)))
+                    .toList())),
         put(TOPOLOGY, 0, topology),
         put(CATALOG, 0, new Catalog(pairId, 1, 1, List.of())));
   }
@@ -63,7 +80,15 @@ public final class Documents {
     return LOADS + "/" + tableId + "-" + loadId;
   }
 
-  public static String getHistoryPath(String switchoverId) {
-    return HISTORY + "/" + switchoverId;
+  public static String getHistoryPath(String transitionId) {
+    return HISTORY + "/" + transitionId;
+  }
+
+  public static String getLossPath(long epoch) {
+    return LOSSES + "/" + epoch;
+  }
+
+  public static String getServerPath(int serverId) {
+    return "servers/" + serverId;
   }
 }

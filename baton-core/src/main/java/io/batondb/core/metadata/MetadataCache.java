@@ -4,7 +4,9 @@ import io.batondb.core.port.RoleStore;
 import io.batondb.protocol.BatonException;
 import io.batondb.protocol.ErrorCode;
 import io.batondb.protocol.Json;
+import io.batondb.protocol.cluster.FailoverPolicy;
 import io.batondb.protocol.cluster.LoadRecord;
+import io.batondb.protocol.cluster.LossReport;
 import io.batondb.protocol.cluster.PairView;
 import io.batondb.protocol.cluster.RoleRecord;
 import io.batondb.protocol.cluster.Topology;
@@ -43,10 +45,22 @@ public final class MetadataCache {
   private @Nullable Topology topology;
   private @Nullable Catalog catalog;
   private @Nullable PairView view;
+  private final Map<Long, LossReport> lossReportsByEpoch = new HashMap<>();
+  private FailoverPolicy failoverPolicy = FailoverPolicy.MANUAL;
 
   public void watch(RoleStore store) {
     // Links come first: a leader must not truncate its log in the belief that there are none.
     watchDocuments(store, Documents.LINKS, InboundLink.class, links::put);
+    watchDocuments(
+        store,
+        Documents.LOSSES,
+        LossReport.class,
+        (path, report) -> lossReportsByEpoch.put(report.epoch(), report));
+    watchDocuments(
+        store,
+        Documents.FAILOVER_POLICY,
+        FailoverPolicy.class,
+        (path, policy) -> failoverPolicy = policy);
     watchDocuments(store, Documents.ROLES, RoleRecord.class, (path, document) -> offer(document));
     watchDocuments(store, Documents.TOPOLOGY, Topology.class, (path, document) -> offer(document));
     watchDocuments(store, Documents.CATALOG, Catalog.class, (path, document) -> offer(document));
@@ -177,5 +191,27 @@ public final class MetadataCache {
 
   public Collection<InboundLink> getLinks() {
     return links.values();
+  }
+
+  /** Returns whether {@code tableId} has existed, and has been dropped. */
+  public boolean isDropped(int tableId) {
+    return tableId < getCatalog().nextTableId() && !codecsByTable.containsKey(tableId);
+  }
+
+  /**
+   * Returns the latest loss report that the role record lists, or null if there is none or it has
+   * not arrived.
+   */
+  public @Nullable LossReport findLossReport() {
+    List<Long> epochs = getRoles().lossEpochs();
+    return epochs.isEmpty() ? null : findLossReport(epochs.getLast());
+  }
+
+  public @Nullable LossReport findLossReport(long epoch) {
+    return lossReportsByEpoch.get(epoch);
+  }
+
+  public FailoverPolicy getFailoverPolicy() {
+    return failoverPolicy;
   }
 }

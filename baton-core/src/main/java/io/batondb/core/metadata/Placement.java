@@ -46,6 +46,7 @@ public final class Placement {
     if (placement.isEmpty() || placement.size() > 2) {
       throw BatonException.invalid("expected one or two clusters, found %s", placement.keySet());
     }
+
     return new Topology(pairId, 1, partitionCount, List.copyOf(servers), placement);
   }
 

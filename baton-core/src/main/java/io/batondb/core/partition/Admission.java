@@ -8,6 +8,7 @@ import io.batondb.core.stream.CursorTable;
 import io.batondb.protocol.ErrorCode;
 import io.batondb.protocol.Receipt;
 import io.batondb.protocol.cluster.Role;
+import io.batondb.protocol.cluster.Transition;
 import io.batondb.protocol.message.Batch;
 import io.batondb.protocol.message.ProducerId;
 import io.batondb.protocol.message.WriteRequest;
@@ -29,6 +30,7 @@ final class Admission {
 
   private final NodeContext context;
   private final AppliedLog log;
+  private boolean diskFull;
 
   /** What the roles say about a write of one epoch. */
   enum Verdict {
@@ -37,7 +39,7 @@ final class Admission {
     STALE_EPOCH,
     /**
      * This server has not learned of the epoch yet, or has not activated the partition in it, or
-     * does not lead.
+     * has no lease, or does not lead.
      */
     NOT_YET
   }
@@ -45,6 +47,11 @@ final class Admission {
   Admission(NodeContext context, AppliedLog log) {
     this.context = context;
     this.log = log;
+  }
+
+  /** Reads the state of the disks, which changes too slowly to be read for every write. */
+  void checkDisks() {
+    diskFull = context.isDiskFull(log.getPartition());
   }
 
   /**
@@ -62,7 +69,10 @@ final class Admission {
     if (epoch < knownEpoch) {
       return Verdict.STALE_EPOCH;
     }
-    if (tail == null || !tail.canAppend() || tail.getRole().epoch() < epoch) {
+    if (tail == null
+        || !tail.canAppend()
+        || !context.lease().isValid()
+        || tail.getRole().epoch() < epoch) {
       return Verdict.NOT_YET;
     }
     // The fence: the role record may be stale, but every leader's log has every committed role
@@ -129,7 +139,7 @@ final class Admission {
    */
   private @Nullable String findOverload(
       ProducerId.Kind kind, boolean newProducer, StreamTail tail) {
-    if (kind.isBulk() && context.metadata().getRoles().switchover() != null) {
+    if (kind.isBulk() && context.metadata().getRoles().hasTransition(Transition.Kind.SWITCHOVER)) {
       return "loads and inbound links wait while the Standby catches up for a switchover";
     }
     if (tail.getPendingBytes() > (kind.isBulk() ? MAX_PENDING_BULK_BYTES : MAX_PENDING_BYTES)) {
@@ -142,6 +152,9 @@ final class Admission {
     if (context.environment().logStore().getPendingBytes()
         > (kind.isBulk() ? MAX_UNSYNCED_BYTES / 2 : MAX_UNSYNCED_BYTES)) {
       return "the write-ahead log of server=" + context.self().name() + " is behind";
+    }
+    if (diskFull) {
+      return "a disk of partition=" + log.getPartition() + " is nearly full";
     }
     if (newProducer && log.getState().getCursors().getCount(kind) >= MAX_PRODUCERS_PER_KIND) {
       return "partition="

@@ -1,5 +1,6 @@
 package io.batondb.core.partition;
 
+import io.batondb.core.loss.LostRow;
 import io.batondb.core.metadata.MetadataCache;
 import io.batondb.core.peer.NodeContext;
 import io.batondb.protocol.BatonException;
@@ -87,14 +88,21 @@ public final class BatchValidator {
 
   private static long validateRows(WriteRequest request, MetadataCache metadata) {
     Batch batch = request.batch();
-    RowCodec codec = metadata.getCodec(batch.tableId());
+    boolean export =
+        LostRow.isExportTable(batch.tableId())
+            && batch.producer().kind() == ProducerId.Kind.INBOUND;
+    RowCodec codec = export ? null : metadata.getCodec(batch.tableId());
     int partitionCount = metadata.getTopology().partitionCount();
     boolean needsVersions = batch.producer().kind() == ProducerId.Kind.INBOUND;
     byte[] data = batch.rows().data();
     long maxVersion = 0;
     int rowCount = 0;
     for (RowBlock.Reader row = batch.rows().createReader(); row.advance(); rowCount++) {
-      codec.validate(data, row);
+      if (codec != null) {
+        codec.validate(data, row);
+      } else {
+        LostRow.validate(row);
+      }
       int partition = RowKeys.getPartition(data, row.getKeyOffset(), partitionCount);
       if (partition != request.partition()) {
         throw BatonException.invalid(

@@ -37,7 +37,8 @@ final class CheckpointSnapshots {
   }
 
   void openSnapshot(long position) {
-    RowStore.Snapshot rows = context.environment().rowStore().openSnapshot(log.getPartition());
+    RowStore.Snapshot rows =
+        context.environment().rowStore().openSnapshot(log.getKeyspaces().getLive());
     snapshotsByPosition.put(position, new OpenSnapshot(rows, context.getNanoTime()));
     if (snapshotsByPosition.size() > MAX_SNAPSHOTS) {
       releaseSnapshot(snapshotsByPosition.firstKey());

@@ -1,18 +1,26 @@
 package io.batondb.core.partition;
 
-import io.batondb.core.link.LinkTargets;
 import io.batondb.core.link.PartitionLinks;
+import io.batondb.core.link.RouterPool;
 import io.batondb.core.log.AppliedLog;
 import io.batondb.core.log.StreamTail;
+import io.batondb.core.loss.TailRecovery;
 import io.batondb.core.peer.NodeContext;
 import io.batondb.core.replication.RemoteLeader;
 import io.batondb.core.replication.StreamReceiver;
 import io.batondb.core.replication.StreamSender;
+import io.batondb.core.snapshot.SnapshotFetcher;
+import io.batondb.core.stream.PartitionState;
 import io.batondb.core.stream.RoleEntry;
 import io.batondb.core.stream.StreamHead;
 import io.batondb.core.stream.StreamRecord;
+import io.batondb.protocol.cluster.LossReport;
 import io.batondb.protocol.cluster.PairStatus;
+import io.batondb.protocol.cluster.Transition;
+import io.batondb.protocol.message.ProducerId;
 import io.batondb.raft.RaftNode;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a replica does only while it leads, for one term: role records, replication and inbound
@@ -25,19 +33,21 @@ final class Leadership {
   private final StreamSender sender;
   private final StreamReceiver receiver;
   private final PartitionLinks links;
+  private final RemoteLeader remote;
+  private final TailRecovery recovery;
+  private final SnapshotFetcher snapshotFetcher;
 
   Leadership(
-      NodeContext context,
-      RaftNode raft,
-      AppliedLog log,
-      RemoteLeader remote,
-      LinkTargets linkTargets) {
+      NodeContext context, RaftNode raft, AppliedLog log, RemoteLeader remote, RouterPool routers) {
     this.context = context;
     this.log = log;
     tail = new StreamTail(raft, log, context);
     sender = new StreamSender(context, log, tail, remote);
-    receiver = new StreamReceiver(context, log, tail);
-    links = new PartitionLinks(context, log, linkTargets);
+    this.remote = remote;
+    recovery = new TailRecovery(context, log, tail, routers);
+    receiver = new StreamReceiver(context, log, tail, recovery::needsSnapshot);
+    snapshotFetcher = SnapshotFetcher.forStandby(context, log, tail, recovery::needsSnapshot);
+    links = new PartitionLinks(context, log, routers);
   }
 
   StreamTail getTail() {
@@ -50,6 +60,21 @@ final class Leadership {
 
   StreamReceiver getReceiver() {
     return receiver;
+  }
+
+  SnapshotFetcher getSnapshotFetcher() {
+    return snapshotFetcher;
+  }
+
+  void tick() {
+    links.forwardRows();
+    recovery.advance();
+    snapshotFetcher.advance();
+  }
+
+  void close() {
+    links.close();
+    recovery.close();
   }
 
   PartitionLinks getLinks() {
@@ -65,7 +90,7 @@ final class Leadership {
     switch (context.getRole()) {
       case ACTIVE -> tail.appendControl(StreamRecord.Type.ACTIVATE, epoch);
       case ACTIVE_TO_STANDBY -> tail.appendControl(StreamRecord.Type.FENCE, epoch);
-      case STANDBY -> {}
+      case STANDBY, STANDBY_TO_ACTIVE, OFFLINE -> {}
     }
   }
 
@@ -74,7 +99,7 @@ final class Leadership {
    */
   void updateRetention() {
     boolean paired = context.metadata().getRoles().getPeer(context.getCluster()) != null;
-    long replicatedPosition = paired ? sender.getConfirmedPosition() : log.getHead().position();
+    long replicatedPosition = paired ? sender.getReleasedPosition() : log.getHead().position();
     log.releaseUpTo(Math.min(replicatedPosition, links.getReleasedPosition()));
   }
 
@@ -92,6 +117,27 @@ final class Leadership {
         hasRole && role.fence(),
         sender.findLagMillis(),
         sender.findLagBytes(),
-        receiver.findError() != null ? receiver.findError() : sender.findError());
+        receiver.findError() != null ? receiver.findError() : sender.findError(),
+        head.timeMillis(),
+        remote.findPosition(),
+        sender.getSnapshotReceiverId() != 0,
+        findCut(),
+        recovery.findTail());
+  }
+
+  private LossReport.@Nullable Range findCut() {
+    if (!context.metadata().getRoles().hasTransition(Transition.Kind.FAILOVER)) {
+      return null;
+    }
+    PartitionState state = log.getState();
+    long cutPosition = state.getHead().role().position() - 1;
+    return new LossReport.Range(
+        log.getPartition(),
+        cutPosition,
+        state.getActivation().previousTimeMillis(),
+        Math.max(cutPosition, Objects.requireNonNullElse(remote.findPosition(), 0L)),
+        state.getActivation().version(),
+        state.getCursors().getCount(ProducerId.Kind.INBOUND) > 0,
+        null);
   }
 }

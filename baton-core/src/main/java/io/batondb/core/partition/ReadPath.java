@@ -1,6 +1,7 @@
 package io.batondb.core.partition;
 
 import io.batondb.core.log.AppliedLog;
+import io.batondb.core.loss.LostRow;
 import io.batondb.core.metadata.MetadataCache;
 import io.batondb.core.peer.NodeContext;
 import io.batondb.core.peer.Responder;
@@ -14,12 +15,15 @@ import io.batondb.protocol.cluster.Role;
 import io.batondb.protocol.message.Consistency;
 import io.batondb.protocol.message.CursorRequest;
 import io.batondb.protocol.message.CursorResponse;
+import io.batondb.protocol.message.CutStateRequest;
+import io.batondb.protocol.message.LookupRequest;
 import io.batondb.protocol.message.ReadRequest;
 import io.batondb.protocol.message.ReadResponse;
 import io.batondb.protocol.schema.RowRange;
 import io.batondb.raft.RaftNode;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.function.BooleanSupplier;
 
 /** Answers one partition's reads of rows and cursors, strong or stale. */
 final class ReadPath {
@@ -29,6 +33,7 @@ final class ReadPath {
   private final RaftNode raft;
   private final AppliedLog log;
   private final RoleRecordCheck roleRecordCheck;
+  private final BooleanSupplier isCaughtUp;
   private final Deque<WaitingRead> waitingReads = new ArrayDeque<>();
   private int pendingReadCount;
 
@@ -38,7 +43,13 @@ final class ReadPath {
   /** An accepted read. It counts as pending until it has failed or its answer has run. */
   private record Read(Responder responder, Runnable answer) {}
 
-  ReadPath(NodeContext context, RaftNode raft, AppliedLog log, RoleRecordCheck roleRecordCheck) {
+  ReadPath(
+      NodeContext context,
+      RaftNode raft,
+      AppliedLog log,
+      RoleRecordCheck roleRecordCheck,
+      BooleanSupplier isCaughtUp) {
+    this.isCaughtUp = isCaughtUp;
     this.context = context;
     this.raft = raft;
     this.log = log;
@@ -67,12 +78,40 @@ final class ReadPath {
                   .environment()
                   .rowStore()
                   .read(
-                      log.getPartition(),
+                      log.getKeyspaces().getLive(),
                       query,
                       page -> {
                         pendingReadCount--;
                         responder.respond(new ReadResponse(page, stalenessMillis));
                       });
+            }));
+  }
+
+  void handleLookup(LookupRequest request, Responder responder) {
+    KeyLookup.validate(request);
+    startRead(
+        Consistency.STRONG,
+        new Read(
+            responder,
+            () ->
+                new KeyLookup(
+                        context.environment().rowStore().openSnapshot(log.getKeyspaces().getLive()),
+                        request,
+                        response -> {
+                          pendingReadCount--;
+                          responder.respond(response);
+                        })
+                    .readNextKeys()));
+  }
+
+  void handleCutStateRead(Responder responder) {
+    startRead(
+        Consistency.STRONG,
+        new Read(
+            responder,
+            () -> {
+              pendingReadCount--;
+              responder.respond(new CutStateRequest.Response(log.getState().findCutState()));
             }));
   }
 
@@ -100,7 +139,9 @@ final class ReadPath {
    */
   static RowQuery createQuery(
       MetadataCache metadata, int tableId, RowRange range, int limit, boolean includeTombstones) {
-    metadata.getCodec(tableId);
+    if (!LostRow.isExportTable(tableId)) {
+      metadata.getCodec(tableId);
+    }
     if (limit < 1 || limit > Limits.MAX_PAGE_ROWS) {
       throw BatonException.invalid("limit=%d must be from 1 to %d", limit, Limits.MAX_PAGE_ROWS);
     }
@@ -120,7 +161,7 @@ final class ReadPath {
                   + " reads in progress");
     } else if (consistency == Consistency.STALE) {
       startStaleRead(read);
-    } else if (!context.metadata().getRoles().getOwner().equals(context.getCluster())) {
+    } else if (!context.getRole().isOwner()) {
       read.responder().failNotActive(context.getCluster());
     } else {
       pendingReadCount++;
@@ -129,7 +170,14 @@ final class ReadPath {
   }
 
   private void startStaleRead(Read read) {
-    if (log.hasAppliedCurrentTerm() && log.getHead().position() > 0) {
+    if (context.getRole() == Role.OFFLINE) {
+      read.responder().failNotActive(context.getCluster());
+    } else if (isCaughtUp.getAsBoolean()
+        && log.getHead().position() > 0
+        && !context
+            .metadata()
+            .getRoles()
+            .isAbandoned(context.getCluster(), log.getHead().role().epoch())) {
       pendingReadCount++;
       read.answer().run();
     } else {
@@ -159,15 +207,18 @@ final class ReadPath {
   }
 
   /**
-   * Answers a read whose ReadIndex is applied. Without a fence in the log, the other cluster cannot
-   * have been promoted. After a fence, only the role store can tell.
+   * Answers a read whose ReadIndex is applied. Without a fence in the log and under a lease, the
+   * other cluster cannot have been promoted. After a fence, only the role store can tell.
    */
   private void checkRoleAndAnswer(Read read) {
     RoleEntry role = log.getHead().role();
     boolean owned = role.cluster().equals(context.getCluster());
-    if (owned && !role.fence()) {
+    if (owned && !role.fence() && context.isAuthoritative(role.epoch())) {
       read.answer().run();
-    } else if (owned && context.getRole() == Role.ACTIVE_TO_STANDBY) {
+    } else if (!context.lease().isValid()) {
+      pendingReadCount--;
+      read.responder().failWithoutLease();
+    } else if (owned && role.fence() && context.getRole() == Role.ACTIVE_TO_STANDBY) {
       roleRecordCheck.confirmFenced(
           role.epoch(),
           confirmed -> {

@@ -1,17 +1,24 @@
 package io.batondb.core.partition;
 
-import io.batondb.core.link.LinkTargets;
+import io.batondb.core.disk.DiskIdentity;
+import io.batondb.core.disk.MemberIds;
+import io.batondb.core.link.RouterPool;
 import io.batondb.core.log.AppliedLog;
 import io.batondb.core.peer.NodeContext;
 import io.batondb.core.peer.PeerMessage;
 import io.batondb.core.peer.Responder;
 import io.batondb.core.replication.RemoteLeader;
+import io.batondb.core.snapshot.SnapshotFetcher;
+import io.batondb.core.snapshot.SnapshotSender;
+import io.batondb.core.snapshot.SnapshotSlots;
 import io.batondb.core.stream.RoleEntry;
 import io.batondb.protocol.cluster.PairStatus;
 import io.batondb.protocol.cluster.RoleChange;
 import io.batondb.protocol.message.CheckpointRead;
 import io.batondb.protocol.message.CheckpointRequest;
 import io.batondb.protocol.message.CursorRequest;
+import io.batondb.protocol.message.CutStateRequest;
+import io.batondb.protocol.message.LookupRequest;
 import io.batondb.protocol.message.PartitionRequest;
 import io.batondb.protocol.message.ReadRequest;
 import io.batondb.protocol.message.WriteRequest;
@@ -39,6 +46,10 @@ public final class Replica {
   private final ReadPath readPath;
   private final CheckpointSnapshots snapshots;
   private final RemoteLeader remoteLeader;
+  private final long memberId;
+  private final GroupMembers members;
+  private final SnapshotSender snapshotSender;
+  private final SnapshotFetcher snapshotFetcher;
   private @Nullable Leadership leadership;
   private boolean flushRequested;
   private long announcedTerm;
@@ -62,38 +73,41 @@ public final class Replica {
 
     RoleRecordCheck getRoleRecordCheck();
 
-    LinkTargets getLinkTargets();
+    RouterPool getRouterPool();
+
+    SnapshotSlots getSnapshotSlots();
+
+    /** Saves the states of all replicas soon, and then runs {@code onSaved}. */
+    void requestSave(Runnable onSaved);
   }
 
-  public Replica(int partition, NodeContext context, Host host) {
+  public Replica(int partition, DiskIdentity.Member member, NodeContext context, Host host) {
     this.partition = partition;
     this.context = context;
     this.host = host;
     var callbacks = new Callbacks();
-    var membership =
-        new Membership(getReplicaIds().stream().map(Integer::longValue).toList(), List.of());
+    memberId = member.id();
     raft =
         new RaftNode(
             partition,
-            context.self().id(),
-            membership,
+            memberId,
+            new Membership(member.founders(), List.of()),
             context.settings().raft(),
             context.environment().logStore(),
             callbacks);
     log = new AppliedLog(partition, raft, context, callbacks);
     writePath = new WritePath(context, raft, log);
-    readPath = new ReadPath(context, raft, log, host.getRoleRecordCheck());
+    readPath = new ReadPath(context, raft, log, host.getRoleRecordCheck(), this::isReadable);
     snapshots = new CheckpointSnapshots(context, log);
     remoteLeader = new RemoteLeader(context);
-  }
-
-  private List<Integer> getReplicaIds() {
-    return context.metadata().getTopology().getReplicas(context.getCluster(), partition);
+    members = new GroupMembers(context, partition, raft, memberId);
+    snapshotSender = new SnapshotSender(context, raft, log, host.getSnapshotSlots());
+    snapshotFetcher = SnapshotFetcher.forFollower(context, raft, log, host::requestSave);
   }
 
   /** Starts an election at once if this is the preferred leader. */
   public void start() {
-    if (getReplicaIds().getFirst() == context.self().id()) {
+    if (members.getPlacement().getFirst() == context.self().id()) {
       raft.campaign();
     }
     requestFlush();
@@ -107,21 +121,46 @@ public final class Replica {
       case ReadRequest read -> readPath.handleRead(read, responder);
       case CursorRequest cursor -> readPath.handleCursorRead(cursor, responder);
       case CheckpointRead read -> snapshots.handleRead(read, responder);
+      case LookupRequest lookup -> readPath.handleLookup(lookup, responder);
+      case CutStateRequest _ -> readPath.handleCutStateRead(responder);
     }
     requestFlush();
   }
 
-  public void receiveRaft(int serverId, RaftMessage message) {
-    raft.receive(serverId, message);
-  }
-
-  public void receivePush(int serverId, PeerMessage.StreamPush push) {
-    if (leadership != null) {
-      leadership.getReceiver().receivePush(serverId, push);
+  public void receive(int serverId, PeerMessage.ForPartition message) {
+    switch (message) {
+      case PeerMessage.RaftEnvelope envelope -> {
+        if (envelope.toMemberId() == memberId) {
+          raft.receive(envelope.fromMemberId(), envelope.message());
+        }
+      }
+      case PeerMessage.StreamPush push -> {
+        if (leadership != null) {
+          leadership.getReceiver().receivePush(serverId, push);
+        }
+      }
+      case PeerMessage.StreamProgress progress -> receiveProgress(serverId, progress);
+      case PeerMessage.JoinRequest join -> members.handleJoin(join.memberId());
+      case PeerMessage.SnapshotOffer offer -> receiveOffer(serverId, offer);
+      case PeerMessage.SnapshotRequest request -> snapshotSender.handleRequest(serverId, request);
+      case PeerMessage.SnapshotPage page -> {
+        snapshotFetcher.receivePage(page);
+        if (leadership != null) {
+          leadership.getSnapshotFetcher().receivePage(page);
+        }
+      }
     }
   }
 
-  public void receiveProgress(int serverId, PeerMessage.StreamProgress progress) {
+  private void receiveOffer(int serverId, PeerMessage.SnapshotOffer offer) {
+    if (offer.memberId() == memberId) {
+      snapshotFetcher.receiveOffer(serverId, offer);
+    } else if (offer.memberId() == 0 && leadership != null) {
+      leadership.getSnapshotFetcher().receiveOffer(serverId, offer);
+    }
+  }
+
+  private void receiveProgress(int serverId, PeerMessage.StreamProgress progress) {
     if (remoteLeader.recordProgress(serverId, progress) && leadership != null) {
       leadership.getSender().onProgress(progress);
       requestShipping(leadership);
@@ -129,9 +168,7 @@ public final class Replica {
   }
 
   public void reportUnreachable(int serverId) {
-    if (getReplicaIds().contains(serverId)) {
-      raft.reportUnreachable(serverId);
-    }
+    members.reportUnreachable(serverId);
   }
 
   /** Reacts to a new role record or catalog. */
@@ -168,7 +205,7 @@ public final class Replica {
 
   private void updateLeadership() {
     if (leadership != null && !leadership.getTail().isCurrent()) {
-      leadership.getLinks().close();
+      leadership.close();
       leadership = null;
       writePath.setTail(null);
       writePath.retryHeldWrites();
@@ -178,7 +215,7 @@ public final class Replica {
       host.onElected(partition, announcedTerm);
     }
     if (leadership == null && raft.isLeader() && log.hasAppliedCurrentTerm()) {
-      leadership = new Leadership(context, raft, log, remoteLeader, host.getLinkTargets());
+      leadership = new Leadership(context, raft, log, remoteLeader, host.getRouterPool());
       writePath.setTail(leadership.getTail());
       leadership.getReceiver().announceProgress();
       onViewChanged();
@@ -227,15 +264,18 @@ public final class Replica {
   public void tick() {
     raft.tick();
     onViewChanged();
+    snapshotFetcher.advance();
     if (leadership != null) {
-      leadership.getLinks().forwardRows();
+      writePath.checkDisks();
+      leadership.tick();
     }
   }
 
   /**
    * Runs every 200 ms. {@code cacheBytes} is this replica's share of the memory for log entries.
+   * The disk's budget needs the log truncated up to {@code budgetIndex}.
    */
-  public void runMaintenance(long cacheBytes) {
+  public void runMaintenance(long cacheBytes, long budgetIndex) {
     updateLeadership();
     if (leadership != null) {
       leadership.getReceiver().announceProgress();
@@ -243,7 +283,17 @@ public final class Replica {
       leadership.updateRetention();
       reportDrain();
     }
-    log.releaseMemoryAndDisk(cacheBytes);
+    members.reconcile();
+    if (raft.isLeader()) {
+      snapshotSender.offerSnapshots(
+          leadership == null ? 0 : leadership.getSender().getSnapshotReceiverId());
+    } else {
+      snapshotSender.close();
+    }
+    log.releaseMemory(cacheBytes);
+    if (log.releaseDisk(budgetIndex)) {
+      host.requestSave(() -> {});
+    }
     snapshots.releaseIdleSnapshots();
   }
 
@@ -257,24 +307,21 @@ public final class Replica {
 
   /** Passes the leadership to the preferred replica, or to any other one if {@code stopping}. */
   public void balanceLeadership(boolean stopping) {
-    if (leadership == null || !leadership.getTail().canAppend()) {
-      return;
-    }
-    for (int serverId : stopping ? getReplicaIds() : getReplicaIds().subList(0, 1)) {
-      if (serverId != context.self().id()
-          && context.peers().acceptsLeadership(serverId)
-          && raft.isCaughtUp(serverId)) {
-        leadership.getTail().seal();
-        raft.transferLeadership(serverId);
-        return;
-      }
+    Leadership current = leadership;
+    if (current != null && current.getTail().canAppend()) {
+      members
+          .findSuccessor(stopping ? members.getPlacement() : members.getPlacement().subList(0, 1))
+          .ifPresent(successor -> {
+            current.getTail().seal();
+            raft.transferLeadership(successor);
+          });
     }
   }
 
   /** Returns whether this replica leads, and another one could take over. */
   public boolean hasSuccessor() {
     return raft.isLeader()
-        && getReplicaIds().stream()
+        && members.getPlacement().stream()
             .anyMatch(id -> id != context.self().id() && context.peers().acceptsLeadership(id));
   }
 
@@ -285,6 +332,10 @@ public final class Replica {
 
   public int getPartition() {
     return partition;
+  }
+
+  public int getKeyspace() {
+    return log.getKeyspaces().getLive();
   }
 
   public boolean isLeader() {
@@ -300,7 +351,15 @@ public final class Replica {
    * to be committed.
    */
   public boolean isCaughtUp() {
-    return raft.getLeaderId() != 0
+    return hasLeader() && isReadable();
+  }
+
+  public boolean hasLeader() {
+    return raft.getLeaderId() != 0;
+  }
+
+  private boolean isReadable() {
+    return members.isVoter()
         && log.hasAppliedCurrentTerm()
         && raft.getCommitIndex() - log.getAppliedIndex() < 1000;
   }
@@ -332,9 +391,14 @@ public final class Replica {
       context
           .peers()
           .send(
-              Math.toIntExact(toMemberId),
+              MemberIds.getServerId(toMemberId),
               Lane.RAFT,
-              new PeerMessage.RaftEnvelope(partition, message));
+              new PeerMessage.RaftEnvelope(
+                  partition,
+                  memberId,
+                  toMemberId,
+                  context.environment().logStore().getDurableSequence(),
+                  message));
     }
 
     @Override

@@ -1,9 +1,12 @@
 package io.batondb.core.partition;
 
-import io.batondb.core.link.LinkTargets;
+import io.batondb.core.disk.DiskIdentity;
+import io.batondb.core.link.RouterPool;
 import io.batondb.core.peer.NodeContext;
 import io.batondb.core.peer.PeerMessage;
 import io.batondb.core.peer.Responder;
+import io.batondb.core.port.ServerLog;
+import io.batondb.core.snapshot.SnapshotSlots;
 import io.batondb.protocol.BatonException;
 import io.batondb.protocol.cluster.RoleChange;
 import io.batondb.protocol.message.LeaderUpdate;
@@ -11,7 +14,9 @@ import io.batondb.protocol.message.PartitionRequest;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,7 +27,7 @@ public final class ReplicaSet implements Replica.Host {
   private final NodeContext context;
   private final Listener listener;
   private final RoleRecordCheck roleRecordCheck;
-  private final LinkTargets linkTargets;
+  private final RouterPool routers;
   private final @Nullable Replica[] replicasByPartition;
   private final List<Replica> replicas = new ArrayList<>();
   private final List<LeaderUpdate.Leadership> elections = new ArrayList<>();
@@ -31,6 +36,8 @@ public final class ReplicaSet implements Replica.Host {
   private boolean flushScheduled;
   private boolean shippingScheduled;
   private boolean saving;
+  private final SnapshotSlots snapshotSlots = new SnapshotSlots();
+  private final List<Runnable> saveRequests = new ArrayList<>();
   private long savedAtNanos;
 
   /** Learns of the events of one iteration. */
@@ -44,22 +51,23 @@ public final class ReplicaSet implements Replica.Host {
     this.context = context;
     this.listener = listener;
     roleRecordCheck = new RoleRecordCheck(context);
-    linkTargets = new LinkTargets(context);
+    routers = new RouterPool(context);
     replicasByPartition = new Replica[context.metadata().getTopology().partitionCount()];
     savedAtNanos = context.getNanoTime();
   }
 
-  public void start() {
-    for (int partition = 0; partition < replicasByPartition.length; partition++) {
-      if (context
-          .metadata()
-          .getTopology()
-          .getReplicas(context.getCluster(), partition)
-          .contains(context.self().id())) {
-        var replica = new Replica(partition, context, this);
-        replicasByPartition[partition] = replica;
-        replicas.add(replica);
-      }
+  public void start(DiskIdentity storedIdentity) {
+    List<Integer> partitions = context.metadata().getTopology().getPartitions(context.self());
+    DiskIdentity identity =
+        storedIdentity.withPartitions(
+            partitions, context.self().id(), context.getScheduler().getRandom());
+    identity.write(context.environment().logStore(), () -> {});
+    for (int partition : partitions) {
+      var replica =
+          new Replica(
+              partition, Objects.requireNonNull(identity.members().get(partition)), context, this);
+      replicasByPartition[partition] = replica;
+      replicas.add(replica);
     }
     replicas.forEach(Replica::start);
   }
@@ -102,19 +110,35 @@ public final class ReplicaSet implements Replica.Host {
   }
 
   public void runMaintenance() {
-    replicas.forEach(
-        replica -> replica.runMaintenance(context.settings().cacheBytes() / replicas.size()));
+    ServerLog logStore = context.environment().logStore();
+    long budgetBytes =
+        Math.min(
+            context.settings().logBudgetBytes(),
+            logStore.getSizeBytes() / 2 + logStore.getUsableDiskBytes() / 2);
+    Map<Integer, Long> targets =
+        logStore.getSizeBytes() > budgetBytes
+            ? logStore.findCompactionTargets(budgetBytes)
+            : Map.of();
+    replicas.forEach(replica ->
+        replica.runMaintenance(
+            context.settings().cacheBytes() / replicas.size(),
+            targets.getOrDefault(replica.getPartition(), 0L)));
   }
 
   private void saveStatesIfDue() {
     if (!saving
-        && (context.environment().rowStore().isSaveDue()
+        && (!saveRequests.isEmpty()
+            || context.environment().rowStore().isSaveDue()
             || context.getElapsedMillis(savedAtNanos)
                 >= context.settings().saveInterval().toMillis())) {
       saving = true;
       var states = new TreeMap<Integer, byte[]>();
       List<Runnable> callbacks =
-          replicas.stream().map(replica -> replica.prepareSave(states)).toList();
+          Stream.concat(
+                  replicas.stream().map(replica -> replica.prepareSave(states)),
+                  saveRequests.stream())
+              .toList();
+      saveRequests.clear();
       context
           .environment()
           .rowStore()
@@ -199,7 +223,17 @@ public final class ReplicaSet implements Replica.Host {
   }
 
   @Override
-  public LinkTargets getLinkTargets() {
-    return linkTargets;
+  public RouterPool getRouterPool() {
+    return routers;
+  }
+
+  @Override
+  public SnapshotSlots getSnapshotSlots() {
+    return snapshotSlots;
+  }
+
+  @Override
+  public void requestSave(Runnable onSaved) {
+    saveRequests.add(onSaved);
   }
 }

@@ -43,6 +43,10 @@ final class WritePath {
   private Deque<HeldWrite> heldWrites = new ArrayDeque<>();
 
   private long heldBytes;
+
+  /** At most the epoch of every pending write. */
+  private long pendingEpoch;
+
   private @Nullable StreamTail tail;
 
   private record HeldWrite(WriteRequest request, Responder responder, long arrivedAtNanos) {}
@@ -57,10 +61,11 @@ final class WritePath {
   /** Starts a term as leader, or ends it if {@code nextTail} is null. */
   void setTail(@Nullable StreamTail nextTail) {
     tail = nextTail;
-    pendingWrites.forEach(write ->
-        write
-            .responder()
-            .fail(ErrorCode.OUTCOME_UNKNOWN, "the leader changed before the write was committed"));
+    failPendingWrites("the leader changed before the write was committed");
+  }
+
+  private void failPendingWrites(String cause) {
+    pendingWrites.forEach(write -> write.responder().fail(ErrorCode.OUTCOME_UNKNOWN, cause));
     pendingWrites.clear();
   }
 
@@ -88,11 +93,18 @@ final class WritePath {
       requireCapacity();
       PendingWrite write = admission.admitBatch(request, Objects.requireNonNull(tail), responder);
       if (write != null) {
-        pendingWrites.add(write);
+        addPendingWrite(write, request.epoch());
       }
     } catch (BatonException exception) {
       responder.fail(exception);
     }
+  }
+
+  private void addPendingWrite(PendingWrite write, long epoch) {
+    if (pendingWrites.isEmpty()) {
+      pendingEpoch = epoch;
+    }
+    pendingWrites.add(write);
   }
 
   private void requireCapacity() {
@@ -115,7 +127,8 @@ final class WritePath {
         && tail.appendControl(StreamRecord.Type.CHECKPOINT, request.epoch())) {
       var receipt =
           new Receipt(request.epoch(), request.partition(), tail.getPosition(), tail.getClock());
-      pendingWrites.add(new PendingWrite(tail.getPosition(), null, receipt, responder));
+      addPendingWrite(
+          new PendingWrite(tail.getPosition(), null, receipt, responder), request.epoch());
     } else {
       refuse(verdict, request.epoch(), responder);
     }
@@ -145,6 +158,8 @@ final class WritePath {
       responder.fail(
           ErrorCode.NOT_ACTIVE,
           "partition=" + log.getPartition() + " is fenced for epoch=" + epoch);
+    } else if (raft.isLeader() && !context.lease().isValid()) {
+      responder.failWithoutLease();
     } else if (!raft.isLeader()) {
       responder.failNotLeader(log.getPartition(), raft.getLeaderId());
     } else {
@@ -156,6 +171,10 @@ final class WritePath {
               + epoch
               + " and the request's catalog");
     }
+  }
+
+  void checkDisks() {
+    admission.checkDisks();
   }
 
   /** Admits, refuses or holds again each held write. */
@@ -175,10 +194,14 @@ final class WritePath {
    * hold other records.
    */
   void acknowledgeApplied() {
-    long position = log.getHead().position();
-    while (tail != null
-        && !pendingWrites.isEmpty()
-        && pendingWrites.getFirst().endPosition() <= position) {
+    if (tail == null || pendingWrites.isEmpty()) {
+      return;
+    }
+    if (context.metadata().getRoles().isAbandoned(context.getCluster(), pendingEpoch)) {
+      failPendingWrites("a forced failover began before the write was acknowledged");
+    }
+    long position = context.isAuthoritative(pendingEpoch) ? log.getHead().position() : -1;
+    while (!pendingWrites.isEmpty() && pendingWrites.getFirst().endPosition() <= position) {
       PendingWrite write = pendingWrites.removeFirst();
       Batch batch = write.batch();
       if (write.receipt() == null) {

@@ -8,13 +8,17 @@ import io.batondb.protocol.cluster.ServerInfo;
 import io.batondb.protocol.runtime.Scheduler;
 import java.util.concurrent.TimeUnit;
 
-/** The services that all parts of a running server share. */
+/**
+ * The services that all parts of a running server share. {@code generation} is that of its disk.
+ */
 public record NodeContext(
     ServerInfo self,
     NodeSettings settings,
     NodeEnvironment environment,
     MetadataCache metadata,
-    PeerNetwork peers) {
+    PeerNetwork peers,
+    Lease lease,
+    long generation) {
   public String getCluster() {
     return self.cluster();
   }
@@ -35,5 +39,35 @@ public record NodeContext(
   /** Returns this cluster's role in the server's latest role record, which is only a hint. */
   public Role getRole() {
     return metadata.getRoles().getRole(self.cluster());
+  }
+
+  public long getMonotonicMillis() {
+    return getElapsedMillis(0);
+  }
+
+  /**
+   * Returns whether this server may vouch for its stream at {@code streamEpoch}, by acknowledging a
+   * write or answering a strong read: no forced failover has cut that stream, and none can have
+   * promoted the other cluster yet.
+   */
+  public boolean isAuthoritative(long streamEpoch) {
+    return lease.isValid() && !metadata.getRoles().isAbandoned(self.cluster(), streamEpoch);
+  }
+
+  public boolean isDiskFull() {
+    return environment.logStore().getUsableDiskBytes() < settings.diskReserveBytes();
+  }
+
+  /**
+   * Returns whether a live replica of {@code partition} in this cluster has reached its disk's
+   * reserve.
+   */
+  public boolean isDiskFull(int partition) {
+    for (int serverId : metadata.getTopology().getReplicas(self.cluster(), partition)) {
+      if (serverId != self.id() && peers.isDiskFull(serverId)) {
+        return true;
+      }
+    }
+    return isDiskFull();
   }
 }

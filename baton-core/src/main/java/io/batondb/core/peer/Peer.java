@@ -34,6 +34,9 @@ final class Peer {
   private long heardAtNanos;
   private long resetAtNanos;
   private long roundTripNanos;
+  private long grantNanos = Long.MIN_VALUE;
+  private long diskId;
+  private long durableSequence;
 
   /** {@code onDisconnect} runs when Raft messages to the server may have been lost. */
   Peer(
@@ -71,18 +74,46 @@ final class Peer {
     return connection != null && connection.isWritable();
   }
 
-  void recordHeartbeat(PeerMessage.Heartbeat received) {
+  /** {@code runId} and {@code roleVersion} are this server's. */
+  void recordHeartbeat(PeerMessage.Heartbeat received, long runId, long roleVersion) {
     heartbeat = received;
     heardAtNanos = scheduler.getNanoTime();
-    long sampleNanos = heardAtNanos - received.echoNanos();
-    if (received.echoNanos() != 0 && sampleNanos >= 0) {
-      // Follows a decrease at once and an increase slowly, so that queueing does not count as
-      // distance.
-      roundTripNanos =
-          roundTripNanos == 0
-              ? sampleNanos
-              : Math.min(sampleNanos, roundTripNanos + roundTripNanos / 16 + 1);
+    if (received.echo().runId() != runId) {
+      return;
     }
+    if (received.roleVersion() <= roleVersion) {
+      grantNanos = Math.max(grantNanos, received.echo().nanos());
+    }
+    // Follows a decrease at once and an increase slowly, so that queueing does not count as
+    // distance.
+    long sampleNanos =
+        Math.max(1, heardAtNanos - received.echo().nanos() - received.echoDelayNanos());
+    roundTripNanos =
+        roundTripNanos == 0
+            ? sampleNanos
+            : Math.min(sampleNanos, roundTripNanos + roundTripNanos / 16 + 1);
+  }
+
+  /**
+   * Returns a time on this server's clock at which the peer had no newer role record than this
+   * server has.
+   */
+  long getGrantNanos() {
+    return grantNanos;
+  }
+
+  /** Returns the version of a role record that the peer has had, or 0. */
+  long getRoleVersion() {
+    return heartbeat == null ? 0 : heartbeat.roleVersion();
+  }
+
+  void recordDisk(long seenDiskId, long seenSequence) {
+    durableSequence = seenDiskId == diskId ? Math.max(durableSequence, seenSequence) : seenSequence;
+    diskId = seenDiskId;
+  }
+
+  long getDurableSequence(long queriedDiskId) {
+    return queriedDiskId == diskId ? durableSequence : 0;
   }
 
   /** Returns the last heartbeat, or null if the server has been silent for too long. */
@@ -90,8 +121,12 @@ final class Peer {
     return scheduler.getNanoTime() - heardAtNanos < LIVENESS_TIMEOUT_NANOS ? heartbeat : null;
   }
 
-  long getEchoNanos() {
-    return heartbeat == null ? 0 : heartbeat.sentAtNanos() + scheduler.getNanoTime() - heardAtNanos;
+  PeerMessage.Stamp getEcho() {
+    return heartbeat == null ? PeerMessage.Stamp.NONE : heartbeat.stamp();
+  }
+
+  long getSilenceNanos() {
+    return scheduler.getNanoTime() - heardAtNanos;
   }
 
   long getRoundTripNanos() {

@@ -3,24 +3,32 @@ package io.batondb.core.peer;
 import io.batondb.protocol.cluster.PairStatus;
 import io.batondb.protocol.cluster.RoleChange;
 import io.batondb.protocol.message.Message;
+import io.batondb.protocol.schema.RowPage;
 import io.batondb.raft.RaftMessage;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A message from one server of a pair to another. Role records, topologies and catalogs also travel
  * between them.
  */
 public sealed interface PeerMessage extends Message {
+  /** A message for the replica of one partition. */
+  sealed interface ForPartition extends PeerMessage {
+    int partition();
+  }
+
   /** The first message of a connection. */
-  record Hello(String pairId, int serverId) implements PeerMessage {}
+  record Hello(String pairId, int serverId, long diskId) implements PeerMessage {}
 
   /**
    * Shows that the sender is alive, and which documents it has.
    *
    * @param acceptsLeadership whether the sender has caught up and is not stopping
-   * @param sentAtNanos the sender's monotonic time
-   * @param echoNanos the last {@code sentAtNanos} from the receiver, plus the time since it
-   *     arrived; or 0
+   * @param diskFull whether the sender's disk has reached its reserve
+   * @param echo the last {@code stamp} from the receiver, which proves that this heartbeat is newer
+   *     than it
+   * @param echoDelayNanos the time since {@code echo} arrived
    */
   record Heartbeat(
       long roleVersion,
@@ -28,12 +36,51 @@ public sealed interface PeerMessage extends Message {
       long catalogVersion,
       boolean roleStoreConnected,
       boolean acceptsLeadership,
-      long sentAtNanos,
-      long echoNanos)
+      boolean diskFull,
+      long durableSequence,
+      Stamp stamp,
+      Stamp echo,
+      long echoDelayNanos)
       implements PeerMessage {}
 
+  /** A time on the monotonic clock of one run of a server. */
+  record Stamp(long runId, long nanos) {
+    public static final Stamp NONE = new Stamp(0, 0);
+  }
+
   /** A message of one partition's Raft group. */
-  record RaftEnvelope(int partition, RaftMessage message) implements PeerMessage {}
+  record RaftEnvelope(
+      int partition, long fromMemberId, long toMemberId, long durableSequence, RaftMessage message)
+      implements ForPartition {}
+
+  /** Asks the group's leader to add a replica. */
+  record JoinRequest(int partition, long memberId) implements ForPartition {}
+
+  /**
+   * Asks, in an envelope, for the highest durable sequence that the receiver has seen of a disk.
+   */
+  record DiskQuery(int serverId, long diskId) implements PeerMessage {}
+
+  /** The response to a {@link DiskQuery}. */
+  record DiskAnswer(long durableSequence) implements PeerMessage {}
+
+  /**
+   * Says that a snapshot can be fetched by {@code memberId}, or if that is 0, by the other
+   * cluster's leader.
+   */
+  record SnapshotOffer(int partition, long snapshotId, long memberId) implements ForPartition {}
+
+  /**
+   * Asks for the rows of {@code segment} after {@code lastKey}, or for the header if {@code
+   * segment} is -1.
+   */
+  record SnapshotRequest(
+      int partition, long snapshotId, long pageNumber, int segment, byte @Nullable [] lastKey)
+      implements ForPartition {}
+
+  /** The response to a {@link SnapshotRequest}. */
+  record SnapshotPage(int partition, long snapshotId, long pageNumber, byte[] header, RowPage page)
+      implements ForPartition {}
 
   /**
    * Committed stream records for the other cluster's leader.
@@ -45,7 +92,7 @@ public sealed interface PeerMessage extends Message {
    *     lost
    */
   record StreamPush(int partition, long session, long previousPosition, byte[] records)
-      implements PeerMessage {}
+      implements ForPartition {}
 
   /**
    * Tells the other cluster who leads a partition here, and how much of the stream it has.
@@ -54,6 +101,8 @@ public sealed interface PeerMessage extends Message {
    * @param appliedPosition the end of what is committed and applied
    * @param rejectedSession the session of a push that did not reach back to {@code tailPosition},
    *     or 0
+   * @param roleEpoch the epoch of the last role record up to {@code tailPosition}
+   * @param needsSnapshot whether the stream ends with a lost tail that cannot be rewound
    */
   record StreamProgress(
       int partition,
@@ -62,8 +111,10 @@ public sealed interface PeerMessage extends Message {
       long appliedPosition,
       long appliedByteCount,
       long appliedTimeMillis,
-      long rejectedSession)
-      implements PeerMessage {}
+      long rejectedSession,
+      long roleEpoch,
+      boolean needsSnapshot)
+      implements ForPartition {}
 
   /**
    * Says that the Standby has committed and applied the fence of {@code epoch} in these partitions.

@@ -3,15 +3,18 @@ package io.batondb.core.peer;
 import io.batondb.core.metadata.MetadataCache;
 import io.batondb.core.port.NodeEnvironment;
 import io.batondb.protocol.cluster.PairView;
+import io.batondb.protocol.cluster.RoleRecord;
 import io.batondb.protocol.cluster.ServerInfo;
 import io.batondb.protocol.cluster.Topology;
 import io.batondb.protocol.message.Message;
 import io.batondb.protocol.runtime.Lane;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntConsumer;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 
 /**
@@ -22,11 +25,13 @@ public final class PeerNetwork {
   private final ServerInfo self;
   private final NodeEnvironment environment;
   private final MetadataCache metadata;
+  private final long runId;
   private final Map<Integer, Peer> peers = new HashMap<>();
 
   /** {@code onDisconnect} gets the id of a server to which Raft messages may have been lost. */
   public PeerNetwork(
       ServerInfo self,
+      long diskId,
       NodeEnvironment environment,
       MetadataCache metadata,
       IntConsumer onDisconnect) {
@@ -34,7 +39,8 @@ public final class PeerNetwork {
     this.environment = environment;
     this.metadata = metadata;
     Topology topology = metadata.getTopology();
-    var hello = new PeerMessage.Hello(topology.pairId(), self.id());
+    var hello = new PeerMessage.Hello(topology.pairId(), self.id(), diskId);
+    runId = environment.scheduler().getRandom().nextLong(1, Long.MAX_VALUE);
     for (ServerInfo server : topology.servers()) {
       if (server.id() != self.id()) {
         peers.put(
@@ -51,7 +57,10 @@ public final class PeerNetwork {
   }
 
   public void send(int serverId, Lane lane, Message message) {
-    getPeer(serverId).send(lane, message);
+    // A group may still list an earlier replica of this very server.
+    if (serverId != self.id()) {
+      getPeer(serverId).send(lane, message);
+    }
   }
 
   public boolean isWritable(int serverId, Lane lane) {
@@ -60,7 +69,7 @@ public final class PeerNetwork {
 
   /** Sends {@code message} to the other servers of this server's cluster. */
   public void sendToCluster(Message message) {
-    getClusterPeers().forEach(peer -> peer.send(Lane.CONTROL, message));
+    getPeers(self.cluster()).forEach(peer -> peer.send(Lane.CONTROL, message));
   }
 
   /**
@@ -72,7 +81,8 @@ public final class PeerNetwork {
     metadata.offer(document);
   }
 
-  public void sendHeartbeats(boolean acceptsLeadership) {
+  public void sendHeartbeats(boolean acceptsLeadership, boolean diskFull) {
+    var stamp = new PeerMessage.Stamp(runId, environment.scheduler().getNanoTime());
     PairView view = metadata.getView();
     for (Peer peer : peers.values()) {
       peer.resetIfSilent();
@@ -84,14 +94,17 @@ public final class PeerNetwork {
               view.catalog().version(),
               environment.roleStore().isConnected(),
               acceptsLeadership,
-              environment.scheduler().getNanoTime(),
-              peer.getEchoNanos()));
+              diskFull,
+              environment.logStore().getDurableSequence(),
+              stamp,
+              peer.getEcho(),
+              peer.getSilenceNanos()));
     }
   }
 
   public void onHeartbeat(int serverId, PeerMessage.Heartbeat heartbeat) {
     Peer peer = getPeer(serverId);
-    peer.recordHeartbeat(heartbeat);
+    peer.recordHeartbeat(heartbeat, runId, metadata.getRoles().version());
     metadata
         .getView()
         .forEachNewerDocument(
@@ -103,6 +116,69 @@ public final class PeerNetwork {
 
   public boolean isAlive(int serverId) {
     return getPeer(serverId).findRecentHeartbeat() != null;
+  }
+
+  public boolean isAnyAlive(String cluster) {
+    return getPeers(cluster).anyMatch(peer -> peer.findRecentHeartbeat() != null);
+  }
+
+  /** Returns when this server last heard from {@code cluster}, on its wall clock. */
+  public long getLastHeardWallMillis(String cluster) {
+    return environment.scheduler().getWallMillis()
+        - TimeUnit.NANOSECONDS.toMillis(
+            getPeers(cluster).mapToLong(Peer::getSilenceNanos).min().orElseThrow());
+  }
+
+  public boolean isDiskFull(int serverId) {
+    PeerMessage.Heartbeat heartbeat = getPeer(serverId).findRecentHeartbeat();
+    return heartbeat != null && heartbeat.diskFull();
+  }
+
+  /** Remembers how far the disk of the server that sent {@code hello} has come. */
+  public void recordDisk(PeerMessage.Hello hello, long durableSequence) {
+    getPeer(hello.serverId()).recordDisk(hello.diskId(), durableSequence);
+  }
+
+  public PeerMessage.DiskAnswer answerDiskQuery(PeerMessage.DiskQuery query) {
+    Peer peer = peers.get(query.serverId());
+    return new PeerMessage.DiskAnswer(peer == null ? 0 : peer.getDurableSequence(query.diskId()));
+  }
+
+  /**
+   * Returns the latest time at which a majority of the grantors of {@code cluster} had no newer
+   * role record than this server has.
+   */
+  long getGrantNanos(String cluster) {
+    return getMajorityValue(
+        getGrantors(cluster).getLast(), environment.scheduler().getNanoTime(), Peer::getGrantNanos);
+  }
+
+  /**
+   * Returns whether a majority of every grantor list of {@code cluster} has the role record of
+   * {@code version}, or a later one.
+   */
+  public boolean haveGrantorsConfirmed(String cluster, long version) {
+    return getGrantors(cluster).stream()
+        .allMatch(grantors ->
+            getMajorityValue(grantors, metadata.getRoles().version(), Peer::getRoleVersion)
+                >= version);
+  }
+
+  private List<RoleRecord.Grantors> getGrantors(String cluster) {
+    return metadata.getRoles().grantors().stream()
+        .filter(grantors -> grantors.cluster().equals(cluster))
+        .toList();
+  }
+
+  /** Returns the highest value that a majority of {@code grantors} has reached. */
+  private long getMajorityValue(
+      RoleRecord.Grantors grantors, long selfValue, ToLongFunction<Peer> getValue) {
+    long[] values =
+        grantors.serverIds().stream()
+            .mapToLong(id -> id == self.id() ? selfValue : getValue.applyAsLong(getPeer(id)))
+            .sorted()
+            .toArray();
+    return values[(values.length - 1) / 2];
   }
 
   public boolean acceptsLeadership(int serverId) {
@@ -117,7 +193,7 @@ public final class PeerNetwork {
    */
   public boolean isController() {
     return environment.roleStore().isConnected()
-        && getClusterPeers()
+        && getPeers(self.cluster())
             .noneMatch(peer -> {
               PeerMessage.Heartbeat heartbeat = peer.findRecentHeartbeat();
               return peer.getServer().id() < self.id()
@@ -140,9 +216,8 @@ public final class PeerNetwork {
             .orElse(0));
   }
 
-  private Stream<Peer> getClusterPeers() {
-    return peers.values().stream()
-        .filter(peer -> peer.getServer().cluster().equals(self.cluster()));
+  private Stream<Peer> getPeers(String cluster) {
+    return peers.values().stream().filter(peer -> peer.getServer().cluster().equals(cluster));
   }
 
   private Peer getPeer(int serverId) {

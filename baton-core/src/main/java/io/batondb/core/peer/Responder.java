@@ -1,5 +1,6 @@
 package io.batondb.core.peer;
 
+import io.batondb.core.disk.MemberIds;
 import io.batondb.core.metadata.MetadataCache;
 import io.batondb.protocol.BatonException;
 import io.batondb.protocol.ErrorCode;
@@ -49,8 +50,17 @@ public record Responder(Consumer<Message> receiver, MetadataCache metadata) {
         "cluster=" + cluster + " is " + roles.getRole(cluster) + " at epoch=" + roles.epoch());
   }
 
-  /** Fails with NOT_LEADER. {@code leaderId} is 0 if the leader is unknown. */
+  /** Fails with NOT_LEADER. {@code leaderId} is a member id, or 0 if the leader is unknown. */
   public void failNotLeader(int partition, long leaderId) {
-    fail(ErrorCode.NOT_LEADER, "this server does not lead partition=" + partition, leaderId);
+    fail(
+        ErrorCode.NOT_LEADER,
+        "this server does not lead partition=" + partition,
+        MemberIds.getServerId(leaderId));
+  }
+
+  public void failWithoutLease() {
+    fail(
+        ErrorCode.UNAVAILABLE,
+        "this server has no lease: it reaches neither the role store nor a majority of the grantors");
   }
 }

@@ -2,7 +2,6 @@ package io.batondb.core.port;
 
 import io.batondb.protocol.runtime.Scheduler;
 import io.batondb.protocol.runtime.Transport;
-import io.batondb.raft.LogStore;
 import java.util.function.LongSupplier;
 
 /**
@@ -13,7 +12,8 @@ import java.util.function.LongSupplier;
 public record NodeEnvironment(
     Scheduler scheduler,
     Transport transport,
-    LogStore logStore,
+    ServerLog logStore,
     RowStore rowStore,
     RoleStore roleStore,
+    Disk disk,
     LongSupplier cpuMicros) {}

@@ -1,5 +1,6 @@
 package io.batondb.core.port;
 
+import io.batondb.protocol.schema.RowBlock;
 import io.batondb.protocol.schema.RowPage;
 import java.util.List;
 import java.util.Map;
@@ -7,8 +8,9 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The rows of all partitions of one server. For each key it keeps the mutation with the highest
- * (version, position), so writes are idempotent and commute.
+ * The rows of all partitions of one server, each in a keyspace that the caller numbers. For each
+ * key it keeps the mutation with the highest (version, position), so writes are idempotent and
+ * commute.
  *
  * <p>It has no log of its own. After a crash it holds at least the writes that preceded the last
  * durable {@link #saveStates}, and possibly later ones.
@@ -23,13 +25,28 @@ public interface RowStore {
   byte @Nullable [] getRecoveredState(int partition);
 
   /** Stores {@code batches}. Every later read and snapshot sees them. */
-  void write(int partition, List<RowBatch> batches);
+  void write(int keyspace, List<RowBatch> batches);
+
+  /**
+   * Forgets every earlier mutation of {@code keys}, whatever its version. It is as durable as a
+   * write.
+   */
+  void removeKeys(int keyspace, int tableId, RowBlock keys);
+
+  /**
+   * Removes all rows of {@code keyspace}. This becomes durable atomically with the next {@link
+   * #saveStates}.
+   */
+  void dropKeyspace(int keyspace);
+
+  /** Like {@link #dropKeyspace}, for one table. */
+  void dropTable(int keyspace, int tableId);
 
   /** Reads a page. It sees every earlier write, and may see later ones. */
-  void read(int partition, RowQuery query, Consumer<RowPage> onRead);
+  void read(int keyspace, RowQuery query, Consumer<RowPage> onRead);
 
-  /** Returns a view of {@code partition} with exactly the earlier writes. */
-  Snapshot openSnapshot(int partition);
+  /** Returns a view of {@code keyspace} with exactly the earlier writes. */
+  Snapshot openSnapshot(int keyspace);
 
   /**
    * Makes every earlier write durable, and then {@code states}, atomically. A partition without an
@@ -48,7 +65,7 @@ public interface RowStore {
    */
   boolean isOverloaded();
 
-  /** An unchanging view of one partition. */
+  /** An unchanging view of one keyspace. */
   interface Snapshot {
     void read(RowQuery query, Consumer<RowPage> onRead);
 

@@ -34,6 +34,11 @@ public final class RemoteLeader {
     return true;
   }
 
+  /** Returns the position that the other cluster last reported as applied, or null. */
+  public @Nullable Long findPosition() {
+    return progress == null ? null : progress.appliedPosition();
+  }
+
   PeerMessage.@Nullable StreamProgress findProgress() {
     return progress;
   }

@@ -8,6 +8,7 @@ import io.batondb.core.stream.StreamHead;
 import io.batondb.core.stream.StreamRecord;
 import io.batondb.protocol.runtime.Lane;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -22,12 +23,15 @@ public final class StreamReceiver {
   private final NodeContext context;
   private final AppliedLog log;
   private final StreamTail tail;
+  private final BooleanSupplier needsSnapshot;
   private int sourceServerId;
   private long reportedPosition;
   private long rejectedSession;
   private @Nullable String error;
 
-  public StreamReceiver(NodeContext context, AppliedLog log, StreamTail tail) {
+  public StreamReceiver(
+      NodeContext context, AppliedLog log, StreamTail tail, BooleanSupplier needsSnapshot) {
+    this.needsSnapshot = needsSnapshot;
     this.context = context;
     this.log = log;
     this.tail = tail;
@@ -45,7 +49,12 @@ public final class StreamReceiver {
     }
     List<StreamRecord> records = StreamRecord.parseAll(push.records());
     records.removeIf(record -> record.getEndPosition() <= tail.getPosition());
-    if (!records.isEmpty() && !tail.appendReceived(records) && error == null) {
+    if (records.isEmpty() || context.isDiskFull(log.getPartition())) {
+      return;
+    }
+    if (tail.appendReceived(records)) {
+      error = null;
+    } else if (error == null && !isAfterFailover(records.getFirst())) {
       error =
           "the other cluster's record after position=%d does not continue this stream at position=%d"
               .formatted(records.getFirst().getPreviousPosition(), tail.getPosition());
@@ -87,11 +96,22 @@ public final class StreamReceiver {
                 head.position(),
                 head.byteCount(),
                 head.timeMillis(),
-                rejectedSession));
+                rejectedSession,
+                tail.getRole().epoch(),
+                needsSnapshot.getAsBoolean()));
   }
 
   /** Returns why replication has stopped, or null. */
   public @Nullable String findError() {
     return error;
+  }
+
+  /**
+   * Returns whether a mismatch of {@code record} is the expected result of a cut, on either side of
+   * it.
+   */
+  private boolean isAfterFailover(StreamRecord record) {
+    return record.getEpoch() != tail.getRole().epoch()
+        && context.metadata().getRoles().abandonment() != null;
   }
 }

@@ -6,6 +6,7 @@ import io.batondb.core.log.StreamTail;
 import io.batondb.core.peer.NodeContext;
 import io.batondb.core.peer.PeerMessage;
 import io.batondb.core.stream.StreamRecord;
+import io.batondb.protocol.cluster.Role;
 import io.batondb.protocol.runtime.Lane;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -37,6 +38,9 @@ public final class StreamSender {
   private long appliedPosition;
   private boolean shipping;
 
+  /** Whether the other cluster has lost records that it had sent to this one. */
+  private boolean rejectedReceived;
+
   /** About the time of the first record that has not been sent. */
   private long unsentTimeMillis;
 
@@ -53,10 +57,44 @@ public final class StreamSender {
     return log.getHead().role().cluster().equals(context.getCluster());
   }
 
-  /** Returns the position up to which the other cluster is known to have committed the stream. */
+  /** Returns the position up to which the other cluster is known to have committed this stream. */
   public long getConfirmedPosition() {
     PeerMessage.StreamProgress progress = remote.findProgress();
-    return Math.max(progress == null ? 0 : progress.appliedPosition(), tail.getReceivedPosition());
+    return Math.max(
+        getReceivedPosition(),
+        progress == null ? 0 : Math.min(progress.appliedPosition(), getSharedLimit(progress)));
+  }
+
+  /** The other cluster has what it has sent, even if its last report is older. */
+  private long getReceivedPosition() {
+    return rejectedReceived ? 0 : tail.getReceivedPosition();
+  }
+
+  /** After a forced failover, equal positions in the two clusters may hold different records. */
+  private long getSharedLimit(PeerMessage.StreamProgress progress) {
+    return log.getState().getSharedLimit(progress.roleEpoch());
+  }
+
+  /** Returns the position up to which the other cluster needs nothing from this log. */
+  public long getReleasedPosition() {
+    return isSource() ? getConfirmedPosition() : log.getHead().position();
+  }
+
+  /**
+   * Returns the server that leads the other cluster's partition if only a snapshot can bring it up
+   * to date, else 0.
+   */
+  public int getSnapshotReceiverId() {
+    PeerMessage.StreamProgress progress = remote.findProgress();
+    return progress != null
+            && isSource()
+            && !remote.isSilent()
+            && reader == null
+            && (progress.needsSnapshot()
+                || (progress.tailPosition() <= getSharedLimit(progress)
+                    && progress.tailPosition() < log.getFirstPosition()))
+        ? remote.getServerId()
+        : 0;
   }
 
   /** Returns whether records are waiting that a later {@link #shipRecords} could send. */
@@ -86,7 +124,9 @@ public final class StreamSender {
 
   /** Reacts to the progress that {@link RemoteLeader} has just recorded. */
   public void onProgress(PeerMessage.StreamProgress progress) {
-    if (reader == null
+    rejectedReceived |= progress.rejectedSession() == session && session != 0;
+    if (progress.tailPosition() > getSharedLimit(progress)
+        || reader == null
         || reader.isTruncated()
         || progress.term() != remoteTerm
         || progress.rejectedSession() == session
@@ -104,11 +144,11 @@ public final class StreamSender {
     reader = null;
     unconfirmedPushes.clear();
     unconfirmedBytes = 0;
-    if (progress != null && isSource()) {
+    if (progress != null && isSource() && progress.tailPosition() <= getSharedLimit(progress)) {
       session = context.getScheduler().getRandom().nextLong(1, Long.MAX_VALUE);
       remoteTerm = progress.term();
       unsentTimeMillis = progress.appliedTimeMillis();
-      reader = log.openReader(Math.max(progress.tailPosition(), tail.getReceivedPosition()));
+      reader = log.openReader(Math.max(progress.tailPosition(), getReceivedPosition()));
     }
   }
 
@@ -200,10 +240,12 @@ public final class StreamSender {
   /** Returns why nothing can be sent, or null. */
   public @Nullable String findError() {
     PeerMessage.StreamProgress progress = remote.findProgress();
-    return progress != null && reader == null && isSource()
-        ? "the other cluster is at position="
-            + progress.tailPosition()
-            + ", which is no longer in the log"
+    return progress != null
+            && isSource()
+            && progress.tailPosition() > getSharedLimit(progress)
+            && !context.metadata().getRoles().roles().containsValue(Role.OFFLINE)
+        ? "the other cluster's stream, at position=%d in epoch=%d, is not a prefix of this one"
+            .formatted(progress.tailPosition(), progress.roleEpoch())
         : null;
   }
 }

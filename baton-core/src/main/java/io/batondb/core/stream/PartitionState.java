@@ -1,11 +1,16 @@
 package io.batondb.core.stream;
 
 import io.batondb.core.port.RowBatch;
+import io.batondb.protocol.wire.WireFields;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Everything but the rows that a partition derives from its stream. It is equal on all replicas of
@@ -16,9 +21,69 @@ public final class PartitionState {
 
   private StreamHead head = StreamHead.EMPTY;
   private long clock;
+  private Activation activation = new Activation(0, 0);
+
+  /**
+   * The encoded state just after the last role record, if that is an activation with no drain
+   * before it.
+   */
+  private byte @Nullable [] cutState;
+
   private final List<RoleEntry> roleHistory = new ArrayList<>(List.of(RoleEntry.NONE));
   private final CursorTable cursors = new CursorTable();
-  private final Map<Integer, Long> firstPositionsByTable = new HashMap<>();
+  private final Map<Integer, Long> firstPositionsByTable = new TreeMap<>();
+
+  /**
+   * The time of the record before the last activation, and the version to which the activation
+   * raised the clock.
+   */
+  public record Activation(long previousTimeMillis, long version) {}
+
+  /**
+   * Returns the clock after an activation at {@code timeMillis}. It leaves a version for the replay
+   * of a lost row.
+   */
+  public static long raiseClock(long clock, long timeMillis) {
+    return Math.max(clock + 3, timeMillis * 1000);
+  }
+
+  public Activation getActivation() {
+    return activation;
+  }
+
+  public byte @Nullable [] findCutState() {
+    return cutState;
+  }
+
+  /** Returns the tables that have rows, in ascending order. */
+  public Set<Integer> getTableIds() {
+    return firstPositionsByTable.keySet();
+  }
+
+  /**
+   * Returns the last position that this stream can share with one whose last role record has {@code
+   * otherEpoch}.
+   */
+  public long getSharedLimit(long otherEpoch) {
+    for (RoleEntry role : roleHistory) {
+      if (role.epoch() > otherEpoch) {
+        return role.position() - 1;
+      }
+    }
+    return otherEpoch > head.role().epoch() ? -1 : Long.MAX_VALUE;
+  }
+
+  /**
+   * Returns whether this stream is longer than that of {@code other}, and has the same role records
+   * up to its end.
+   */
+  public boolean isContinuationOf(PartitionState other) {
+    return head.position() > other.head.position()
+        && roleHistory.stream()
+            .filter(role -> role.position() <= other.head.position())
+            .toList()
+            .equals(other.roleHistory);
+  }
 
   public StreamHead getHead() {
     return head;
@@ -48,7 +113,7 @@ public final class PartitionState {
     StreamHead previous = head;
     head = previous.advance(record);
     if (head.role().position() == head.position()) {
-      roleHistory.add(head.role());
+      applyRole(previous);
     }
     record.forEachBatch((batch, position) -> {
       cursors.advance(batch, record.getEpoch(), position, head.timeMillis());
@@ -64,8 +129,21 @@ public final class PartitionState {
     }
   }
 
-  public void writeTo(ByteBuf output) {
-    output.writeInt(roleHistory.size());
+  private void applyRole(StreamHead previous) {
+    RoleEntry role = head.role();
+    roleHistory.add(role);
+    cutState = null;
+    if (!role.fence()) {
+      clock = raiseClock(clock, head.timeMillis());
+      activation = new Activation(previous.timeMillis(), clock);
+      if (!previous.role().fence() || previous.role().epoch() != role.epoch() - 1) {
+        cutState = encode();
+      }
+    }
+  }
+
+  public byte[] encode() {
+    ByteBuf output = Unpooled.buffer().writeInt(roleHistory.size());
     roleHistory.forEach(role -> StateEncoding.writeRole(output, role));
     output
         .writeLong(head.position())
@@ -76,9 +154,15 @@ public final class PartitionState {
     firstPositionsByTable.forEach(
         (tableId, position) -> output.writeInt(tableId).writeLong(position));
     cursors.writeTo(output);
+    WireFields.writeNullable(
+        cutState,
+        output.writeLong(activation.previousTimeMillis()).writeLong(activation.version()),
+        WireFields::writeBytes);
+    return ByteBufUtil.getBytes(output);
   }
 
-  public static PartitionState readFrom(ByteBuf input) {
+  public static PartitionState decode(byte[] data) {
+    ByteBuf input = Unpooled.wrappedBuffer(data);
     var state = new PartitionState();
     state.roleHistory.clear();
     for (int count = input.readInt(); count > 0; count--) {
@@ -96,6 +180,8 @@ public final class PartitionState {
       state.firstPositionsByTable.put(input.readInt(), input.readLong());
     }
     state.cursors.readFrom(input);
+    state.activation = new Activation(input.readLong(), input.readLong());
+    state.cutState = WireFields.readNullable(input, WireFields::readBytes);
     return state;
   }
 }

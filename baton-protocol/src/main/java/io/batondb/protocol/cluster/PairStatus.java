@@ -1,6 +1,7 @@
 package io.batondb.protocol.cluster;
 
 import java.util.List;
+import java.util.Objects;
 import java.util.SortedMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -14,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param lagMillis the worst partition's lag, or null if any partition's lag is unknown
  * @param lagBytes the uncompressed stream bytes that the Standby lacks, or null if unknown
  * @param switchoverBlockers why a switchover cannot start now; empty if it can
+ * @param failoverBlockers why the Standby could not take over now; empty if it could
  * @param links the inbound links that this cluster pushes to another pair
  */
 public record PairStatus(
@@ -25,10 +27,16 @@ public record PairStatus(
     boolean writable,
     @Nullable Long lagMillis,
     @Nullable Long lagBytes,
-    @Nullable Switchover switchover,
+    @Nullable Transition transition,
     List<String> switchoverBlockers,
+    List<String> failoverBlockers,
+    FailoverPolicy failoverPolicy,
     List<LinkStatus> links,
     List<LoadRecord> loads) {
+
+  public ClusterStatus getCluster(String name) {
+    return Objects.requireNonNull(clusters.get(name), name);
+  }
 
   /** One cluster. {@code partitions} has the partitions whose leader answered. */
   public record ClusterStatus(
@@ -39,6 +47,7 @@ public record PairStatus(
    *
    * @param epoch the epoch of the server's latest role record, or 0 if it did not answer
    * @param cpuMicros the CPU time that the server's process has used
+   * @param ready whether all of the server's replicas have caught up
    */
   public record ServerStatus(
       String name,
@@ -49,7 +58,9 @@ public record PairStatus(
       boolean roleStoreConnected,
       long epoch,
       int leaderCount,
-      long cpuMicros) {}
+      long cpuMicros,
+      boolean ready,
+      boolean hasLease) {}
 
   /**
    * One partition, as its leader has applied it.
@@ -60,6 +71,11 @@ public record PairStatus(
    * @param lagMillis the age of the oldest record that the other cluster has not confirmed; null if
    *     unknown or if this cluster is not the owner
    * @param error why replication has stopped
+   * @param timeMillis the time of the last record
+   * @param remotePosition the position that the other cluster last reported
+   * @param awaitsSnapshot whether the other cluster needs a snapshot from this one
+   * @param cut on the new Active during a failover, where the stream was cut
+   * @param tail on the old Active after a failover, the lost tail once it has been exported
    */
   public record PartitionStatus(
       int partition,
@@ -71,7 +87,12 @@ public record PairStatus(
       boolean fenced,
       @Nullable Long lagMillis,
       @Nullable Long lagBytes,
-      @Nullable String error) {}
+      @Nullable String error,
+      long timeMillis,
+      @Nullable Long remotePosition,
+      boolean awaitsSnapshot,
+      LossReport.@Nullable Range cut,
+      LossReport.@Nullable Tail tail) {}
 
   /**
    * One inbound link, seen from its source.

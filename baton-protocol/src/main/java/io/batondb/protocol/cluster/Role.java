@@ -6,7 +6,9 @@ import com.fasterxml.jackson.annotation.JsonValue;
 public enum Role {
   ACTIVE("Active"),
   ACTIVE_TO_STANDBY("ActiveToStandby"),
-  STANDBY("Standby");
+  STANDBY("Standby"),
+  STANDBY_TO_ACTIVE("StandbyToActive"),
+  OFFLINE("Offline");
 
   private final String displayName;
 
@@ -18,5 +20,10 @@ public enum Role {
   @Override
   public String toString() {
     return displayName;
+  }
+
+  /** Returns whether a cluster in this role answers strong reads. */
+  public boolean isOwner() {
+    return this == ACTIVE || this == ACTIVE_TO_STANDBY;
   }
 }

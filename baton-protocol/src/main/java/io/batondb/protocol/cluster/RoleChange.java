@@ -5,32 +5,34 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The result of a switchover. It is stored in the same transaction as the role record that ends the
- * switchover.
+ * The result of a {@link Transition}. It is stored in the same transaction as the role record that
+ * ends it.
  *
  * @param epoch the epoch after the change
  * @param active the Active cluster after the change
  * @param pauseMillis how long the deciding controller saw ActiveToStandby before it began the final
  *     compare-and-set, plus that operation's duration where the controller lived to measure it
  * @param watermark the position of the fence in each partition; empty unless completed
- * @param reason why the switchover was rolled back or not started
+ * @param reason why the change was rolled back or not started
+ * @param previousId the role change before this one
  */
 public record RoleChange(
-    Switchover request,
+    Transition request,
     Outcome outcome,
     long epoch,
     String active,
     long pauseMillis,
     List<Watermark> watermark,
     @Nullable String reason,
-    long finishedAtMillis) {
+    long finishedAtMillis,
+    @Nullable String previousId) {
 
   public RoleChange withPauseMillis(long millis) {
     return new RoleChange(
-        request, outcome, epoch, active, millis, watermark, reason, finishedAtMillis);
+        request, outcome, epoch, active, millis, watermark, reason, finishedAtMillis, previousId);
   }
 
-  /** How a switchover ended. */
+  /** How a role change ended. */
   public enum Outcome {
     @JsonProperty("completed")
     COMPLETED,

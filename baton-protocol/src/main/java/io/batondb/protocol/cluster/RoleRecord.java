@@ -1,6 +1,7 @@
 package io.batondb.protocol.cluster;
 
 import io.batondb.protocol.message.Message;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SortedMap;
@@ -13,8 +14,12 @@ import org.jspecify.annotations.Nullable;
  * @param version the role store's version of this document
  * @param epoch increases with every move to Active, so an epoch names one cluster for ever
  * @param roles the role of each cluster by name; a single cluster has one entry
- * @param switchover the switchover in progress, from the start of its catch-up until it has an
- *     outcome
+ * @param transition the role change in progress
+ * @param lastTransitionId the latest role change that has an outcome
+ * @param abandonment the epoch that the latest forced failover has ended, even if it was aborted
+ *     afterwards
+ * @param lossEpochs the epochs of all {@link LossReport}s, ascending
+ * @param grantors the last list of a cluster is its current one; earlier ones are being retired
  */
 public record RoleRecord(
     String pairId,
@@ -22,21 +27,52 @@ public record RoleRecord(
     long version,
     long epoch,
     SortedMap<String, Role> roles,
-    @Nullable Switchover switchover)
+    @Nullable Transition transition,
+    @Nullable String lastTransitionId,
+    @Nullable Abandonment abandonment,
+    List<Long> lossEpochs,
+    List<Grantors> grantors)
     implements Message {
+
+  /** Creates a record with no history and no grantors. */
+  public RoleRecord(
+      String pairId,
+      String pairName,
+      long version,
+      long epoch,
+      SortedMap<String, Role> roles,
+      @Nullable Transition transition) {
+    this(pairId, pairName, version, epoch, roles, transition, null, null, List.of(), List.of());
+  }
+
+  /**
+   * An epoch that ended without a drain.
+   *
+   * @param generation the {@link Topology#generations} entry of {@code cluster} at the time
+   */
+  public record Abandonment(String cluster, long epoch, long generation) {}
+
+  /**
+   * A few servers of {@code cluster}, a majority of which can stand in for the role store to renew
+   * a lease.
+   */
+  public record Grantors(String cluster, List<Integer> serverIds) {}
 
   public Role getRole(String cluster) {
     return Objects.requireNonNull(roles.get(cluster), cluster);
   }
 
-  /** Returns the cluster that {@link #epoch} names. It is Active or ActiveToStandby. */
+  /**
+   * Returns the cluster that {@link #epoch} names. It is Active or ActiveToStandby, or Offline
+   * during a failover.
+   */
   public String getOwner() {
     for (Map.Entry<String, Role> entry : roles.entrySet()) {
-      if (entry.getValue() != Role.STANDBY) {
+      if (entry.getValue().isOwner()) {
         return entry.getKey();
       }
     }
-    throw new IllegalStateException("no cluster owns epoch=%d: roles=%s".formatted(epoch, roles));
+    return Objects.requireNonNull(abandonment, "no cluster owns the epoch").cluster();
   }
 
   /** Returns the Active cluster, or null while writes are refused everywhere. */
@@ -48,5 +84,19 @@ public record RoleRecord(
   /** Returns the other cluster of the pair, or null for a single cluster. */
   public @Nullable String getPeer(String cluster) {
     return roles.keySet().stream().filter(name -> !name.equals(cluster)).findFirst().orElse(null);
+  }
+
+  public boolean hasTransition(Transition.Kind kind) {
+    return transition != null && transition.kind() == kind;
+  }
+
+  /**
+   * Returns whether a stream of {@code cluster} that is at {@code streamEpoch} may end with writes
+   * that are lost.
+   */
+  public boolean isAbandoned(String cluster, long streamEpoch) {
+    return abandonment != null
+        && streamEpoch <= abandonment.epoch()
+        && abandonment.cluster().equals(cluster);
   }
 }

@@ -4,6 +4,9 @@ import io.batondb.protocol.message.Message;
 import java.util.List;
 import java.util.Objects;
 import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,14 +16,34 @@ import org.jspecify.annotations.Nullable;
  * @param partitionCount a power of two, equal in both clusters
  * @param placement for each cluster and partition, the ids of the servers with a replica, preferred
  *     leader first
+ * @param generations for each cluster, the version of this document at which its data began
  */
 public record Topology(
     String pairId,
     long version,
     int partitionCount,
     List<ServerInfo> servers,
-    SortedMap<String, List<List<Integer>>> placement)
+    SortedMap<String, List<List<Integer>>> placement,
+    SortedMap<String, Long> generations)
     implements Message {
+
+  /** Creates a topology whose clusters have never been discarded. */
+  public Topology(
+      String pairId,
+      long version,
+      int partitionCount,
+      List<ServerInfo> servers,
+      SortedMap<String, List<List<Integer>>> placement) {
+    this(
+        pairId,
+        version,
+        partitionCount,
+        servers,
+        placement,
+        new TreeMap<>(
+            placement.keySet().stream()
+                .collect(Collectors.toMap(cluster -> cluster, cluster -> 1L))));
+  }
 
   public List<Integer> getReplicas(String cluster, int partition) {
     return Objects.requireNonNull(placement.get(cluster), cluster).get(partition);
@@ -32,5 +55,24 @@ public record Topology(
 
   public @Nullable ServerInfo findServer(int serverId) {
     return servers.stream().filter(server -> server.id() == serverId).findFirst().orElse(null);
+  }
+
+  public long getGeneration(String cluster) {
+    return Objects.requireNonNull(generations.get(cluster), cluster);
+  }
+
+  /** Returns the partitions that are placed on {@code server}. */
+  public List<Integer> getPartitions(ServerInfo server) {
+    return IntStream.range(0, partitionCount)
+        .filter(partition -> getReplicas(server.cluster(), partition).contains(server.id()))
+        .boxed()
+        .toList();
+  }
+
+  /** Returns the next version, in which {@code cluster} starts again with no data. */
+  public Topology withNewGeneration(String cluster) {
+    var next = new TreeMap<>(generations);
+    next.put(cluster, version + 1);
+    return new Topology(pairId, version + 1, partitionCount, servers, placement, next);
   }
 }

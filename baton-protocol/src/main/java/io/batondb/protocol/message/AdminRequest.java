@@ -1,9 +1,12 @@
 package io.batondb.protocol.message;
 
+import io.batondb.protocol.cluster.FailoverPolicy;
 import io.batondb.protocol.cluster.LoadRecord;
+import io.batondb.protocol.cluster.LossReport;
 import io.batondb.protocol.cluster.PairStatus;
 import io.batondb.protocol.cluster.RoleChange;
-import io.batondb.protocol.cluster.Switchover;
+import io.batondb.protocol.cluster.RoleRecord;
+import io.batondb.protocol.cluster.Transition;
 import io.batondb.protocol.schema.Catalog;
 import io.batondb.protocol.schema.Column;
 import io.batondb.protocol.schema.TableSchema;
@@ -36,23 +39,23 @@ public sealed interface AdminRequest extends Message {
   record GetStatus() implements AdminRequest {}
 
   /**
-   * Records the switchover in the role record and returns a {@link SwitchoverResponse}. The
-   * controllers take it from there. CONFLICT if the epoch is not {@code expectedEpoch} or another
-   * switchover is in progress.
+   * Records the role change in the role record and returns a {@link TransitionResponse}. The
+   * controllers take it from there. CONFLICT if the epoch is not {@code expectedEpoch} or the roles
+   * do not allow it.
    */
-  record StartSwitchover(Switchover switchover, long expectedEpoch) implements AdminRequest {}
+  record StartTransition(Transition transition, long expectedEpoch) implements AdminRequest {}
 
   /**
-   * Returns a {@link SwitchoverResponse} as soon as the switchover has an outcome, or after a
+   * Returns a {@link TransitionResponse} as soon as the role change has an outcome, or after a
    * second without one.
    */
-  record AwaitSwitchover(String switchoverId) implements AdminRequest {}
+  record AwaitTransition(String transitionId) implements AdminRequest {}
 
   /**
-   * Ends the switchover unless it has an outcome already, and returns a {@link SwitchoverResponse}
+   * Ends the role change unless it has an outcome already, and returns a {@link TransitionResponse}
    * with the outcome.
    */
-  record AbortSwitchover(String switchoverId) implements AdminRequest {}
+  record AbortTransition(String transitionId) implements AdminRequest {}
 
   /**
    * Creates the load unless it exists, and returns a {@link LoadResponse} with the stored record.
@@ -74,11 +77,17 @@ public sealed interface AdminRequest extends Message {
    */
   record CancelLoad(int tableId, String loadId) implements AdminRequest {}
 
+  /** Returns the {@link LossReport} of an epoch in {@link RoleRecord#lossEpochs}, or NOT_FOUND. */
+  record GetLossReport(long epoch) implements AdminRequest {}
+
+  /** Stores and returns {@code policy}. */
+  record SetFailoverPolicy(FailoverPolicy policy) implements AdminRequest {}
+
   /** The response to {@link GetStatus}. */
   record StatusResponse(PairStatus status) implements Message {}
 
-  /** The state of a switchover. {@code result} is null while it is in progress. */
-  record SwitchoverResponse(@Nullable RoleChange result) implements Message {}
+  /** The state of a role change. {@code result} is null while it is in progress. */
+  record TransitionResponse(@Nullable RoleChange result) implements Message {}
 
   /** The stored record of a load. */
   record LoadResponse(LoadRecord load) implements Message {}

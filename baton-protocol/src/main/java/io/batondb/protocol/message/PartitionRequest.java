@@ -2,6 +2,12 @@ package io.batondb.protocol.message;
 
 /** A request that a replica of one partition answers. */
 public sealed interface PartitionRequest extends Message
-    permits WriteRequest, ReadRequest, CursorRequest, CheckpointRequest, CheckpointRead {
+    permits WriteRequest,
+        ReadRequest,
+        CursorRequest,
+        CheckpointRequest,
+        CheckpointRead,
+        LookupRequest,
+        CutStateRequest {
   int partition();
 }

@@ -171,7 +171,7 @@ final class Call<T extends Message> implements Operation, Scheduler.Cancellable 
         && !(message instanceof AdminRequest.GetCatalog
             || message instanceof AdminRequest.GetStatus
             || message instanceof AdminRequest.GetLoad
-            || message instanceof AdminRequest.AwaitSwitchover);
+            || message instanceof AdminRequest.AwaitTransition);
   }
 
   private void failCall(BatonException exception) {

@@ -1,5 +1,7 @@
 package io.batondb.protocol.wire;
 
+import io.batondb.protocol.cluster.FailoverPolicy;
+import io.batondb.protocol.cluster.LossReport;
 import io.batondb.protocol.cluster.RoleRecord;
 import io.batondb.protocol.cluster.Topology;
 import io.batondb.protocol.message.AdminRequest;
@@ -8,8 +10,11 @@ import io.batondb.protocol.message.CheckpointRead;
 import io.batondb.protocol.message.CheckpointRequest;
 import io.batondb.protocol.message.CursorRequest;
 import io.batondb.protocol.message.CursorResponse;
+import io.batondb.protocol.message.CutStateRequest;
 import io.batondb.protocol.message.Failure;
 import io.batondb.protocol.message.LeaderUpdate;
+import io.batondb.protocol.message.LookupRequest;
+import io.batondb.protocol.message.LookupResponse;
 import io.batondb.protocol.message.Ping;
 import io.batondb.protocol.message.ReadRequest;
 import io.batondb.protocol.message.ReadResponse;
@@ -74,20 +79,33 @@ final class ClientFormats {
             CheckpointPage.class,
             PartitionFormats::writeCheckpointPage,
             PartitionFormats::readCheckpointPage)
+        .addJson(29, LookupRequest.class)
+        .addBinary(
+            30,
+            LookupResponse.class,
+            (response, buffer) ->
+                WireFields.writeRows(response.rows(), buffer.writeInt(response.keyCount())),
+            buffer -> new LookupResponse(buffer.readInt(), WireFields.readRows(buffer)))
+        .addJson(31, CutStateRequest.class)
+        .addJson(32, CutStateRequest.Response.class)
         .addJson(40, AdminRequest.GetCatalog.class)
         .addJson(41, AdminRequest.CreateTable.class)
         .addJson(42, AdminRequest.AddColumn.class)
         .addJson(43, AdminRequest.DropTable.class)
         .addJson(44, AdminRequest.GetStatus.class)
         .addJson(45, AdminRequest.StatusResponse.class)
-        .addJson(46, AdminRequest.StartSwitchover.class)
-        .addJson(47, AdminRequest.AwaitSwitchover.class)
-        .addJson(48, AdminRequest.AbortSwitchover.class)
-        .addJson(49, AdminRequest.SwitchoverResponse.class)
+        .addJson(46, AdminRequest.StartTransition.class)
+        .addJson(47, AdminRequest.AwaitTransition.class)
+        .addJson(48, AdminRequest.AbortTransition.class)
+        .addJson(49, AdminRequest.TransitionResponse.class)
         .addJson(50, AdminRequest.OpenLoad.class)
         .addJson(51, AdminRequest.GetLoad.class)
         .addJson(52, AdminRequest.CompleteLoad.class)
         .addJson(53, AdminRequest.LoadResponse.class)
-        .addJson(54, AdminRequest.CancelLoad.class);
+        .addJson(54, AdminRequest.CancelLoad.class)
+        .addJson(55, AdminRequest.GetLossReport.class)
+        .addJson(56, LossReport.class)
+        .addJson(57, AdminRequest.SetFailoverPolicy.class)
+        .addJson(58, FailoverPolicy.class);
   }
 }

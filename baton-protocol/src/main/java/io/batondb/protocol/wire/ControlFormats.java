@@ -12,7 +12,7 @@ import static io.batondb.protocol.wire.WireFields.writeString;
 import io.batondb.protocol.ErrorCode;
 import io.batondb.protocol.cluster.Role;
 import io.batondb.protocol.cluster.RoleRecord;
-import io.batondb.protocol.cluster.Switchover;
+import io.batondb.protocol.cluster.Transition;
 import io.batondb.protocol.message.Failure;
 import io.batondb.protocol.message.LeaderUpdate;
 import io.batondb.protocol.message.Subscribe;
@@ -71,7 +71,23 @@ final class ControlFormats {
           writeString(cluster, buffer);
           writeString(role.name(), buffer);
         });
-    writeNullable(record.switchover(), buffer, ControlFormats::writeSwitchover);
+    writeNullable(record.transition(), buffer, ControlFormats::writeTransition);
+    writeNullable(record.lastTransitionId(), buffer, WireFields::writeString);
+    writeNullable(
+        record.abandonment(),
+        buffer,
+        (abandonment, out) -> {
+          writeString(abandonment.cluster(), out);
+          out.writeLong(abandonment.epoch()).writeLong(abandonment.generation());
+        });
+    writeList(record.lossEpochs(), buffer, (epoch, out) -> out.writeLong(epoch));
+    writeList(
+        record.grantors(),
+        buffer,
+        (grantors, out) -> {
+          writeString(grantors.cluster(), out);
+          writeList(grantors.serverIds(), out, (id, ids) -> ids.writeInt(id));
+        });
   }
 
   static RoleRecord readRoleRecord(ByteBuf buffer) {
@@ -83,22 +99,37 @@ final class ControlFormats {
     for (int remaining = WireFields.readLength(buffer); remaining > 0; remaining--) {
       roles.put(readString(buffer), Role.valueOf(readString(buffer)));
     }
-    Switchover switchover = readNullable(buffer, ControlFormats::readSwitchover);
-    return new RoleRecord(pairId, pairName, version, epoch, roles, switchover);
+    return new RoleRecord(
+        pairId,
+        pairName,
+        version,
+        epoch,
+        roles,
+        readNullable(buffer, ControlFormats::readTransition),
+        readNullable(buffer, WireFields::readString),
+        readNullable(
+            buffer, in -> new RoleRecord.Abandonment(readString(in), in.readLong(), in.readLong())),
+        readList(buffer, ByteBuf::readLong),
+        readList(
+            buffer, in -> new RoleRecord.Grantors(readString(in), readList(in, ByteBuf::readInt))));
   }
 
-  private static void writeSwitchover(Switchover switchover, ByteBuf buffer) {
-    writeString(switchover.id(), buffer);
-    writeString(switchover.target(), buffer);
-    buffer.writeLong(switchover.maxPauseMillis()).writeLong(switchover.timeoutMillis());
-    buffer.writeBoolean(switchover.immediate());
-    writeString(switchover.requestedBy(), buffer);
-    buffer.writeLong(switchover.requestedAtMillis());
+  private static void writeTransition(Transition transition, ByteBuf buffer) {
+    writeString(transition.id(), buffer);
+    writeEnum(transition.kind(), buffer);
+    writeString(transition.target(), buffer);
+    buffer
+        .writeLong(transition.maxPauseMillis())
+        .writeLong(transition.timeoutMillis())
+        .writeBoolean(transition.forced());
+    writeString(transition.requestedBy(), buffer);
+    buffer.writeLong(transition.requestedAtMillis());
   }
 
-  private static Switchover readSwitchover(ByteBuf buffer) {
-    return new Switchover(
+  private static Transition readTransition(ByteBuf buffer) {
+    return new Transition(
         readString(buffer),
+        readEnum(buffer, Transition.Kind.values()),
         readString(buffer),
         buffer.readLong(),
         buffer.readLong(),

@@ -16,8 +16,6 @@ import io.batondb.protocol.message.ReadRequest;
 import io.batondb.protocol.message.ReadResponse;
 import io.batondb.protocol.message.WriteRequest;
 import io.batondb.protocol.message.WriteResponse;
-import io.batondb.protocol.schema.RowBlock;
-import io.batondb.protocol.schema.RowPage;
 import io.batondb.protocol.schema.RowRange;
 import io.netty.buffer.ByteBuf;
 import org.jspecify.annotations.Nullable;
@@ -81,12 +79,12 @@ final class PartitionFormats {
   }
 
   static void writeReadResponse(ReadResponse response, ByteBuf buffer) {
-    writePage(response.page(), buffer.writeLong(response.stalenessMillis()));
+    WireFields.writePage(response.page(), buffer.writeLong(response.stalenessMillis()));
   }
 
   static ReadResponse readReadResponse(ByteBuf buffer) {
     long stalenessMillis = buffer.readLong();
-    return new ReadResponse(readPage(buffer), stalenessMillis);
+    return new ReadResponse(WireFields.readPage(buffer), stalenessMillis);
   }
 
   static void writeCursorRequest(CursorRequest request, ByteBuf buffer) {
@@ -113,28 +111,15 @@ final class PartitionFormats {
 
   static void writeCheckpointPage(CheckpointPage page, ByteBuf buffer) {
     buffer.writeInt(page.rowCount()).writeInt(page.byteCount()).writeLong(page.digest());
-    writePage(page.page(), buffer);
+    WireFields.writePage(page.page(), buffer);
   }
 
   static CheckpointPage readCheckpointPage(ByteBuf buffer) {
     return new CheckpointPage(
-        buffer.readInt(), buffer.readInt(), buffer.readLong(), readPage(buffer));
+        buffer.readInt(), buffer.readInt(), buffer.readLong(), WireFields.readPage(buffer));
   }
 
   // The rows come last, so that the buffer grows once, to its final size.
-  private static void writePage(RowPage page, ByteBuf buffer) {
-    writeKey(page.lastKey(), buffer);
-    RowBlock rows = page.rows();
-    buffer.writeInt(rows.rowCount()).writeInt(rows.length());
-    buffer.writeBytes(rows.data(), rows.offset(), rows.length());
-  }
-
-  private static RowPage readPage(ByteBuf buffer) {
-    byte[] lastKey = readKey(buffer);
-    int rowCount = WireFields.readLength(buffer);
-    byte[] data = WireFields.readBytes(buffer);
-    return new RowPage(new RowBlock(data, 0, data.length, rowCount), lastKey);
-  }
 
   private static void writeKey(byte @Nullable [] key, ByteBuf buffer) {
     writeNullable(key, buffer, WireFields::writeBytes);

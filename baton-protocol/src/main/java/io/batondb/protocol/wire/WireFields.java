@@ -1,6 +1,8 @@
 package io.batondb.protocol.wire;
 
 import io.batondb.protocol.BatonException;
+import io.batondb.protocol.schema.RowBlock;
+import io.batondb.protocol.schema.RowPage;
 import io.netty.buffer.ByteBuf;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -87,5 +89,28 @@ public final class WireFields {
           "length=%d must be from 0 to the %d remaining bytes", length, buffer.readableBytes());
     }
     return length;
+  }
+
+  public static void writeRows(RowBlock rows, ByteBuf buffer) {
+    buffer
+        .writeInt(rows.rowCount())
+        .writeInt(rows.length())
+        .writeBytes(rows.data(), rows.offset(), rows.length());
+  }
+
+  public static RowBlock readRows(ByteBuf buffer) {
+    int rowCount = readLength(buffer);
+    byte[] data = readBytes(buffer);
+    return new RowBlock(data, 0, data.length, rowCount);
+  }
+
+  public static void writePage(RowPage page, ByteBuf buffer) {
+    writeNullable(page.lastKey(), buffer, WireFields::writeBytes);
+    writeRows(page.rows(), buffer);
+  }
+
+  public static RowPage readPage(ByteBuf buffer) {
+    byte[] lastKey = readNullable(buffer, WireFields::readBytes);
+    return new RowPage(readRows(buffer), lastKey);
   }
 }

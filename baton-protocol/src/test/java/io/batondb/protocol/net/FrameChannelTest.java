@@ -73,7 +73,7 @@ class FrameChannelTest {
       messages.add(
           new Envelope(
               random.nextLong(),
-              new AdminRequest.AwaitSwitchover("x".repeat(random.nextInt(500)))));
+              new AdminRequest.AwaitTransition("x".repeat(random.nextInt(500)))));
     }
     messages.add(new Ping());
     return messages;

@@ -1,7 +1,10 @@
 package io.batondb.server.config;
 
+import io.batondb.core.NodeSettings;
+import io.batondb.protocol.BatonException;
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -14,6 +17,9 @@ import org.jspecify.annotations.Nullable;
  * @param addressMap replaces the address of a server or role store member before it is dialed
  * @param ioThreads the number of event loops for client and stream connections: 0 to run them on
  *     the owner thread, or null to derive it from the core count
+ * @param logBudgetBytes the most log that is kept for a replica, Standby or link that is behind;
+ *     null for half of the free disk
+ * @param diskReserveBytes the free space below which writes are refused; null for 512 MiB
  */
 public record ServerConfig(
     String name,
@@ -22,7 +28,9 @@ public record ServerConfig(
     Path dataDirectory,
     RoleStoreAccess roleStore,
     Map<String, String> addressMap,
-    @Nullable Integer ioThreads) {
+    @Nullable Integer ioThreads,
+    @Nullable Long logBudgetBytes,
+    @Nullable Long diskReserveBytes) {
   private static final int MAX_IO_THREADS = 256;
   private static final int CORES_PER_IO_THREAD = 4;
 
@@ -37,6 +45,31 @@ public record ServerConfig(
     if (ioThreads != null) {
       ConfigChecks.requireRange("ioThreads", ioThreads, 0, MAX_IO_THREADS);
     }
+    if ((logBudgetBytes != null && logBudgetBytes < 1)
+        || (diskReserveBytes != null && diskReserveBytes < 1)) {
+      throw BatonException.invalid(
+          "logBudgetBytes=%s and diskReserveBytes=%s must be positive",
+          logBudgetBytes, diskReserveBytes);
+    }
+  }
+
+  /** Creates a configuration with the default disk limits. */
+  public ServerConfig(
+      String name,
+      String address,
+      String httpAddress,
+      Path dataDirectory,
+      RoleStoreAccess roleStore,
+      Map<String, String> addressMap,
+      @Nullable Integer ioThreads) {
+    this(name, address, httpAddress, dataDirectory, roleStore, addressMap, ioThreads, null, null);
+  }
+
+  public NodeSettings createNodeSettings(long heapBytes) {
+    NodeSettings defaults = NodeSettings.forHeap(heapBytes);
+    return defaults.withDiskLimits(
+        Objects.requireNonNullElse(logBudgetBytes, defaults.logBudgetBytes()),
+        Objects.requireNonNullElse(diskReserveBytes, defaults.diskReserveBytes()));
   }
 
   /** Returns {@link #ioThreads}, or its default on a machine with {@code coreCount} cores. */

@@ -1,5 +1,6 @@
 package io.batondb.storage.log;
 
+import io.batondb.core.port.ServerLog;
 import io.batondb.raft.LogEntry;
 import io.batondb.raft.LogStore;
 import io.batondb.raft.LogWrite;
@@ -25,7 +26,7 @@ import java.util.function.Consumer;
  * <p>The methods of {@link LogStore} belong to the owner thread. The others may be called on any
  * thread. After a failure or {@link #close}, requests are ignored and no callback runs.
  */
-public final class WriteAheadLog implements LogStore, AutoCloseable {
+public final class WriteAheadLog implements ServerLog, AutoCloseable {
   /** Keeps every offset in a segment below 2 GiB. */
   private static final int MAX_RECORD_BYTES = 512 << 20;
 
@@ -217,11 +218,13 @@ public final class WriteAheadLog implements LogStore, AutoCloseable {
   }
 
   /** Returns the bytes of the retained segments. Spare files are not included. */
+  @Override
   public long getSizeBytes() {
     return catalog.getSizeBytes();
   }
 
   /** Returns the free space of the file system plus the spare files, refreshed every 250 ms. */
+  @Override
   public long getUsableDiskBytes() {
     return spares.getUsableBytes();
   }
@@ -230,6 +233,7 @@ public final class WriteAheadLog implements LogStore, AutoCloseable {
    * Returns the number of batches synced since the log was created. A log that starts with a lower
    * value than it once returned has lost data.
    */
+  @Override
   public long getDurableSequence() {
     return catalog.getSequence();
   }
@@ -239,6 +243,7 @@ public final class WriteAheadLog implements LogStore, AutoCloseable {
    * to {@code budgetBytes}. Groups that need not compact are absent. The active segment is never
    * freed, so the targets for a smaller budget free all other segments.
    */
+  @Override
   public Map<Integer, Long> findCompactionTargets(long budgetBytes) {
     return catalog.findCompactionTargets(budgetBytes);
   }

@@ -123,6 +123,7 @@ public final class RocksRowStore implements RowStore, AutoCloseable {
    * Forgets every earlier mutation of the keys in {@code keys}, whatever its version, so that any
    * later write wins. Like a write, it may become durable before the next {@link #saveStates}.
    */
+  @Override
   public void removeKeys(int keyspace, int tableId, RowBlock keys) {
     appendBatch(keyspace, new RowBatch(tableId, 0, 0, keys), true);
   }
@@ -138,11 +139,13 @@ public final class RocksRowStore implements RowStore, AutoCloseable {
    * atomically with the next {@link #saveStates}. The space is freed after that, once no snapshot
    * has the rows.
    */
+  @Override
   public void dropKeyspace(int keyspace) {
     catalog.dropKeyspace(keyspace);
   }
 
   /** Like {@link #dropKeyspace}, for one table. */
+  @Override
   public void dropTable(int keyspace, int tableId) {
     catalog.dropTable(keyspace, tableId);
   }

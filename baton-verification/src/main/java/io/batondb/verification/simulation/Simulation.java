@@ -65,7 +65,7 @@ public final class Simulation {
                 .formatted(
                     roles.epoch(),
                     roles.roles(),
-                    roles.switchover() == null ? null : roles.switchover().id())));
+                    roles.transition() == null ? null : roles.transition().id())));
     RoleTransitionCheck.install(pair, history);
     PromotionCheck.install(pair);
     AcknowledgementCheck.install(pair, deployment.getNetwork());
@@ -174,7 +174,7 @@ public final class Simulation {
   public void finishAndVerify() {
     events.logEvent("finish");
     awaitReadyServers();
-    runUntil("the switchover had ended", () -> pair.getRoles().switchover() == null);
+    runUntil("the switchover had ended", () -> pair.getRoles().transition() == null);
     stopWorkloads();
     requireWritablePartitions();
     runUntil(

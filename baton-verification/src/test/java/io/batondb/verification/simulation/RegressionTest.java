@@ -25,7 +25,14 @@ class RegressionTest {
     DeploymentSettings defaults = DeploymentSettings.DEFAULT;
     var node =
         new NodeSettings(
-            RaftSettings.DEFAULT, Duration.ofSeconds(30), 256, Duration.ofMillis(20), 128, 1 << 20);
+            RaftSettings.DEFAULT,
+            Duration.ofSeconds(30),
+            256,
+            Duration.ofMillis(20),
+            128,
+            1 << 20,
+            Long.MAX_VALUE,
+            1 << 20);
     var simulation =
         new Simulation(
             new EventQueue(seed),

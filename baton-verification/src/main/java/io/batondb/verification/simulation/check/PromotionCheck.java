@@ -24,8 +24,8 @@ public final class PromotionCheck {
   public static void install(SimulatedPair pair) {
     var check = new PromotionCheck(pair);
     pair.addRoleObserver((previous, next) -> {
-      if (previous.switchover() != null && !previous.getOwner().equals(next.getOwner())) {
-        check.checkPromotion(previous.switchover().id(), previous.epoch());
+      if (previous.transition() != null && !previous.getOwner().equals(next.getOwner())) {
+        check.checkPromotion(previous.transition().id(), previous.epoch());
       }
     });
   }

@@ -27,11 +27,11 @@ public final class RoleTransitionCheck {
     if (next.epoch() == previous.epoch()) {
       return wasActive
           && next.getOwner().equals(previous.getOwner())
-          && (next.getActive() != null || next.switchover() != null);
+          && (next.getActive() != null || next.transition() != null);
     }
     return next.epoch() == previous.epoch() + 1
         && !wasActive
         && next.getActive() != null
-        && next.switchover() == null;
+        && next.transition() == null;
   }
 }

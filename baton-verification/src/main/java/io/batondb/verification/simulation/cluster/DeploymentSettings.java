@@ -43,7 +43,9 @@ public record DeploymentSettings(
             drawByteCount(events, 8, 24),
             events.drawDuration(1, 20),
             drawByteCount(events, 7, 18),
-            drawByteCount(events, 12, 23));
+            drawByteCount(events, 12, 23),
+            Long.MAX_VALUE,
+            1 << 20);
     return new DeploymentSettings(
         events.drawElement(List.of(3, 3, 4, 5)),
         partitionCount,

@@ -2,6 +2,8 @@ package io.batondb.verification.simulation.cluster;
 
 import io.batondb.core.Node;
 import io.batondb.core.NodeSettings;
+import io.batondb.core.log.LocalCommand;
+import io.batondb.core.port.Disk;
 import io.batondb.core.port.NodeEnvironment;
 import io.batondb.core.stream.StreamRecord;
 import io.batondb.protocol.cluster.PairView;
@@ -9,6 +11,7 @@ import io.batondb.protocol.cluster.ServerInfo;
 import io.batondb.raft.LogEntry;
 import io.batondb.verification.simulation.runtime.Machine;
 import io.batondb.verification.simulation.runtime.SimulatedProcess;
+import io.batondb.verification.simulation.storage.DiskImage;
 import io.batondb.verification.simulation.storage.SimulatedDisk;
 import io.batondb.verification.simulation.storage.SimulatedLogStore;
 import io.batondb.verification.simulation.storage.SimulatedRoleStore;
@@ -75,7 +78,13 @@ public final class SimulatedServer {
             info.name(),
             settings,
             new NodeEnvironment(
-                process, process, logStore, rowStore, roleStore.openSession(process), () -> 0));
+                process,
+                process,
+                logStore,
+                rowStore,
+                roleStore.openSession(process),
+                createDiskPort(process),
+                () -> 0));
     incarnation = new Incarnation(process, node, logStore, rowStore);
     process.listen(node);
     process.execute(node::start);
@@ -122,7 +131,8 @@ public final class SimulatedServer {
 
   /** Returns the rows and tombstones that the running process has applied to {@code partition}. */
   public List<StoredRow> getRows(int partition) {
-    return Objects.requireNonNull(incarnation, info.name()).rowStore().getRows(partition);
+    Incarnation running = Objects.requireNonNull(incarnation, info.name());
+    return running.rowStore().getRows(running.node().getKeyspace(partition));
   }
 
   /**
@@ -131,7 +141,7 @@ public final class SimulatedServer {
    */
   public @Nullable StreamRecord findDurableRecord(int partition, Predicate<StreamRecord> filter) {
     for (LogEntry entry : disk.getImage().getLog(partition).getEntries().reversed()) {
-      if (entry.type() == LogEntry.Type.COMMAND) {
+      if (entry.type() == LogEntry.Type.COMMAND && !LocalCommand.isLocal(entry)) {
         for (StreamRecord record : StreamRecord.parseAll(entry.payload()).reversed()) {
           if (filter.test(record)) {
             return record;
@@ -145,5 +155,21 @@ public final class SimulatedServer {
   @Override
   public String toString() {
     return info.name();
+  }
+
+  private Disk createDiskPort(SimulatedProcess process) {
+    return new Disk() {
+      @Override
+      public void setAsideAndRestart(String reason) {
+        process.execute(() -> {
+          kill();
+          disk.restoreImage(new DiskImage());
+          start();
+        });
+      }
+
+      @Override
+      public void deleteSetAside() {}
+    };
   }
 }

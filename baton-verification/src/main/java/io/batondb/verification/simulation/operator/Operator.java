@@ -3,7 +3,7 @@ package io.batondb.verification.simulation.operator;
 import io.batondb.protocol.cluster.PairStatus;
 import io.batondb.protocol.cluster.RoleChange;
 import io.batondb.protocol.cluster.RoleRecord;
-import io.batondb.protocol.cluster.Switchover;
+import io.batondb.protocol.cluster.Transition;
 import io.batondb.protocol.message.AdminRequest;
 import io.batondb.protocol.message.Message;
 import io.batondb.protocol.routing.Destination;
@@ -51,7 +51,7 @@ public final class Operator {
       boolean immediate, Duration maxPause, Duration timeout) {
     RoleRecord roles = pair.getRoles();
     var switchover =
-        new Switchover(
+        Transition.forSwitchover(
             getSwitchoverId(++switchoverCount),
             Objects.requireNonNull(roles.getPeer(roles.getOwner())),
             maxPause.toMillis(),
@@ -61,14 +61,14 @@ public final class Operator {
             process.getWallMillis());
     process.getEvents().logEvent("operator: start " + switchover);
     return awaitOutcome(
-        switchover.id(), new AdminRequest.StartSwitchover(switchover, roles.epoch()));
+        switchover.id(), new AdminRequest.StartTransition(switchover, roles.epoch()));
   }
 
   /** Aborts the switchover that was started last, and waits for its outcome. */
   public CompletableFuture<RoleChange> abortSwitchover() {
     String switchoverId = getSwitchoverId(switchoverCount);
     process.getEvents().logEvent("operator: abort " + switchoverId);
-    return awaitOutcome(switchoverId, new AdminRequest.AbortSwitchover(switchoverId));
+    return awaitOutcome(switchoverId, new AdminRequest.AbortTransition(switchoverId));
   }
 
   private static String getSwitchoverId(int number) {
@@ -76,11 +76,11 @@ public final class Operator {
   }
 
   private CompletableFuture<RoleChange> awaitOutcome(String switchoverId, AdminRequest request) {
-    return callServer(request, AdminRequest.SwitchoverResponse.class)
+    return callServer(request, AdminRequest.TransitionResponse.class)
         .thenCompose(response ->
             response.result() != null
                 ? CompletableFuture.completedFuture(response.result())
-                : awaitOutcome(switchoverId, new AdminRequest.AwaitSwitchover(switchoverId)));
+                : awaitOutcome(switchoverId, new AdminRequest.AwaitTransition(switchoverId)));
   }
 
   private <T extends Message> CompletableFuture<T> callServer(

@@ -9,8 +9,11 @@ public final class DiskImage {
   private final Map<Integer, PartitionRows> rows = new TreeMap<>();
   private final Map<Integer, byte[]> states = new TreeMap<>();
 
+  private long logSequence;
+
   public DiskImage copy() {
     var copy = new DiskImage();
+    copy.logSequence = logSequence;
     logs.forEach((groupId, log) -> copy.logs.put(groupId, log.copy()));
     rows.forEach((partition, partitionRows) -> copy.rows.put(partition, partitionRows.copy()));
     copy.states.putAll(states);
@@ -27,5 +30,17 @@ public final class DiskImage {
 
   Map<Integer, byte[]> getStates() {
     return states;
+  }
+
+  long getLogSequence() {
+    return logSequence;
+  }
+
+  void advanceLogSequence() {
+    logSequence++;
+  }
+
+  Map<Integer, GroupLog> getLogs() {
+    return logs;
   }
 }

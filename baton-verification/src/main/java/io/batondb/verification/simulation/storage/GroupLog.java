@@ -100,4 +100,11 @@ public final class GroupLog {
     }
     return new RecoveredLog(base, termStarts, getLastIndex(), state);
   }
+
+  long getSizeBytes() {
+    return entries.stream()
+        .filter(entry -> entry.index() > base.index())
+        .mapToLong(entry -> entry.payload().length)
+        .sum();
+  }
 }

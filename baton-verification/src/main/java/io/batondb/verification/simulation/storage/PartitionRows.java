@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.IntPredicate;
 
 /** The rows and tombstones of one partition, in the order of {@link RowRange}. */
 final class PartitionRows {
@@ -86,5 +87,13 @@ final class PartitionRows {
   private static boolean startsWith(byte[] key, byte[] prefix) {
     return key.length >= prefix.length
         && Arrays.equals(key, 0, prefix.length, prefix, 0, prefix.length);
+  }
+
+  void removeKey(int tableId, byte[] key) {
+    rows.remove(new Key(tableId, key));
+  }
+
+  void removeTables(IntPredicate isRemoved) {
+    rows.keySet().removeIf(key -> isRemoved.test(key.tableId()));
   }
 }

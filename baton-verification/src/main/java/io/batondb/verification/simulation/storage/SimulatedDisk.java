@@ -13,6 +13,7 @@ public final class SimulatedDisk {
   private final EventQueue events;
   private DiskImage image = new DiskImage();
   private long extraLatencyNanos;
+  private long usableBytes = 1L << 40;
 
   public SimulatedDisk(EventQueue events) {
     this.events = events;
@@ -51,5 +52,13 @@ public final class SimulatedDisk {
             completion.run();
           }
         });
+  }
+
+  long getUsableBytes() {
+    return usableBytes;
+  }
+
+  public void setUsableBytes(long byteCount) {
+    usableBytes = byteCount;
   }
 }

@@ -1,17 +1,19 @@
 package io.batondb.verification.simulation.storage;
 
+import io.batondb.core.port.ServerLog;
 import io.batondb.raft.LogEntry;
-import io.batondb.raft.LogStore;
 import io.batondb.raft.LogWrite;
 import io.batondb.raft.RecoveredLog;
 import io.batondb.verification.simulation.runtime.SimulatedProcess;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 
 /** One process's write-ahead log, with group commit. */
-public final class SimulatedLogStore implements LogStore {
+public final class SimulatedLogStore implements ServerLog {
   private record UnsyncedWrite(LogWrite write, Runnable onDurable, long byteCount) {}
 
   private final SimulatedProcess process;
@@ -57,6 +59,7 @@ public final class SimulatedLogStore implements LogStore {
     for (int count = 0; count < writeCount; count++) {
       UnsyncedWrite unsynced = unsyncedWrites.remove();
       disk.getImage().getLog(unsynced.write().groupId()).applyWrite(unsynced.write());
+      disk.getImage().advanceLogSequence();
       pendingBytes -= unsynced.byteCount();
       process.execute(unsynced.onDurable());
     }
@@ -94,5 +97,37 @@ public final class SimulatedLogStore implements LogStore {
   public void crash() {
     persistWrites(process.getRandom().nextInt(unsyncedWrites.size() + 1));
     unsyncedWrites.clear();
+  }
+
+  @Override
+  public long getDurableSequence() {
+    return disk.getImage().getLogSequence();
+  }
+
+  @Override
+  public long getSizeBytes() {
+    return disk.getImage().getLogs().values().stream().mapToLong(GroupLog::getSizeBytes).sum();
+  }
+
+  @Override
+  public long getUsableDiskBytes() {
+    return disk.getUsableBytes();
+  }
+
+  /** Every group gives up the same share of its entries. */
+  @Override
+  public Map<Integer, Long> findCompactionTargets(long budgetBytes) {
+    long sizeBytes = Math.max(1, getSizeBytes());
+    var targets = new TreeMap<Integer, Long>();
+    disk.getImage()
+        .getLogs()
+        .forEach((groupId, log) ->
+            targets.put(
+                groupId,
+                log.getBaseIndex()
+                    + (log.getLastIndex() - log.getBaseIndex())
+                        * Math.max(0, sizeBytes - budgetBytes)
+                        / sizeBytes));
+    return targets;
   }
 }

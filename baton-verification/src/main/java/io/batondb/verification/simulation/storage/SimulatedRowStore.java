@@ -3,6 +3,8 @@ package io.batondb.verification.simulation.storage;
 import io.batondb.core.port.RowBatch;
 import io.batondb.core.port.RowQuery;
 import io.batondb.core.port.RowStore;
+import io.batondb.protocol.Limits;
+import io.batondb.protocol.schema.RowBlock;
 import io.batondb.protocol.schema.RowPage;
 import io.batondb.verification.simulation.runtime.SimulatedProcess;
 import java.util.ArrayDeque;
@@ -22,13 +24,14 @@ public final class SimulatedRowStore implements RowStore {
     void onRowApplied(int partition, StoredRow row);
   }
 
-  private record UnsavedRow(int partition, StoredRow row) {}
+  /** A change that a crash loses or, unless it follows a drop, may keep. */
+  private record UnsavedChange(int keyspace, Consumer<PartitionRows> change, boolean drop) {}
 
   private final SimulatedProcess process;
   private final SimulatedDisk disk;
   private final Observer observer;
   private final DiskImage memory;
-  private final Queue<UnsavedRow> unsavedRows = new ArrayDeque<>();
+  private final Queue<UnsavedChange> unsavedRows = new ArrayDeque<>();
   private boolean saving;
 
   public SimulatedRowStore(SimulatedProcess process, SimulatedDisk disk, Observer observer) {
@@ -44,19 +47,44 @@ public final class SimulatedRowStore implements RowStore {
   }
 
   @Override
-  public void write(int partition, List<RowBatch> batches) {
+  public void write(int keyspace, List<RowBatch> batches) {
     for (RowBatch batch : batches) {
       for (StoredRow row : StoredRow.parseBatch(batch)) {
-        observer.onRowApplied(partition, row);
-        memory.getRows(partition).mergeRow(row);
-        unsavedRows.add(new UnsavedRow(partition, row));
+        // Rows that a snapshot or a rewind copies have no stream position.
+        if (batch.firstPosition() > 0) {
+          observer.onRowApplied(keyspace % Limits.MAX_PARTITION_COUNT, row);
+        }
+        applyChange(new UnsavedChange(keyspace, rows -> rows.mergeRow(row), false));
       }
     }
   }
 
   @Override
-  public void read(int partition, RowQuery query, Consumer<RowPage> onRead) {
-    readPage(memory.getRows(partition), query, onRead);
+  public void removeKeys(int keyspace, int tableId, RowBlock keys) {
+    for (RowBlock.Reader reader = keys.createReader(); reader.advance(); ) {
+      byte[] key = reader.copyKey();
+      applyChange(new UnsavedChange(keyspace, rows -> rows.removeKey(tableId, key), false));
+    }
+  }
+
+  @Override
+  public void dropKeyspace(int keyspace) {
+    applyChange(new UnsavedChange(keyspace, rows -> rows.removeTables(_ -> true), true));
+  }
+
+  @Override
+  public void dropTable(int keyspace, int tableId) {
+    applyChange(new UnsavedChange(keyspace, rows -> rows.removeTables(id -> id == tableId), true));
+  }
+
+  private void applyChange(UnsavedChange unsaved) {
+    unsaved.change().accept(memory.getRows(unsaved.keyspace()));
+    unsavedRows.add(unsaved);
+  }
+
+  @Override
+  public void read(int keyspace, RowQuery query, Consumer<RowPage> onRead) {
+    readPage(memory.getRows(keyspace), query, onRead);
   }
 
   private void readPage(PartitionRows rows, RowQuery query, Consumer<RowPage> onRead) {
@@ -113,8 +141,8 @@ public final class SimulatedRowStore implements RowStore {
         });
   }
 
-  private void persistRow(UnsavedRow unsaved) {
-    disk.getImage().getRows(unsaved.partition()).mergeRow(unsaved.row());
+  private void persistRow(UnsavedChange unsaved) {
+    unsaved.change().accept(disk.getImage().getRows(unsaved.keyspace()));
   }
 
   @Override
@@ -127,15 +155,18 @@ public final class SimulatedRowStore implements RowStore {
     return saving && disk.isSlow();
   }
 
-  /** Returns the rows and tombstones that a read of {@code partition} would see now. */
-  public List<StoredRow> getRows(int partition) {
-    return memory.getRows(partition).getRows();
+  /** Returns the rows and tombstones that a read of {@code keyspace} would see now. */
+  public List<StoredRow> getRows(int keyspace) {
+    return memory.getRows(keyspace).getRows();
   }
 
   /** Leaves a random subset of the unsaved rows on the disk. Call it once the process has ended. */
   public void crash() {
     if (process.getRandom().nextBoolean()) {
-      unsavedRows.stream().filter(_ -> process.getRandom().nextBoolean()).forEach(this::persistRow);
+      unsavedRows.stream()
+          .takeWhile(unsaved -> !unsaved.drop())
+          .filter(_ -> process.getRandom().nextBoolean())
+          .forEach(this::persistRow);
     }
     unsavedRows.clear();
   }

@@ -1,0 +1,137 @@
+package io.batondb.core.control;
+
+import io.batondb.core.disk.ServerRecord;
+import io.batondb.core.metadata.Documents;
+import io.batondb.core.peer.Lease;
+import io.batondb.core.peer.NodeContext;
+import io.batondb.core.peer.Responder;
+import io.batondb.core.port.RoleStore;
+import io.batondb.protocol.Json;
+import io.batondb.protocol.cluster.FailoverPolicy;
+import io.batondb.protocol.cluster.PairStatus;
+import io.batondb.protocol.cluster.Role;
+import io.batondb.protocol.cluster.RoleRecord;
+import io.batondb.protocol.cluster.ServerInfo;
+import io.batondb.protocol.cluster.Transition;
+import io.batondb.protocol.message.AdminRequest;
+import io.batondb.protocol.message.Failure;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Starts a failover on the Standby's controller when the {@link FailoverPolicy} allows it. */
+public final class AutomaticFailover {
+  private static final Logger LOGGER = LoggerFactory.getLogger(AutomaticFailover.class);
+
+  /** A server updates its record once a second. */
+  private static final long RECORD_INTERVAL_MILLIS = 1000;
+
+  private final NodeContext context;
+  private final StatusCollector statusCollector;
+  private final TransitionRequests requests;
+  private final Map<Integer, Long> recordVersions = new HashMap<>();
+  private long aliveAtMillis;
+  private long lastRecordTimeMillis;
+  private int pendingReadCount;
+  private boolean deciding;
+
+  public AutomaticFailover(
+      NodeContext context, StatusCollector statusCollector, TransitionRequests requests) {
+    this.context = context;
+    this.statusCollector = statusCollector;
+    this.requests = requests;
+  }
+
+  /**
+   * Runs every second. A cut link alone is no reason: the Active then still updates its records in
+   * the role store.
+   */
+  public void advance() {
+    RoleRecord roles = context.metadata().getRoles();
+    FailoverPolicy policy = context.metadata().getFailoverPolicy();
+    if (!policy.automatic()
+        || context.getRole() != Role.STANDBY
+        || !context.peers().isController()
+        || context.peers().isAnyAlive(roles.getOwner())) {
+      aliveAtMillis = context.getMonotonicMillis();
+    } else if (pendingReadCount == 0 && !deciding) {
+      List<ServerInfo> servers = context.metadata().getTopology().getServers(roles.getOwner());
+      pendingReadCount = servers.size();
+      servers.forEach(server ->
+          context
+              .environment()
+              .roleStore()
+              .read(
+                  Documents.getServerPath(server.id()),
+                  document -> {
+                    recordActivity(server.id(), document);
+                    if (--pendingReadCount == 0
+                        && context.getMonotonicMillis() - aliveAtMillis >= policy.silenceMillis()) {
+                      deciding = true;
+                      statusCollector.collectStatus(status -> decide(roles, policy, status));
+                    }
+                  }));
+    }
+  }
+
+  private void recordActivity(int serverId, RoleStore.@Nullable Document document) {
+    if (document == null
+        || !Objects.equals(recordVersions.put(serverId, document.version()), document.version())) {
+      aliveAtMillis = context.getMonotonicMillis();
+    }
+    if (document != null && document.version() > 0) {
+      lastRecordTimeMillis =
+          Math.max(
+              lastRecordTimeMillis, Json.decode(document.data(), ServerRecord.class).timeMillis());
+    }
+  }
+
+  private void decide(RoleRecord roles, FailoverPolicy policy, PairStatus status) {
+    long nowMillis = context.getScheduler().getWallMillis();
+    long lastSignMillis =
+        Math.max(
+            lastRecordTimeMillis + RECORD_INTERVAL_MILLIS,
+            context.peers().getLastHeardWallMillis(roles.getOwner()));
+    long lastWriteMillis = Math.min(nowMillis, lastSignMillis) + Lease.EXPIRY_WAIT_MILLIS;
+    long lossMillis =
+        lastWriteMillis
+            - status.getCluster(context.getCluster()).partitions().stream()
+                .mapToLong(PairStatus.PartitionStatus::timeMillis)
+                .min()
+                .orElse(0);
+    if (lossMillis > policy.maxLossMillis()) {
+      deciding = false;
+      aliveAtMillis = context.getMonotonicMillis();
+      LOGGER.warn(
+          "cluster={} is silent, but a failover could lose {} ms of writes; maxLossMillis={}",
+          roles.getOwner(),
+          lossMillis,
+          policy.maxLossMillis());
+      return;
+    }
+    var request =
+        new Transition(
+            "automatic-" + roles.version(),
+            Transition.Kind.FAILOVER,
+            context.getCluster(),
+            false,
+            "automatic failover",
+            nowMillis);
+    requests.startTransition(
+        new AdminRequest.StartTransition(request, roles.epoch()),
+        new Responder(
+            response -> {
+              deciding = false;
+              aliveAtMillis = context.getMonotonicMillis();
+              LOGGER.warn(
+                  "automatic failover to cluster={}: {}",
+                  context.getCluster(),
+                  response instanceof Failure failure ? failure.message() : "started");
+            },
+            context.metadata()));
+  }
+}

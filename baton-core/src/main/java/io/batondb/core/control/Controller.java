@@ -1,0 +1,200 @@
+package io.batondb.core.control;
+
+import io.batondb.core.metadata.Documents;
+import io.batondb.core.peer.NodeContext;
+import io.batondb.core.port.RoleStore;
+import io.batondb.protocol.cluster.PairStatus;
+import io.batondb.protocol.cluster.RoleChange;
+import io.batondb.protocol.cluster.RoleRecord;
+import io.batondb.protocol.cluster.Transition;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Takes the role change in the role record to its outcome.
+ *
+ * <p>Every server follows it, and each cluster's controller acts. A controller keeps nothing that
+ * its successor would need, and every step is a compare-and-set on the record that the step was
+ * decided from.
+ */
+public final class Controller {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Controller.class);
+
+  private final NodeContext context;
+  private final StatusCollector statusCollector;
+  private final DrainTracker drainTracker;
+  private @Nullable Progress progress;
+  private boolean committing;
+  private boolean collecting;
+
+  /** What this server has seen of the latest role change, on its own monotonic clock. */
+  private static final class Progress {
+    final String id;
+    final TransitionSteps steps;
+    long pauseStartMillis = -1;
+    long pauseEndMillis = -1;
+
+    Progress(String id, TransitionSteps steps) {
+      this.id = id;
+      this.steps = steps;
+    }
+  }
+
+  public Controller(
+      NodeContext context, StatusCollector statusCollector, DrainTracker drainTracker) {
+    this.context = context;
+    this.statusCollector = statusCollector;
+    this.drainTracker = drainTracker;
+  }
+
+  /** Runs after each new role record and drain notice, and on every tick. */
+  public void advance() {
+    RoleRecord roles = context.metadata().getRoles();
+    Transition transition = roles.transition();
+    if (transition != null && (progress == null || !progress.id.equals(transition.id()))) {
+      progress = new Progress(transition.id(), createSteps(transition));
+    }
+    if (progress == null) {
+      return;
+    }
+    if (roles.getActive() == null && progress.pauseStartMillis < 0) {
+      progress.pauseStartMillis = context.getMonotonicMillis();
+    } else if (roles.getActive() != null
+        && progress.pauseStartMillis >= 0
+        && progress.pauseEndMillis < 0) {
+      progress.pauseEndMillis = context.getMonotonicMillis();
+    }
+    if (transition != null && !committing && context.peers().isController()) {
+      progress.steps.advance(roles);
+    }
+  }
+
+  private TransitionSteps createSteps(Transition transition) {
+    return switch (transition.kind()) {
+      case SWITCHOVER -> new SwitchoverSteps(context, this, transition, drainTracker);
+      case FAILOVER -> new FailoverSteps(context, this);
+      case REJOIN -> new RejoinSteps(context, this, transition.target());
+      case OFFLINE -> roles -> complete(roles, RoleTransitions.end(roles), List.of(), List.of());
+    };
+  }
+
+  /**
+   * Passes a new status to {@code onStatus}, unless one is being collected or the record changes
+   * from {@code roles}.
+   */
+  void withStatus(RoleRecord roles, Consumer<PairStatus> onStatus) {
+    if (collecting) {
+      return;
+    }
+    collecting = true;
+    statusCollector.collectStatus(status -> {
+      collecting = false;
+      if (roles.equals(context.metadata().getRoles())) {
+        onStatus.accept(status);
+      }
+    });
+  }
+
+  /**
+   * Makes one attempt to end the transition of {@code roles} with the owner as the Active, unless
+   * it is too late.
+   */
+  void abort(RoleRecord roles, String reason) {
+    if (roles.getActive() == null) {
+      RoleRecord next = RoleTransitions.activate(roles, roles.getOwner());
+      commit(
+          next,
+          List.of(createResult(roles, next, RoleChange.Outcome.ROLLED_BACK, List.of(), reason)));
+    } else if (roles.hasTransition(Transition.Kind.SWITCHOVER)
+        || roles.hasTransition(Transition.Kind.REJOIN)) {
+      RoleRecord next = RoleTransitions.end(roles);
+      commit(
+          next,
+          List.of(createResult(roles, next, RoleChange.Outcome.NOT_STARTED, List.of(), reason)));
+    }
+  }
+
+  /**
+   * Commits {@code next}, which ends the transition of {@code roles}, with its result and {@code
+   * operations}.
+   */
+  void complete(
+      RoleRecord roles,
+      RoleRecord next,
+      List<RoleChange.Watermark> watermarks,
+      List<RoleStore.Operation> operations) {
+    commit(
+        next,
+        Stream.concat(
+                Stream.of(
+                    createResult(roles, next, RoleChange.Outcome.COMPLETED, watermarks, null)),
+                operations.stream())
+            .toList());
+  }
+
+  private RoleStore.Operation createResult(
+      RoleRecord roles,
+      RoleRecord next,
+      RoleChange.Outcome outcome,
+      List<RoleChange.Watermark> watermarks,
+      @Nullable String reason) {
+    RoleChange result = describeResult(roles, next, outcome, watermarks, reason);
+    return Documents.put(Documents.getHistoryPath(result.request().id()), 1, result);
+  }
+
+  RoleChange describeResult(
+      RoleRecord roles,
+      RoleRecord next,
+      RoleChange.Outcome outcome,
+      List<RoleChange.Watermark> watermarks,
+      @Nullable String reason) {
+    Transition request = Objects.requireNonNull(roles.transition());
+    return new RoleChange(
+        request,
+        outcome,
+        next.epoch(),
+        next.getOwner(),
+        getPauseMillis(request.id()),
+        watermarks,
+        reason,
+        context.getScheduler().getWallMillis(),
+        roles.lastTransitionId());
+  }
+
+  /** Makes one attempt to install {@code next}, unless another commit is in progress. */
+  void commit(RoleRecord next, List<RoleStore.Operation> otherOperations) {
+    if (committing) {
+      return;
+    }
+    committing = true;
+    var operations = new ArrayList<>(otherOperations);
+    operations.addFirst(Documents.put(Documents.ROLES, next.version() - 1, next));
+    context
+        .environment()
+        .roleStore()
+        .commit(
+            operations,
+            outcome -> {
+              committing = false;
+              LOGGER.debug("change of the role record to version={}: {}", next.version(), outcome);
+              if (outcome == RoleStore.Outcome.COMMITTED) {
+                context.peers().publish(next);
+              }
+            });
+  }
+
+  /** Returns for how long this server has seen writes refused during transition {@code id}. */
+  long getPauseMillis(String id) {
+    if (progress == null || !progress.id.equals(id) || progress.pauseStartMillis < 0) {
+      return 0;
+    }
+    return (progress.pauseEndMillis < 0 ? context.getMonotonicMillis() : progress.pauseEndMillis)
+        - progress.pauseStartMillis;
+  }
+}

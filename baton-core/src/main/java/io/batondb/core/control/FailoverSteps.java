@@ -1,0 +1,77 @@
+package io.batondb.core.control;
+
+import io.batondb.core.metadata.Documents;
+import io.batondb.core.peer.Lease;
+import io.batondb.core.peer.NodeContext;
+import io.batondb.protocol.cluster.LoadRecord;
+import io.batondb.protocol.cluster.LossReport;
+import io.batondb.protocol.cluster.PairStatus;
+import io.batondb.protocol.cluster.Role;
+import io.batondb.protocol.cluster.RoleRecord;
+import java.util.List;
+import java.util.Objects;
+
+/**
+ * A forced failover: wait out the old Active's leases, promote, and report the cuts. It never waits
+ * for the old Active.
+ */
+final class FailoverSteps implements TransitionSteps {
+  private final NodeContext context;
+  private final Controller controller;
+  private long confirmedAtMillis = -1;
+
+  FailoverSteps(NodeContext context, Controller controller) {
+    this.context = context;
+    this.controller = controller;
+  }
+
+  @Override
+  public void advance(RoleRecord roles) {
+    if (context.getRole() == Role.STANDBY_TO_ACTIVE) {
+      awaitLeaseExpiry(roles);
+    } else if (context.getRole() == Role.ACTIVE) {
+      controller.withStatus(roles, status -> reportCuts(roles, status));
+    }
+  }
+
+  /**
+   * Once the role store and a majority of the grantors have this record, no lease of the old Active
+   * can be renewed.
+   */
+  private void awaitLeaseExpiry(RoleRecord roles) {
+    if (confirmedAtMillis < 0
+        && context.peers().haveGrantorsConfirmed(context.getCluster(), roles.version())) {
+      confirmedAtMillis = context.getMonotonicMillis();
+    }
+    if (confirmedAtMillis >= 0
+        && context.getMonotonicMillis() - confirmedAtMillis > Lease.EXPIRY_WAIT_MILLIS) {
+      controller.commit(RoleTransitions.takeOver(roles, context.getCluster()), List.of());
+    }
+  }
+
+  private void reportCuts(RoleRecord roles, PairStatus status) {
+    List<LossReport.Range> cuts =
+        status.getCluster(context.getCluster()).partitions().stream()
+            .filter(partition -> partition.epoch() == roles.epoch())
+            .map(PairStatus.PartitionStatus::cut)
+            .filter(Objects::nonNull)
+            .toList();
+    if (cuts.size() == context.metadata().getTopology().partitionCount()) {
+      var report =
+          new LossReport(
+              roles.epoch(),
+              Objects.requireNonNull(roles.getPeer(context.getCluster())),
+              false,
+              null,
+              null,
+              cuts,
+              List.of(),
+              status.loads().stream().map(LoadRecord::loadId).toList());
+      controller.complete(
+          roles,
+          RoleTransitions.reportLoss(roles),
+          List.of(),
+          List.of(Documents.put(Documents.getLossPath(roles.epoch()), 0, report)));
+    }
+  }
+}

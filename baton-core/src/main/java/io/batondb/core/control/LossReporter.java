@@ -1,0 +1,70 @@
+package io.batondb.core.control;
+
+import io.batondb.core.metadata.Documents;
+import io.batondb.core.peer.NodeContext;
+import io.batondb.protocol.cluster.LossReport;
+import io.batondb.protocol.cluster.PairStatus;
+import io.batondb.protocol.cluster.Role;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Makes the latest loss report final once the old cluster has returned and exported the tail of
+ * every partition.
+ */
+public final class LossReporter {
+  private final NodeContext context;
+  private final StatusCollector statusCollector;
+  private boolean running;
+
+  public LossReporter(NodeContext context, StatusCollector statusCollector) {
+    this.context = context;
+    this.statusCollector = statusCollector;
+  }
+
+  public void advance() {
+    LossReport report = context.metadata().findLossReport();
+    if (running
+        || report == null
+        || report.isFinal()
+        || context.getRole() != Role.ACTIVE
+        || !context.peers().isController()
+        || !context.peers().isAnyAlive(report.cluster())) {
+      return;
+    }
+    running = true;
+    statusCollector.collectStatus(status -> {
+      List<LossReport.Tail> tails =
+          status.getCluster(report.cluster()).partitions().stream()
+              .map(partition -> findTail(report, partition))
+              .filter(Objects::nonNull)
+              .toList();
+      if (tails.size() == report.partitions().size()) {
+        context
+            .environment()
+            .roleStore()
+            .commit(
+                List.of(
+                    Documents.put(
+                        Documents.getLossPath(report.epoch()), 1, report.withTails(tails))),
+                outcome -> running = false);
+      } else {
+        running = false;
+      }
+    });
+  }
+
+  /**
+   * No partition rewinds before the report is final, so one that has reached the new epoch had no
+   * tail.
+   */
+  private static LossReport.@Nullable Tail findTail(
+      LossReport report, PairStatus.PartitionStatus partition) {
+    if (partition.epoch() == report.epoch()) {
+      return new LossReport.Tail(
+          report.partitions().get(partition.partition()).cutPosition(), true, List.of());
+    }
+    return partition.epoch() == report.epoch() - 1 ? partition.tail() : null;
+  }
+}

@@ -1,0 +1,170 @@
+package io.batondb.core.control;
+
+import io.batondb.core.metadata.Documents;
+import io.batondb.core.peer.DocumentUpdate;
+import io.batondb.core.peer.NodeContext;
+import io.batondb.core.peer.Responder;
+import io.batondb.protocol.BatonException;
+import io.batondb.protocol.ErrorCode;
+import io.batondb.protocol.Json;
+import io.batondb.protocol.Names;
+import io.batondb.protocol.cluster.LossReport;
+import io.batondb.protocol.cluster.PairStatus;
+import io.batondb.protocol.cluster.RoleChange;
+import io.batondb.protocol.cluster.RoleRecord;
+import io.batondb.protocol.cluster.Topology;
+import io.batondb.protocol.cluster.Transition;
+import io.batondb.protocol.message.AdminRequest;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.LinkedHashSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Answers the operator's requests to start, await and abort a role change. */
+public final class TransitionRequests {
+  private static final long AWAIT_MILLIS = 1000;
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
+
+  /** A history document holds the request at version 1 and the result at version 2. */
+  private static final long RESULT_VERSION = 2;
+
+  private final NodeContext context;
+  private final Controller controller;
+  private final StatusCollector statusCollector;
+
+  public TransitionRequests(
+      NodeContext context, Controller controller, StatusCollector statusCollector) {
+    this.context = context;
+    this.controller = controller;
+    this.statusCollector = statusCollector;
+  }
+
+  public void startTransition(AdminRequest.StartTransition request, Responder responder) {
+    TransitionRules.validate(request.transition(), context.metadata().getRoles().roles().keySet());
+    if (request.transition().kind() == Transition.Kind.FAILOVER) {
+      statusCollector.collectStatus(status -> recordTransition(request, status, responder));
+    } else {
+      recordTransition(request, null, responder);
+    }
+  }
+
+  /**
+   * The history document is created with the role record, so a late retry cannot start the change
+   * again.
+   */
+  private void recordTransition(
+      AdminRequest.StartTransition request, @Nullable PairStatus status, Responder responder) {
+    Transition transition = request.transition();
+    String historyPath = Documents.getHistoryPath(transition.id());
+    RoleRecord known = context.metadata().getRoles();
+    var paths = new LinkedHashSet<>(List.of(Documents.ROLES, Documents.TOPOLOGY, historyPath));
+    if (known.transition() != null) {
+      paths.add(Documents.getHistoryPath(known.transition().id()));
+    }
+    if (!known.lossEpochs().isEmpty()) {
+      paths.add(Documents.getLossPath(known.lossEpochs().getLast()));
+    }
+    DocumentUpdate.run(
+        context,
+        responder,
+        List.copyOf(paths),
+        update -> {
+          if (update.getVersion(historyPath) > 0) {
+            return () -> awaitResult(transition.id(), false, responder, context.getNanoTime(), 0);
+          }
+          RoleRecord roles = update.get(Documents.ROLES, RoleRecord.class);
+          if (roles.version() != known.version()) {
+            context.metadata().offer(roles);
+            throw new BatonException(
+                ErrorCode.UNAVAILABLE, "the role record has changed to version=" + roles.version());
+          }
+          TransitionRules.requireStartable(roles, transition, request.expectedEpoch());
+          if (status != null) {
+            TransitionRules.requireFailoverPossible(transition, status, roles.epoch());
+          }
+          putFirstStep(update, roles, transition);
+          return () -> responder.respond(new AdminRequest.TransitionResponse(null));
+        });
+  }
+
+  private void putFirstStep(DocumentUpdate update, RoleRecord roles, Transition transition) {
+    Topology topology = update.get(Documents.TOPOLOGY, Topology.class);
+    RoleRecord next = RoleTransitions.start(roles, transition, topology);
+    update.put(Documents.ROLES, next);
+    update.put(Documents.getHistoryPath(transition.id()), transition);
+    if (roles.transition() != null) {
+      update.put(
+          Documents.getHistoryPath(roles.transition().id()),
+          controller.describeResult(
+              roles,
+              next,
+              RoleChange.Outcome.NOT_STARTED,
+              List.of(),
+              "replaced by id=" + transition.id()));
+    }
+    if (transition.kind() == Transition.Kind.REJOIN && transition.forced()) {
+      update.put(Documents.TOPOLOGY, topology.withNewGeneration(transition.target()));
+      if (!roles.lossEpochs().isEmpty()) {
+        String lossPath = Documents.getLossPath(roles.lossEpochs().getLast());
+        LossReport report = update.get(lossPath, LossReport.class);
+        if (!report.isFinal()) {
+          update.put(
+              lossPath,
+              report.withTails(
+                  Collections.nCopies(
+                      topology.partitionCount(), new LossReport.Tail(null, false, List.of()))));
+        }
+      }
+    }
+  }
+
+  /** Answers once transition {@code id} has a result, which {@code abort} brings about. */
+  public void awaitResult(String id, boolean abort, Responder responder) {
+    Names.validate("transition", id);
+    awaitResult(id, abort, responder, context.getNanoTime(), AWAIT_MILLIS);
+  }
+
+  private void awaitResult(
+      String id, boolean abort, Responder responder, long startNanos, long waitMillis) {
+    Runnable retry =
+        () -> {
+          if (context.getElapsedMillis(startNanos) < waitMillis) {
+            context
+                .getScheduler()
+                .schedule(
+                    POLL_INTERVAL, () -> awaitResult(id, abort, responder, startNanos, waitMillis));
+          } else if (abort) {
+            responder.fail(
+                ErrorCode.UNAVAILABLE,
+                "the role store has not confirmed the end of transition id=" + id);
+          } else {
+            responder.respond(new AdminRequest.TransitionResponse(null));
+          }
+        };
+    RoleRecord roles = context.metadata().getRoles();
+    if (roles.transition() != null && roles.transition().id().equals(id)) {
+      if (abort) {
+        controller.abort(roles, "aborted by the operator");
+      }
+      retry.run();
+      return;
+    }
+    context
+        .environment()
+        .roleStore()
+        .read(
+            Documents.getHistoryPath(id),
+            document -> {
+              if (document == null || document.version() < RESULT_VERSION) {
+                retry.run();
+              } else {
+                RoleChange result = Json.decode(document.data(), RoleChange.class);
+                responder.respond(
+                    new AdminRequest.TransitionResponse(
+                        result.withPauseMillis(
+                            Math.max(result.pauseMillis(), controller.getPauseMillis(id)))));
+              }
+            });
+  }
+}

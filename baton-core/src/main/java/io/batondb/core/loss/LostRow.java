@@ -1,0 +1,122 @@
+package io.batondb.core.loss;
+
+import io.batondb.core.stream.StreamRecord;
+import io.batondb.protocol.BatonException;
+import io.batondb.protocol.cluster.LossReport;
+import io.batondb.protocol.message.ProducerId;
+import io.batondb.protocol.schema.RowBlock;
+import io.batondb.protocol.schema.RowKeys;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One mutation of a lost tail. It is exported to a hidden table of the Active, where it is as
+ * durable as any row. There it has the partition key of the original, and the mutations of one key
+ * are adjacent and ordered by position.
+ *
+ * @param value null for a delete
+ */
+public record LostRow(
+    int tableId,
+    ProducerId.Kind kind,
+    long position,
+    long version,
+    byte[] key,
+    byte @Nullable [] value) {
+  private static final int FIRST_TABLE_ID = 1 << 30;
+  private static final long EXPORT_VERSION = 1;
+  private static final int KEY_FIELD_BYTES = Integer.BYTES + Short.BYTES + Long.BYTES;
+  private static final int VALUE_FIELD_BYTES = 2 + Long.BYTES;
+
+  /** Returns the id of the hidden table of the {@link LossReport} of {@code epoch}. */
+  public static int getExportTableId(long epoch) {
+    return FIRST_TABLE_ID + Math.toIntExact(epoch);
+  }
+
+  public static boolean isExportTable(int tableId) {
+    return tableId >= FIRST_TABLE_ID;
+  }
+
+  /** Returns the name of the write path of {@code kind} in reports. */
+  public static String getPathName(ProducerId.Kind kind) {
+    return switch (kind) {
+      case CLIENT, NAMED -> "client";
+      case LOAD -> "load";
+      case INBOUND -> "inbound";
+    };
+  }
+
+  void addTo(RowBlock.Builder rows) {
+    int prefixLength = RowKeys.getPrefixLength(key, 0);
+    byte[] exportKey =
+        ByteBuffer.allocate(key.length + KEY_FIELD_BYTES)
+            .put(key, 0, prefixLength)
+            .putInt(tableId)
+            .putShort((short) key.length)
+            .put(key, prefixLength, key.length - prefixLength)
+            .putLong(position)
+            .array();
+    ByteBuffer exportValue =
+        ByteBuffer.allocate(VALUE_FIELD_BYTES + (value == null ? 0 : value.length))
+            .put((byte) kind.ordinal())
+            .put((byte) (value == null ? 1 : 0))
+            .putLong(version);
+    rows.add(
+        exportKey, (value == null ? exportValue : exportValue.put(value)).array(), EXPORT_VERSION);
+  }
+
+  /** Decodes the row of an export table at {@code reader}. */
+  public static LostRow decode(RowBlock.Reader reader) {
+    ByteBuffer exportKey = ByteBuffer.wrap(reader.copyKey());
+    int prefixLength = RowKeys.getPrefixLength(exportKey.array(), 0);
+    var key = new byte[exportKey.capacity() - KEY_FIELD_BYTES];
+    int tableId = exportKey.get(key, 0, prefixLength).getInt();
+    long position =
+        exportKey
+            .position(exportKey.position() + Short.BYTES)
+            .get(key, prefixLength, key.length - prefixLength)
+            .getLong();
+    ByteBuffer exportValue = ByteBuffer.wrap(Objects.requireNonNull(reader.copyValue()));
+    ProducerId.Kind kind = ProducerId.Kind.values()[exportValue.get()];
+    byte[] value =
+        exportValue.get() == 1
+            ? null
+            : Arrays.copyOfRange(exportValue.array(), VALUE_FIELD_BYTES, exportValue.capacity());
+    return new LostRow(tableId, kind, position, exportValue.getLong(), key, value);
+  }
+
+  /**
+   * @throws BatonException if the mutation at {@code reader} is not a row of an export table
+   */
+  public static void validate(RowBlock.Reader reader) {
+    try {
+      decode(reader);
+    } catch (RuntimeException exception) {
+      throw BatonException.invalid("malformed lost row: %s", exception);
+    }
+  }
+
+  /** Returns the mutations of {@code records}, in order. */
+  static List<LostRow> collect(List<StreamRecord> records) {
+    var rows = new ArrayList<LostRow>();
+    records.forEach(record ->
+        record.forEachBatch((batch, firstPosition) -> {
+          long position = firstPosition;
+          for (RowBlock.Reader row = batch.rows().createReader(); row.advance(); position++) {
+            rows.add(
+                new LostRow(
+                    batch.tableId(),
+                    batch.producer().kind(),
+                    position,
+                    row.getVersion(batch.version()),
+                    row.copyKey(),
+                    row.copyValue()));
+          }
+        }));
+    return rows;
+  }
+}

@@ -1,0 +1,128 @@
+package io.batondb.core.loss;
+
+import io.batondb.core.link.TargetPartition;
+import io.batondb.core.log.AppliedLog;
+import io.batondb.core.log.StreamReader;
+import io.batondb.core.peer.NodeContext;
+import io.batondb.protocol.cluster.LossReport;
+import io.batondb.protocol.message.Consistency;
+import io.batondb.protocol.message.CursorRequest;
+import io.batondb.protocol.message.CursorResponse;
+import io.batondb.protocol.message.ProducerId;
+import io.batondb.protocol.routing.Destination;
+import io.batondb.protocol.routing.PartitionWrite;
+import io.batondb.protocol.routing.ProducerPipeline;
+import io.batondb.protocol.routing.Router;
+import io.batondb.protocol.runtime.Scheduler;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Counts the rows of one partition's lost tail, and saves them in the Active. It runs once; a
+ * failure needs a new one.
+ */
+final class TailExport {
+  private static final int READ_BYTES = 1 << 20;
+  private static final long WINDOW_BYTES = 4 << 20;
+
+  private final NodeContext context;
+  private final AppliedLog log;
+  private final Router router;
+  private final int tableId;
+  private final long cutPosition;
+  private final StreamReader reader;
+  private final boolean complete;
+  private final Scheduler.Cancellable cursorCall;
+  private List<LossReport.Count> counts = List.of();
+  private @Nullable TargetPartition target;
+  private boolean failed;
+
+  TailExport(NodeContext context, AppliedLog log, Router router, LossReport report) {
+    this.context = context;
+    this.log = log;
+    this.router = router;
+    tableId = LostRow.getExportTableId(report.epoch());
+    cutPosition = report.partitions().get(log.getPartition()).cutPosition();
+    complete = log.getFirstPosition() <= cutPosition && cutPosition <= log.getHead().position();
+    reader = Objects.requireNonNull(log.openReader(Math.max(cutPosition, log.getFirstPosition())));
+    ProducerId producer =
+        ProducerId.forInboundLink(
+            context.metadata().getRoles().pairId(), log.getPartition(), tableId, tableId);
+    cursorCall =
+        router.call(
+            Destination.OWNER_LEADER,
+            new CursorRequest(log.getPartition(), producer, Consistency.STRONG),
+            CursorResponse.class,
+            Router.NO_DEADLINE,
+            response -> resumeAt(producer, response.sequence()),
+            failure -> close());
+  }
+
+  private void resumeAt(ProducerId producer, long cursor) {
+    target =
+        new TargetPartition(
+            ProducerPipeline.forProducer(
+                router, log.getPartition(), producer, WINDOW_BYTES, gapCursor -> close()),
+            cursor,
+            rows -> new PartitionWrite(tableId, 0, rows),
+            failure -> close());
+    readRows();
+  }
+
+  private void readRows() {
+    TargetPartition current = target;
+    if (current == null || current.hasUnsentRanges() || !reader.canRead()) {
+      return;
+    }
+    reader.read(
+        READ_BYTES,
+        records -> {
+          if (failed || reader.isTruncated()) {
+            close();
+            return;
+          }
+          List<LostRow> rows = LostRow.collect(records);
+          counts =
+              LossReport.sumCounts(
+                  Stream.concat(
+                      counts.stream(),
+                      rows.stream()
+                          .map(row ->
+                              new LossReport.Count(
+                                  row.tableId(), LostRow.getPathName(row.kind()), 1))));
+          rows.forEach(row -> current.addRow(row.position(), row::addTo));
+          current.endRange(reader.getPosition(), false);
+          current.sendRanges(this::readRows);
+          context.getScheduler().execute(this::readRows);
+        });
+  }
+
+  /**
+   * Returns null until the Active has saved every row. The seal, which is the last record, is not
+   * part of the tail.
+   */
+  LossReport.@Nullable Tail findResult() {
+    boolean finished =
+        target != null
+            && reader.getPosition() >= log.getHead().position()
+            && target.getConfirmedPosition() == Long.MAX_VALUE;
+    return finished
+        ? new LossReport.Tail(Math.max(cutPosition, log.getHead().position() - 1), complete, counts)
+        : null;
+  }
+
+  boolean hasFailed() {
+    return failed;
+  }
+
+  void close() {
+    failed = true;
+    cursorCall.cancel();
+    if (target != null) {
+      target.close();
+      target = null;
+    }
+  }
+}

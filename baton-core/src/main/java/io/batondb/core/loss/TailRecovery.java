@@ -1,0 +1,104 @@
+package io.batondb.core.loss;
+
+import io.batondb.core.link.RouterPool;
+import io.batondb.core.log.AppliedLog;
+import io.batondb.core.log.StreamTail;
+import io.batondb.core.peer.NodeContext;
+import io.batondb.core.stream.RoleEntry;
+import io.batondb.core.stream.StreamRecord;
+import io.batondb.protocol.cluster.LossReport;
+import io.batondb.protocol.cluster.Role;
+import io.batondb.protocol.cluster.RoleRecord;
+import io.batondb.protocol.cluster.ServerInfo;
+import io.batondb.protocol.cluster.Transition;
+import io.batondb.protocol.routing.Router;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a leader of the old cluster does after a forced failover: seal its stream, export the tail,
+ * and rewind.
+ */
+public final class TailRecovery {
+  private final NodeContext context;
+  private final AppliedLog log;
+  private final StreamTail tail;
+  private final RouterPool routers;
+  private @Nullable TailExport export;
+  private @Nullable Rewind rewind;
+
+  public TailRecovery(NodeContext context, AppliedLog log, StreamTail tail, RouterPool routers) {
+    this.context = context;
+    this.log = log;
+    this.tail = tail;
+    this.routers = routers;
+  }
+
+  /** Runs on every tick. */
+  public void advance() {
+    RoleRecord roles = context.metadata().getRoles();
+    RoleRecord.Abandonment abandonment = roles.abandonment();
+    if (abandonment == null
+        || context.getRole() != Role.OFFLINE
+        || !roles.isAbandoned(context.getCluster(), tail.getRole().epoch())
+        || abandonment.generation() != context.generation()) {
+      close();
+      return;
+    }
+    // The seal is a fence, after which no leader can append to the epoch, whatever role record it
+    // has.
+    tail.appendControl(StreamRecord.Type.FENCE, abandonment.epoch());
+    LossReport report = context.metadata().findLossReport();
+    RoleEntry role = log.getHead().role();
+    if (report == null
+        || report.epoch() != abandonment.epoch() + 1
+        || !role.fence()
+        || role.epoch() != abandonment.epoch()) {
+      return;
+    }
+    if (!report.isFinal()) {
+      if (export == null || export.hasFailed()) {
+        export = new TailExport(context, log, getActiveRouter(roles), report);
+      }
+    } else if (roles.hasTransition(Transition.Kind.REJOIN)) {
+      advanceRewind(roles, report.partitions().get(log.getPartition()).cutPosition());
+    }
+  }
+
+  private void advanceRewind(RoleRecord roles, long cutPosition) {
+    // If the seal itself has reached the Active before the cut, there is no tail, and the stream
+    // simply continues.
+    if (rewind == null && log.getHead().position() != cutPosition) {
+      rewind = new Rewind(log, tail, getActiveRouter(roles), cutPosition);
+    }
+    if (rewind != null) {
+      rewind.advance();
+    }
+  }
+
+  private Router getActiveRouter(RoleRecord roles) {
+    return routers.getRouter(
+        context.metadata().getTopology().getServers(roles.getOwner()).stream()
+            .map(ServerInfo::address)
+            .toList());
+  }
+
+  public LossReport.@Nullable Tail findTail() {
+    return export == null ? null : export.findResult();
+  }
+
+  /** Returns whether the tail has been reported, and a snapshot must replace it. */
+  public boolean needsSnapshot() {
+    return rewind != null && rewind.isImpossible();
+  }
+
+  public void close() {
+    if (export != null) {
+      export.close();
+      export = null;
+    }
+    if (rewind != null) {
+      rewind.close();
+      rewind = null;
+    }
+  }
+}

@@ -1,0 +1,129 @@
+package io.batondb.core.partition;
+
+import io.batondb.core.disk.MemberIds;
+import io.batondb.core.peer.NodeContext;
+import io.batondb.core.peer.PeerMessage;
+import io.batondb.protocol.runtime.Lane;
+import io.batondb.raft.Membership;
+import io.batondb.raft.RaftNode;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Brings a Raft group's members in line with its placement, one step at a time. A new replica joins
+ * as a learner, and replaces an older member only once it has caught up.
+ */
+final class GroupMembers {
+  private static final Logger LOGGER = LoggerFactory.getLogger(GroupMembers.class);
+
+  private final NodeContext context;
+  private final int partition;
+  private final RaftNode raft;
+  private final long selfId;
+
+  GroupMembers(NodeContext context, int partition, RaftNode raft, long selfId) {
+    this.context = context;
+    this.partition = partition;
+    this.raft = raft;
+    this.selfId = selfId;
+  }
+
+  /** Returns the servers that should have a replica, preferred leader first. */
+  List<Integer> getPlacement() {
+    return context.metadata().getTopology().getReplicas(context.getCluster(), partition);
+  }
+
+  boolean isVoter() {
+    return raft.getMembership().isVoter(selfId);
+  }
+
+  void reconcile() {
+    if (!isVoter() && !raft.isLeader()) {
+      getPlacement().stream()
+          .filter(serverId -> serverId != context.self().id())
+          .forEach(serverId ->
+              context
+                  .peers()
+                  .send(serverId, Lane.CONTROL, new PeerMessage.JoinRequest(partition, selfId)));
+    } else if (raft.canPropose() && !raft.hasPendingMembershipChange()) {
+      findNextMembership().ifPresent(this::changeMembership);
+    }
+  }
+
+  private Optional<Membership> findNextMembership() {
+    Membership members = raft.getMembership();
+    return members.learners().stream()
+        .filter(raft::isCaughtUp)
+        .findFirst()
+        .map(members::withVoter)
+        .or(() ->
+            members.voters().stream()
+                .filter(this::isReplaced)
+                .findFirst()
+                .map(members::withoutMember));
+  }
+
+  /**
+   * A server runs one replica of a partition at a time, so a silent member beside a responding one
+   * is its predecessor.
+   */
+  private boolean isReplaced(long memberId) {
+    return !isCaughtUp(memberId)
+        && !raft.hasRecentResponse(memberId)
+        && getVoters(MemberIds.getServerId(memberId)).anyMatch(this::isCaughtUp);
+  }
+
+  private boolean isCaughtUp(long memberId) {
+    return memberId == selfId || raft.isCaughtUp(memberId);
+  }
+
+  private Stream<Long> getVoters(int serverId) {
+    return raft.getMembership().voters().stream()
+        .filter(memberId -> MemberIds.getServerId(memberId) == serverId);
+  }
+
+  /** A late request of an earlier replica may displace a learner, which then asks again. */
+  void handleJoin(long memberId) {
+    Membership members = raft.getMembership();
+    int serverId = MemberIds.getServerId(memberId);
+    if (raft.isLeader() && !members.contains(memberId) && getPlacement().contains(serverId)) {
+      changeMembership(
+          new Membership(
+              members.voters(),
+              Stream.concat(
+                      members.learners().stream()
+                          .filter(learner -> MemberIds.getServerId(learner) != serverId),
+                      Stream.of(memberId))
+                  .toList()));
+    }
+  }
+
+  private void changeMembership(Membership next) {
+    if (raft.changeMembership(next)) {
+      LOGGER.info(
+          "partition={}: voters on serverIds={}, learners on serverIds={}",
+          partition,
+          next.voters().stream().map(MemberIds::getServerId).toList(),
+          next.learners().stream().map(MemberIds::getServerId).toList());
+    }
+  }
+
+  /** Returns the first caught-up voter on one of {@code serverIds} that accepts the leadership. */
+  Optional<Long> findSuccessor(List<Integer> serverIds) {
+    return serverIds.stream()
+        .filter(serverId ->
+            serverId != context.self().id() && context.peers().acceptsLeadership(serverId))
+        .flatMap(this::getVoters)
+        .filter(raft::isCaughtUp)
+        .findFirst();
+  }
+
+  void reportUnreachable(int serverId) {
+    raft.getMembership().getMembers().stream()
+        .filter(memberId -> MemberIds.getServerId(memberId) == serverId)
+        .forEach(raft::reportUnreachable);
+  }
+}

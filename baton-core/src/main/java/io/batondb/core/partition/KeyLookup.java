@@ -1,0 +1,85 @@
+package io.batondb.core.partition;
+
+import io.batondb.core.port.RowQuery;
+import io.batondb.core.port.RowStore;
+import io.batondb.protocol.BatonException;
+import io.batondb.protocol.Limits;
+import io.batondb.protocol.message.LookupRequest;
+import io.batondb.protocol.message.LookupResponse;
+import io.batondb.protocol.schema.RowBlock;
+import io.batondb.protocol.schema.RowKeys;
+import io.batondb.protocol.schema.RowPage;
+import io.batondb.protocol.schema.RowRange;
+import java.util.Arrays;
+import java.util.function.Consumer;
+
+/**
+ * Answers one {@link LookupRequest}, with a few reads at a time so that the response stays bounded.
+ */
+final class KeyLookup {
+  private static final int CONCURRENT_READS = 8;
+
+  private final RowStore.Snapshot snapshot;
+  private final LookupRequest request;
+  private final Consumer<LookupResponse> onResponse;
+  private final RowBlock.Builder rows = new RowBlock.Builder();
+  private int keyCount;
+  private int pendingCount;
+
+  /** Releases {@code snapshot} at the end. */
+  KeyLookup(
+      RowStore.Snapshot snapshot, LookupRequest request, Consumer<LookupResponse> onResponse) {
+    this.snapshot = snapshot;
+    this.request = request;
+    this.onResponse = onResponse;
+  }
+
+  static void validate(LookupRequest request) {
+    if (request.keys().isEmpty()
+        || request.keys().size() > LookupRequest.MAX_KEYS
+        || request.tableId() < 1) {
+      throw BatonException.invalid(
+          "keyCount=%d must be from 1 to %d, and tableId=%d positive",
+          request.keys().size(), LookupRequest.MAX_KEYS, request.tableId());
+    }
+    request.keys().forEach(key -> new RowRange(null, key, null, false).validate());
+  }
+
+  void readNextKeys() {
+    if (keyCount == request.keys().size() || rows.getByteCount() >= Limits.MAX_PAGE_BYTES) {
+      snapshot.release();
+      onResponse.accept(new LookupResponse(keyCount, rows.build()));
+      return;
+    }
+    var pages = new RowPage[Math.min(CONCURRENT_READS, request.keys().size() - keyCount)];
+    pendingCount = pages.length;
+    for (int index = 0; index < pages.length; index++) {
+      int pageIndex = index;
+      byte[] key = request.keys().get(keyCount + index);
+      var range =
+          new RowRange(
+              Arrays.copyOf(key, RowKeys.getPrefixLength(key, 0)),
+              key,
+              Arrays.copyOf(key, key.length + 1),
+              false);
+      snapshot.read(
+          new RowQuery(request.tableId(), range, 1, true),
+          page -> {
+            pages[pageIndex] = page;
+            if (--pendingCount == 0) {
+              addPages(pages);
+            }
+          });
+    }
+  }
+
+  private void addPages(RowPage[] pages) {
+    for (RowPage page : pages) {
+      for (RowBlock.Reader row = page.rows().createReader(); row.advance(); ) {
+        rows.add(row, row.getVersion(RowBlock.NO_VERSION));
+      }
+    }
+    keyCount += pages.length;
+    readNextKeys();
+  }
+}

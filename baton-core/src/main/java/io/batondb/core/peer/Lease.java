@@ -1,0 +1,92 @@
+package io.batondb.core.peer;
+
+import io.batondb.core.metadata.Documents;
+import io.batondb.core.metadata.MetadataCache;
+import io.batondb.core.port.NodeEnvironment;
+import io.batondb.core.port.RoleStore;
+import io.batondb.protocol.cluster.Role;
+import io.batondb.protocol.cluster.RoleRecord;
+import io.batondb.protocol.cluster.Transition;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Proof that this server's role record was current a moment ago. A forced failover waits out every
+ * such proof before it promotes, so a cluster that is cut off stops by itself first.
+ *
+ * <p>The proof is either a role store transaction that checks the record's version, or heartbeats
+ * from a majority of the grantors that show no newer version. It dates from before the request was
+ * sent. It is not tied to an epoch, so a newly promoted cluster needs no round trip before its
+ * first write.
+ */
+public final class Lease {
+  public static final long DURATION_MILLIS = 5000;
+
+  /** Allows the clocks' rates to differ by 5%. */
+  public static final long EXPIRY_WAIT_MILLIS = DURATION_MILLIS + DURATION_MILLIS / 20;
+
+  private static final long DURATION_NANOS = TimeUnit.MILLISECONDS.toNanos(DURATION_MILLIS);
+
+  /**
+   * While the grantors answer, the lease never gets this old, and the role store has no traffic
+   * from it.
+   */
+  private static final long STORE_RENEWAL_AGE_NANOS = TimeUnit.MILLISECONDS.toNanos(700);
+
+  private static final long STORE_RENEWAL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
+  private final String cluster;
+  private final NodeEnvironment environment;
+  private final MetadataCache metadata;
+  private final PeerNetwork peers;
+  private long startNanos = -DURATION_NANOS;
+  private long requestedAtNanos = -DURATION_NANOS;
+
+  public Lease(
+      String cluster, NodeEnvironment environment, MetadataCache metadata, PeerNetwork peers) {
+    this.cluster = cluster;
+    this.environment = environment;
+    this.metadata = metadata;
+    this.peers = peers;
+  }
+
+  /** A single cluster cannot be failed over, and needs no lease. */
+  public boolean isValid() {
+    return getRemainingNanos() > 0 || metadata.getRoles().roles().size() == 1;
+  }
+
+  public long getRemainingNanos() {
+    return Math.max(0, DURATION_NANOS - (environment.scheduler().getNanoTime() - startNanos));
+  }
+
+  /** Runs on every tick. */
+  public void renew() {
+    RoleRecord roles = metadata.getRoles();
+    String otherCluster = roles.getPeer(cluster);
+    if (otherCluster == null) {
+      return;
+    }
+    // No failover can start while the other cluster is Offline, and a rejoin ends only once these
+    // grantors know of it.
+    boolean alone =
+        roles.getRole(cluster) == Role.ACTIVE
+            && roles.getRole(otherCluster) == Role.OFFLINE
+            && !roles.hasTransition(Transition.Kind.REJOIN);
+    startNanos = Math.max(startNanos, peers.getGrantNanos(alone ? cluster : otherCluster));
+    long nowNanos = environment.scheduler().getNanoTime();
+    if (nowNanos - startNanos >= STORE_RENEWAL_AGE_NANOS
+        && nowNanos - requestedAtNanos >= STORE_RENEWAL_INTERVAL_NANOS
+        && environment.roleStore().isConnected()) {
+      requestedAtNanos = nowNanos;
+      environment
+          .roleStore()
+          .commit(
+              List.of(new RoleStore.Check(Documents.ROLES, roles.version())),
+              outcome -> {
+                if (outcome == RoleStore.Outcome.COMMITTED) {
+                  startNanos = Math.max(startNanos, nowNanos);
+                }
+              });
+    }
+  }
+}

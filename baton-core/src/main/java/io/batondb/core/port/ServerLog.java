@@ -1,0 +1,24 @@
+package io.batondb.core.port;
+
+import io.batondb.raft.LogStore;
+import java.util.Map;
+
+/** A server's write-ahead log, with what the server must know about it as a whole. */
+public interface ServerLog extends LogStore {
+  /**
+   * Returns a number that grows with every sync. A log that starts with a lower one than it once
+   * had has lost data.
+   */
+  long getDurableSequence();
+
+  long getSizeBytes();
+
+  /** Returns the free space of the log's disk. */
+  long getUsableDiskBytes();
+
+  /**
+   * Returns, by group, the index to which the base must advance to bring the log down to {@code
+   * budgetBytes}.
+   */
+  Map<Integer, Long> findCompactionTargets(long budgetBytes);
+}

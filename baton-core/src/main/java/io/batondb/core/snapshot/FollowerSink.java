@@ -1,0 +1,73 @@
+package io.batondb.core.snapshot;
+
+import io.batondb.core.log.AppliedLog;
+import io.batondb.core.peer.NodeContext;
+import io.batondb.protocol.schema.RowBlock;
+import io.batondb.raft.Membership;
+import io.batondb.raft.RaftNode;
+import java.nio.ByteBuffer;
+import java.util.function.Consumer;
+
+/**
+ * Restores one replica from its group's leader. The state is saved first, and only then does the
+ * Raft log skip ahead.
+ */
+final class FollowerSink implements SnapshotFetcher.Sink {
+  private final NodeContext context;
+  private final RaftNode raft;
+  private final AppliedLog log;
+  private final Consumer<Runnable> requestSave;
+  private long index;
+  private int liveKeyspace;
+  private boolean saving;
+
+  FollowerSink(NodeContext context, RaftNode raft, AppliedLog log, Consumer<Runnable> requestSave) {
+    this.context = context;
+    this.raft = raft;
+    this.log = log;
+    this.requestSave = requestSave;
+  }
+
+  @Override
+  public boolean begin(SnapshotHeader header) {
+    index = header.point().index();
+    liveKeyspace = log.getKeyspaces().getLive();
+    if (isValid()) {
+      log.getKeyspaces().beginRestore();
+    }
+    return isValid();
+  }
+
+  /**
+   * An equal index is accepted, since a crash may have come between the saved state and the log's
+   * new base.
+   */
+  @Override
+  public boolean isValid() {
+    return !saving
+        && !raft.isLeader()
+        && index >= log.getAppliedIndex()
+        && liveKeyspace == log.getKeyspaces().getLive();
+  }
+
+  @Override
+  public boolean hasCapacity() {
+    return !saving && !context.environment().rowStore().isOverloaded();
+  }
+
+  @Override
+  public void addRows(boolean staged, int tableId, RowBlock rows) {
+    log.getKeyspaces().restoreRows(staged, tableId, rows);
+  }
+
+  @Override
+  public void finish(SnapshotHeader header) {
+    log.restore(header.point(), header.state(), header.stagedTables());
+    saving = true;
+    requestSave.accept(() -> {
+      saving = false;
+      raft.restoreSnapshot(
+          header.point(), Membership.readFrom(ByteBuffer.wrap(header.membership())), () -> {});
+    });
+  }
+}

@@ -1,0 +1,37 @@
+package io.batondb.core.snapshot;
+
+import io.batondb.core.stream.PartitionState;
+import io.batondb.raft.LogPoint;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The first page of a snapshot: everything but the rows.
+ *
+ * @param point the sender's last applied entry; of use only inside its cluster
+ * @param membership the encoded members at {@code point}
+ * @param state the encoded {@link PartitionState}
+ * @param stagedTables the tables of the sender's staged keyspace, or null if it has none
+ */
+record SnapshotHeader(
+    LogPoint point,
+    byte[] membership,
+    byte[] state,
+    List<Integer> tables,
+    @Nullable List<Integer> stagedTables) {
+  /** A segment is one table of the live or of the staged keyspace. */
+  int getSegmentCount() {
+    return tables.size() + (stagedTables == null ? 0 : stagedTables.size());
+  }
+
+  boolean isStaged(int segment) {
+    return segment >= tables.size();
+  }
+
+  int getTableId(int segment) {
+    return isStaged(segment)
+        ? Objects.requireNonNull(stagedTables).get(segment - tables.size())
+        : tables.get(segment);
+  }
+}

@@ -1,0 +1,68 @@
+package io.batondb.core.snapshot;
+
+import io.batondb.core.log.AppliedLog;
+import io.batondb.core.log.LocalCommand;
+import io.batondb.core.log.StreamTail;
+import io.batondb.core.peer.NodeContext;
+import io.batondb.core.stream.PartitionState;
+import io.batondb.protocol.schema.RowBlock;
+import java.util.function.BooleanSupplier;
+
+/**
+ * Stages a snapshot from the other cluster through this cluster's Raft log, and installs it with
+ * one entry.
+ */
+final class StandbySink implements SnapshotFetcher.Sink {
+  private static final long MAX_PENDING_ENTRIES = 4;
+
+  private final NodeContext context;
+  private final AppliedLog log;
+  private final StreamTail tail;
+  private final BooleanSupplier isTailDiscardable;
+  private long startPosition;
+
+  StandbySink(
+      NodeContext context, AppliedLog log, StreamTail tail, BooleanSupplier isTailDiscardable) {
+    this.context = context;
+    this.log = log;
+    this.tail = tail;
+    this.isTailDiscardable = isTailDiscardable;
+  }
+
+  /** A snapshot never erases a newer epoch, or a tail that has not been reported. */
+  @Override
+  public boolean begin(SnapshotHeader header) {
+    PartitionState state = PartitionState.decode(header.state());
+    startPosition = log.getHead().position();
+    boolean accepted =
+        isValid()
+            && (state.isContinuationOf(log.getState())
+                || (isTailDiscardable.getAsBoolean()
+                    && state.getHead().role().epoch() > log.getHead().role().epoch()));
+    if (accepted) {
+      tail.appendLocal(new LocalCommand.BeginStaging());
+    }
+    return accepted;
+  }
+
+  @Override
+  public boolean isValid() {
+    return tail.canAppend() && tail.getPosition() == startPosition;
+  }
+
+  @Override
+  public boolean hasCapacity() {
+    return tail.getPendingEntryCount() < MAX_PENDING_ENTRIES
+        && !context.isDiskFull(log.getPartition());
+  }
+
+  @Override
+  public void addRows(boolean staged, int tableId, RowBlock rows) {
+    tail.appendLocal(new LocalCommand.StageRows(tableId, rows));
+  }
+
+  @Override
+  public void finish(SnapshotHeader header) {
+    tail.appendLocal(new LocalCommand.InstallState(true, header.state()));
+  }
+}

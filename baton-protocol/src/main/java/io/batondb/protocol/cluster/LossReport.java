@@ -1,0 +1,102 @@
+package io.batondb.protocol.cluster;
+
+import com.fasterxml.jackson.annotation.JsonProperty;
+import io.batondb.protocol.Receipt;
+import io.batondb.protocol.message.Message;
+import java.util.Comparator;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a forced failover has lost. The cuts are exact from the start. The rest is on the old
+ * cluster's disks, and is null or empty until the report is final.
+ *
+ * @param epoch the epoch that the failover began
+ * @param cluster the old Active
+ * @param exportComplete whether every lost row could be exported
+ * @param partitions indexed by partition
+ * @param openLoads the loads that were open at the failover; they send their lost rows again, as
+ *     inbound links do
+ */
+public record LossReport(
+    long epoch,
+    String cluster,
+    @JsonProperty("final") boolean isFinal,
+    @Nullable Long lostRowCount,
+    @Nullable Boolean exportComplete,
+    List<Range> partitions,
+    List<Count> counts,
+    List<String> openLoads)
+    implements Message {
+
+  /**
+   * The lost positions of one partition: above {@code cutPosition}, up to {@code lastPosition}.
+   *
+   * @param cutTimeMillis when the old Active appended the last record that survives
+   * @param knownPosition the highest position that the new Active knew to be committed on the old
+   *     one
+   * @param activationVersion above every version up to the cut, and below that of every later
+   *     client write
+   * @param hasInboundLinks whether an inbound link was writing to the partition
+   */
+  public record Range(
+      int partition,
+      long cutPosition,
+      long cutTimeMillis,
+      long knownPosition,
+      long activationVersion,
+      boolean hasInboundLinks,
+      @Nullable Long lastPosition) {
+    public Range withLastPosition(@Nullable Long position) {
+      return new Range(
+          partition,
+          cutPosition,
+          cutTimeMillis,
+          knownPosition,
+          activationVersion,
+          hasInboundLinks,
+          position);
+    }
+  }
+
+  /** The number of lost rows of one table and write path. */
+  public record Count(int tableId, String path, long rowCount) {}
+
+  /** What the old cluster has found in one partition, and exported to the Active. */
+  public record Tail(@Nullable Long lastPosition, boolean exportComplete, List<Count> counts) {}
+
+  /** Returns whether this failover has lost the write that {@code receipt} acknowledged. */
+  public boolean isLost(Receipt receipt) {
+    return receipt.epoch() < epoch
+        && receipt.position() > partitions.get(receipt.partition()).cutPosition();
+  }
+
+  /** Returns the final report. {@code tails} is indexed by partition. */
+  public LossReport withTails(List<Tail> tails) {
+    List<Count> totals = sumCounts(tails.stream().flatMap(tail -> tail.counts().stream()));
+    return new LossReport(
+        epoch,
+        cluster,
+        true,
+        totals.stream().mapToLong(Count::rowCount).sum(),
+        tails.stream().allMatch(Tail::exportComplete),
+        partitions.stream()
+            .map(range -> range.withLastPosition(tails.get(range.partition()).lastPosition()))
+            .toList(),
+        totals,
+        openLoads);
+  }
+
+  /** Returns one count per table and path. */
+  public static List<Count> sumCounts(Stream<Count> counts) {
+    var totals =
+        new TreeMap<Count, Long>(
+            Comparator.comparingInt(Count::tableId).thenComparing(Count::path));
+    counts.forEach(count -> totals.merge(count, count.rowCount(), Long::sum));
+    return totals.entrySet().stream()
+        .map(total -> new Count(total.getKey().tableId(), total.getKey().path(), total.getValue()))
+        .toList();
+  }
+}

@@ -1,0 +1,12 @@
+package io.batondb.protocol.message;
+
+import io.batondb.protocol.schema.RowBlock;
+
+/**
+ * The mutations of the first {@code keyCount} keys of a {@link LookupRequest}. It covers at least
+ * one key, and fewer than all if the rows are large.
+ *
+ * @param rows in the order of the keys, each with its version; none for a key that was never
+ *     written
+ */
+public record LookupResponse(int keyCount, RowBlock rows) implements Message {}

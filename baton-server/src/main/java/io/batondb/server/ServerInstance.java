@@ -1,0 +1,154 @@
+package io.batondb.server;
+
+import com.sun.management.OperatingSystemMXBean;
+import io.batondb.core.Node;
+import io.batondb.core.PeerMessages;
+import io.batondb.core.port.Disk;
+import io.batondb.core.port.NodeEnvironment;
+import io.batondb.protocol.net.NettyRuntime;
+import io.batondb.protocol.runtime.Scheduler;
+import io.batondb.server.config.ServerConfig;
+import io.batondb.server.http.HttpApi;
+import io.batondb.server.rolestore.ZooKeeperRoleStore;
+import io.batondb.storage.log.WriteAheadLog;
+import io.batondb.storage.rows.RocksRowStore;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One run of a storage server: a {@link Node} on its owner thread, with sockets, disks and the role
+ * store.
+ */
+final class ServerInstance implements Disk {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ServerInstance.class);
+  private static final Duration STOP_TIMEOUT = Duration.ofSeconds(10);
+
+  private final ServerConfig config;
+  private final NettyRuntime runtime;
+  private final Node node;
+  private final HttpApi http;
+  private final DataDirectory directory;
+  private final Consumer<String> requestRestart;
+  private final AtomicBoolean restartRequested = new AtomicBoolean();
+
+  /** Releases what the server has opened; the first element runs first. */
+  private final Deque<Runnable> closeActions = new ArrayDeque<>();
+
+  ServerInstance(
+      ServerConfig config,
+      DataDirectory directory,
+      Consumer<String> requestRestart,
+      Consumer<Throwable> onFatal)
+      throws IOException {
+    this.directory = directory;
+    this.requestRestart = requestRestart;
+    this.config = config;
+    int ioThreadCount = config.getIoThreadCount(Runtime.getRuntime().availableProcessors());
+    runtime =
+        NettyRuntime.create("baton-owner", PeerMessages.CODEC, ioThreadCount, config.addressMap());
+    runtime.setFatalHandler(onFatal);
+    try {
+      node = createNode(onFatal);
+      runtime.listen(config.address(), node);
+      http = startHttp();
+    } catch (IOException | RuntimeException e) {
+      releaseResources();
+      throw e;
+    }
+    runtime.getScheduler().execute(node::start);
+    LOGGER.info(
+        "server={} listens on address={} with ioThreads={}",
+        config.name(),
+        config.address(),
+        ioThreadCount);
+  }
+
+  private Node createNode(Consumer<Throwable> onFatal) throws IOException {
+    Scheduler scheduler = runtime.getScheduler();
+
+    var log = WriteAheadLog.open(directory.getLogDirectory(), scheduler, onFatal);
+    closeActions.addFirst(log::close);
+    var rows = RocksRowStore.open(directory.getRowDirectory(), scheduler, onFatal);
+    closeActions.addFirst(rows::close);
+    var roleStore = ZooKeeperRoleStore.open(config.roleStore(), config.addressMap(), scheduler);
+    closeActions.addFirst(roleStore::close);
+    var environment =
+        new NodeEnvironment(
+            scheduler,
+            runtime.getTransport(),
+            log,
+            rows,
+            roleStore,
+            this,
+            ServerInstance::getCpuMicros);
+    var created =
+        new Node(
+            config.name(),
+            config.createNodeSettings(Runtime.getRuntime().maxMemory()),
+            environment);
+    created.addViewListener(view -> directory.claimForPair(view.topology()));
+    return created;
+  }
+
+  private HttpApi startHttp() {
+    var started =
+        HttpApi.start(
+            config, new HttpApi.Health(runtime.getScheduler(), node::isActive, node::isReady));
+    runtime
+        .getScheduler()
+        .execute(() ->
+            node.addViewListener(view ->
+                view.topology().servers().stream()
+                    .filter(server -> server.name().equals(config.name()))
+                    .forEach(started::connectToCluster)));
+    return started;
+  }
+
+  private static long getCpuMicros() {
+    return ((OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean())
+            .getProcessCpuTime()
+        / 1000;
+  }
+
+  /** Transfers this server's leaderships, waiting for a limited time, and then stops. */
+  void stopGracefully() {
+    var stopped = new CompletableFuture<Boolean>();
+    runtime.getScheduler().execute(() -> node.stopGracefully(() -> stopped.complete(true)));
+    if (!stopped.completeOnTimeout(false, STOP_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS).join()) {
+      LOGGER.warn("the leaderships were not transferred within timeout={}", STOP_TIMEOUT);
+    }
+    stopAbruptly();
+  }
+
+  void stopAbruptly() {
+    http.close();
+    releaseResources();
+  }
+
+  @Override
+  public void setAsideAndRestart(String reason) {
+    if (!restartRequested.getAndSet(true)) {
+      requestRestart.accept(reason);
+    }
+  }
+
+  @Override
+  public void deleteSetAside() {
+    Thread.ofVirtual().start(directory::deleteSetAside);
+  }
+
+  private void releaseResources() {
+    // The owner thread ends first, because it uses everything else.
+    runtime.close();
+    closeActions.forEach(Runnable::run);
+  }
+}
