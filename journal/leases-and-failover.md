@@ -1,0 +1,63 @@
+# Leases, failover, rejoin and disks
+
+**Problem.** After a forced failover the old Active may be alive and cut off. It must stop before the other side starts,
+the loss must be exact, and its return must cost only the tail.
+
+## A lease is the freshness of the role record
+
+The starting design had a lease per (cluster, epoch). A newly promoted cluster would then need a role store round trip,
+70 to 140 ms, before its first write, in a pause whose whole budget is 280 ms.
+
+The lease here says only "my record was current at time T", and both clusters keep one at all times. It is as safe:
+
+- A failover away from this cluster commits some version V. Promotion comes 5.25 s after the role store and a majority of
+  the other cluster's grantors have V.
+- A lease from a check of a version below V dates from before that, and has expired by the promotion.
+- A lease from a check of V or later means that the server has V, and then the record itself refuses the write. The record
+  names the abandoned epoch, so a write that committed earlier is not acknowledged either, whatever came after.
+
+Grants ride on the existing heartbeats, which echo a timestamp of the requester's run. The role store is asked only when
+the lease is older than 700 ms, so a healthy pair sends it no lease traffic. A server sends heartbeats only after its
+start-up transaction, which makes every grantor's record at least as new as any that it confirmed before.
+
+Grantor lists are per cluster and do not change with the roles, so a switchover retires nothing. The one exception is an
+Active whose peer is Offline: it uses its own grantors until a rejoin starts, and the rejoin ends only after they have
+confirmed that.
+
+## The export lives in the Active
+
+Options: files on the old cluster (lost with it), files on the command's machine (not durable, and the command must stay
+alive), the role store (1 MB per node), or rows of a hidden table in the Active. The table was chosen: it is replicated,
+resumable through the producer protocol, and read by ordinary paging.
+
+The seal is an ordinary `Fence(e)`. It already means "nothing more in this epoch", and needs no new guard.
+
+## The rewind is not one entry
+
+The starting design staged rows and committed them in one entry. An Offline cluster answers no reads, so the rows can be
+replaced in place, in batches, and only the last entry (position, cursors, roles) has to be atomic. A new leader repeats
+the batches. The state at the cut comes from the Active, which keeps a copy at each activation that follows no drain; the
+old cluster cannot derive it, because it has applied past the cut.
+
+Both senders must know that equal positions can now hold different records. Progress reports carry the epoch of the last
+role record, and confirm only the shared prefix. Without that, the old cluster would take the new Active's progress as a
+confirmation, and truncate the very tail that it has to export.
+
+## Snapshots are atomic, not fuzzy
+
+Rows merge by highest version, so a Standby could follow the stream at once and copy old rows in the background. That
+needs no log retention, but leaves nothing to fail over to during the copy. Staging keeps the old, consistent rows. It
+converges because a server copies two partitions at a time, each of which needs only minutes of log.
+
+## A lost disk is a new Raft member
+
+Member ids are per replica and random, except those of a group's founders. A server founds at most once per generation.
+A disk that fails the start-up check is renamed, not erased: if every replica were judged wrongly, erasing would destroy
+the last copy. A start count turned out to add nothing to the sync count, since a start that wrote nothing leaves an
+identical disk. `rejoin --discard` starts a new generation, which is also the way out when a majority of a partition's
+disks is gone.
+
+## Automatic failover
+
+It looks at the role store as well as at heartbeats, so a cut link alone never triggers it. Its loss bound includes a full
+lease, because a cut-off Active goes on acknowledging for that long.
