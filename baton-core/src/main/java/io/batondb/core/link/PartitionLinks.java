@@ -65,7 +65,7 @@ public final class PartitionLinks {
 
   /** Cursors may go back with a new epoch, so they are read again. */
   private static boolean isSameTarget(@Nullable PairView previous, @Nullable PairView next) {
-    return previous == null || next == null
+    return (previous == null || next == null)
         ? previous == null && next == null
         : previous.roles().epoch() == next.roles().epoch()
             && previous.catalog().version() == next.catalog().version();
