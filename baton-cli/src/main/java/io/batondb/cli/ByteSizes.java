@@ -4,9 +4,11 @@ import java.util.List;
 import java.util.Locale;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import picocli.CommandLine.ITypeConverter;
+import picocli.CommandLine.TypeConversionException;
 
 /** Sizes as the command line writes them, in powers of 1,000: {@code 500GB}, {@code 30TB}. */
-public final class ByteSizes implements picocli.CommandLine.ITypeConverter<Long> {
+public final class ByteSizes implements ITypeConverter<Long> {
   private static final List<String> UNITS = List.of("B", "KB", "MB", "GB", "TB", "PB");
   private static final Pattern SYNTAX = Pattern.compile("(\\d{1,6}(?:\\.\\d{1,6})?)([KMGTP]?B)");
 
@@ -14,7 +16,7 @@ public final class ByteSizes implements picocli.CommandLine.ITypeConverter<Long>
   public Long convert(String text) {
     Matcher matcher = SYNTAX.matcher(text.toUpperCase(Locale.ROOT));
     if (!matcher.matches()) {
-      throw new picocli.CommandLine.TypeConversionException(
+      throw new TypeConversionException(
           "'%s' is not a size; expected a number and one of %s, as in 30TB".formatted(text, UNITS));
     }
     return (long)

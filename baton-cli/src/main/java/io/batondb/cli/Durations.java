@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.TypeConversionException;
 
 /** Durations as the command line writes them: {@code 70ms}, {@code 1.5s}, {@code 30d}. */
@@ -64,7 +65,7 @@ public final class Durations {
   }
 
   /** The converter of an option that must be at least a millisecond. */
-  public static final class Positive implements picocli.CommandLine.ITypeConverter<Duration> {
+  public static final class Positive implements ITypeConverter<Duration> {
     @Override
     public Duration convert(String text) {
       Duration duration = parse(text);

@@ -27,6 +27,7 @@ public final class Failures {
           case CompletionException _, ExecutionException _, UncheckedIOException _
               when cause != null ->
               describe(cause);
+          case InterruptedException _ -> "interrupted";
           case NoSuchFileException missing -> missing.getFile() + ": no such file or directory";
           case AccessDeniedException denied -> denied.getFile() + ": permission denied";
           case FileAlreadyExistsException existing -> existing.getFile() + ": file exists";

@@ -53,6 +53,9 @@ public final class Main {
           ServerCommand.class,
           RoleStoreCommand.class);
 
+  /** The commands whose output is a log. The others log only warnings. */
+  private static final List<String> LOGGING_COMMANDS = List.of("server", "role-store");
+
   @Option(
       names = {"-h", "--help"},
       usageHelp = true,
@@ -63,10 +66,21 @@ public final class Main {
   private Main() {}
 
   public static void main(String[] arguments) {
+    if (arguments.length == 0 || !LOGGING_COMMANDS.contains(arguments[0])) {
+      System.getProperties().putIfAbsent("org.slf4j.simpleLogger.defaultLogLevel", "warn");
+    }
     // System.out hides write errors, so a command could not notice a closed pipe or a full disk.
     var out =
         new PrintWriter(new FileOutputStream(FileDescriptor.out), true, StandardCharsets.UTF_8);
     var err = new PrintWriter(System.err, true, StandardCharsets.UTF_8);
+    String encoding = System.getProperty("sun.jnu.encoding", "UTF-8");
+    if (!encoding.equals("UTF-8") && String.join("", arguments).contains("\ufffd")) {
+      // The JVM has replaced bytes, so a put would save another value than the one that was typed.
+      err.printf(
+          "baton: an argument is not valid in the locale's encoding=%s; set LC_ALL to a UTF-8 locale%n",
+          encoding);
+      System.exit(ExitStatus.WRONG_USAGE);
+    }
     System.exit(execute(out, err, arguments));
   }
 

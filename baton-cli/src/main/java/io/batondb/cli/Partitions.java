@@ -1,6 +1,7 @@
 package io.batondb.cli;
 
 import java.io.IOException;
+import java.util.concurrent.ExecutorCompletionService;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.stream.IntStream;
@@ -22,7 +23,7 @@ public final class Partitions {
   public static void runConcurrently(int partitionCount, int concurrency, Task task)
       throws InterruptedException {
     try (ExecutorService threads = Executors.newFixedThreadPool(concurrency)) {
-      var completions = new java.util.concurrent.ExecutorCompletionService<Integer>(threads);
+      var completions = new ExecutorCompletionService<Integer>(threads);
       try {
         IntStream.range(0, partitionCount)
             .forEach(partition ->

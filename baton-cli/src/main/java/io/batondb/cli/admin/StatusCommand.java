@@ -7,7 +7,9 @@ import io.batondb.cli.SessionOptions;
 import io.batondb.cli.Subcommand;
 import io.batondb.protocol.BatonException;
 import io.batondb.protocol.cluster.PairStatus;
+import java.io.Console;
 import java.time.Duration;
+import java.util.Optional;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -43,7 +45,10 @@ public final class StatusCommand implements Subcommand {
   }
 
   private void watchStatus(PairSession session) throws InterruptedException {
-    String separator = System.console() == null ? "\n" : CLEAR_SCREEN;
+    String separator =
+        Optional.ofNullable(System.console()).filter(Console::isTerminal).isPresent()
+            ? CLEAR_SCREEN
+            : "\n";
     while (!output.getOut().checkError()) {
       try {
         PairStatus status = session.getStatus();

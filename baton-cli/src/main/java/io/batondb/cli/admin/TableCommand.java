@@ -1,5 +1,6 @@
 package io.batondb.cli.admin;
 
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import io.batondb.cli.OutputOptions;
 import io.batondb.cli.PairSession;
 import io.batondb.cli.SessionOptions;
@@ -16,9 +17,11 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import picocli.CommandLine.TypeConversionException;
 
 /** {@code baton table}. */
 @Command(
@@ -57,7 +60,7 @@ public final class TableCommand {
   }
 
   /** Parses {@code NAME:TYPE}. */
-  static final class ColumnConverter implements picocli.CommandLine.ITypeConverter<Column> {
+  static final class ColumnConverter implements ITypeConverter<Column> {
     @Override
     public Column convert(String text) {
       String[] parts = text.split(":", -1);
@@ -66,15 +69,14 @@ public final class TableCommand {
           return new Column(parts[0].strip(), type);
         }
       }
-      throw new picocli.CommandLine.TypeConversionException(
+      throw new TypeConversionException(
           "'%s' is not NAME:TYPE with a type from %s"
               .formatted(text, List.of(ColumnType.values())));
     }
   }
 
   /** A table in JSON output, with the fields of the HTTP request that creates it. */
-  record TableDescription(
-      String name, int id, @com.fasterxml.jackson.annotation.JsonUnwrapped TableSchema schema) {
+  record TableDescription(String name, int id, @JsonUnwrapped TableSchema schema) {
     TableDescription(Table table) {
       this(table.name(), table.id(), table.schema());
     }

@@ -1,5 +1,6 @@
 package io.batondb.cli.data;
 
+import io.batondb.client.ReadOptions;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -16,9 +17,7 @@ final class ConsistencyOptions {
       description = "Reads from a replica of this cluster. Implies --stale.")
   @Nullable String cluster;
 
-  io.batondb.client.ReadOptions createReadOptions() {
-    return stale || cluster != null
-        ? io.batondb.client.ReadOptions.STALE.withCluster(cluster)
-        : io.batondb.client.ReadOptions.STRONG;
+  ReadOptions createReadOptions() {
+    return stale || cluster != null ? ReadOptions.STALE.withCluster(cluster) : ReadOptions.STRONG;
   }
 }

@@ -6,9 +6,11 @@ import java.util.List;
 import java.util.Locale;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import picocli.CommandLine.ITypeConverter;
+import picocli.CommandLine.TypeConversionException;
 
 /** Bandwidths as the command line writes them: {@code 100mbit}, {@code unlimited}. */
-final class Bandwidth implements picocli.CommandLine.ITypeConverter<Long> {
+final class Bandwidth implements ITypeConverter<Long> {
   private static final List<String> UNITS = List.of("bit", "kbit", "mbit", "gbit");
   private static final Pattern SYNTAX = Pattern.compile("(\\d{1,9}(?:\\.\\d{1,9})?)([kmg]?bit)");
   private static final String UNLIMITED = "unlimited";
@@ -26,7 +28,7 @@ final class Bandwidth implements picocli.CommandLine.ITypeConverter<Long> {
                 .longValue()
             : 0;
     if (bitsPerSecond == 0) {
-      throw new picocli.CommandLine.TypeConversionException(
+      throw new TypeConversionException(
           "'%s' is not a bandwidth; expected unlimited, or a positive number and kbit, mbit or gbit, as in 100mbit"
               .formatted(text));
     }

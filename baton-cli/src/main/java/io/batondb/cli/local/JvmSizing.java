@@ -1,5 +1,7 @@
 package io.batondb.cli.local;
 
+import com.sun.management.OperatingSystemMXBean;
+import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Pattern;
@@ -22,9 +24,7 @@ record JvmSizing(int coreCount, long memoryBytes) {
   private static final Pattern COLLECTOR_OPTION = Pattern.compile("-XX:\\+Use\\w+GC");
 
   static JvmSizing measureMachine() {
-    var system =
-        (com.sun.management.OperatingSystemMXBean)
-            java.lang.management.ManagementFactory.getOperatingSystemMXBean();
+    var system = (OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();
     return new JvmSizing(Runtime.getRuntime().availableProcessors(), system.getTotalMemorySize());
   }
 

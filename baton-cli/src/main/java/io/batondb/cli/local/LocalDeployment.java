@@ -102,16 +102,7 @@ public final class LocalDeployment implements AutoCloseable {
   /** Kills every process, which is quicker than {@link #down} and loses no acknowledged write. */
   @Override
   public void close() throws IOException {
-    boolean interrupted = Thread.interrupted();
-    try {
-      processes.kill();
-    } catch (InterruptedException _) {
-      interrupted = true;
-    } finally {
-      if (interrupted) {
-        Thread.currentThread().interrupt();
-      }
-    }
+    processes.killUninterruptibly();
   }
 
   public List<ProcessStatus> list() throws IOException {

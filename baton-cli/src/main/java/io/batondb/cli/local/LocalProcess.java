@@ -4,12 +4,14 @@ import io.batondb.cli.Main;
 import io.batondb.cli.StartException;
 import io.batondb.cli.link.LinkProcess;
 import io.batondb.cli.link.LinkSettings;
+import io.batondb.protocol.net.Address;
 import io.batondb.server.config.ConfigFiles;
 import io.batondb.server.config.RoleStoreConfig;
 import io.batondb.server.config.ServerConfig;
 import io.batondb.server.rolestore.RoleStoreMember;
+import java.io.File;
 import java.io.IOException;
-import java.net.InetSocketAddress;
+import java.net.BindException;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.file.Files;
@@ -77,8 +79,8 @@ final class LocalProcess {
     for (int port : plan.ports()) {
       try (var socket = new ServerSocket()) {
         socket.setReuseAddress(true);
-        socket.bind(new InetSocketAddress(Layout.HOST, port));
-      } catch (java.net.BindException exception) {
+        socket.bind(new Address(Layout.HOST, port).resolve());
+      } catch (BindException exception) {
         throw new IOException(
             "%s cannot listen on port %d: %s; stop the process that uses it, or create the deployment with another --base-port"
                 .formatted(getName(), port, exception.getMessage()),
@@ -151,9 +153,14 @@ final class LocalProcess {
   }
 
   boolean isListening() {
+    return plan.ports().stream()
+        .limit(plan.kind() == ProcessKind.SERVER ? plan.ports().size() : 1)
+        .allMatch(LocalProcess::acceptsConnections);
+  }
+
+  private static boolean acceptsConnections(int port) {
     try (var socket = new Socket()) {
-      socket.connect(
-          new InetSocketAddress(Layout.HOST, plan.ports().getFirst()), PROBE_TIMEOUT_MILLIS);
+      socket.connect(new Address(Layout.HOST, port).resolve(), PROBE_TIMEOUT_MILLIS);
       return true;
     } catch (IOException _) {
       return false;
@@ -203,8 +210,8 @@ final class LocalProcess {
   }
 
   private static String getAbsoluteClassPath() {
-    return Stream.of(System.getProperty("java.class.path").split(java.io.File.pathSeparator))
+    return Stream.of(System.getProperty("java.class.path").split(File.pathSeparator))
         .map(entry -> Path.of(entry).toAbsolutePath().toString())
-        .collect(Collectors.joining(java.io.File.pathSeparator));
+        .collect(Collectors.joining(File.pathSeparator));
   }
 }

@@ -1,5 +1,6 @@
 package io.batondb.cli.local;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import io.batondb.protocol.BatonException;
 import io.batondb.protocol.Limits;
 import java.time.Duration;
@@ -67,7 +68,7 @@ public record LocalSettings(
   }
 
   /** Returns the third cluster's partition count, which never equals the pair's. */
-  @com.fasterxml.jackson.annotation.JsonIgnore
+  @JsonIgnore
   public int getThirdPartitionCount() {
     return partitionCount == 4 ? 2 : 4;
   }

@@ -101,6 +101,24 @@ record ProcessGroup(List<LocalProcess> processes) {
     }
   }
 
+  /**
+   * Like {@link #kill}, for cleanup on a thread that may be interrupted. Keeps the interrupt
+   * status.
+   */
+  void killUninterruptibly() throws IOException {
+    boolean interrupted = Thread.interrupted();
+    try {
+      kill();
+    } catch (InterruptedException _) {
+      interrupted = true;
+      killUninterruptibly();
+    } finally {
+      if (interrupted) {
+        Thread.currentThread().interrupt();
+      }
+    }
+  }
+
   private boolean waitUntilExited(Duration timeout) throws IOException, InterruptedException {
     return Polling.waitUntil(timeout, () -> selectRunning(true).processes.isEmpty());
   }

@@ -1,5 +1,6 @@
 package io.batondb.cli.local;
 
+import com.fasterxml.jackson.annotation.JsonValue;
 import java.util.Locale;
 
 /** What a local process runs. */
@@ -8,7 +9,7 @@ public enum ProcessKind {
   ROLE_STORE,
   LINK;
 
-  @com.fasterxml.jackson.annotation.JsonValue
+  @JsonValue
   @Override
   public String toString() {
     return name().toLowerCase(Locale.ROOT).replace('_', '-');

@@ -1,5 +1,6 @@
 package io.batondb.cli.local;
 
+import com.fasterxml.jackson.annotation.JsonValue;
 import java.util.Locale;
 
 /** A simulated data center. Its name is also the name of the cluster that it holds. */
@@ -8,7 +9,7 @@ public enum Site {
   WEST,
   THIRD;
 
-  @com.fasterxml.jackson.annotation.JsonValue
+  @JsonValue
   @Override
   public String toString() {
     return name().toLowerCase(Locale.ROOT);

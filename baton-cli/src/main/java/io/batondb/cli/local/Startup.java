@@ -4,6 +4,7 @@ import io.batondb.cli.ClientConfig;
 import io.batondb.cli.Durations;
 import io.batondb.cli.PairSession;
 import io.batondb.cli.Polling;
+import io.batondb.cli.ShutdownInterrupt;
 import io.batondb.cli.link.LinkSettings;
 import io.batondb.core.metadata.InboundLink;
 import io.batondb.protocol.BatonException;
@@ -71,8 +72,13 @@ final class Startup {
     if (created) {
       prepareRestart(stopped);
     }
-    var cleanup = new Thread(() -> killQuietly(stopped), "local-cleanup");
-    Runtime.getRuntime().addShutdownHook(cleanup);
+    try (var _ = new ShutdownInterrupt()) {
+      startProcesses(stopped, created, detached);
+    }
+  }
+
+  private void startProcesses(ProcessGroup stopped, boolean created, boolean detached)
+      throws IOException, InterruptedException {
     try {
       stopped.launch(settings, detached);
       stopped.waitUntilListening();
@@ -83,10 +89,12 @@ final class Startup {
       waitUntilWritable(deployment.getClientConfig(Site.EAST), true);
       waitUntilWritable(deployment.getThirdClientConfig(), false);
     } catch (IOException | InterruptedException | RuntimeException exception) {
-      killQuietly(stopped);
+      try {
+        stopped.killUninterruptibly();
+      } catch (IOException killFailure) {
+        exception.addSuppressed(killFailure);
+      }
       throw exception;
-    } finally {
-      Runtime.getRuntime().removeShutdownHook(cleanup);
     }
   }
 
@@ -206,16 +214,6 @@ final class Startup {
     } catch (BatonException exception) {
       lastProblem = exception.getMessage();
       return false;
-    }
-  }
-
-  private static void killQuietly(ProcessGroup processes) {
-    try {
-      processes.kill();
-    } catch (IOException exception) {
-      LOG.warn("cannot kill {}", processes.getNames(), exception);
-    } catch (InterruptedException _) {
-      Thread.currentThread().interrupt();
     }
   }
 }

@@ -1,0 +1,108 @@
+package io.batondb.verification.commands;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.batondb.cli.ExitStatus;
+import io.batondb.cli.Main;
+import io.batondb.cli.Polling;
+import io.batondb.protocol.Json;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import tools.jackson.databind.JsonNode;
+
+/** Runs commands in this JVM against the local deployment in one directory. */
+record CommandRunner(Path directory) {
+  static final Duration TIMEOUT = Duration.ofMinutes(2);
+
+  private static final int FIRST_BASE_PORT = 14_000;
+  private static final int PORTS_PER_DEPLOYMENT = 100;
+  private static final int BASE_PORT_COUNT = 20;
+
+  record Result(int exitStatus, String out, String err) {
+    JsonNode parseJson() {
+      return Json.MAPPER.readTree(out);
+    }
+  }
+
+  /**
+   * Returns a base port whose range is free, searching from a random one so that concurrent builds
+   * rarely meet.
+   */
+  static int findBasePort() {
+    int offset = ThreadLocalRandom.current().nextInt(BASE_PORT_COUNT);
+    return IntStream.range(offset, offset + BASE_PORT_COUNT)
+        .map(index -> FIRST_BASE_PORT + index % BASE_PORT_COUNT * PORTS_PER_DEPLOYMENT)
+        .filter(base ->
+            IntStream.range(base, base + PORTS_PER_DEPLOYMENT).allMatch(CommandRunner::isFree))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private static boolean isFree(int port) {
+    try (var _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
+      return true;
+    } catch (IOException _) {
+      return false;
+    }
+  }
+
+  /**
+   * Splits {@code commandLine} at spaces, and adds {@code --dir} or {@code --config} unless it has
+   * one.
+   */
+  Result run(String commandLine) {
+    var arguments = new ArrayList<>(List.of(commandLine.split(" ")));
+    if (commandLine.startsWith("local")) {
+      arguments.add("--dir=" + directory);
+    } else if (!commandLine.contains("--config")) {
+      arguments.add("--config=" + directory.resolve("client.yaml"));
+    }
+    var out = new StringWriter();
+    var err = new StringWriter();
+    int exitStatus =
+        Main.execute(new PrintWriter(out), new PrintWriter(err), arguments.toArray(String[]::new));
+    return new Result(exitStatus, out.toString(), err.toString());
+  }
+
+  Result expectStatus(int expectedStatus, String commandLine) {
+    Result result = run(commandLine);
+    assertThat(result.exitStatus)
+        .as("exit status of '%s':%n%s%s", commandLine, result.out, result.err)
+        .isEqualTo(expectedStatus);
+    return result;
+  }
+
+  Result expectSuccess(String commandLine) {
+    return expectStatus(ExitStatus.OK, commandLine);
+  }
+
+  JsonNode runForJson(String commandLine) {
+    return expectSuccess(commandLine + " --json").parseJson();
+  }
+
+  void waitForStatus(String description, Predicate<JsonNode> condition)
+      throws IOException, InterruptedException {
+    assertThat(Polling.waitUntil(TIMEOUT, () -> condition.test(runForJson("status"))))
+        .as(description)
+        .isTrue();
+  }
+
+  void waitUntilHealthy() throws IOException, InterruptedException {
+    waitForStatus(
+        "every server is up and a switchover can run",
+        status ->
+            status.get("writable").asBoolean()
+                && status.get("switchoverBlockers").isEmpty()
+                && status.findValues("reachable").stream().allMatch(JsonNode::asBoolean));
+  }
+}

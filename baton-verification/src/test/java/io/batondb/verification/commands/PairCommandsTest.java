@@ -1,0 +1,320 @@
+package io.batondb.verification.commands;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.batondb.cli.ExitStatus;
+import io.batondb.cli.Polling;
+import io.batondb.cli.local.LocalDeployment;
+import io.batondb.cli.local.LocalSettings;
+import io.batondb.cli.local.Site;
+import io.batondb.core.port.RowBatch;
+import io.batondb.protocol.schema.Column;
+import io.batondb.protocol.schema.ColumnType;
+import io.batondb.protocol.schema.RowBlock;
+import io.batondb.protocol.schema.RowCodec;
+import io.batondb.protocol.schema.RowKeys;
+import io.batondb.protocol.schema.TableSchema;
+import io.batondb.storage.rows.RocksRowStore;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+
+/** The commands that connect to a pair, against real processes. Each test has its own table. */
+@Timeout(600)
+final class PairCommandsTest {
+  private static final int PARTITION_COUNT = 2;
+
+  private static LocalDeployment deployment;
+  private static CommandRunner commands;
+
+  private long epoch;
+  private String active;
+  private String standby;
+
+  @BeforeAll
+  static void startDeployment(@TempDir Path directory) throws Exception {
+    deployment =
+        LocalDeployment.up(
+            directory,
+            LocalSettings.DEFAULT
+                .withPartitionCount(PARTITION_COUNT)
+                .withRoundTripTime(Duration.ofMillis(10))
+                .withBasePort(CommandRunner.findBasePort()));
+    commands = new CommandRunner(directory);
+  }
+
+  @AfterAll
+  static void stopDeployment() throws IOException {
+    deployment.close();
+  }
+
+  @BeforeEach
+  void restoreHealth() throws Exception {
+    commands.expectSuccess("local link east west --heal");
+    commands.waitUntilHealthy();
+    JsonNode status = commands.runForJson("status");
+    epoch = status.get("epoch").asLong();
+    active = status.at("/clusters/east/role").asString().equals("Active") ? "east" : "west";
+    standby = active.equals("east") ? "west" : "east";
+  }
+
+  @Test
+  void rowsAreWrittenReadAndDeleted() {
+    commands.expectSuccess(
+        "table create scans --columns parcel:text,step:bigint,at:timestamp --partition-key parcel --sort-key step");
+    assertThat(
+            commands
+                .runForJson("put scans parcel=p step=-1 at=2026-03-01T10:00:00Z")
+                .get("epoch")
+                .asLong())
+        .isEqualTo(epoch);
+    commands.expectSuccess("put scans {\"parcel\":\"p\",\"step\":2}");
+    commands.expectSuccess("put scans parcel=p step=3");
+
+    assertThat(commands.expectSuccess("get scans p -1").out())
+        .isEqualTo("{\"parcel\":\"p\",\"step\":-1,\"at\":\"2026-03-01T10:00:00Z\"}\n");
+    assertThat(commands.runForJson("query scans p").findValuesAsString("step"))
+        .containsExactly("-1", "2", "3");
+    assertThat(commands.runForJson("query scans p --from 2 --to 3").findValuesAsString("step"))
+        .containsExactly("2");
+    assertThat(commands.runForJson("query scans p --reverse --limit 2").findValuesAsString("step"))
+        .containsExactly("3", "2");
+    assertThat(commands.runForJson("query scans other")).isEmpty();
+
+    commands.expectSuccess("delete scans p 2");
+    assertThat(
+            commands.expectStatus(ExitStatus.FAILED, "get scans p 2 --json").parseJson().isNull())
+        .isTrue();
+  }
+
+  @Test
+  void badRowsAreRefusedWithTheirCause() {
+    commands.expectSuccess(
+        "table create strict --columns id:text,amount:bigint --partition-key id");
+    Map.of(
+            "put strict id=a amount=many",
+            "many",
+            "put strict id=a colour=red",
+            "colour",
+            "put strict amount=1",
+            "id",
+            "put strict {\"id\":",
+            "invalid JSON",
+            "put strict id",
+            "COLUMN=VALUE",
+            "get strict a b",
+            "key columns [id]",
+            "get unknown a",
+            "unknown",
+            "get strict a --cluster north",
+            "north",
+            "table create strict --columns id:text --partition-key id",
+            "strict")
+        .forEach((commandLine, cause) ->
+            assertThat(commands.expectStatus(ExitStatus.FAILED, commandLine).err())
+                .contains(cause)
+                .hasLineCount(1));
+    assertThat(commands.runForJson("export strict")).isEmpty();
+  }
+
+  @Test
+  void tablesAreChangedAndDropped() {
+    commands.expectSuccess("table create notes --columns id:text --partition-key id");
+    commands.expectSuccess("put notes id=a");
+    commands.expectSuccess("table add-column notes body:text");
+    assertThat(
+            commands.runForJson("table describe notes").get("columns").findValuesAsString("name"))
+        .containsExactly("id", "body");
+    assertThat(commands.expectSuccess("export notes --format csv").out())
+        .isEqualTo("id,body\na,\n");
+    commands.expectSuccess("table drop notes --confirm notes");
+    assertThat(commands.runForJson("table list").findValuesAsString("name"))
+        .doesNotContain("notes");
+  }
+
+  @Test
+  void exportAndQueryReturnEveryRowOfManyPages(@TempDir Path files) throws IOException {
+    commands.expectSuccess(
+        "table create bulk --columns id:bigint,step:bigint --partition-key id --sort-key step");
+    List<String> rows =
+        IntStream.range(0, 33_000)
+            .mapToObj(step -> "{\"id\":%d,\"step\":%d}".formatted(step < 11_000 ? 0 : step, step))
+            .toList();
+    commands.expectSuccess("load bulk " + Files.write(files.resolve("rows.jsonl"), rows));
+
+    List<String> sortedRows = rows.stream().sorted().toList();
+    assertThat(commands.expectSuccess("export bulk").out().lines().sorted().toList())
+        .isEqualTo(sortedRows);
+    assertThat(
+            commands
+                .expectSuccess("export bulk --cluster " + standby)
+                .out()
+                .lines()
+                .sorted()
+                .toList())
+        .isEqualTo(sortedRows);
+    assertThat(commands.runForJson("export bulk").size()).isEqualTo(rows.size());
+    assertThat(commands.expectSuccess("query bulk 0").out().lines().toList())
+        .isEqualTo(rows.subList(0, 11_000));
+    assertThat(commands.runForJson("verify --table bulk").get("rowCount").asInt())
+        .isEqualTo(rows.size());
+  }
+
+  @Test
+  void thirdClusterFeedsThePair() throws Exception {
+    String create = "table create feed --columns id:text --partition-key id";
+    String third = " --config " + deployment.getThirdClientConfigFile();
+    commands.expectSuccess(create);
+    commands.expectSuccess(create + third);
+    commands.expectSuccess("put feed id=a" + third);
+    assertThat(
+            Polling.waitUntil(
+                CommandRunner.TIMEOUT,
+                () -> commands.run("get feed a").exitStatus() == ExitStatus.OK))
+        .isTrue();
+  }
+
+  @Test
+  void switchoverCompletesOnceAndKeepsRows() {
+    commands.expectSuccess("table create moved --columns id:text --partition-key id");
+    commands.expectSuccess("put moved id=a");
+    commands.expectStatus(ExitStatus.WRONG_USAGE, "switchover --to north");
+    assertThat(commands.runForJson("switchover --dry-run --to " + standby).get("epoch").asLong())
+        .isEqualTo(epoch);
+
+    JsonNode result = commands.runForJson("switchover --to " + standby);
+    assertOutcome(result, "completed", epoch + 1, standby);
+    assertThat(result.get("watermark")).hasSize(PARTITION_COUNT);
+    assertOutcome(
+        commands.runForJson("switchover --to " + standby), "completed", epoch + 1, standby);
+    commands.expectSuccess("get moved a --config " + deployment.getClientConfigFile(Site.WEST));
+    assertThat(commands.expectSuccess("switchover --abort").out())
+        .startsWith("Pair local\nNo switchover");
+  }
+
+  @Test
+  void cutLinkPreventsOrRollsBackASwitchover() {
+    commands.expectSuccess("local link east west --cut");
+    String command = "switchover --json --to " + standby + " --config " + getActiveConfigFile();
+    assertThat(
+            commands
+                .expectStatus(ExitStatus.ROLES_UNCHANGED, command + " --dry-run")
+                .parseJson()
+                .get("blockers"))
+        .isNotEmpty();
+    assertOutcome(
+        commands.expectStatus(ExitStatus.ROLES_UNCHANGED, command).parseJson(),
+        "notStarted",
+        epoch,
+        active);
+    assertOutcome(
+        commands
+            .expectStatus(ExitStatus.ROLES_UNCHANGED, command + " --now --max-pause 2s")
+            .parseJson(),
+        "rolledBack",
+        epoch + 1,
+        active);
+  }
+
+  @Test
+  void abortEndsASwitchoverThatAnotherCommandFollows() throws Exception {
+    commands.expectSuccess("local link east west --cut");
+    String config = " --config " + getActiveConfigFile();
+    var follower =
+        CompletableFuture.supplyAsync(
+            () -> commands.run("switchover --json --now --max-pause 5m --to " + standby + config),
+            Thread::startVirtualThread);
+    assertThat(
+            Polling.waitUntil(
+                CommandRunner.TIMEOUT,
+                () -> commands.runForJson("status" + config).get("fenced").asBoolean()))
+        .isTrue();
+
+    assertOutcome(
+        commands.runForJson("switchover --abort" + config), "rolledBack", epoch + 1, active);
+    assertThat(follower.get().exitStatus()).isEqualTo(ExitStatus.ROLES_UNCHANGED);
+  }
+
+  @Test
+  void verifyNamesADeadServerAndThenTheKeyThatItsDiskChanged() throws Exception {
+    int tableId =
+        commands
+            .runForJson("table create damaged --columns id:text --partition-key id")
+            .get("id")
+            .asInt();
+    commands.expectSuccess("put damaged id=intact");
+    String server = standby + "-3";
+    deployment.kill(server);
+    try {
+      assertThat(
+              commands.expectStatus(ExitStatus.FAILED, "verify --table damaged --timeout 5s").out())
+          .contains("server=" + server + " was not compared");
+      insertRow(Path.of(deployment.getProcess(server).dataDirectory()), tableId, "extra");
+    } finally {
+      deployment.start(server);
+    }
+
+    JsonNode report =
+        commands.expectStatus(ExitStatus.FAILED, "verify --table damaged --json").parseJson();
+    assertThat(report.get("errors")).isEmpty();
+    assertThat(report.get("differences")).hasSize(1);
+    assertThat(report.at("/differences/0/key/id").asString()).isEqualTo("extra");
+    assertThat(report.at("/differences/0/replicas/" + server).asString()).startsWith("version 1,");
+    assertThat(report.at("/differences/0/replicas/" + active + "-1").asString())
+        .isEqualTo("absent");
+  }
+
+  /** Writes a row to a stopped server's row store, past its log. */
+  private static void insertRow(Path dataDirectory, int tableId, String id) throws Exception {
+    var codec =
+        new RowCodec(new TableSchema(List.of(new Column("id", ColumnType.TEXT)), "id", List.of()));
+    byte[] key = codec.encodeKey(Map.of("id", id));
+    var rows = new RowBlock.Builder();
+    rows.add(key, codec.encodeValue(Map.of("id", id)), RowBlock.NO_VERSION);
+    var saved = new CompletableFuture<Boolean>();
+    try (ExecutorService owner = Executors.newSingleThreadExecutor();
+        var store =
+            RocksRowStore.open(
+                dataDirectory.resolve("rows"), owner, saved::completeExceptionally)) {
+      owner
+          .submit(() -> {
+            store.write(
+                RowKeys.getPartition(key, 0, PARTITION_COUNT),
+                List.of(new RowBatch(tableId, 1, 1, rows.build())));
+            store.saveStates(Map.of(), () -> saved.complete(true));
+          })
+          .get();
+      saved.get();
+    }
+  }
+
+  private Path getActiveConfigFile() {
+    return deployment.getClientConfigFile(Site.valueOf(active.toUpperCase(Locale.ROOT)));
+  }
+
+  private static void assertOutcome(
+      JsonNode result, String expectedOutcome, long expectedEpoch, String expectedActive) {
+    assertThat(
+            List.of(
+                result.get("outcome").asString(),
+                result.get("epoch").asLong(),
+                result.get("active").asString()))
+        .as("%s", result)
+        .isEqualTo(List.of(expectedOutcome, expectedEpoch, expectedActive));
+  }
+}
