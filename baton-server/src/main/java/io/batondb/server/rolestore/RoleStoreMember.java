@@ -19,6 +19,7 @@ import org.apache.zookeeper.server.ServerCnxnFactory;
 import org.apache.zookeeper.server.ZKDatabase;
 import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
 import org.apache.zookeeper.server.quorum.QuorumPeer;
+import org.apache.zookeeper.server.quorum.QuorumPeerConfig;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -96,6 +97,7 @@ public final class RoleStoreMember implements AutoCloseable {
     ListenAddresses.requireAllowed("electionAddress", self.electionAddress(), insecure);
     DEFAULT_PROPERTIES.forEach(System.getProperties()::putIfAbsent);
     System.setProperty("zookeeper.db.autocreate", "false");
+    QuorumPeerConfig.setStandaloneEnabled(false);
     File directory = config.dataDirectory().toFile();
     try {
       prepareFirstElection(config);
