@@ -50,6 +50,8 @@ which needs each message's exact size at once. Compression still runs on the I/O
   caught it.
 - A peer that sent RAFT frames and closed at once lost all of them: the end of the stream closed the socket while it
   was moving to the owner. The frame fuzz test found it; the socket now allows half-closure during the move.
+  That fixed it on 32 cores only: on two, the end of the stream could arrive before reading was enabled again, and
+  enabling it then failed in `epoll_ctl`.
 
 ## Limit that remains
 

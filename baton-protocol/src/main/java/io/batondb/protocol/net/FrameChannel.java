@@ -229,7 +229,8 @@ final class FrameChannel extends ByteToMessageDecoder {
   }
 
   private void updateAutoRead() {
-    if (socket != null) {
+    // After the end of the stream, Netty's epoll transport fails a read by closing the socket.
+    if (socket != null && !socket.isInputShutdown()) {
       // A client that does not read its responses gets no more requests served. Only one side of
       // a connection may apply this rule, or both could wait for each other.
       boolean clientBehind = accepted && lane == Lane.CLIENT && !socket.isWritable();
