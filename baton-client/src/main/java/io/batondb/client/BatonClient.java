@@ -4,6 +4,7 @@ import io.batondb.client.OperationDispatcher.Operation;
 import io.batondb.protocol.BatonException;
 import io.batondb.protocol.OutcomeUnknownException;
 import io.batondb.protocol.Receipt;
+import io.batondb.protocol.cluster.LossReport;
 import io.batondb.protocol.cluster.PairStatus;
 import io.batondb.protocol.cluster.RoleRecord;
 import io.batondb.protocol.net.Address;
@@ -205,18 +206,48 @@ public final class BatonClient implements AutoCloseable {
    * @return removes the listener; any thread may call it
    */
   public Scheduler.Cancellable addRoleListener(Consumer<RoleRecord> listener) {
+    return addListener(core::addRoleListener, listener);
+  }
+
+  /**
+   * Returns the reports of all forced failovers before this call, the oldest first. It needs an
+   * Active. A write is lost if {@link LossReport#isLost} is true for any of them.
+   */
+  public List<LossReport> getLossReports() {
+    return dispatcher.call(prepareCall(core::getLossReports));
+  }
+
+  /**
+   * Returns whether a forced failover has lost the write of {@code receipt}. For many receipts, use
+   * {@link #getLossReports}.
+   */
+  public boolean isLost(Receipt receipt) {
+    return dispatcher.call(prepareCall(() -> core.isLost(receipt)));
+  }
+
+  /**
+   * Passes each loss report to {@code listener}, the existing ones first. One that was not final is
+   * passed again if it is final at a later role change, such as the rejoin.
+   *
+   * @return removes the listener; any thread may call it
+   */
+  public Scheduler.Cancellable addLossListener(Consumer<LossReport> listener) {
+    return addListener(core::addLossListener, listener);
+  }
+
+  private <T> Scheduler.Cancellable addListener(
+      Function<Consumer<T>, Scheduler.Cancellable> register, Consumer<T> listener) {
     var registration =
         CompletableFuture.supplyAsync(
-            () -> core.addRoleListener(roles -> notifyListener(listener, roles)),
-            runtime.getScheduler());
+            () -> register.apply(event -> notifyListener(listener, event)), runtime.getScheduler());
     return () -> registration.thenAccept(Scheduler.Cancellable::cancel);
   }
 
-  private static void notifyListener(Consumer<RoleRecord> listener, RoleRecord roles) {
+  private static <T> void notifyListener(Consumer<T> listener, T event) {
     try {
-      listener.accept(roles);
+      listener.accept(event);
     } catch (RuntimeException e) {
-      LOGGER.warn("A role listener failed at epoch={}", roles.epoch(), e);
+      LOGGER.warn("A listener failed on {}", event, e);
     }
   }
 

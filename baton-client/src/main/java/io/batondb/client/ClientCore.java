@@ -2,6 +2,7 @@ package io.batondb.client;
 
 import io.batondb.protocol.BatonException;
 import io.batondb.protocol.Receipt;
+import io.batondb.protocol.cluster.LossReport;
 import io.batondb.protocol.cluster.PairStatus;
 import io.batondb.protocol.cluster.PairView;
 import io.batondb.protocol.cluster.RoleRecord;
@@ -47,6 +48,7 @@ public final class ClientCore {
   private final Router router;
   private final Duration timeout;
   private final TableResolver tables;
+  private final LossTracker losses;
   private final Map<Integer, PartitionWriter> writers = new HashMap<>();
 
   /** Creates a client whose operations each retry for {@code timeout}. */
@@ -54,6 +56,7 @@ public final class ClientCore {
     this.router = router;
     this.timeout = timeout;
     tables = new TableResolver(router);
+    losses = new LossTracker(router);
   }
 
   public CompletableFuture<Receipt> put(String table, Map<String, ?> row) {
@@ -263,6 +266,19 @@ public final class ClientCore {
         };
     Optional.ofNullable(router.getView()).ifPresent(filter);
     return router.addViewListener(filter);
+  }
+
+  public CompletableFuture<List<LossReport>> getLossReports() {
+    return losses.fetchReports(router.computeDeadline(timeout));
+  }
+
+  public CompletableFuture<Boolean> isLost(Receipt receipt) {
+    return getLossReports()
+        .thenApply(reports -> reports.stream().anyMatch(report -> report.isLost(receipt)));
+  }
+
+  public Scheduler.Cancellable addLossListener(Consumer<LossReport> listener) {
+    return losses.addListener(listener);
   }
 
   /**

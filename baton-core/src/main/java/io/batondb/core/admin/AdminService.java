@@ -127,7 +127,8 @@ public final class AdminService {
     RoleRecord roles = context.metadata().getRoles();
     boolean expected =
         roles.lossEpochs().contains(epoch)
-            || (epoch >= roles.epoch() && roles.hasTransition(Transition.Kind.FAILOVER));
+            || epoch > roles.epoch()
+            || (epoch == roles.epoch() && roles.hasTransition(Transition.Kind.FAILOVER));
     throw new BatonException(
         expected ? ErrorCode.UNAVAILABLE : ErrorCode.NOT_FOUND,
         "this server has no loss report for epoch=" + epoch);

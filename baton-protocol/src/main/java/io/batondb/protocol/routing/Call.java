@@ -171,6 +171,7 @@ final class Call<T extends Message> implements Operation, Scheduler.Cancellable 
         && !(message instanceof AdminRequest.GetCatalog
             || message instanceof AdminRequest.GetStatus
             || message instanceof AdminRequest.GetLoad
+            || message instanceof AdminRequest.GetLossReport
             || message instanceof AdminRequest.AwaitTransition);
   }
 

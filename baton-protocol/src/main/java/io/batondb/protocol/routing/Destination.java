@@ -1,12 +1,14 @@
 package io.batondb.protocol.routing;
 
+import io.batondb.protocol.message.AdminRequest;
+import io.batondb.protocol.message.PartitionRequest;
 import org.jspecify.annotations.Nullable;
 
 /** The servers that may answer a request. The partition is that of the {@link PartitionRequest}. */
 public sealed interface Destination {
   Destination OWNER_LEADER = new OwnerLeader();
   Destination ANY_REPLICA = new Replica(null);
-  Destination ANY_SERVER = new AnyServer();
+  Destination ANY_SERVER = new AnyServer(null);
 
   /**
    * The partition's leader in the cluster that is Active or ActiveToStandby. A pinned router fails
@@ -27,6 +29,10 @@ public sealed interface Destination {
   /** One given server. */
   record Server(int serverId) implements Destination {}
 
-  /** A near server, of the pinned cluster if there is one. For an {@link AdminRequest}. */
-  record AnyServer() implements Destination {}
+  /**
+   * A near server, for an {@link AdminRequest}.
+   *
+   * @param cluster null for the pinned cluster, or for either if the router is not pinned
+   */
+  record AnyServer(@Nullable String cluster) implements Destination {}
 }

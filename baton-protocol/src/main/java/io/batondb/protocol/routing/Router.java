@@ -265,6 +265,9 @@ public final class Router {
     if (destination instanceof Destination.Replica replica && replica.cluster() != null) {
       routingTable.requireCluster(replica.cluster());
     }
+    if (destination instanceof Destination.AnyServer server && server.cluster() != null) {
+      routingTable.requireCluster(server.cluster());
+    }
     if (destination instanceof Destination.OwnerLeader
         && pinnedCluster != null
         && !pinnedCluster.equals(view.roles().getOwner())) {

@@ -2,6 +2,7 @@ package io.batondb.protocol.routing;
 
 import io.batondb.protocol.BatonException;
 import io.batondb.protocol.cluster.PairView;
+import io.batondb.protocol.cluster.Role;
 import io.batondb.protocol.cluster.ServerInfo;
 import io.batondb.protocol.cluster.Topology;
 import io.batondb.protocol.message.LeaderUpdate;
@@ -115,7 +116,11 @@ final class RoutingTable {
       connection = connectionsById.get(table.selectLeaderId(topology, partition));
       term = table.getTerm(partition);
     } else {
-      connection = selectNearServer(listCandidateIds(topology, destination, partition), avoided);
+      connection =
+          selectNearServer(
+              listCandidateIds(topology, destination, partition),
+              avoided,
+              listOfflineConnections(view));
     }
     return connection == null
         ? null
@@ -131,7 +136,7 @@ final class RoutingTable {
       return listClusters(replica.cluster())
           .flatMap(cluster -> topology.getReplicas(cluster, partition).stream());
     }
-    return listClusters(null)
+    return listClusters(((Destination.AnyServer) destination).cluster())
         .flatMap(cluster -> topology.getServers(cluster).stream())
         .map(ServerInfo::id);
   }
@@ -141,8 +146,22 @@ final class RoutingTable {
     return cluster != null ? Stream.of(cluster) : leaderTables.keySet().stream();
   }
 
+  /** An Offline cluster answers no reads, and may be cut off from the role store. */
+  private List<ServerConnection> listOfflineConnections(PairView view) {
+    if (!view.roles().roles().containsValue(Role.OFFLINE)) {
+      return List.of();
+    }
+    return view.topology().servers().stream()
+        .filter(server -> view.roles().getRole(server.cluster()) == Role.OFFLINE)
+        .map(server -> connectionsById.get(server.id()))
+        .filter(Objects::nonNull)
+        .toList();
+  }
+
   private @Nullable ServerConnection selectNearServer(
-      Stream<Integer> serverIds, Collection<ServerConnection> avoided) {
+      Stream<Integer> serverIds,
+      Collection<ServerConnection> avoided,
+      Collection<ServerConnection> offline) {
     List<ServerConnection> candidates =
         serverIds
             .map(connectionsById::get)
@@ -154,6 +173,7 @@ final class RoutingTable {
     }
     candidates = filterUnlessEmpty(candidates, ServerConnection::isResponsive);
     candidates = filterUnlessEmpty(candidates, candidate -> !avoided.contains(candidate));
+    candidates = filterUnlessEmpty(candidates, candidate -> !offline.contains(candidate));
     long nearestNanos =
         candidates.stream().mapToLong(ServerConnection::getRoundTripNanos).min().orElseThrow();
     candidates =

@@ -1,0 +1,161 @@
+package io.batondb.client;
+
+import io.batondb.protocol.BatonException;
+import io.batondb.protocol.cluster.LossReport;
+import io.batondb.protocol.cluster.PairView;
+import io.batondb.protocol.cluster.RoleRecord;
+import io.batondb.protocol.cluster.Transition;
+import io.batondb.protocol.message.AdminRequest;
+import io.batondb.protocol.message.Consistency;
+import io.batondb.protocol.message.CursorRequest;
+import io.batondb.protocol.message.CursorResponse;
+import io.batondb.protocol.message.ProducerId;
+import io.batondb.protocol.routing.Destination;
+import io.batondb.protocol.routing.Router;
+import io.batondb.protocol.runtime.Scheduler;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Fetches the {@link LossReport}s that the role record lists. It runs on the router's thread. */
+final class LossTracker {
+  private static final ProducerId PROBE_PRODUCER = ProducerId.forName("loss-tracker");
+
+  private final Router router;
+
+  LossTracker(Router router) {
+    this.router = router;
+  }
+
+  /**
+   * Returns the report of every failover that promoted a cluster before this call. A strong read
+   * comes first, because the view may be stale, and the server that answers it has pushed its role
+   * record by then.
+   */
+  CompletableFuture<List<LossReport>> fetchReports(long deadlineNanos) {
+    var result = new CompletableFuture<List<LossReport>>();
+    router.call(
+        Destination.OWNER_LEADER,
+        new CursorRequest(0, PROBE_PRODUCER, Consistency.STRONG),
+        CursorResponse.class,
+        deadlineNanos,
+        response ->
+            fetchRemainingReports(
+                listLossEpochs(getRoles()), new ArrayList<>(), deadlineNanos, result),
+        result::completeExceptionally);
+    return result;
+  }
+
+  private RoleRecord getRoles() {
+    return Objects.requireNonNull(router.getView()).roles();
+  }
+
+  /**
+   * Includes the epoch of a failover that has promoted its target, and is about to store its
+   * report.
+   */
+  private static List<Long> listLossEpochs(RoleRecord roles) {
+    var epochs = new ArrayList<>(roles.lossEpochs());
+    if (roles.hasTransition(Transition.Kind.FAILOVER) && roles.getActive() != null) {
+      epochs.add(roles.epoch());
+    }
+    return epochs;
+  }
+
+  private void fetchRemainingReports(
+      List<Long> epochs,
+      List<LossReport> reports,
+      long deadlineNanos,
+      CompletableFuture<List<LossReport>> result) {
+    if (reports.size() == epochs.size()) {
+      result.complete(List.copyOf(reports));
+      return;
+    }
+    fetchReport(
+        epochs.get(reports.size()),
+        deadlineNanos,
+        report -> {
+          reports.add(report);
+          fetchRemainingReports(epochs, reports, deadlineNanos, result);
+        },
+        result::completeExceptionally);
+  }
+
+  private Scheduler.Cancellable fetchReport(
+      long epoch,
+      long deadlineNanos,
+      Consumer<LossReport> onReport,
+      Consumer<BatonException> onFailure) {
+    return router.call(
+        Destination.ANY_SERVER,
+        new AdminRequest.GetLossReport(epoch),
+        LossReport.class,
+        deadlineNanos,
+        onReport,
+        onFailure);
+  }
+
+  Scheduler.Cancellable addListener(Consumer<LossReport> listener) {
+    var subscription = new Subscription(listener);
+    Optional.ofNullable(router.getView()).ifPresent(subscription::handleView);
+    Scheduler.Cancellable viewListener = router.addViewListener(subscription::handleView);
+    return () -> {
+      subscription.cancelled = true;
+      viewListener.cancel();
+    };
+  }
+
+  /**
+   * Servers do not push reports, so each new role record causes a fetch of those that were not
+   * final.
+   */
+  private final class Subscription {
+    private final Consumer<LossReport> listener;
+    private final Map<Long, Boolean> finalityByEpoch = new HashMap<>();
+    private long roleVersion = -1;
+    private Scheduler.@Nullable Cancellable call;
+    volatile boolean cancelled;
+
+    Subscription(Consumer<LossReport> listener) {
+      this.listener = listener;
+    }
+
+    void handleView(PairView view) {
+      if (view.roles().version() != roleVersion) {
+        roleVersion = view.roles().version();
+        if (call != null) {
+          call.cancel();
+        }
+        fetchReportAfter(0);
+      }
+    }
+
+    private void fetchReportAfter(long previousEpoch) {
+      call =
+          getRoles().lossEpochs().stream()
+              .filter(epoch -> epoch > previousEpoch && !finalityByEpoch.getOrDefault(epoch, false))
+              .findFirst()
+              .map(epoch ->
+                  fetchReport(
+                      epoch, Router.NO_DEADLINE, this::deliverReport, failure -> call = null))
+              .orElse(null);
+    }
+
+    private void deliverReport(LossReport report) {
+      if (cancelled) {
+        return;
+      }
+      Boolean wasFinal = finalityByEpoch.put(report.epoch(), report.isFinal());
+      fetchReportAfter(report.epoch());
+      if (wasFinal == null || report.isFinal()) {
+        listener.accept(report);
+      }
+    }
+  }
+}

@@ -1,0 +1,30 @@
+package io.batondb.core.loss;
+
+import io.batondb.protocol.schema.Table;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A lost mutation and what has become of its key.
+ *
+ * @param table null if the table has been dropped
+ * @param state as it was before any replay by the same {@link LossScan}
+ */
+public record MarkedRow(int partition, @Nullable Table table, LostRow row, State state) {
+  /** How a lost mutation relates to the Active's current row. */
+  public enum State {
+    /** The Active has an older row, or none. A replay writes the mutation. */
+    MISSING,
+    /**
+     * The Active has this content, because a load, a link, the application or a replay has written
+     * it again.
+     */
+    RECOVERED,
+    /** Another lost mutation or the Active's current row outranks the mutation. */
+    SUPERSEDED
+  }
+
+  /** Returns whether a replay writes this row. */
+  public boolean isReplayable() {
+    return table != null && state == State.MISSING;
+  }
+}
