@@ -13,7 +13,7 @@ import java.util.stream.Stream;
 import tools.jackson.core.JacksonException;
 
 /** File operations of a local deployment. */
-final class LocalFiles {
+public final class LocalFiles {
   private static final int TAIL_BYTES = 4096;
 
   private LocalFiles() {}
@@ -49,7 +49,7 @@ final class LocalFiles {
     }
   }
 
-  static void deleteTree(Path root) throws IOException {
+  public static void deleteTree(Path root) throws IOException {
     if (Files.exists(root)) {
       try (Stream<Path> paths = Files.walk(root)) {
         for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {

@@ -1,0 +1,14 @@
+package io.batondb.bench;
+
+import org.HdrHistogram.Histogram;
+
+/** A distribution in milliseconds. All values are 0 if it is empty. */
+public record Percentiles(double p50, double p99, double p999, double max) {
+  static Percentiles fromMicros(Histogram micros) {
+    return new Percentiles(
+        micros.getValueAtPercentile(50) / 1e3,
+        micros.getValueAtPercentile(99) / 1e3,
+        micros.getValueAtPercentile(99.9) / 1e3,
+        micros.getMaxValue() / 1e3);
+  }
+}

@@ -1,0 +1,72 @@
+package io.batondb.bench;
+
+import io.batondb.bench.load.Timeline;
+import io.batondb.cli.PairSession;
+import io.batondb.cli.admin.SwitchoverRunner;
+import io.batondb.protocol.cluster.RoleChange;
+import io.batondb.protocol.cluster.RoleRecord;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Switches over at a fixed interval during the measurement, in alternating directions. */
+final class SwitchoverSchedule {
+  private static final Duration MAX_PAUSE = Duration.ofSeconds(10);
+  private static final Duration CATCH_UP_TIMEOUT = Duration.ofMinutes(10);
+
+  /**
+   * One switchover, from its request until the Active was writable. The times are offsets into the
+   * measurement.
+   */
+  record Attempt(
+      String target,
+      RoleChange.Outcome outcome,
+      @Nullable String reason,
+      long pauseMillis,
+      long startNanos,
+      long endNanos) {}
+
+  private SwitchoverSchedule() {}
+
+  /**
+   * Starts the first switchover after half an {@code interval}. One that is overdue starts half an
+   * interval after the previous.
+   */
+  static List<Attempt> runSwitchovers(
+      PairSession session, Timeline timeline, Duration interval, Consumer<String> progress)
+      throws IOException, InterruptedException {
+    var attempts = new ArrayList<Attempt>();
+    var runner = new SwitchoverRunner(session, _ -> {});
+    long dueNanos = timeline.measureNanos() + interval.toNanos() / 2;
+    while (!timeline.isAfterEnd(dueNanos)) {
+      Timeline.sleepUntil(dueNanos);
+      RoleRecord roles = session.getView().roles();
+      String target = Objects.requireNonNull(roles.getPeer(roles.getOwner()));
+      progress.accept("Switching over from %s to %s".formatted(roles.getOwner(), target));
+      RoleChange change = requestSwitchover(runner, target);
+      long endNanos = System.nanoTime();
+      attempts.add(
+          new Attempt(
+              target,
+              change.outcome(),
+              change.reason(),
+              change.pauseMillis(),
+              dueNanos - timeline.measureNanos(),
+              endNanos - timeline.measureNanos()));
+      dueNanos += interval.toNanos();
+      if (dueNanos - endNanos < 0) {
+        dueNanos = endNanos + interval.toNanos() / 2;
+      }
+    }
+    return attempts;
+  }
+
+  private static RoleChange requestSwitchover(SwitchoverRunner runner, String target)
+      throws IOException, InterruptedException {
+    return runner.run(SwitchoverRunner.createRequest(target, MAX_PAUSE, CATCH_UP_TIMEOUT, false));
+  }
+}

@@ -1,0 +1,57 @@
+package io.batondb.bench.check;
+
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+
+/** What the checks and the writers of one process have found. Thread-safe. */
+public final class Findings {
+  private static final int MAX_EXAMPLES_PER_KIND = 3;
+
+  /** A kind of finding. */
+  public enum Kind {
+    /** An acknowledged write that the Active lacks, or has with other content. */
+    LOST_WRITE,
+    /** A read that missed an acknowledged write, or returned a row that it must not return. */
+    WRONG_READ,
+    /**
+     * An acknowledged write that the Active lacks, and that a forced failover's loss report covers.
+     */
+    REPORTED_LOSS,
+    FAILED_WRITE,
+    FAILED_READ,
+    /** A request that was due, but that the generator had not sent at the end of the run. */
+    UNSENT_REQUEST
+  }
+
+  private final Map<Kind, Long> counts = new EnumMap<>(Kind.class);
+  private final List<String> examples = new ArrayList<>();
+
+  /**
+   * Adds {@code count} findings. {@code description} is evaluated only for the first few of a kind.
+   */
+  public synchronized void addFindings(Kind kind, long count, Supplier<String> description) {
+    if (count > 0 && getCount(kind) < MAX_EXAMPLES_PER_KIND) {
+      examples.add(kind + ": " + description.get());
+    }
+    counts.merge(kind, count, Long::sum);
+  }
+
+  public void addFinding(Kind kind, Supplier<String> description) {
+    addFindings(kind, 1, description);
+  }
+
+  public synchronized long getCount(Kind kind) {
+    return counts.getOrDefault(kind, 0L);
+  }
+
+  public synchronized Map<Kind, Long> getCounts() {
+    return Map.copyOf(counts);
+  }
+
+  public synchronized List<String> getExamples() {
+    return List.copyOf(examples);
+  }
+}

@@ -1,0 +1,218 @@
+package io.batondb.bench.check;
+
+import io.batondb.client.KeyRange;
+import io.batondb.protocol.Receipt;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Rows that are each written once. Consecutive rows go to different parcels, in rounds. An ordinary
+ * parcel belongs to one series and receives 8 scans. A hot parcel receives scans from every hot
+ * series, without limit.
+ */
+public final class ScanSeries implements Series {
+  private static final int SCANS_PER_PARCEL = 8;
+  private static final int PARCELS_PER_ROUND = 1024;
+
+  private final int id;
+  private final ScanRows rows;
+  private final Findings findings;
+  private final boolean hot;
+  private final int parcelsPerRound;
+  private final WriteLedger ledger = new WriteLedger();
+
+  private ScanSeries(int id, ScanRows rows, Findings findings, boolean hot, int parcelsPerRound) {
+    this.id = id;
+    this.rows = rows;
+    this.findings = findings;
+    this.hot = hot;
+    this.parcelsPerRound = parcelsPerRound;
+  }
+
+  public static ScanSeries forOrdinaryParcels(int id, ScanRows rows, Findings findings) {
+    return new ScanSeries(id, rows, findings, false, PARCELS_PER_ROUND);
+  }
+
+  public static ScanSeries forHotParcels(
+      int id, ScanRows rows, Findings findings, int parcelCount) {
+    return new ScanSeries(id, rows, findings, true, parcelCount);
+  }
+
+  @Override
+  public int getId() {
+    return id;
+  }
+
+  /**
+   * Returns the row at {@code index}, whether or not it has been written. Any thread may call it.
+   */
+  public ScanRows.Row createRow(int index) {
+    return rows.createRow(getParcelNumber(index), ScanRows.createRowId(id, index), 0);
+  }
+
+  private long getParcelNumber(int index) {
+    return hot ? -1L - index % parcelsPerRound : ScanRows.createRowId(id, getFirstScanIndex(index));
+  }
+
+  private int getFirstScanIndex(int index) {
+    return index - index / parcelsPerRound % SCANS_PER_PARCEL * parcelsPerRound;
+  }
+
+  /**
+   * Records a load that has sent {@code sentCount} rows, of which the first {@code savedCount} are
+   * acknowledged.
+   */
+  public void recordLoad(long sentCount, long savedCount) {
+    while (ledger.getWriteCount() < sentCount) {
+      int index = ledger.addWrite();
+      if (index < savedCount) {
+        ledger.markAcknowledged(index, null);
+      }
+    }
+  }
+
+  @Override
+  public Write beginWrite(RandomGenerator random) {
+    return new ScanWrite(ledger.addWrite());
+  }
+
+  /**
+   * Reads the history of a parcel that has been written: all of it, or this series' latest 8 scans
+   * if it is hot.
+   */
+  @Override
+  public Read beginRead(RandomGenerator random) {
+    int writeCount = Math.max(1, ledger.getWriteCount());
+    if (!hot) {
+      return new HistoryRead(getFirstScanIndex(random.nextInt(writeCount)));
+    }
+    int firstRound = Math.max(0, writeCount / parcelsPerRound - SCANS_PER_PARCEL + 1);
+    return new HistoryRead(firstRound * parcelsPerRound + random.nextInt(parcelsPerRound));
+  }
+
+  private boolean isPossibleRow(int index, @Nullable Object[] values) {
+    return ledger.isPossiblyApplied(index) && createRow(index).matchesValues(values);
+  }
+
+  @Override
+  public void recordStoredRow(int index, @Nullable Object[] values) {
+    if (isPossibleRow(index, values)) {
+      ledger.markFound(index);
+    } else {
+      findings.addFinding(
+          Findings.Kind.WRONG_READ,
+          () ->
+              "the final scan returned a row that no write can have stored: "
+                  + Arrays.toString(values));
+    }
+  }
+
+  @Override
+  public long checkWrites(Predicate<Receipt> isReportedLost) {
+    long acknowledgedCount = 0;
+    for (int index = 0; index < ledger.getWriteCount(); index++) {
+      if (ledger.isAcknowledged(index)) {
+        acknowledgedCount++;
+        if (!ledger.isFound(index)) {
+          reportMissingRow(index, isReportedLost);
+        }
+      }
+    }
+    return acknowledgedCount;
+  }
+
+  private void reportMissingRow(int index, Predicate<Receipt> isReportedLost) {
+    Receipt receipt = ledger.findReceipt(index);
+    findings.addFinding(
+        receipt != null && isReportedLost.test(receipt)
+            ? Findings.Kind.REPORTED_LOSS
+            : Findings.Kind.LOST_WRITE,
+        () -> "the Active lacks %s, receipt=%s".formatted(createRow(index).describeKey(), receipt));
+  }
+
+  private final class ScanWrite implements Write {
+    private final int index;
+
+    ScanWrite(int index) {
+      this.index = index;
+    }
+
+    @Override
+    public ScanRows.Row getRow() {
+      return createRow(index);
+    }
+
+    @Override
+    public boolean isDelete() {
+      return false;
+    }
+
+    @Override
+    public void markAcknowledged(@Nullable Receipt receipt) {
+      ledger.markAcknowledged(index, receipt);
+    }
+
+    @Override
+    public void markRefused() {
+      ledger.markRefused(index);
+    }
+  }
+
+  private final class HistoryRead implements Read {
+    private final int firstIndex;
+    private final boolean[] required = new boolean[SCANS_PER_PARCEL];
+
+    HistoryRead(int firstIndex) {
+      this.firstIndex = firstIndex;
+      for (int scan = 0; scan < SCANS_PER_PARCEL; scan++) {
+        required[scan] = ledger.isAcknowledged(getIndex(scan));
+      }
+    }
+
+    private int getIndex(int scan) {
+      return firstIndex + scan * parcelsPerRound;
+    }
+
+    private long getRowId(int scan) {
+      return ScanRows.createRowId(id, getIndex(scan));
+    }
+
+    @Override
+    public KeyRange getRange() {
+      var parcel = KeyRange.of(rows.formatParcelId(getParcelNumber(firstIndex)));
+      return hot
+          ? parcel
+              .withFrom(ScanRows.formatRowId(getRowId(0)))
+              .withTo(ScanRows.formatRowId(getRowId(SCANS_PER_PARCEL)))
+          : parcel;
+    }
+
+    @Override
+    public void checkAnswer(List<@Nullable Object[]> answer) {
+      String error = findError(answer);
+      if (error != null) {
+        findings.addFinding(
+            Findings.Kind.WRONG_READ, () -> "the query of %s %s".formatted(getRange(), error));
+      }
+    }
+
+    private @Nullable String findError(List<@Nullable Object[]> answer) {
+      int matchCount = 0;
+      for (int scan = 0; scan < SCANS_PER_PARCEL; scan++) {
+        if (matchCount < answer.size()
+            && ScanRows.parseRowId(answer.get(matchCount)) == getRowId(scan)
+            && isPossibleRow(getIndex(scan), answer.get(matchCount))) {
+          matchCount++;
+        } else if (required[scan]) {
+          return "did not return the acknowledged row " + createRow(getIndex(scan)).describeKey();
+        }
+      }
+      return matchCount == answer.size()
+          ? null
+          : "returned the unexpected row " + Arrays.toString(answer.get(matchCount));
+    }
+  }
+}

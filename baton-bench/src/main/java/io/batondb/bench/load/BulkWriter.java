@@ -1,0 +1,126 @@
+package io.batondb.bench.load;
+
+import io.batondb.bench.check.Findings;
+import io.batondb.bench.check.ScanRows;
+import io.batondb.bench.check.ScanSeries;
+import io.batondb.cli.PairSession;
+import io.batondb.cli.load.LoadTable;
+import io.batondb.cli.load.Loader;
+import io.batondb.cli.load.RunningLoad;
+import io.batondb.core.load.ChunkSource;
+import io.batondb.core.load.LoadChunk;
+import io.batondb.core.load.LoadSettings;
+import io.batondb.protocol.BatonException;
+import io.batondb.protocol.schema.RowBlock;
+import io.batondb.protocol.schema.RowCodec;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import org.jspecify.annotations.Nullable;
+
+/** Runs one load through the {@link Loader}, with chunks that are generated when they are due. */
+final class BulkWriter implements AutoCloseable {
+  private static final int CHUNKS_PER_SECOND = 10;
+  private static final int MAX_CHUNK_ROW_COUNT = 8192;
+
+  private final WorkerContext context;
+  private final Loader loader;
+  private final LoadTable table;
+  private final ScanSeries series;
+  private final double rate;
+  private final int chunkRowCount;
+  private final RowCodec codec = new RowCodec(ScanRows.SCHEMA);
+  private final ExecutorService threads;
+
+  /** The loader asks for one chunk at a time, so there is one writer. */
+  private volatile long highestChunk;
+
+  BulkWriter(WorkerContext context, LoadTable table) {
+    this.context = context;
+    this.table = table;
+    threads =
+        Executors.newCachedThreadPool(
+            Thread.ofPlatform()
+                .name("bench-bulk-", 0)
+                .daemon()
+                .uncaughtExceptionHandler((_, failure) -> context.reportFatal(failure))
+                .factory());
+    loader = new Loader(context.getPlan().config());
+    series = context.createOrdinarySeries();
+    rate = context.getPlan().workload().bulkRate();
+    chunkRowCount = Math.clamp((long) (rate / CHUNKS_PER_SECOND), 1, MAX_CHUNK_ROW_COUNT);
+  }
+
+  CompletableFuture<Measurement> startLoad(Timeline timeline) {
+    var result = new CompletableFuture<Measurement>();
+    threads.execute(() -> {
+      try {
+        result.complete(runLoad(timeline));
+      } catch (InterruptedException exception) {
+        result.completeExceptionally(exception);
+      }
+    });
+    return result;
+  }
+
+  private Measurement runLoad(Timeline timeline) throws InterruptedException {
+    ChunkSource source =
+        (chunkNumber, onChunk, _) ->
+            threads.execute(() -> onChunk.accept(awaitChunk(chunkNumber, timeline)));
+    RunningLoad load =
+        loader.startLoad(
+            table.createTarget("bench-" + context.getPlan().processId(), null),
+            LoadSettings.DEFAULT,
+            source,
+            Loader.UNLIMITED_RATE);
+    Timeline.sleepUntil(timeline.measureNanos());
+    long warmupRowCount = load.getState().rowCount();
+    Timeline.sleepUntil(timeline.endNanos());
+    long measuredRowCount = load.getState().rowCount() - warmupRowCount;
+    try {
+      PairSession.await(load.getResult());
+    } catch (BatonException exception) {
+      context
+          .getFindings()
+          .addFindings(
+              Findings.Kind.FAILED_WRITE,
+              Math.max(1, highestChunk * chunkRowCount - load.getState().rowCount()),
+              () -> "the load failed: " + exception.getMessage());
+    }
+    series.recordLoad(highestChunk * chunkRowCount, load.getState().rowCount());
+    return Measurement.forCount(measuredRowCount);
+  }
+
+  /**
+   * Returns the chunk when it is due, or null if the run is over. Time that was lost in a stall is
+   * made up.
+   */
+  private @Nullable LoadChunk awaitChunk(long chunkNumber, Timeline timeline) {
+    long firstRow = (chunkNumber - 1) * chunkRowCount;
+    long dueNanos = timeline.startNanos() + (long) (firstRow * 1e9 / rate);
+    if (chunkNumber > highestChunk
+        && (timeline.isAfterEnd(dueNanos) || timeline.isAfterEnd(System.nanoTime()))) {
+      return null;
+    }
+    var rows = new RowBlock.Builder();
+    for (int row = 0; row < chunkRowCount; row++) {
+      Object[] values = series.createRow(Math.toIntExact(firstRow + row)).toArray();
+      rows.add(codec.encodeKey(values), codec.encodeValue(values), RowBlock.NO_VERSION);
+    }
+    LoadChunk chunk = LoadChunk.split(rows.build(), table.partitionCount());
+    try {
+      Timeline.sleepUntil(dueNanos);
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+      return null;
+    }
+    highestChunk = Math.max(highestChunk, chunkNumber);
+    return chunk;
+  }
+
+  @Override
+  public void close() {
+    loader.close();
+    threads.shutdownNow();
+  }
+}

@@ -1,0 +1,153 @@
+package io.batondb.bench.load;
+
+import io.batondb.bench.check.Findings;
+import io.batondb.bench.check.Series;
+import io.batondb.cli.Failures;
+import io.batondb.client.BatonClient;
+import io.batondb.client.KeyRange;
+import io.batondb.client.Page;
+import io.batondb.client.ReadOptions;
+import io.batondb.client.WriteResult;
+import io.batondb.protocol.Receipt;
+import io.batondb.protocol.net.NettyRuntime;
+import io.batondb.protocol.schema.RowKeys;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntConsumer;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Separate {@link BatonClient}s on one event loop. Each request has one row or one query, and goes
+ * to a random client.
+ */
+final class ClientGroup implements AutoCloseable {
+  private static final int CONNECT_BATCH_SIZE = 32;
+  private static final int PRELOAD_BATCH_SIZE = 2048;
+
+  private final WorkerContext context;
+  private final Workload workload;
+  private final String table;
+  private final NettyRuntime runtime;
+  private final List<BatonClient> clients = new ArrayList<>();
+  private final Series ordinaryParcels;
+  private final Series hotParcels;
+  private final Series sharedKeys;
+  private final RandomGenerator random;
+
+  ClientGroup(WorkerContext context, Workload workload, NettyRuntime runtime) {
+    this.context = context;
+    this.workload = workload;
+    this.runtime = runtime;
+    table = context.getPlan().table();
+    ordinaryParcels = context.createOrdinarySeries();
+    hotParcels = context.createHotSeries();
+    sharedKeys = context.createSharedKeys();
+    random =
+        new SplittableRandom(RowKeys.mixBits(context.getPlan().seed()) + ordinaryParcels.getId());
+  }
+
+  /** Connects the clients, a few at a time, and writes the preloaded rows. It blocks. */
+  void prepareClients() {
+    var firstReads = new ArrayList<CompletableFuture<Page>>();
+    while (clients.size() < workload.clientCount()) {
+      BatonClient client = WorkerContext.createClient(context.getPlan().config(), runtime);
+      clients.add(client);
+      firstReads.add(
+          client.queryAsync(table, KeyRange.of("connect-" + clients.size()), ReadOptions.STRONG));
+      if (firstReads.size() == CONNECT_BATCH_SIZE || clients.size() == workload.clientCount()) {
+        firstReads.forEach(CompletableFuture::join);
+        firstReads.clear();
+      }
+    }
+    for (int remainingCount = workload.preloadRowCount();
+        remainingCount > 0;
+        remainingCount -= PRELOAD_BATCH_SIZE) {
+      List<Series.Write> writes =
+          Stream.generate(() -> ordinaryParcels.beginWrite(random))
+              .limit(Math.min(remainingCount, PRELOAD_BATCH_SIZE))
+              .toList();
+      List<WriteResult> results =
+          clients
+              .getFirst()
+              .putAll(table, writes.stream().map(write -> write.getRow().toMap()).toList());
+      for (int index = 0; index < writes.size(); index++) {
+        context.recordWrite(
+            writes.get(index), results.get(index).receipt(), results.get(index).error());
+      }
+    }
+  }
+
+  CompletableFuture<Measurement> startWrites(Timeline timeline) {
+    return startRequests(timeline, workload.clientRate(), this::sendWrite);
+  }
+
+  CompletableFuture<Measurement> startReads(Timeline timeline) {
+    return startRequests(timeline, workload.readRate(), this::sendRead);
+  }
+
+  private CompletableFuture<Measurement> startRequests(
+      Timeline timeline, double rate, RequestPacer.Sender sender) {
+    int maxInFlightCount =
+        Double.isInfinite(rate)
+            ? workload.concurrency()
+            : WorkerContext.getMaxInFlightCount() / context.getPlan().threadCount();
+    return RequestPacer.startRequests(
+        runtime.getScheduler(), timeline, rate, maxInFlightCount, sender, context.getFindings());
+  }
+
+  private Series selectSeries() {
+    int percentile = random.nextInt(100);
+    Workload.KeyMix mix = workload.keyMix();
+    if (percentile < mix.hotPercent()) {
+      return hotParcels;
+    }
+    return percentile < mix.hotPercent() + mix.sharedPercent() ? sharedKeys : ordinaryParcels;
+  }
+
+  private BatonClient selectClient() {
+    return clients.get(random.nextInt(clients.size()));
+  }
+
+  private void sendWrite(IntConsumer onFinished) {
+    Series.Write write = selectSeries().beginWrite(random);
+    CompletableFuture<Receipt> result =
+        write.isDelete()
+            ? selectClient().deleteAsync(table, write.getRow().toKey())
+            : selectClient().putAsync(table, write.getRow().toMap());
+    context.observeResult(
+        result,
+        (receipt, failure) -> onFinished.accept(context.recordWrite(write, receipt, failure)));
+  }
+
+  private void sendRead(IntConsumer onFinished) {
+    // Only ordinary parcels are preloaded.
+    Series.Read read =
+        (workload.clientRate() == 0 ? ordinaryParcels : selectSeries()).beginRead(random);
+    context.observeResult(
+        selectClient().queryAsync(table, read.getRange(), ReadOptions.STRONG),
+        (page, failure) -> {
+          if (failure == null) {
+            read.checkAnswer(
+                page.rows().stream()
+                    .<@Nullable Object[]>map(row -> row.values().toArray())
+                    .toList());
+          } else {
+            read.markFailed();
+            context
+                .getFindings()
+                .addFinding(Findings.Kind.FAILED_READ, () -> Failures.describe(failure));
+          }
+          onFinished.accept(failure == null ? 1 : 0);
+        });
+  }
+
+  /** Closes the connections of all clients at once, without waiting for requests in flight. */
+  @Override
+  public void close() {
+    runtime.close();
+  }
+}

@@ -1,0 +1,177 @@
+package io.batondb.bench.load;
+
+import io.batondb.bench.check.Findings;
+import io.batondb.protocol.runtime.Scheduler;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.IntConsumer;
+import org.HdrHistogram.Histogram;
+
+/**
+ * Sends requests at a fixed rate whether or not earlier ones have been answered, or in a closed
+ * loop, and measures each from the time at which it was due. It runs on its scheduler's thread.
+ */
+final class RequestPacer {
+  /** Bounds the timer wake-ups at high rates. The delay counts as latency. */
+  private static final long MIN_TICK_NANOS = 250_000;
+
+  /** The wait while the limit of requests in flight is reached. */
+  private static final long BLOCKED_TICK_NANOS = 5_000_000;
+
+  /** Bounds the time for which a backlog keeps the thread from its sockets. */
+  private static final int MAX_REQUESTS_PER_TICK = 256;
+
+  /** How long after the end a backlog is still sent. */
+  private static final long BACKLOG_TIMEOUT_NANOS = Duration.ofSeconds(2).toNanos();
+
+  /** Starts one request. */
+  @FunctionalInterface
+  interface Sender {
+    /**
+     * Passes the number of rows or reads that succeeded to {@code onFinished}, once, on the
+     * scheduler's thread.
+     */
+    void sendRequest(IntConsumer onFinished);
+  }
+
+  private final Scheduler scheduler;
+  private final Timeline timeline;
+  private final Sender sender;
+  private final Findings findings;
+  private final boolean closedLoop;
+  private final double intervalNanos;
+  private final double phase;
+  private final int maxInFlightCount;
+  private final Histogram latencyMicros = Measurement.createHistogram();
+  private final long[] maxMicrosBySlot;
+  private final CompletableFuture<Measurement> result = new CompletableFuture<>();
+  private long sentCount;
+  private long successCount;
+  private int inFlightCount;
+
+  private RequestPacer(
+      Scheduler scheduler,
+      Timeline timeline,
+      double rate,
+      int maxInFlightCount,
+      Sender sender,
+      Findings findings) {
+    this.scheduler = scheduler;
+    this.timeline = timeline;
+    this.sender = sender;
+    this.findings = findings;
+    this.maxInFlightCount = maxInFlightCount;
+    closedLoop = Double.isInfinite(rate);
+    intervalNanos = 1e9 / rate;
+    phase = ThreadLocalRandom.current().nextDouble();
+    maxMicrosBySlot =
+        new long[(int) Math.ceilDiv(timeline.getDurationNanos(), Measurement.SLOT_NANOS)];
+  }
+
+  /**
+   * Starts to send {@code rate} requests per second. The result completes when the run is over and
+   * every request has ended.
+   */
+  static CompletableFuture<Measurement> startRequests(
+      Scheduler scheduler,
+      Timeline timeline,
+      double rate,
+      int maxInFlightCount,
+      Sender sender,
+      Findings findings) {
+    if (rate == 0) {
+      return CompletableFuture.completedFuture(Measurement.EMPTY);
+    }
+    var pacer = new RequestPacer(scheduler, timeline, rate, maxInFlightCount, sender, findings);
+    scheduler.execute(() -> pacer.scheduleTick(timeline.startNanos() - System.nanoTime()));
+    return pacer.result;
+  }
+
+  private void scheduleTick(long delayNanos) {
+    scheduler.schedule(Duration.ofNanos(delayNanos), this::runTick);
+  }
+
+  private void runTick() {
+    long nowNanos = System.nanoTime();
+    if (isSendingOver(nowNanos)) {
+      finishRun();
+      return;
+    }
+    int count = 0;
+    for (; count < MAX_REQUESTS_PER_TICK && isRequestDue(nowNanos); count++) {
+      sendRequest(getDueNanos(nowNanos));
+    }
+    if (inFlightCount >= maxInFlightCount || closedLoop) {
+      scheduleTick(BLOCKED_TICK_NANOS);
+    } else {
+      long delayNanos = Math.min(getDueNanos(nowNanos) - nowNanos, timeline.endNanos() - nowNanos);
+      scheduleTick(count == MAX_REQUESTS_PER_TICK ? 1 : Math.max(MIN_TICK_NANOS, delayNanos));
+    }
+  }
+
+  private long getDueNanos(long nowNanos) {
+    return closedLoop
+        ? nowNanos
+        : timeline.startNanos()
+            + (long) Math.min((sentCount + phase) * intervalNanos, Long.MAX_VALUE >> 1);
+  }
+
+  private boolean isRequestDue(long nowNanos) {
+    long dueNanos = getDueNanos(nowNanos);
+    return inFlightCount < maxInFlightCount
+        && dueNanos - nowNanos <= 0
+        && !timeline.isAfterEnd(dueNanos);
+  }
+
+  private boolean isSendingOver(long nowNanos) {
+    return timeline.isAfterEnd(getDueNanos(nowNanos))
+        || timeline.isAfterEnd(nowNanos - BACKLOG_TIMEOUT_NANOS);
+  }
+
+  private void sendRequest(long dueNanos) {
+    sentCount++;
+    inFlightCount++;
+    sender.sendRequest(count -> finishRequest(dueNanos, count));
+  }
+
+  private void finishRequest(long dueNanos, int count) {
+    long nowNanos = System.nanoTime();
+    inFlightCount--;
+    if (timeline.isMeasured(nowNanos)) {
+      successCount += count;
+    }
+    if (timeline.isMeasured(dueNanos)) {
+      long micros = (nowNanos - dueNanos) / 1000;
+      int slot = (int) ((dueNanos - timeline.measureNanos()) / Measurement.SLOT_NANOS);
+      latencyMicros.recordValue(micros);
+      maxMicrosBySlot[slot] = Math.max(maxMicrosBySlot[slot], micros);
+    }
+    // A failure can be synchronous, so the next tick replaces that request.
+    if (closedLoop && count > 0 && isRequestDue(nowNanos)) {
+      sendRequest(nowNanos);
+    }
+  }
+
+  private void finishRun() {
+    if (inFlightCount > 0) {
+      scheduleTick(BLOCKED_TICK_NANOS);
+      return;
+    }
+    if (!closedLoop && !timeline.isAfterEnd(getDueNanos(0))) {
+      long unsentCount = (long) Math.ceil((timeline.endNanos() - getDueNanos(0)) / intervalNanos);
+      findings.addFindings(
+          Findings.Kind.UNSENT_REQUEST,
+          unsentCount,
+          () ->
+              "%d requests were not sent in time: the generator is saturated or has reached maxInFlightCount=%d"
+                  .formatted(unsentCount, maxInFlightCount));
+    }
+    result.complete(
+        new Measurement(
+            successCount,
+            Measurement.encodeHistogram(latencyMicros),
+            Arrays.stream(maxMicrosBySlot).boxed().toList()));
+  }
+}

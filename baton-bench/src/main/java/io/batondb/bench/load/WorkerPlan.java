@@ -1,0 +1,33 @@
+package io.batondb.bench.load;
+
+import io.batondb.cli.ClientConfig;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Everything that one generator process needs to know.
+ *
+ * @param thirdConfig the source of the inbound link; null if the workload has no inbound rows
+ * @param processId unique among all processes of the run, on all machines
+ * @param threadCount the event loops that the clients share
+ */
+public record WorkerPlan(
+    ClientConfig config,
+    @Nullable ClientConfig thirdConfig,
+    String table,
+    long seed,
+    Duration warmup,
+    Duration duration,
+    Workload workload,
+    int processId,
+    int threadCount) {
+  public static final int MAX_THREAD_COUNT = 32;
+
+  /** Three series for each thread, and one each for the bulk, inbound and HTTP paths. */
+  static final int MAX_SERIES_COUNT = 3 * MAX_THREAD_COUNT + 3;
+
+  public WorkerPlan withShare(Workload share, int newProcessId, int newThreadCount) {
+    return new WorkerPlan(
+        config, thirdConfig, table, seed, warmup, duration, share, newProcessId, newThreadCount);
+  }
+}
