@@ -21,6 +21,7 @@ import io.batondb.protocol.runtime.ConnectionListener;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -68,9 +69,7 @@ public final class Node implements ConnectionListener {
     } else if (!checkingDisk) {
       checkingDisk = true;
       ServerInfo self =
-          view.topology().servers().stream()
-              .filter(server -> server.name().equals(serverName))
-              .findFirst()
+          Optional.ofNullable(view.topology().findServer(serverName))
               .orElseThrow(() ->
                   BatonException.invalid(
                       "name=%s is not a server of pair=%s", serverName, view.roles().pairName()));
@@ -165,7 +164,7 @@ public final class Node implements ConnectionListener {
 
   private void handlePeerMessage(Connection connection, Message message) {
     PeerMessage.Hello sender = peersByConnection.get(connection);
-    if (running != null && sender != null) {
+    if (running != null && sender != null && running.isKnownPeer(sender)) {
       running.handlePeerMessage(sender, message);
     } else {
       refuseConnection(

@@ -18,6 +18,8 @@ import java.time.Duration;
  *     that is left for it
  * @param diskReserveBytes the free space below which writes are refused, and only role records are
  *     appended
+ * @param rebuildDelay how long a server must have been dead before its replicas are rebuilt
+ *     elsewhere
  */
 public record NodeSettings(
     RaftSettings raft,
@@ -27,7 +29,8 @@ public record NodeSettings(
     int maxPushBytes,
     long streamWindowBytes,
     long logBudgetBytes,
-    long diskReserveBytes) {
+    long diskReserveBytes,
+    Duration rebuildDelay) {
   public static final NodeSettings DEFAULT = forHeap(1L << 30);
 
   public static NodeSettings forHeap(long heapBytes) {
@@ -39,7 +42,8 @@ public record NodeSettings(
         256 << 10,
         8 << 20,
         Long.MAX_VALUE,
-        512 << 20);
+        512 << 20,
+        Duration.ofMinutes(10));
   }
 
   public NodeSettings withDiskLimits(long budgetBytes, long reserveBytes) {
@@ -51,6 +55,20 @@ public record NodeSettings(
         maxPushBytes,
         streamWindowBytes,
         budgetBytes,
-        reserveBytes);
+        reserveBytes,
+        rebuildDelay);
+  }
+
+  public NodeSettings withRebuildDelay(Duration delay) {
+    return new NodeSettings(
+        raft,
+        saveInterval,
+        cacheBytes,
+        shipInterval,
+        maxPushBytes,
+        streamWindowBytes,
+        logBudgetBytes,
+        diskReserveBytes,
+        delay);
   }
 }

@@ -1,5 +1,6 @@
 package io.batondb.core;
 
+import io.batondb.core.peer.PeerMessage;
 import io.batondb.core.peer.PeerMessage.DiskAnswer;
 import io.batondb.core.peer.PeerMessage.DiskQuery;
 import io.batondb.core.peer.PeerMessage.DrainNotice;
@@ -36,6 +37,7 @@ public final class PeerMessages {
           .addJson(105, DrainNotice.class)
           .addJson(106, ReportRequest.class)
           .addJson(107, Report.class)
+          .addJson(114, PeerMessage.Dismissal.class)
           .addJson(108, JoinRequest.class)
           .addJson(109, DiskQuery.class)
           .addJson(110, DiskAnswer.class)

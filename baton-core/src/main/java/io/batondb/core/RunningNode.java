@@ -16,6 +16,7 @@ import io.batondb.core.peer.NodeContext;
 import io.batondb.core.peer.PeerMessage;
 import io.batondb.core.peer.PeerNetwork;
 import io.batondb.core.peer.Responder;
+import io.batondb.core.placement.Balancer;
 import io.batondb.core.port.NodeEnvironment;
 import io.batondb.protocol.BatonException;
 import io.batondb.protocol.cluster.PairStatus;
@@ -52,6 +53,7 @@ final class RunningNode implements ReplicaSet.Listener {
   private final DrainTracker drainTracker = new DrainTracker();
   private final Controller controller;
   private final LossReporter lossReporter;
+  private final Balancer balancer;
   private final AutomaticFailover automaticFailover;
   private final DiskRegistration registration;
   private final AdminService adminService;
@@ -84,17 +86,18 @@ final class RunningNode implements ReplicaSet.Listener {
             peers,
             new Lease(self.cluster(), environment, metadata, peers),
             registration.getIdentity().generation());
-    replicas = new ReplicaSet(context, this);
+    replicas = new ReplicaSet(context, registration.getIdentity(), this);
     statusCollector = new StatusCollector(context, this::createReport);
     controller = new Controller(context, statusCollector, drainTracker);
     var transitions = new TransitionRequests(context, controller, statusCollector);
     adminService = new AdminService(context, statusCollector, transitions);
     lossReporter = new LossReporter(context, statusCollector);
+    balancer = new Balancer(context, statusCollector);
     automaticFailover = new AutomaticFailover(context, statusCollector, transitions);
   }
 
   void start() {
-    replicas.start(registration.getIdentity());
+    replicas.start();
     tick();
   }
 
@@ -107,7 +110,7 @@ final class RunningNode implements ReplicaSet.Listener {
     replicas.tick();
     controller.advance();
     if (tickCount % MAINTENANCE_TICKS == 0) {
-      context.peers().sendHeartbeats(isReady(), context.isDiskFull());
+      context.peers().sendHeartbeats(acceptsLeadership(), context.isDiskFull());
       lossReporter.advance();
       replicas.runMaintenance();
     }
@@ -115,6 +118,7 @@ final class RunningNode implements ReplicaSet.Listener {
       replicas.getReplicas().forEach(Replica::appendHeartbeat);
       registration.updateRecord();
       automaticFailover.advance();
+      balancer.advance();
       if (!setAsideDeleted
           && (isReady()
               || (context.isDiskFull()
@@ -139,6 +143,10 @@ final class RunningNode implements ReplicaSet.Listener {
               "the data of cluster=" + context.getCluster() + " has been discarded");
       return;
     }
+    if (view.topology().findServer(context.self().id()) == null) {
+      context.getScheduler().schedule(STOP_DELAY, this::haltAfterRemoval);
+    }
+    context.peers().updatePeers();
     replicas.getReplicas().forEach(Replica::onViewChanged);
     controller.advance();
     subscriptions.publishView(view);
@@ -238,8 +246,14 @@ final class RunningNode implements ReplicaSet.Listener {
     return !stopping && context.getRole() == Role.ACTIVE && context.lease().isValid();
   }
 
+  /** A replica that is still being filled does not keep the others from leading. */
+  private boolean acceptsLeadership() {
+    return !stopping
+        && replicas.getReplicas().stream().filter(Replica::isVoter).allMatch(Replica::isCaughtUp);
+  }
+
   boolean isReady() {
-    return !stopping && replicas.getReplicas().stream().allMatch(Replica::isCaughtUp);
+    return !stopping && replicas.isCaughtUp();
   }
 
   void stopGracefully(Runnable onStopped) {
@@ -262,5 +276,9 @@ final class RunningNode implements ReplicaSet.Listener {
 
   int getKeyspace(int partition) {
     return Objects.requireNonNull(replicas.findReplica(partition)).getKeyspace();
+  }
+
+  private void haltAfterRemoval() {
+    throw new RemovedServerException(context.self().name());
   }
 }

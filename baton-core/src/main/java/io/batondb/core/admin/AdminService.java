@@ -7,16 +7,19 @@ import io.batondb.core.peer.DocumentUpdate;
 import io.batondb.core.peer.Lease;
 import io.batondb.core.peer.NodeContext;
 import io.batondb.core.peer.Responder;
+import io.batondb.core.placement.ServerChanges;
 import io.batondb.protocol.BatonException;
 import io.batondb.protocol.ErrorCode;
 import io.batondb.protocol.cluster.FailoverPolicy;
 import io.batondb.protocol.cluster.LossReport;
 import io.batondb.protocol.cluster.RoleRecord;
+import io.batondb.protocol.cluster.Topology;
 import io.batondb.protocol.cluster.Transition;
 import io.batondb.protocol.message.AdminRequest;
 import io.batondb.protocol.message.Failure;
 import io.batondb.protocol.schema.Catalog;
 import java.util.List;
+import java.util.function.BiFunction;
 import java.util.function.UnaryOperator;
 
 /** Dispatches the requests that concern the whole pair. */
@@ -83,6 +86,18 @@ public final class AdminService {
           transitions.awaitResult(abort.transitionId(), true, responder);
       case AdminRequest.GetLossReport get -> responder.respond(getLossReport(get.epoch()));
       case AdminRequest.SetFailoverPolicy set -> setFailoverPolicy(set.policy(), responder);
+      case AdminRequest.AddServer add ->
+          changeTopology(
+              responder, (topology, _) -> ServerChanges.addServer(topology, add.server()));
+      case AdminRequest.DrainServer drain ->
+          changeTopology(
+              responder, (topology, _) -> ServerChanges.drainServer(topology, drain.name()));
+      case AdminRequest.RemoveServer remove ->
+          statusCollector.collectStatus(status ->
+              changeTopology(
+                  responder,
+                  (topology, roles) ->
+                      ServerChanges.removeServer(topology, roles, status, remove.name())));
       case AdminRequest.OpenLoad open -> loads.openLoad(open, responder);
       case AdminRequest.GetLoad get -> loads.getLoad(get, responder);
       case AdminRequest.CompleteLoad complete -> loads.completeLoad(complete, responder);
@@ -149,6 +164,22 @@ public final class AdminService {
         update -> {
           update.put(Documents.FAILOVER_POLICY, policy);
           return () -> responder.respond(policy);
+        });
+  }
+
+  private void changeTopology(
+      Responder responder, BiFunction<Topology, RoleRecord, Topology> change) {
+    DocumentUpdate.run(
+        context,
+        responder,
+        List.of(Documents.TOPOLOGY, Documents.ROLES),
+        update -> {
+          Topology stored = update.get(Documents.TOPOLOGY, Topology.class);
+          Topology next = change.apply(stored, update.get(Documents.ROLES, RoleRecord.class));
+          if (next.version() != stored.version()) {
+            update.put(Documents.TOPOLOGY, next);
+          }
+          return () -> responder.respond(next);
         });
   }
 }

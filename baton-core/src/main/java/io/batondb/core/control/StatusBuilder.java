@@ -148,6 +148,17 @@ final class StatusBuilder {
     }
     var blockers = new ArrayList<String>();
     addBlockers(target, blockers);
+    if (blockers.isEmpty()
+        && roles.getGrantors(target).stream()
+            .anyMatch(list ->
+                list.serverIds().stream()
+                        .filter(serverId ->
+                            reportsByServer.containsKey(serverId)
+                                || topology.findServer(serverId) == null)
+                        .count()
+                    <= list.serverIds().size() / 2)) {
+      blockers.add("a majority of the grantors " + roles.getGrantors(target) + " is not reachable");
+    }
     return blockers;
   }
 

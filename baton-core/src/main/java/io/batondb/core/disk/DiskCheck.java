@@ -149,16 +149,19 @@ public final class DiskCheck {
 
   private @Nullable String findFault(
       Topology topology, @Nullable ServerRecord record, long peerSequence) {
-    for (int partition = 0; partition < topology.partitionCount(); partition++) {
-      long savedIndex = AppliedLog.getSavedIndex(environment.rowStore(), partition);
-      long baseIndex = environment.logStore().getRecoveredLog(partition).base().index();
-      if (identity == null ? savedIndex > 0 : savedIndex < baseIndex) {
-        return "the rows of partition=%d, at index=%d, do not match its log, which starts after index=%d"
-            .formatted(partition, savedIndex, baseIndex);
-      }
-    }
+
     if (identity == null) {
-      return null;
+      return environment.rowStore().getRecoveredStateKeys().isEmpty()
+          ? null
+          : "the disk has rows, but no log";
+    }
+    for (DiskIdentity.Member member : identity.members().values()) {
+      long savedIndex = AppliedLog.getSavedIndex(environment.rowStore(), member.groupId());
+      long baseIndex = environment.logStore().getRecoveredLog(member.groupId()).base().index();
+      if (savedIndex < baseIndex) {
+        return "the rows of partition=%d end at index=%d, but its log starts after index=%d"
+            .formatted(DiskIdentity.getPartition(member.groupId()), savedIndex, baseIndex);
+      }
     }
     if (identity.generation() < topology.getGeneration(self.cluster())) {
       return "the data of cluster=" + self.cluster() + " has been discarded";

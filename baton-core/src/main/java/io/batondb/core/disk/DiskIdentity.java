@@ -1,14 +1,17 @@
 package io.batondb.core.disk;
 
 import io.batondb.protocol.Json;
+import io.batondb.protocol.Limits;
 import io.batondb.protocol.cluster.ServerInfo;
 import io.batondb.protocol.cluster.Topology;
 import io.batondb.raft.LogStore;
 import io.batondb.raft.LogWrite;
 import java.util.List;
+import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,13 +21,33 @@ import org.jspecify.annotations.Nullable;
  * @param previousDiskId the disk that the role store listed for this server when this one was first
  *     used, or 0
  * @param generation see {@link Topology#generations}
+ * @param members by partition
+ * @param retiredGroupIds the groups of removed members whose log and rows may still exist
+ * @param createdCount how many members have been created after the founding ones
  */
 public record DiskIdentity(
-    long diskId, long previousDiskId, long generation, SortedMap<Integer, Member> members) {
-  private static final int GROUP_ID = 1 << 20;
+    long diskId,
+    long previousDiskId,
+    long generation,
+    SortedMap<Integer, Member> members,
+    List<Integer> retiredGroupIds,
+    int createdCount) {
+  private static final int GROUP_ID = Integer.MAX_VALUE;
+  private static final int GROUP_IDS_PER_PARTITION = Integer.MAX_VALUE / Limits.MAX_PARTITION_COUNT;
 
-  /** The replica of one partition. {@code founders} is empty unless it has founded the group. */
-  public record Member(long id, List<Long> founders) {}
+  /**
+   * The replica of one partition.
+   *
+   * @param groupId the key of its log and of its saved state; a later replica of the partition has
+   *     another one
+   * @param founders empty unless it has founded the group
+   */
+  public record Member(long id, int groupId, List<Long> founders) {}
+
+  /** Returns the partition of {@link Member#groupId}. */
+  public static int getPartition(int groupId) {
+    return groupId % Limits.MAX_PARTITION_COUNT;
+  }
 
   static @Nullable DiskIdentity read(LogStore store) {
     byte[] state = store.getRecoveredLog(GROUP_ID).state();
@@ -44,12 +67,13 @@ public record DiskIdentity(
     long generation = topology.getGeneration(self.cluster());
     var members = new TreeMap<Integer, Member>();
     if ((previous == null || previous.generation() < generation)
-        && topology.version() == generation) {
+        && !topology.rebalancedClusters().contains(self.cluster())) {
       for (int partition : topology.getPartitions(self)) {
         members.put(
             partition,
             new Member(
                 MemberIds.forFounder(self.id(), generation),
+                partition,
                 topology.getReplicas(self.cluster(), partition).stream()
                     .map(id -> MemberIds.forFounder(id, generation))
                     .toList()));
@@ -59,16 +83,41 @@ public record DiskIdentity(
         random.nextLong(1, Long.MAX_VALUE),
         previous == null ? 0 : previous.diskId(),
         generation,
-        members);
+        members,
+        List.of(),
+        0);
   }
 
-  /** Returns a copy with a new member for each of {@code partitions} that has none. */
-  public DiskIdentity withPartitions(
-      List<Integer> partitions, int serverId, RandomGenerator random) {
+  /** Returns a copy with a new member for {@code partition}. */
+  public DiskIdentity withMember(int partition, int serverId, RandomGenerator random) {
     var next = new TreeMap<>(members);
-    partitions.forEach(partition ->
-        next.computeIfAbsent(
-            partition, key -> new Member(MemberIds.createRandom(serverId, random), List.of())));
-    return new DiskIdentity(diskId, previousDiskId, generation, next);
+    int groupId =
+        (createdCount + 1) % GROUP_IDS_PER_PARTITION * Limits.MAX_PARTITION_COUNT + partition;
+    next.put(partition, new Member(MemberIds.createRandom(serverId, random), groupId, List.of()));
+    return new DiskIdentity(
+        diskId, previousDiskId, generation, next, retiredGroupIds, createdCount + 1);
+  }
+
+  /** Returns a copy in which the member of {@code partition} is retired. */
+  public DiskIdentity withoutMember(int partition) {
+    var next = new TreeMap<>(members);
+    int groupId = Objects.requireNonNull(next.remove(partition)).groupId();
+    return new DiskIdentity(
+        diskId,
+        previousDiskId,
+        generation,
+        next,
+        Stream.concat(retiredGroupIds.stream(), Stream.of(groupId)).toList(),
+        createdCount);
+  }
+
+  public DiskIdentity withoutRetiredGroup(int groupId) {
+    return new DiskIdentity(
+        diskId,
+        previousDiskId,
+        generation,
+        members,
+        retiredGroupIds.stream().filter(id -> id != groupId).toList(),
+        createdCount);
   }
 }

@@ -1,5 +1,6 @@
 package io.batondb.core.log;
 
+import io.batondb.core.disk.DiskIdentity;
 import io.batondb.core.peer.NodeContext;
 import io.batondb.core.port.RowBatch;
 import io.batondb.core.port.RowStore;
@@ -29,6 +30,7 @@ public final class AppliedLog {
   private static final int APPLY_BATCH_BYTES = 1 << 20;
   private static final Duration OVERLOAD_RETRY_DELAY = Duration.ofMillis(2);
 
+  private final int groupId;
   private final int partition;
   private final RaftNode raft;
   private final NodeContext context;
@@ -63,15 +65,16 @@ public final class AppliedLog {
   }
 
   /** Continues from the state that the row store has recovered. */
-  public AppliedLog(int partition, RaftNode raft, NodeContext context, Listener listener) {
-    this.partition = partition;
+  public AppliedLog(int groupId, RaftNode raft, NodeContext context, Listener listener) {
+    this.groupId = groupId;
+    partition = DiskIdentity.getPartition(groupId);
     this.raft = raft;
     this.context = context;
     this.listener = listener;
     rowStore = context.environment().rowStore();
     recoveredIndex = raft.getLastIndex();
     keyspaces = new Keyspaces(partition, rowStore);
-    byte[] saved = rowStore.getRecoveredState(partition);
+    byte[] saved = rowStore.getRecoveredState(groupId);
     if (saved != null) {
       decodeState(Unpooled.wrappedBuffer(saved));
     }
@@ -81,10 +84,29 @@ public final class AppliedLog {
     return partition;
   }
 
-  /** Returns the index up to which {@code rowStore} had saved {@code partition} at start-up. */
-  public static long getSavedIndex(RowStore rowStore, int partition) {
-    byte[] saved = rowStore.getRecoveredState(partition);
-    return saved == null ? 0 : readHeader(Unpooled.wrappedBuffer(saved), partition).index();
+  /** Returns the index up to which {@code rowStore} had saved {@code groupId} at start-up. */
+  public static long getSavedIndex(RowStore rowStore, int groupId) {
+    byte[] saved = rowStore.getRecoveredState(groupId);
+    return saved == null
+        ? 0
+        : readHeader(Unpooled.wrappedBuffer(saved), DiskIdentity.getPartition(groupId)).index();
+  }
+
+  /** Returns the keyspaces that {@code groupId} had at start-up. */
+  public static Keyspaces readSavedKeyspaces(RowStore rowStore, int groupId) {
+    var keyspaces = new Keyspaces(DiskIdentity.getPartition(groupId), rowStore);
+    byte[] saved = rowStore.getRecoveredState(groupId);
+    if (saved != null) {
+      ByteBuf input = Unpooled.wrappedBuffer(saved);
+      readHeader(input, DiskIdentity.getPartition(groupId));
+      keyspaces.readFrom(input);
+    }
+    return keyspaces;
+  }
+
+  /** Returns whether no entries are being read or applied. */
+  public boolean isIdle() {
+    return !applyPending;
   }
 
   public Keyspaces getKeyspaces() {
@@ -306,10 +328,10 @@ public final class AppliedLog {
               .writeByte(STATE_FORMAT_VERSION)
               .writeLong(appliedIndex)
               .writeLong(appliedTerm);
-      positionIndex.writeTo(output);
       keyspaces.writeTo(output);
+      positionIndex.writeTo(output);
       WireFields.writeBytes(state.encode(), output);
-      states.put(partition, ByteBufUtil.getBytes(output));
+      states.put(groupId, ByteBufUtil.getBytes(output));
     }
     return () -> {
       savedIndex = index;
@@ -332,8 +354,8 @@ public final class AppliedLog {
     appliedIndex = point.index();
     appliedTerm = point.term();
     savedIndex = appliedIndex;
-    positionIndex.readFrom(input, raft.getBaseIndex());
     keyspaces.readFrom(input);
+    positionIndex.readFrom(input, raft.getBaseIndex());
     state = PartitionState.decode(WireFields.readBytes(input));
   }
 }

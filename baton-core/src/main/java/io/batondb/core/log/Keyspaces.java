@@ -81,6 +81,12 @@ public final class Keyspaces {
     writeRows(getLive(), tableId, rows);
   }
 
+  public void dropAll() {
+    beginRestore();
+    rowStore.dropKeyspace(getStaged());
+    rowStore.dropKeyspace(getLive());
+  }
+
   /** Discards what an earlier snapshot from the group's leader has left. */
   public void beginRestore() {
     rowStore.dropKeyspace(getKeyspace(RESTORE_OFFSET));

@@ -11,6 +11,7 @@ import io.batondb.protocol.message.CheckpointPage;
 import io.batondb.protocol.message.CheckpointRead;
 import io.batondb.protocol.schema.RowBlock;
 import io.batondb.protocol.schema.RowPage;
+import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.zip.CRC32C;
@@ -51,6 +52,10 @@ final class CheckpointSnapshots {
         releaseSnapshot(entry.getKey());
       }
     }
+  }
+
+  void releaseAll() {
+    List.copyOf(snapshotsByPosition.keySet()).forEach(this::releaseSnapshot);
   }
 
   private void releaseSnapshot(long position) {

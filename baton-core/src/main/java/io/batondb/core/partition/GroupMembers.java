@@ -23,6 +23,7 @@ final class GroupMembers {
   private final int partition;
   private final RaftNode raft;
   private final long selfId;
+  private boolean dismissed;
 
   GroupMembers(NodeContext context, int partition, RaftNode raft, long selfId) {
     this.context = context;
@@ -40,8 +41,21 @@ final class GroupMembers {
     return raft.getMembership().isVoter(selfId);
   }
 
+  boolean isPlaced() {
+    return getPlacement().contains(context.self().id());
+  }
+
+  boolean isDismissed() {
+    return dismissed && !raft.isLeader();
+  }
+
+  void handleDismissal(PeerMessage.Dismissal dismissal) {
+    dismissed |=
+        dismissal.memberId() == selfId && dismissal.term() >= raft.getTerm() && !isPlaced();
+  }
+
   void reconcile() {
-    if (!isVoter() && !raft.isLeader()) {
+    if (!raft.isLeader() && (!isVoter() || !isPlaced() || raft.getLeaderId() == 0)) {
       getPlacement().stream()
           .filter(serverId -> serverId != context.self().id())
           .forEach(serverId ->
@@ -56,14 +70,51 @@ final class GroupMembers {
   private Optional<Membership> findNextMembership() {
     Membership members = raft.getMembership();
     return members.learners().stream()
-        .filter(raft::isCaughtUp)
+        .filter(learner -> !isPlaced(learner))
         .findFirst()
-        .map(members::withVoter)
+        .map(members::withoutMember)
+        .or(() ->
+            members.learners().stream()
+                .filter(raft::isCaughtUp)
+                .findFirst()
+                .map(members::withVoter))
+        .or(() ->
+            members.voters().stream()
+                .filter(this::isSurplus)
+                .findFirst()
+                .map(members::withoutMember))
         .or(() ->
             members.voters().stream()
                 .filter(this::isReplaced)
                 .findFirst()
                 .map(members::withoutMember));
+  }
+
+  private boolean isPlaced(long memberId) {
+    return getPlacement().contains(MemberIds.getServerId(memberId));
+  }
+
+  /**
+   * A voter outside the placement leaves once every placed server votes, and a majority of those
+   * has caught up.
+   */
+  private boolean isSurplus(long memberId) {
+    List<Integer> placement = getPlacement();
+    return memberId != selfId
+        && !isPlaced(memberId)
+        && placement.stream().allMatch(serverId -> getVoters(serverId).findAny().isPresent())
+        && placement.stream()
+                .filter(serverId -> getVoters(serverId).anyMatch(this::isCaughtUp))
+                .count()
+            > placement.size() / 2;
+  }
+
+  /** Returns the server of each voter, or with {@code caughtUp}, of each one that has caught up. */
+  List<Integer> getVoterServerIds(boolean caughtUp) {
+    return raft.getMembership().voters().stream()
+        .filter(memberId -> !caughtUp || isCaughtUp(memberId))
+        .map(MemberIds::getServerId)
+        .toList();
   }
 
   /**
@@ -89,7 +140,10 @@ final class GroupMembers {
   void handleJoin(long memberId) {
     Membership members = raft.getMembership();
     int serverId = MemberIds.getServerId(memberId);
-    if (raft.isLeader() && !members.contains(memberId) && getPlacement().contains(serverId)) {
+    if (!raft.isLeader() || members.contains(memberId) || raft.hasPendingMembershipChange()) {
+      return;
+    }
+    if (isPlaced(memberId)) {
       changeMembership(
           new Membership(
               members.voters(),
@@ -98,6 +152,13 @@ final class GroupMembers {
                           .filter(learner -> MemberIds.getServerId(learner) != serverId),
                       Stream.of(memberId))
                   .toList()));
+    } else {
+      context
+          .peers()
+          .send(
+              serverId,
+              Lane.CONTROL,
+              new PeerMessage.Dismissal(partition, memberId, raft.getTerm()));
     }
   }
 

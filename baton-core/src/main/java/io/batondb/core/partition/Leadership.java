@@ -103,7 +103,7 @@ final class Leadership {
     log.releaseUpTo(Math.min(replicatedPosition, links.getReleasedPosition()));
   }
 
-  PairStatus.PartitionStatus getStatus() {
+  PairStatus.PartitionStatus getStatus(GroupMembers members) {
     StreamHead head = log.getHead();
     RoleEntry role = head.role();
     boolean hasRole = role.epoch() > 0;
@@ -122,7 +122,9 @@ final class Leadership {
         remote.findPosition(),
         sender.getSnapshotReceiverId() != 0,
         findCut(),
-        recovery.findTail());
+        recovery.findTail(),
+        members.getVoterServerIds(false),
+        members.getVoterServerIds(true));
   }
 
   private LossReport.@Nullable Range findCut() {

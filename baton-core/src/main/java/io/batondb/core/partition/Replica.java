@@ -4,6 +4,7 @@ import io.batondb.core.disk.DiskIdentity;
 import io.batondb.core.disk.MemberIds;
 import io.batondb.core.link.RouterPool;
 import io.batondb.core.log.AppliedLog;
+import io.batondb.core.log.Keyspaces;
 import io.batondb.core.peer.NodeContext;
 import io.batondb.core.peer.PeerMessage;
 import io.batondb.core.peer.Responder;
@@ -47,11 +48,13 @@ public final class Replica {
   private final CheckpointSnapshots snapshots;
   private final RemoteLeader remoteLeader;
   private final long memberId;
+  private final int groupId;
   private final GroupMembers members;
   private final SnapshotSender snapshotSender;
   private final SnapshotFetcher snapshotFetcher;
   private @Nullable Leadership leadership;
   private boolean flushRequested;
+  private boolean closed;
   private long announcedTerm;
   private long drainedEpoch;
 
@@ -87,15 +90,16 @@ public final class Replica {
     this.host = host;
     var callbacks = new Callbacks();
     memberId = member.id();
+    groupId = member.groupId();
     raft =
         new RaftNode(
-            partition,
+            groupId,
             memberId,
             new Membership(member.founders(), List.of()),
             context.settings().raft(),
             context.environment().logStore(),
             callbacks);
-    log = new AppliedLog(partition, raft, context, callbacks);
+    log = new AppliedLog(groupId, raft, context, callbacks);
     writePath = new WritePath(context, raft, log);
     readPath = new ReadPath(context, raft, log, host.getRoleRecordCheck(), this::isReadable);
     snapshots = new CheckpointSnapshots(context, log);
@@ -141,6 +145,7 @@ public final class Replica {
       }
       case PeerMessage.StreamProgress progress -> receiveProgress(serverId, progress);
       case PeerMessage.JoinRequest join -> members.handleJoin(join.memberId());
+      case PeerMessage.Dismissal dismissal -> members.handleDismissal(dismissal);
       case PeerMessage.SnapshotOffer offer -> receiveOffer(serverId, offer);
       case PeerMessage.SnapshotRequest request -> snapshotSender.handleRequest(serverId, request);
       case PeerMessage.SnapshotPage page -> {
@@ -193,6 +198,9 @@ public final class Replica {
    * committed.
    */
   public void flush() {
+    if (closed) {
+      return;
+    }
     flushRequested = false;
     updateLeadership();
     if (leadership != null) {
@@ -310,7 +318,10 @@ public final class Replica {
     Leadership current = leadership;
     if (current != null && current.getTail().canAppend()) {
       members
-          .findSuccessor(stopping ? members.getPlacement() : members.getPlacement().subList(0, 1))
+          .findSuccessor(
+              stopping || !members.isPlaced()
+                  ? members.getPlacement()
+                  : members.getPlacement().subList(0, 1))
           .ifPresent(successor -> {
             current.getTail().seal();
             raft.transferLeadership(successor);
@@ -334,6 +345,29 @@ public final class Replica {
     return partition;
   }
 
+  int getGroupId() {
+    return groupId;
+  }
+
+  /**
+   * Returns whether the group no longer needs this replica, and it has nothing in progress that
+   * would write later.
+   */
+  boolean isDismissed() {
+    return members.isDismissed()
+        && leadership == null
+        && log.isIdle()
+        && !snapshotFetcher.isInstalling();
+  }
+
+  /** Stops a dismissed replica, and returns the keyspaces that are left to drop. */
+  Keyspaces close() {
+    closed = true;
+    snapshotSender.close();
+    snapshots.releaseAll();
+    return log.getKeyspaces();
+  }
+
   public int getKeyspace() {
     return log.getKeyspaces().getLive();
   }
@@ -351,7 +385,11 @@ public final class Replica {
    * to be committed.
    */
   public boolean isCaughtUp() {
-    return hasLeader() && isReadable();
+    return !members.isPlaced() || (hasLeader() && isReadable());
+  }
+
+  public boolean isVoter() {
+    return members.isVoter();
   }
 
   public boolean hasLeader() {
@@ -360,6 +398,7 @@ public final class Replica {
 
   private boolean isReadable() {
     return members.isVoter()
+        && members.isPlaced()
         && log.hasAppliedCurrentTerm()
         && raft.getCommitIndex() - log.getAppliedIndex() < 1000;
   }
@@ -370,7 +409,7 @@ public final class Replica {
   public void collectStatus(
       List<PairStatus.PartitionStatus> partitions, List<PairStatus.LinkStatus> links) {
     if (leadership != null && leadership.getTail().isCurrent() && raft.hasRecentQuorum()) {
-      partitions.add(leadership.getStatus());
+      partitions.add(leadership.getStatus(members));
       links.addAll(leadership.getLinks().getStatuses());
     }
   }

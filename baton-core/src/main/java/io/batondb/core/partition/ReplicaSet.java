@@ -14,7 +14,6 @@ import io.batondb.protocol.message.PartitionRequest;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -28,8 +27,7 @@ public final class ReplicaSet implements Replica.Host {
   private final Listener listener;
   private final RoleRecordCheck roleRecordCheck;
   private final RouterPool routers;
-  private final @Nullable Replica[] replicasByPartition;
-  private final List<Replica> replicas = new ArrayList<>();
+  private final ReplicaDirectory directory;
   private final List<LeaderUpdate.Leadership> elections = new ArrayList<>();
   private final Map<Long, List<RoleChange.Watermark>> drainsByEpoch = new TreeMap<>();
   private List<Replica> unflushedReplicas = new ArrayList<>();
@@ -47,50 +45,45 @@ public final class ReplicaSet implements Replica.Host {
     void onDrained(PeerMessage.DrainNotice notice);
   }
 
-  public ReplicaSet(NodeContext context, Listener listener) {
+  public ReplicaSet(NodeContext context, DiskIdentity identity, Listener listener) {
     this.context = context;
     this.listener = listener;
     roleRecordCheck = new RoleRecordCheck(context);
     routers = new RouterPool(context);
-    replicasByPartition = new Replica[context.metadata().getTopology().partitionCount()];
+    directory = new ReplicaDirectory(context, this, identity);
     savedAtNanos = context.getNanoTime();
   }
 
-  public void start(DiskIdentity storedIdentity) {
-    List<Integer> partitions = context.metadata().getTopology().getPartitions(context.self());
-    DiskIdentity identity =
-        storedIdentity.withPartitions(
-            partitions, context.self().id(), context.getScheduler().getRandom());
-    identity.write(context.environment().logStore(), () -> {});
-    for (int partition : partitions) {
-      var replica =
-          new Replica(
-              partition, Objects.requireNonNull(identity.members().get(partition)), context, this);
-      replicasByPartition[partition] = replica;
-      replicas.add(replica);
-    }
-    replicas.forEach(Replica::start);
+  public void start() {
+    directory.start();
+  }
+
+  /**
+   * Returns whether every partition that is placed on this server has a replica that has caught up.
+   */
+  public boolean isCaughtUp() {
+    return directory.isComplete() && getReplicas().stream().allMatch(Replica::isCaughtUp);
   }
 
   public @Nullable Replica findReplica(int partition) {
-    return partition >= 0 && partition < replicasByPartition.length
-        ? replicasByPartition[partition]
-        : null;
+    return directory.findReplica(partition);
   }
 
   public List<Replica> getReplicas() {
-    return replicas;
+    return directory.getReplicas();
   }
 
   public void handleRequest(PartitionRequest request, Responder responder) {
     Replica replica = findReplica(request.partition());
     if (replica != null) {
       replica.handleRequest(request, responder);
-    } else if (request.partition() >= 0 && request.partition() < replicasByPartition.length) {
+    } else if (request.partition() >= 0
+        && request.partition() < context.metadata().getTopology().partitionCount()) {
       responder.failNotLeader(request.partition(), 0);
     } else {
       throw BatonException.invalid(
-          "partition=%d must be from 0 to %d", request.partition(), replicasByPartition.length - 1);
+          "partition=%d must be from 0 to %d",
+          request.partition(), context.metadata().getTopology().partitionCount() - 1);
     }
   }
 
@@ -98,18 +91,19 @@ public final class ReplicaSet implements Replica.Host {
   public LeaderUpdate getLeaderships() {
     return new LeaderUpdate(
         context.self().id(),
-        replicas.stream()
+        getReplicas().stream()
             .filter(Replica::isLeader)
             .map(replica -> new LeaderUpdate.Leadership(replica.getPartition(), replica.getTerm()))
             .toList());
   }
 
   public void tick() {
-    replicas.forEach(Replica::tick);
+    getReplicas().forEach(Replica::tick);
     saveStatesIfDue();
   }
 
   public void runMaintenance() {
+    directory.reconcile();
     ServerLog logStore = context.environment().logStore();
     long budgetBytes =
         Math.min(
@@ -119,10 +113,11 @@ public final class ReplicaSet implements Replica.Host {
         logStore.getSizeBytes() > budgetBytes
             ? logStore.findCompactionTargets(budgetBytes)
             : Map.of();
-    replicas.forEach(replica ->
-        replica.runMaintenance(
-            context.settings().cacheBytes() / replicas.size(),
-            targets.getOrDefault(replica.getPartition(), 0L)));
+    getReplicas()
+        .forEach(replica ->
+            replica.runMaintenance(
+                context.settings().cacheBytes() / getReplicas().size(),
+                targets.getOrDefault(replica.getGroupId(), 0L)));
   }
 
   private void saveStatesIfDue() {
@@ -133,9 +128,10 @@ public final class ReplicaSet implements Replica.Host {
                 >= context.settings().saveInterval().toMillis())) {
       saving = true;
       var states = new TreeMap<Integer, byte[]>();
+      directory.prepareSave(states);
       List<Runnable> callbacks =
           Stream.concat(
-                  replicas.stream().map(replica -> replica.prepareSave(states)),
+                  getReplicas().stream().map(replica -> replica.prepareSave(states)),
                   saveRequests.stream())
               .toList();
       saveRequests.clear();
@@ -199,7 +195,8 @@ public final class ReplicaSet implements Replica.Host {
 
   /** The partitions share connections, so the one that goes first changes with each round. */
   private void shipRecords() {
-    int first = context.getScheduler().getRandom().nextInt(replicas.size());
+    List<Replica> replicas = getReplicas();
+    int first = context.getScheduler().getRandom().nextInt(replicas.size() + 1);
     for (int index = 0; index < replicas.size(); index++) {
       replicas.get((first + index) % replicas.size()).shipRecords();
     }

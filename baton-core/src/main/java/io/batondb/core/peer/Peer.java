@@ -47,6 +47,7 @@ final class Peer {
     this.server = server;
     scheduler = environment.scheduler();
     resetAtNanos = scheduler.getNanoTime();
+    heardAtNanos = resetAtNanos;
     channels =
         Stream.of(Lane.values())
             .map(lane ->
@@ -137,8 +138,12 @@ final class Peer {
     long nowNanos = scheduler.getNanoTime();
     if (nowNanos - Math.max(heardAtNanos, resetAtNanos) > SILENCE_TIMEOUT_NANOS) {
       resetAtNanos = nowNanos;
-      channels.forEach(Channel::close);
+      close();
     }
+  }
+
+  void close() {
+    channels.forEach(Channel::close);
   }
 
   /** The connection of one lane. It carries messages in one direction only. */

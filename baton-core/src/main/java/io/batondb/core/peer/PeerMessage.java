@@ -53,7 +53,12 @@ public sealed interface PeerMessage extends Message {
       int partition, long fromMemberId, long toMemberId, long durableSequence, RaftMessage message)
       implements ForPartition {}
 
-  /** Asks the group's leader to add a replica. */
+  /**
+   * Tells a replica that its group, as of the leader of {@code term}, no longer has or wants it.
+   */
+  record Dismissal(int partition, long memberId, long term) implements ForPartition {}
+
+  /** Asks the group's leader to add a replica, or to dismiss it if it is not in the placement. */
   record JoinRequest(int partition, long memberId) implements ForPartition {}
 
   /**

@@ -9,13 +9,15 @@ import io.batondb.protocol.cluster.Topology;
 import io.batondb.protocol.message.Message;
 import io.batondb.protocol.runtime.Lane;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntConsumer;
+import java.util.function.IntToLongFunction;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * This server's connections to all other servers of the pair. Delivery is best effort. Heartbeats
@@ -26,6 +28,9 @@ public final class PeerNetwork {
   private final NodeEnvironment environment;
   private final MetadataCache metadata;
   private final long runId;
+  private final PeerMessage.Hello hello;
+  private final IntConsumer onDisconnect;
+  private long topologyVersion;
   private final Map<Integer, Peer> peers = new HashMap<>();
 
   /** {@code onDisconnect} gets the id of a server to which Raft messages may have been lost. */
@@ -38,14 +43,31 @@ public final class PeerNetwork {
     this.self = self;
     this.environment = environment;
     this.metadata = metadata;
-    Topology topology = metadata.getTopology();
-    var hello = new PeerMessage.Hello(topology.pairId(), self.id(), diskId);
+    this.onDisconnect = onDisconnect;
+    hello = new PeerMessage.Hello(metadata.getTopology().pairId(), self.id(), diskId);
     runId = environment.scheduler().getRandom().nextLong(1, Long.MAX_VALUE);
+    updatePeers();
+  }
+
+  /** Follows the topology's list of servers. */
+  public void updatePeers() {
+    Topology topology = metadata.getTopology();
+    if (topology.version() == topologyVersion) {
+      return;
+    }
+    topologyVersion = topology.version();
+    Set<ServerInfo> servers = Set.copyOf(topology.servers());
+    peers.values().stream()
+        .filter(peer -> !servers.contains(peer.getServer()))
+        .toList()
+        .forEach(peer -> {
+          peers.remove(peer.getServer().id());
+          peer.close();
+        });
     for (ServerInfo server : topology.servers()) {
       if (server.id() != self.id()) {
-        peers.put(
-            server.id(),
-            new Peer(server, hello, environment, () -> onDisconnect.accept(server.id())));
+        peers.computeIfAbsent(
+            server.id(), id -> new Peer(server, hello, environment, () -> onDisconnect.accept(id)));
       }
     }
   }
@@ -56,15 +78,20 @@ public final class PeerNetwork {
         && peers.containsKey(hello.serverId());
   }
 
+  /**
+   * Drops a message to a server that is not a peer: one that was removed or is not known yet, or
+   * this server itself.
+   */
   public void send(int serverId, Lane lane, Message message) {
-    // A group may still list an earlier replica of this very server.
-    if (serverId != self.id()) {
-      getPeer(serverId).send(lane, message);
+    Peer peer = peers.get(serverId);
+    if (peer != null) {
+      peer.send(lane, message);
     }
   }
 
   public boolean isWritable(int serverId, Lane lane) {
-    return getPeer(serverId).isWritable(lane);
+    Peer peer = peers.get(serverId);
+    return peer != null && peer.isWritable(lane);
   }
 
   /** Sends {@code message} to the other servers of this server's cluster. */
@@ -115,7 +142,12 @@ public final class PeerNetwork {
   }
 
   public boolean isAlive(int serverId) {
-    return getPeer(serverId).findRecentHeartbeat() != null;
+    return findRecentHeartbeat(serverId) != null;
+  }
+
+  /** Returns the time since the last heartbeat of a peer, or since this server learned of it. */
+  public long getSilenceMillis(int serverId) {
+    return TimeUnit.NANOSECONDS.toMillis(getPeer(serverId).getSilenceNanos());
   }
 
   public boolean isAnyAlive(String cluster) {
@@ -130,7 +162,7 @@ public final class PeerNetwork {
   }
 
   public boolean isDiskFull(int serverId) {
-    PeerMessage.Heartbeat heartbeat = getPeer(serverId).findRecentHeartbeat();
+    PeerMessage.Heartbeat heartbeat = findRecentHeartbeat(serverId);
     return heartbeat != null && heartbeat.diskFull();
   }
 
@@ -150,7 +182,10 @@ public final class PeerNetwork {
    */
   long getGrantNanos(String cluster) {
     return getMajorityValue(
-        getGrantors(cluster).getLast(), environment.scheduler().getNanoTime(), Peer::getGrantNanos);
+        metadata.getRoles().getGrantors(cluster).getLast(),
+        environment.scheduler().getNanoTime(),
+        Peer::getGrantNanos,
+        _ -> Long.MIN_VALUE);
   }
 
   /**
@@ -158,31 +193,44 @@ public final class PeerNetwork {
    * {@code version}, or a later one.
    */
   public boolean haveGrantorsConfirmed(String cluster, long version) {
-    return getGrantors(cluster).stream()
-        .allMatch(grantors ->
-            getMajorityValue(grantors, metadata.getRoles().version(), Peer::getRoleVersion)
-                >= version);
+    return metadata.getRoles().getGrantors(cluster).stream()
+        .allMatch(grantors -> hasConfirmed(grantors, version));
   }
 
-  private List<RoleRecord.Grantors> getGrantors(String cluster) {
-    return metadata.getRoles().grantors().stream()
-        .filter(grantors -> grantors.cluster().equals(cluster))
-        .toList();
+  /**
+   * A server that the operator has removed counts as having every record, since it no longer
+   * grants.
+   */
+  public boolean hasConfirmed(RoleRecord.Grantors grantors, long version) {
+    return getMajorityValue(
+            grantors,
+            metadata.getRoles().version(),
+            Peer::getRoleVersion,
+            id -> id <= metadata.getTopology().lastServerId() ? Long.MAX_VALUE : 0)
+        >= version;
   }
 
   /** Returns the highest value that a majority of {@code grantors} has reached. */
   private long getMajorityValue(
-      RoleRecord.Grantors grantors, long selfValue, ToLongFunction<Peer> getValue) {
+      RoleRecord.Grantors grantors,
+      long selfValue,
+      ToLongFunction<Peer> getValue,
+      IntToLongFunction getAbsentValue) {
     long[] values =
         grantors.serverIds().stream()
-            .mapToLong(id -> id == self.id() ? selfValue : getValue.applyAsLong(getPeer(id)))
+            .mapToLong(id ->
+                id == self.id()
+                    ? selfValue
+                    : peers.containsKey(id)
+                        ? getValue.applyAsLong(getPeer(id))
+                        : getAbsentValue.applyAsLong(id))
             .sorted()
             .toArray();
     return values[(values.length - 1) / 2];
   }
 
   public boolean acceptsLeadership(int serverId) {
-    PeerMessage.Heartbeat heartbeat = getPeer(serverId).findRecentHeartbeat();
+    PeerMessage.Heartbeat heartbeat = findRecentHeartbeat(serverId);
     return heartbeat != null && heartbeat.acceptsLeadership();
   }
 
@@ -222,5 +270,10 @@ public final class PeerNetwork {
 
   private Peer getPeer(int serverId) {
     return Objects.requireNonNull(peers.get(serverId));
+  }
+
+  private PeerMessage.@Nullable Heartbeat findRecentHeartbeat(int serverId) {
+    Peer peer = peers.get(serverId);
+    return peer == null ? null : peer.findRecentHeartbeat();
   }
 }

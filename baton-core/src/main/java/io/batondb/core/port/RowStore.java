@@ -4,6 +4,7 @@ import io.batondb.protocol.schema.RowBlock;
 import io.batondb.protocol.schema.RowPage;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +24,9 @@ public interface RowStore {
    * Returns the state of {@code partition} that was durable at start-up, or null if none was saved.
    */
   byte @Nullable [] getRecoveredState(int partition);
+
+  /** Returns the keys that {@link #getRecoveredState} has a state for. */
+  Set<Integer> getRecoveredStateKeys();
 
   /** Stores {@code batches}. Every later read and snapshot sees them. */
   void write(int keyspace, List<RowBatch> batches);
@@ -50,7 +54,7 @@ public interface RowStore {
 
   /**
    * Makes every earlier write durable, and then {@code states}, atomically. A partition without an
-   * entry keeps its previous state. At most one call is in progress.
+   * entry keeps its previous state, and an empty state is deleted. At most one call is in progress.
    */
   void saveStates(Map<Integer, byte[]> states, Runnable onDurable);
 

@@ -56,6 +56,11 @@ final class FollowerSink implements SnapshotFetcher.Sink {
   }
 
   @Override
+  public boolean isInstalling() {
+    return saving;
+  }
+
+  @Override
   public void addRows(boolean staged, int tableId, RowBlock rows) {
     log.getKeyspaces().restoreRows(staged, tableId, rows);
   }

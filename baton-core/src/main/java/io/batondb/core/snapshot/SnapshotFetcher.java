@@ -36,6 +36,11 @@ public final class SnapshotFetcher {
 
     boolean hasCapacity();
 
+    /** Returns whether a finished snapshot is still being made durable. */
+    default boolean isInstalling() {
+      return false;
+    }
+
     void addRows(boolean staged, int tableId, RowBlock rows);
 
     void finish(SnapshotHeader header);
@@ -82,7 +87,11 @@ public final class SnapshotFetcher {
         context, log.getPartition(), new StandbySink(context, log, tail, isTailDiscardable));
   }
 
-  public boolean isFetching() {
+  public boolean isInstalling() {
+    return sink.isInstalling();
+  }
+
+  private boolean isFetching() {
     return transfer != null
         && context.getElapsedMillis(transfer.offeredAtNanos) < OFFER_TIMEOUT_MILLIS;
   }

@@ -40,11 +40,13 @@ public final class StreamRecord {
   private static final int POSITION_COUNT_OFFSET = 37;
   private static final int HEADER_BYTES = 41;
 
+  private final byte[] data;
   private final ByteBuffer buffer;
   private final int offset;
 
-  private StreamRecord(ByteBuffer buffer, int offset) {
-    this.buffer = buffer;
+  private StreamRecord(byte[] data, int offset) {
+    this.data = data;
+    buffer = ByteBuffer.wrap(data);
     this.offset = offset;
   }
 
@@ -57,10 +59,9 @@ public final class StreamRecord {
       bodyBytes += batch.getEncodedSize();
       positionCount += batch.getPositionCount();
     }
-    ByteBuffer buffer = encodeHeader(Type.ROWS, head, epoch, timeMillis, positionCount, bodyBytes);
-    ByteBuf body = Unpooled.wrappedBuffer(buffer.array()).writerIndex(HEADER_BYTES);
+    ByteBuf body = encodeHeader(Type.ROWS, head, epoch, timeMillis, positionCount, bodyBytes);
     batches.forEach(batch -> batch.writeTo(body));
-    return new StreamRecord(buffer, 0);
+    return new StreamRecord(body.array(), 0);
   }
 
   /** Returns a control record of {@code cluster} that follows {@code head}. */
@@ -68,19 +69,20 @@ public final class StreamRecord {
       Type type, StreamHead head, long epoch, long timeMillis, String cluster) {
     byte[] body = cluster.getBytes(StandardCharsets.UTF_8);
     return new StreamRecord(
-        encodeHeader(type, head, epoch, timeMillis, 1, body.length).put(body), 0);
+        encodeHeader(type, head, epoch, timeMillis, 1, body.length).writeBytes(body).array(), 0);
   }
 
-  private static ByteBuffer encodeHeader(
+  private static ByteBuf encodeHeader(
       Type type, StreamHead head, long epoch, long timeMillis, int positionCount, int bodyBytes) {
-    return ByteBuffer.allocate(HEADER_BYTES + bodyBytes)
-        .put((byte) type.ordinal())
-        .putInt(HEADER_BYTES + bodyBytes)
-        .putLong(epoch)
-        .putLong(timeMillis)
-        .putLong(head.position())
-        .putLong(head.checksum())
-        .putInt(positionCount);
+    return Unpooled.wrappedBuffer(new byte[HEADER_BYTES + bodyBytes])
+        .clear()
+        .writeByte(type.ordinal())
+        .writeInt(HEADER_BYTES + bodyBytes)
+        .writeLong(epoch)
+        .writeLong(timeMillis)
+        .writeLong(head.position())
+        .writeLong(head.checksum())
+        .writeInt(positionCount);
   }
 
   /**
@@ -89,10 +91,9 @@ public final class StreamRecord {
    * @throws IllegalArgumentException if a header is malformed
    */
   public static List<StreamRecord> parseAll(byte[] data) {
-    var buffer = ByteBuffer.wrap(data);
     var records = new ArrayList<StreamRecord>();
     for (int offset = 0; offset < data.length; offset += records.getLast().getLength()) {
-      var record = new StreamRecord(buffer, offset);
+      var record = new StreamRecord(data, offset);
       int remaining = data.length - offset;
       if (remaining < HEADER_BYTES
           || Byte.toUnsignedInt(data[offset]) >= TYPES.length
@@ -111,20 +112,21 @@ public final class StreamRecord {
    * Returns the concatenated encodings of {@code records}, without a copy if they are all of one
    * array.
    */
+  @SuppressWarnings("ReferenceEquality") // Asks whether the records share one array.
   public static byte[] concatenate(List<StreamRecord> records) {
     int length = 0;
     for (StreamRecord record : records) {
       length += record.getLength();
     }
-    byte[] firstArray = records.getFirst().buffer.array();
+    byte[] firstArray = records.getFirst().data;
     if (length == firstArray.length
         && records.getFirst().offset == 0
         && records.getLast().offset + records.getLast().getLength() == length
-        && records.getLast().buffer.array() == firstArray) {
+        && records.getLast().data == firstArray) {
       return firstArray;
     }
     var result = ByteBuffer.allocate(length);
-    records.forEach(record -> result.put(record.buffer.array(), record.offset, record.getLength()));
+    records.forEach(record -> result.put(record.data, record.offset, record.getLength()));
     return result.array();
   }
 
@@ -161,14 +163,14 @@ public final class StreamRecord {
   /** Returns the running checksum of the stream up to and including this record. */
   public long computeChecksum() {
     var crc = new CRC32C();
-    crc.update(buffer.array(), offset, getLength());
+    crc.update(data, offset, getLength());
     return RowKeys.mixBits(getPreviousChecksum() + crc.getValue());
   }
 
   /** Returns the cluster that appended this control record. */
   public String getCluster() {
     return new String(
-        buffer.array(), offset + HEADER_BYTES, getLength() - HEADER_BYTES, StandardCharsets.UTF_8);
+        data, offset + HEADER_BYTES, getLength() - HEADER_BYTES, StandardCharsets.UTF_8);
   }
 
   /**
@@ -179,8 +181,7 @@ public final class StreamRecord {
       return;
     }
     ByteBuf body =
-        Unpooled.wrappedBuffer(buffer.array())
-            .setIndex(offset + HEADER_BYTES, offset + getLength());
+        Unpooled.wrappedBuffer(data).setIndex(offset + HEADER_BYTES, offset + getLength());
     long position = getPreviousPosition() + 1;
     while (body.isReadable()) {
       Batch batch = Batch.readFrom(body, true);

@@ -76,6 +76,8 @@ public record PairStatus(
    * @param awaitsSnapshot whether the other cluster needs a snapshot from this one
    * @param cut on the new Active during a failover, where the stream was cut
    * @param tail on the old Active after a failover, the lost tail once it has been exported
+   * @param voterIds the server of each voting member
+   * @param caughtUpIds the server of each voting member that responds and has caught up
    */
   public record PartitionStatus(
       int partition,
@@ -92,7 +94,9 @@ public record PairStatus(
       @Nullable Long remotePosition,
       boolean awaitsSnapshot,
       LossReport.@Nullable Range cut,
-      LossReport.@Nullable Tail tail) {}
+      LossReport.@Nullable Tail tail,
+      List<Integer> voterIds,
+      List<Integer> caughtUpIds) {}
 
   /**
    * One inbound link, seen from its source.

@@ -99,4 +99,24 @@ public record RoleRecord(
         && streamEpoch <= abandonment.epoch()
         && abandonment.cluster().equals(cluster);
   }
+
+  /** Returns the grantor lists of {@code cluster}, the current one last. */
+  public List<Grantors> getGrantors(String cluster) {
+    return grantors.stream().filter(list -> list.cluster().equals(cluster)).toList();
+  }
+
+  /** Returns the next version, with other grantors. */
+  public RoleRecord withGrantors(List<Grantors> next) {
+    return new RoleRecord(
+        pairId,
+        pairName,
+        version + 1,
+        epoch,
+        roles,
+        transition,
+        lastTransitionId,
+        abandonment,
+        lossEpochs,
+        List.copyOf(next));
+  }
 }

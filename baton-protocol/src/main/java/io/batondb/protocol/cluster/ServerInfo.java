@@ -7,4 +7,8 @@ package io.batondb.protocol.cluster;
  * @param address {@code host:port} of the binary protocol
  */
 public record ServerInfo(
-    int id, String name, String cluster, String zone, String address, String httpUrl) {}
+    int id, String name, String cluster, String zone, String address, String httpUrl) {
+  public ServerInfo withId(int otherId) {
+    return new ServerInfo(otherId, name, cluster, zone, address, httpUrl);
+  }
+}

@@ -7,6 +7,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,9 +15,12 @@ import org.jspecify.annotations.Nullable;
  *
  * @param version the role store's version of this document
  * @param partitionCount a power of two, equal in both clusters
- * @param placement for each cluster and partition, the ids of the servers with a replica, preferred
- *     leader first
+ * @param placement for each cluster and partition, the ids of the servers that should have a
+ *     replica, preferred leader first
  * @param generations for each cluster, the version of this document at which its data began
+ * @param rebalancedClusters the clusters whose placement has changed in their current generation
+ * @param drainingServerIds the servers whose replicas are being moved away
+ * @param lastServerId the highest id that was ever given to a server
  */
 public record Topology(
     String pairId,
@@ -24,10 +28,13 @@ public record Topology(
     int partitionCount,
     List<ServerInfo> servers,
     SortedMap<String, List<List<Integer>>> placement,
-    SortedMap<String, Long> generations)
+    SortedMap<String, Long> generations,
+    List<String> rebalancedClusters,
+    List<Integer> drainingServerIds,
+    int lastServerId)
     implements Message {
 
-  /** Creates a topology whose clusters have never been discarded. */
+  /** Creates a topology whose clusters have never been changed. */
   public Topology(
       String pairId,
       long version,
@@ -42,11 +49,18 @@ public record Topology(
         placement,
         new TreeMap<>(
             placement.keySet().stream()
-                .collect(Collectors.toMap(cluster -> cluster, cluster -> 1L))));
+                .collect(Collectors.toMap(cluster -> cluster, cluster -> 1L))),
+        List.of(),
+        List.of(),
+        servers.stream().mapToInt(ServerInfo::id).max().orElse(0));
   }
 
   public List<Integer> getReplicas(String cluster, int partition) {
-    return Objects.requireNonNull(placement.get(cluster), cluster).get(partition);
+    return getPlacement(cluster).get(partition);
+  }
+
+  public List<List<Integer>> getPlacement(String cluster) {
+    return Objects.requireNonNull(placement.get(cluster), cluster);
   }
 
   public List<ServerInfo> getServers(String cluster) {
@@ -55,6 +69,10 @@ public record Topology(
 
   public @Nullable ServerInfo findServer(int serverId) {
     return servers.stream().filter(server -> server.id() == serverId).findFirst().orElse(null);
+  }
+
+  public @Nullable ServerInfo findServer(String name) {
+    return servers.stream().filter(server -> server.name().equals(name)).findFirst().orElse(null);
   }
 
   public long getGeneration(String cluster) {
@@ -73,6 +91,45 @@ public record Topology(
   public Topology withNewGeneration(String cluster) {
     var next = new TreeMap<>(generations);
     next.put(cluster, version + 1);
-    return new Topology(pairId, version + 1, partitionCount, servers, placement, next);
+    return new Topology(
+        pairId,
+        version + 1,
+        partitionCount,
+        servers,
+        placement,
+        next,
+        rebalancedClusters.stream().filter(name -> !name.equals(cluster)).toList(),
+        drainingServerIds,
+        lastServerId);
+  }
+
+  /** Returns the next version, with another placement of {@code cluster}. */
+  public Topology withPlacement(String cluster, List<List<Integer>> replicas) {
+    var next = new TreeMap<>(placement);
+    next.put(cluster, replicas);
+    return new Topology(
+        pairId,
+        version + 1,
+        partitionCount,
+        servers,
+        next,
+        generations,
+        Stream.concat(rebalancedClusters.stream(), Stream.of(cluster)).distinct().toList(),
+        drainingServerIds,
+        lastServerId);
+  }
+
+  /** Returns the next version, with other servers. */
+  public Topology withServers(List<ServerInfo> nextServers, List<Integer> nextDrainingIds) {
+    return new Topology(
+        pairId,
+        version + 1,
+        partitionCount,
+        nextServers,
+        placement,
+        generations,
+        rebalancedClusters,
+        nextDrainingIds,
+        nextServers.stream().mapToInt(ServerInfo::id).reduce(lastServerId, Math::max));
   }
 }

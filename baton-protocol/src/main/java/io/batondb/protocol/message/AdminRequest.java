@@ -6,6 +6,8 @@ import io.batondb.protocol.cluster.LossReport;
 import io.batondb.protocol.cluster.PairStatus;
 import io.batondb.protocol.cluster.RoleChange;
 import io.batondb.protocol.cluster.RoleRecord;
+import io.batondb.protocol.cluster.ServerInfo;
+import io.batondb.protocol.cluster.Topology;
 import io.batondb.protocol.cluster.Transition;
 import io.batondb.protocol.schema.Catalog;
 import io.batondb.protocol.schema.Column;
@@ -82,6 +84,15 @@ public sealed interface AdminRequest extends Message {
 
   /** Stores and returns {@code policy}. */
   record SetFailoverPolicy(FailoverPolicy policy) implements AdminRequest {}
+
+  /** Adds a server, whose id is ignored, or ends its drain. Returns the {@link Topology}. */
+  record AddServer(ServerInfo server) implements AdminRequest {}
+
+  /** Starts to move a server's replicas away, and returns the {@link Topology}. */
+  record DrainServer(String name) implements AdminRequest {}
+
+  /** Returns the {@link Topology} without the server. CONFLICT unless it has been drained. */
+  record RemoveServer(String name) implements AdminRequest {}
 
   /** The response to {@link GetStatus}. */
   record StatusResponse(PairStatus status) implements Message {}

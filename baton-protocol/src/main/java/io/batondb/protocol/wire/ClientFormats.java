@@ -106,6 +106,9 @@ final class ClientFormats {
         .addJson(55, AdminRequest.GetLossReport.class)
         .addJson(56, LossReport.class)
         .addJson(57, AdminRequest.SetFailoverPolicy.class)
-        .addJson(58, FailoverPolicy.class);
+        .addJson(58, FailoverPolicy.class)
+        .addJson(59, AdminRequest.AddServer.class)
+        .addJson(60, AdminRequest.DrainServer.class)
+        .addJson(61, AdminRequest.RemoveServer.class);
   }
 }

@@ -3,6 +3,7 @@ package io.batondb.server.config;
 import io.batondb.core.NodeSettings;
 import io.batondb.protocol.BatonException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Stream;
@@ -20,6 +21,8 @@ import org.jspecify.annotations.Nullable;
  * @param logBudgetBytes the most log that is kept for a replica, Standby or link that is behind;
  *     null for half of the free disk
  * @param diskReserveBytes the free space below which writes are refused; null for 512 MiB
+ * @param rebuildDelaySeconds how long another server must be dead before this one, as the
+ *     controller, has its replicas rebuilt; null for 600
  */
 public record ServerConfig(
     String name,
@@ -30,7 +33,8 @@ public record ServerConfig(
     Map<String, String> addressMap,
     @Nullable Integer ioThreads,
     @Nullable Long logBudgetBytes,
-    @Nullable Long diskReserveBytes) {
+    @Nullable Long diskReserveBytes,
+    @Nullable Integer rebuildDelaySeconds) {
   private static final int MAX_IO_THREADS = 256;
   private static final int CORES_PER_IO_THREAD = 4;
 
@@ -44,6 +48,9 @@ public record ServerConfig(
     addressMap = ConfigChecks.copyAddressMap(addressMap);
     if (ioThreads != null) {
       ConfigChecks.requireRange("ioThreads", ioThreads, 0, MAX_IO_THREADS);
+    }
+    if (rebuildDelaySeconds != null) {
+      ConfigChecks.requireRange("rebuildDelaySeconds", rebuildDelaySeconds, 2, Integer.MAX_VALUE);
     }
     if ((logBudgetBytes != null && logBudgetBytes < 1)
         || (diskReserveBytes != null && diskReserveBytes < 1)) {
@@ -62,14 +69,29 @@ public record ServerConfig(
       RoleStoreAccess roleStore,
       Map<String, String> addressMap,
       @Nullable Integer ioThreads) {
-    this(name, address, httpAddress, dataDirectory, roleStore, addressMap, ioThreads, null, null);
+    this(
+        name,
+        address,
+        httpAddress,
+        dataDirectory,
+        roleStore,
+        addressMap,
+        ioThreads,
+        null,
+        null,
+        null);
   }
 
   public NodeSettings createNodeSettings(long heapBytes) {
     NodeSettings defaults = NodeSettings.forHeap(heapBytes);
-    return defaults.withDiskLimits(
-        Objects.requireNonNullElse(logBudgetBytes, defaults.logBudgetBytes()),
-        Objects.requireNonNullElse(diskReserveBytes, defaults.diskReserveBytes()));
+    return defaults
+        .withDiskLimits(
+            Objects.requireNonNullElse(logBudgetBytes, defaults.logBudgetBytes()),
+            Objects.requireNonNullElse(diskReserveBytes, defaults.diskReserveBytes()))
+        .withRebuildDelay(
+            rebuildDelaySeconds == null
+                ? defaults.rebuildDelay()
+                : Duration.ofSeconds(rebuildDelaySeconds));
   }
 
   /** Returns {@link #ioThreads}, or its default on a machine with {@code coreCount} cores. */

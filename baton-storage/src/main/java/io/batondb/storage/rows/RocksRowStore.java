@@ -108,6 +108,7 @@ public final class RocksRowStore implements RowStore, AutoCloseable {
   }
 
   /** Returns the keys for which {@link #getRecoveredState} has a state. */
+  @Override
   public Set<Integer> getRecoveredStateKeys() {
     return Collections.unmodifiableSet(recovered.states().keySet());
   }

@@ -32,7 +32,8 @@ class RegressionTest {
             128,
             1 << 20,
             Long.MAX_VALUE,
-            1 << 20);
+            1 << 20,
+            NodeSettings.DEFAULT.rebuildDelay());
     var simulation =
         new Simulation(
             new EventQueue(seed),

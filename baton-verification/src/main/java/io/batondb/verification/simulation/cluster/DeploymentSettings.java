@@ -45,7 +45,8 @@ public record DeploymentSettings(
             drawByteCount(events, 7, 18),
             drawByteCount(events, 12, 23),
             Long.MAX_VALUE,
-            1 << 20);
+            1 << 20,
+            NodeSettings.DEFAULT.rebuildDelay());
     return new DeploymentSettings(
         events.drawElement(List.of(3, 3, 4, 5)),
         partitionCount,

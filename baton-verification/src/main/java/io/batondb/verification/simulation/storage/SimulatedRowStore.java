@@ -11,6 +11,7 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -44,6 +45,11 @@ public final class SimulatedRowStore implements RowStore {
   @Override
   public byte @Nullable [] getRecoveredState(int partition) {
     return memory.getStates().get(partition);
+  }
+
+  @Override
+  public Set<Integer> getRecoveredStateKeys() {
+    return memory.getStates().keySet();
   }
 
   @Override
@@ -134,6 +140,7 @@ public final class SimulatedRowStore implements RowStore {
             persistRow(unsavedRows.remove());
           }
           disk.getImage().getStates().putAll(states);
+          disk.getImage().getStates().values().removeIf(state -> state.length == 0);
           process.execute(() -> {
             saving = false;
             onDurable.run();

@@ -1,0 +1,225 @@
+package io.batondb.core.placement;
+
+import io.batondb.core.control.StatusCollector;
+import io.batondb.core.metadata.Documents;
+import io.batondb.core.peer.NodeContext;
+import io.batondb.core.port.RoleStore;
+import io.batondb.protocol.cluster.PairStatus;
+import io.batondb.protocol.cluster.RoleRecord;
+import io.batondb.protocol.cluster.ServerInfo;
+import io.batondb.protocol.cluster.Topology;
+import io.batondb.protocol.message.Message;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Changes its cluster's placement and grantors, on the controller, while no role change is in
+ * progress.
+ */
+public final class Balancer {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Balancer.class);
+
+  /** How often the load is measured while nothing moves. */
+  private static final long IDLE_INTERVAL_MILLIS = 30_000;
+
+  private static final int HOT_LOAD_FACTOR = 3;
+  private static final long MIN_HOT_ROWS_PER_SECOND = 2000;
+
+  private final NodeContext context;
+  private final StatusCollector statusCollector;
+  private final Map<Integer, Long> measuredPositions = new HashMap<>();
+  private Set<Integer> hotPartitions = Set.of();
+  private long measuredAtMillis;
+  private List<Object> settledInputs = List.of();
+  private boolean running;
+
+  public Balancer(NodeContext context, StatusCollector statusCollector) {
+    this.context = context;
+    this.statusCollector = statusCollector;
+  }
+
+  /** Runs every second. */
+  public void advance() {
+    RoleRecord roles = context.metadata().getRoles();
+    if (running || roles.transition() != null || !context.peers().isController()) {
+      return;
+    }
+    Topology topology = context.metadata().getTopology();
+    List<Integer> usableIds =
+        findServers(
+            topology,
+            serverId ->
+                !topology.drainingServerIds().contains(serverId)
+                    && getSilenceMillis(serverId) < 1000);
+    Set<Integer> vacatedIds =
+        Set.copyOf(
+            findServers(
+                topology,
+                serverId ->
+                    topology.drainingServerIds().contains(serverId)
+                        || getSilenceMillis(serverId)
+                            > context.settings().rebuildDelay().toMillis()));
+    List<RoleRecord.Grantors> grantors = planGrantors(roles, usableIds, vacatedIds);
+    List<Object> inputs = List.of(topology.version(), usableIds, vacatedIds);
+    if (!grantors.equals(roles.grantors())) {
+      commit(Documents.ROLES, roles.version(), roles.withGrantors(grantors));
+    } else if (!inputs.equals(settledInputs)
+        || context.getMonotonicMillis() - measuredAtMillis >= IDLE_INTERVAL_MILLIS) {
+      running = true;
+      statusCollector.collectStatus(status -> {
+        running = false;
+        settledInputs =
+            planMoves(
+                    topology,
+                    status.getCluster(context.getCluster()).partitions(),
+                    usableIds,
+                    vacatedIds)
+                ? List.of()
+                : inputs;
+      });
+    }
+  }
+
+  private List<Integer> findServers(Topology topology, Predicate<Integer> filter) {
+    return topology.getServers(context.getCluster()).stream()
+        .map(ServerInfo::id)
+        .filter(filter)
+        .toList();
+  }
+
+  private long getSilenceMillis(int serverId) {
+    return serverId == context.self().id() ? 0 : context.peers().getSilenceMillis(serverId);
+  }
+
+  /**
+   * A replaced list stays until a majority of it has a later record, since a lease may still be
+   * renewed from it.
+   */
+  private List<RoleRecord.Grantors> planGrantors(
+      RoleRecord roles, List<Integer> usableIds, Set<Integer> vacatedIds) {
+    List<RoleRecord.Grantors> lists = roles.getGrantors(context.getCluster());
+    RoleRecord.Grantors current = lists.getLast();
+    var next = new ArrayList<>(roles.grantors());
+    next.removeIf(list ->
+        list.cluster().equals(context.getCluster())
+            && !list.equals(current)
+            && context.peers().hasConfirmed(list, roles.version()));
+    var serverIds = new ArrayList<>(current.serverIds());
+    serverIds.replaceAll(serverId ->
+        !vacatedIds.contains(serverId)
+            ? serverId
+            : usableIds.stream()
+                .filter(usable -> !serverIds.contains(usable))
+                .max(Comparator.comparing(usable -> getZone(usable).equals(getZone(serverId))))
+                .orElse(serverId));
+    var replacement = new RoleRecord.Grantors(context.getCluster(), List.copyOf(serverIds));
+    if (!replacement.equals(current)) {
+      next.remove(replacement);
+      next.add(replacement);
+    }
+    return next;
+  }
+
+  private String getZone(int serverId) {
+    return Objects.requireNonNull(context.metadata().getTopology().findServer(serverId)).zone();
+  }
+
+  /**
+   * Returns whether there is more to do. Nothing moves while a partition has no leader, which could
+   * not complete a move.
+   */
+  private boolean planMoves(
+      Topology topology,
+      List<PairStatus.PartitionStatus> partitions,
+      List<Integer> usableIds,
+      Set<Integer> vacatedIds) {
+    if (partitions.isEmpty()
+        || (partitions.size() < topology.partitionCount()
+            && !topology.rebalancedClusters().contains(context.getCluster())
+            && vacatedIds.isEmpty())) {
+      return true;
+    }
+    measureLoad(partitions);
+    var joining = new HashMap<Integer, List<Integer>>();
+    IntStream.range(0, topology.partitionCount())
+        .forEach(partition -> joining.put(partition, List.of()));
+    for (PairStatus.PartitionStatus partition : partitions) {
+      List<Integer> replicas = topology.getReplicas(context.getCluster(), partition.partition());
+      if (partition.voterIds().size() == replicas.size()
+          && partition.voterIds().containsAll(replicas)) {
+        joining.remove(partition.partition());
+      } else {
+        joining.put(
+            partition.partition(),
+            replicas.stream()
+                .filter(serverId -> !partition.voterIds().contains(serverId))
+                .toList());
+      }
+    }
+    List<List<Integer>> placement =
+        MovePlanner.planPlacement(
+            topology,
+            context.getCluster(),
+            new MovePlanner.Conditions(usableIds, vacatedIds, joining, hotPartitions));
+    if (!placement.equals(topology.getPlacement(context.getCluster()))) {
+      LOGGER.info(
+          "changing the placement of cluster={}; vacated serverIds={}, hot partitions={}",
+          context.getCluster(),
+          vacatedIds,
+          hotPartitions);
+      commit(
+          Documents.TOPOLOGY,
+          topology.version(),
+          topology.withPlacement(context.getCluster(), placement));
+      return true;
+    }
+    return !joining.isEmpty();
+  }
+
+  private void measureLoad(List<PairStatus.PartitionStatus> partitions) {
+    long elapsedMillis = context.getMonotonicMillis() - measuredAtMillis;
+    if (elapsedMillis < IDLE_INTERVAL_MILLIS) {
+      return;
+    }
+    var rates = new TreeMap<Integer, Long>();
+    for (PairStatus.PartitionStatus partition : partitions) {
+      Long previous = measuredPositions.put(partition.partition(), partition.position());
+      rates.put(
+          partition.partition(),
+          previous == null ? 0 : (partition.position() - previous) * 1000 / elapsedMillis);
+    }
+    double threshold =
+        Math.max(
+            MIN_HOT_ROWS_PER_SECOND,
+            HOT_LOAD_FACTOR
+                * rates.values().stream().mapToLong(Long::longValue).average().orElse(0));
+    rates.values().removeIf(rate -> rate < threshold);
+    hotPartitions = rates.keySet();
+    measuredAtMillis += elapsedMillis;
+  }
+
+  private void commit(String path, long expectedVersion, Message document) {
+    running = true;
+    context
+        .environment()
+        .roleStore()
+        .commit(
+            List.of(Documents.put(path, expectedVersion, document)),
+            outcome -> {
+              running = false;
+              if (outcome == RoleStore.Outcome.COMMITTED) {
+                context.peers().publish(document);
+              }
+            });
+  }
+}
