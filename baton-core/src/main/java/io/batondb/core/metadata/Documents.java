@@ -1,5 +1,6 @@
 package io.batondb.core.metadata;
 
+import io.batondb.core.placement.Placement;
 import io.batondb.core.port.RoleStore;
 import io.batondb.protocol.BatonException;
 import io.batondb.protocol.Json;

@@ -1,4 +1,4 @@
-package io.batondb.core.metadata;
+package io.batondb.core.placement;
 
 import io.batondb.protocol.BatonException;
 import io.batondb.protocol.Limits;
@@ -8,6 +8,8 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -47,7 +49,28 @@ public final class Placement {
       throw BatonException.invalid("expected one or two clusters, found %s", placement.keySet());
     }
 
-    return new Topology(pairId, 1, partitionCount, List.copyOf(servers), placement);
+    var ring = new Topology(pairId, 1, partitionCount, List.copyOf(servers), placement);
+    var balanced = new TreeMap<String, List<List<Integer>>>();
+    placement.keySet().forEach(cluster -> balanced.put(cluster, balancePlacement(ring, cluster)));
+    return new Topology(pairId, 1, partitionCount, ring.servers(), balanced);
+  }
+
+  /** Makes the moves now that the controller would otherwise make later, with data. */
+  private static List<List<Integer>> balancePlacement(Topology topology, String cluster) {
+    var conditions =
+        new MovePlanner.Conditions(
+            topology.getServers(cluster).stream().map(ServerInfo::id).toList(),
+            Set.of(),
+            Map.of(),
+            Set.of());
+    Topology current = topology;
+    while (true) {
+      List<List<Integer>> next = MovePlanner.planPlacement(current, cluster, conditions);
+      if (next.equals(current.getPlacement(cluster))) {
+        return next;
+      }
+      current = current.withPlacement(cluster, next);
+    }
   }
 
   private static void requireDistinct(
