@@ -45,8 +45,7 @@ public final class LocalDeployment implements AutoCloseable {
   /**
    * Creates the deployment unless {@code directory} holds it, starts the processes that are not
    * running, and returns when the pair and the third cluster are writable. A failure leaves none of
-   * those processes running. They stay in this JVM's process group, so an interrupt from the
-   * terminal ends them too.
+   * those processes running. They are killed when this JVM ends, even by SIGKILL.
    */
   public static LocalDeployment up(Path directory, LocalSettings settings)
       throws IOException, InterruptedException {

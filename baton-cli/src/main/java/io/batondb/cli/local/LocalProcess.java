@@ -123,6 +123,9 @@ final class LocalProcess {
             .start();
     try {
       process.getOutputStream().close();
+      if (!detached) {
+        ProcessWatchdog.killOnExit(process);
+      }
       LocalFiles.writeJson(
           pidFile,
           ProcessIdentity.find(process.pid()).orElse(new ProcessIdentity(process.pid(), "exited")));

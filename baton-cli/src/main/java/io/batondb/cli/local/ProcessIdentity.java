@@ -14,7 +14,7 @@ import java.util.Optional;
  * @param startTime opaque; on Linux it counts from the boot, so a step of the wall clock does not
  *     change it
  */
-record ProcessIdentity(long pid, String startTime) {
+public record ProcessIdentity(long pid, String startTime) {
   private static final Path BOOT_ID_FILE = Path.of("/proc/sys/kernel/random/boot_id");
 
   // Indexes into /proc/PID/stat, counted from the field after the command name.
@@ -23,7 +23,7 @@ record ProcessIdentity(long pid, String startTime) {
   private static final int START_TIME_FIELD = 19;
 
   /** Returns the process that has {@code pid} now, unless it has exited. */
-  static Optional<ProcessIdentity> find(long pid) {
+  public static Optional<ProcessIdentity> find(long pid) {
     Optional<String> startTime =
         Files.exists(BOOT_ID_FILE)
             ? readStatFields(pid)
@@ -47,7 +47,7 @@ record ProcessIdentity(long pid, String startTime) {
   }
 
   /** Sends {@code signal}, such as {@code STOP}, unless the process has exited. */
-  void sendSignal(String signal) throws IOException, InterruptedException {
+  public void sendSignal(String signal) throws IOException, InterruptedException {
     if (isAlive()) {
       Process shell =
           new ProcessBuilder("/bin/sh", "-c", "kill -" + signal + " " + pid)

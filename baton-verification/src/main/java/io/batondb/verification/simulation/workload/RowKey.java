@@ -1,5 +1,6 @@
 package io.batondb.verification.simulation.workload;
 
+import io.batondb.protocol.message.Consistency;
 import io.batondb.protocol.schema.Column;
 import io.batondb.protocol.schema.ColumnType;
 import io.batondb.protocol.schema.RowBlock;
@@ -7,9 +8,12 @@ import io.batondb.protocol.schema.RowCodec;
 import io.batondb.protocol.schema.RowKeys;
 import io.batondb.protocol.schema.RowRange;
 import io.batondb.protocol.schema.TableSchema;
+import io.batondb.verification.history.History;
 import io.batondb.verification.history.Write;
+import io.batondb.verification.history.Writer;
 import io.batondb.verification.simulation.storage.StoredRow;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -30,11 +34,12 @@ public record RowKey(String parcel, long hop) {
           "parcel",
           List.of("hop"));
   static final int HOP_COUNT = 3;
+  private static final double DELETE_PROBABILITY = 0.2;
   private static final int PARCEL_COUNT = 32;
   private static final RowCodec CODEC = new RowCodec(SCHEMA);
 
   /** Returns a random key. A few parcels are far busier than the rest. */
-  static RowKey drawKey(RandomGenerator random) {
+  public static RowKey drawKey(RandomGenerator random) {
     return new RowKey(
         "p" + random.nextInt(1 + random.nextInt(1 + random.nextInt(PARCEL_COUNT))),
         random.nextInt(HOP_COUNT));
@@ -59,7 +64,7 @@ public record RowKey(String parcel, long hop) {
     return decodeEntries(block.build()).getFirst();
   }
 
-  static List<Entry> decodeEntries(RowBlock rows) {
+  public static List<Entry> decodeEntries(RowBlock rows) {
     var entries = new ArrayList<Entry>();
     for (RowBlock.Reader reader = rows.createReader(); reader.advance(); ) {
       entries.add(toEntry(CODEC.decodeRow(rows.data(), reader)));
@@ -67,7 +72,7 @@ public record RowKey(String parcel, long hop) {
     return entries;
   }
 
-  static Entry toEntry(Map<String, @Nullable Object> row) {
+  public static Entry toEntry(Map<String, @Nullable Object> row) {
     return new Entry(
         new RowKey(
                 (String) Objects.requireNonNull(row.get("parcel")),
@@ -84,19 +89,19 @@ public record RowKey(String parcel, long hop) {
     return parcel + "/" + hop;
   }
 
-  int getPartition(int partitionCount) {
+  public int getPartition(int partitionCount) {
     return RowKeys.getPartition(CODEC.encodeKey(toColumns()), 0, partitionCount);
   }
 
-  Map<String, Object> toColumns() {
+  public Map<String, Object> toColumns() {
     return Map.of("parcel", parcel, "hop", hop);
   }
 
-  Map<String, Object> toRow(Write write) {
+  public Map<String, Object> toRow(Write write) {
     return Map.of("parcel", parcel, "hop", hop, "value", write.getValue());
   }
 
-  RowRange createParcelRange() {
+  public RowRange createParcelRange() {
     return CODEC.createRange(parcel, List.of(), List.of(), false);
   }
 
@@ -107,9 +112,30 @@ public record RowKey(String parcel, long hop) {
         RowBlock.NO_VERSION);
   }
 
-  RowBlock encodeWrite(Write write) {
+  public RowBlock encodeWrite(Write write) {
     var rows = new RowBlock.Builder();
     encodeWrite(write, rows);
     return rows.build();
+  }
+
+  /** Records a put or, less often, a delete of this key that is about to be sent. */
+  public Write beginRandomWrite(Writer writer, RandomGenerator random) {
+    return random.nextDouble() < DELETE_PROBABILITY
+        ? writer.beginDelete(getName())
+        : writer.beginPut(getName());
+  }
+
+  /** Records a read of all rows of this key's parcel, absent ones included. */
+  public void recordParcelRead(
+      History history, long invokedAt, List<Entry> entries, Consistency consistency) {
+    var values = new HashMap<String, @Nullable String>();
+    entries.forEach(entry -> values.put(entry.key(), entry.value()));
+    for (int parcelHop = 0; parcelHop < HOP_COUNT; parcelHop++) {
+      String name = new RowKey(parcel, parcelHop).getName();
+      history.recordRead(invokedAt, name, values.remove(name), consistency);
+    }
+    if (!values.isEmpty()) {
+      throw new AssertionError("a read of parcel=%s returned rows=%s".formatted(parcel, values));
+    }
   }
 }

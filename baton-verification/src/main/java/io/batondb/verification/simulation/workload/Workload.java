@@ -9,14 +9,11 @@ import io.batondb.verification.simulation.runtime.Machine;
 import io.batondb.verification.simulation.runtime.SimulatedProcess;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 
 /** A process that starts requests at random intervals. */
 public abstract class Workload {
-  private static final double DELETE_PROBABILITY = 0.2;
 
   final WorkloadContext context;
   final EventQueue events;
@@ -90,24 +87,13 @@ public abstract class Workload {
   }
 
   final Write beginRandomWrite(Writer writer, RowKey key) {
-    return events.drawChance(DELETE_PROBABILITY)
-        ? writer.beginDelete(key.getName())
-        : writer.beginPut(key.getName());
+    return key.beginRandomWrite(writer, events.getRandom());
   }
 
   /** Records a read of all rows of the parcel of {@code key}, absent ones included. */
   final void recordParcelRead(
       long invokedAt, RowKey key, List<RowKey.Entry> entries, Consistency consistency) {
-    var values = new HashMap<String, @Nullable String>();
-    entries.forEach(entry -> values.put(entry.key(), entry.value()));
-    for (int hop = 0; hop < RowKey.HOP_COUNT; hop++) {
-      String name = new RowKey(key.parcel(), hop).getName();
-      context.history().recordRead(invokedAt, name, values.remove(name), consistency);
-    }
-    if (!values.isEmpty()) {
-      throw new AssertionError(
-          "a read of parcel=%s returned rows=%s".formatted(key.parcel(), values));
-    }
+    key.recordParcelRead(context.history(), invokedAt, entries, consistency);
   }
 
   @Override

@@ -1,0 +1,82 @@
+package io.batondb.verification.process;
+
+import io.batondb.cli.link.LinkSettings;
+import io.batondb.cli.local.Site;
+import io.batondb.protocol.cluster.PairStatus;
+import java.io.IOException;
+import java.util.List;
+import java.util.function.UnaryOperator;
+
+/** Injects faults into the processes and links of a deployment, and logs each one. */
+public record Faults(ProcessDeployment deployment) {
+  /** Sends SIGKILL. */
+  public void kill(String... names) throws IOException, InterruptedException {
+    deployment.logEvent("killing " + List.of(names));
+    deployment.getProcesses().kill(names);
+  }
+
+  /** Starts those of {@code names} that are not running. */
+  public void start(String... names) throws IOException, InterruptedException {
+    deployment.logEvent("starting " + List.of(names));
+    deployment.getProcesses().start(names);
+  }
+
+  /** Sends SIGSTOP. */
+  public void pause(String... names) throws IOException, InterruptedException {
+    deployment.logEvent("pausing " + List.of(names));
+    deployment.getProcesses().pause(names);
+  }
+
+  /** Sends SIGCONT. */
+  public void resume(String... names) throws IOException, InterruptedException {
+    deployment.logEvent("resuming " + List.of(names));
+    deployment.getProcesses().resume(names);
+  }
+
+  /** Changes the link between two sites, as in {@code link -> link.withCut(true)}. */
+  public void setLink(Site first, Site second, UnaryOperator<LinkSettings> change)
+      throws IOException, InterruptedException {
+    LinkSettings settings = deployment.getProcesses().setLink(first, second, change);
+    deployment.logEvent("the link %s-%s has %s".formatted(first, second, settings));
+  }
+
+  /** Gives every link the settings that it started with. */
+  public void healLinks() throws IOException, InterruptedException {
+    var initial =
+        new LinkSettings(
+            deployment.getProcesses().getSettings().roundTripTime(), LinkSettings.UNLIMITED, false);
+    setLink(Site.EAST, Site.WEST, _ -> initial);
+    setLink(Site.EAST, Site.THIRD, _ -> initial);
+    setLink(Site.WEST, Site.THIRD, _ -> initial);
+  }
+
+  /** Returns the name of the controller of {@code cluster}, once it has exactly one. */
+  public String findController(String cluster) throws IOException, InterruptedException {
+    PairStatus status =
+        deployment.waitForStatus(
+            "cluster=" + cluster + " had one controller",
+            candidate -> listControllers(candidate, cluster).size() == 1);
+    return listControllers(status, cluster).getFirst();
+  }
+
+  private static List<String> listControllers(PairStatus status, String cluster) {
+    return status.getCluster(cluster).servers().stream()
+        .filter(PairStatus.ServerStatus::controller)
+        .map(PairStatus.ServerStatus::name)
+        .toList();
+  }
+
+  /** Returns the name of the leader of {@code partition} in {@code cluster}, once it has one. */
+  public String findLeader(String cluster, int partition) throws IOException, InterruptedException {
+    return deployment
+        .waitForStatus(
+            "every partition of cluster=" + cluster + " had a leader",
+            status ->
+                status.getCluster(cluster).partitions().size()
+                    == deployment.getTable().partitionCount())
+        .getCluster(cluster)
+        .partitions()
+        .get(partition)
+        .leader();
+  }
+}

@@ -1,0 +1,35 @@
+package io.batondb.verification.process.workload;
+
+import io.batondb.cli.ExitStatus;
+import io.batondb.cli.local.Site;
+import io.batondb.verification.process.Commands;
+import io.batondb.verification.process.ProcessDeployment;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.random.RandomGenerator;
+
+/** Runs {@code baton load} in this JVM on one file after another. Every load must succeed. */
+final class LoadCommandWorkload extends BlockingWorkload {
+  private static final int ROW_COUNT = 500;
+  private static final int ROWS_PER_SECOND = 500;
+
+  private final Commands commands;
+  private int loadCount;
+
+  LoadCommandWorkload(
+      ProcessDeployment deployment, String name, RandomGenerator random, Site site) {
+    super(deployment, name, random);
+    commands = new Commands(deployment, site);
+  }
+
+  @Override
+  void runRequest() throws IOException, InterruptedException {
+    var load = new RecordedLoad(deployment, name + "-" + ++loadCount);
+    Path file = load.writeFile(ROW_COUNT, random);
+    commands.run(load.formatCommand(ROWS_PER_SECOND), file.toString()).requireStatus(ExitStatus.OK);
+    load.acknowledgeRows();
+    countAcknowledgement();
+    Files.delete(file);
+  }
+}

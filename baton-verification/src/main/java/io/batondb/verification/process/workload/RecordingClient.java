@@ -1,0 +1,88 @@
+package io.batondb.verification.process.workload;
+
+import io.batondb.cli.local.LocalDeployment;
+import io.batondb.cli.local.Site;
+import io.batondb.client.BatonClient;
+import io.batondb.client.KeyRange;
+import io.batondb.client.ReadOptions;
+import io.batondb.protocol.BatonException;
+import io.batondb.protocol.ErrorCode;
+import io.batondb.protocol.Receipt;
+import io.batondb.verification.history.History;
+import io.batondb.verification.history.Write;
+import io.batondb.verification.history.WritePath;
+import io.batondb.verification.history.Writer;
+import io.batondb.verification.process.ProcessDeployment;
+import io.batondb.verification.simulation.workload.RowKey;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The Java client as one writer of the history. Not thread-safe. */
+public final class RecordingClient {
+  private final BatonClient client;
+  private final History history;
+  private final Writer writer;
+
+  /** With {@link WritePath#INBOUND}, {@code client} must be one of the third cluster. */
+  public RecordingClient(BatonClient client, History history, String name, WritePath path) {
+    this.client = client;
+    this.history = history;
+    writer = history.createWriter(name, path);
+  }
+
+  /** Creates a client of the pair in {@code site}, or of the third cluster for its site. */
+  public static RecordingClient create(ProcessDeployment deployment, Site site, String name) {
+    LocalDeployment processes = deployment.getProcesses();
+    boolean inbound = site == Site.THIRD;
+    return new RecordingClient(
+        deployment.createClient(
+            inbound ? processes.getThirdClientConfig() : processes.getClientConfig(site)),
+        deployment.getHistory(),
+        name,
+        inbound ? WritePath.INBOUND : WritePath.CLIENT);
+  }
+
+  Writer getWriter() {
+    return writer;
+  }
+
+  /** Puts a row, and returns the acknowledged write. */
+  public Write put(RowKey key) {
+    Write write = writer.beginPut(key.getName());
+    sendWrite(key, write);
+    return write;
+  }
+
+  /** Sends {@code write}, records its outcome, and returns its receipt or throws its error. */
+  Receipt sendWrite(RowKey key, Write write) {
+    try {
+      Receipt receipt =
+          write.isDelete()
+              ? client.delete(RowKey.TABLE, key.toColumns())
+              : client.put(RowKey.TABLE, key.toRow(write));
+      write.acknowledge(receipt, null);
+      return receipt;
+    } catch (BatonException exception) {
+      if (exception.getCode() != ErrorCode.OUTCOME_UNKNOWN) {
+        write.refuse();
+      }
+      throw exception;
+    }
+  }
+
+  /** Records a read of the parcel of {@code key}, and returns the value of {@code key} or null. */
+  public @Nullable String readValue(RowKey key, ReadOptions options) {
+    long invokedAt = history.getTime();
+    List<RowKey.Entry> entries =
+        client
+            .queryAll(RowKey.TABLE, KeyRange.of(key.parcel()), options)
+            .map(RowKey::toEntry)
+            .toList();
+    key.recordParcelRead(history, invokedAt, entries, options.consistency());
+    return entries.stream()
+        .filter(entry -> entry.key().equals(key.getName()))
+        .findFirst()
+        .map(RowKey.Entry::value)
+        .orElse(null);
+  }
+}

@@ -1,0 +1,85 @@
+package io.batondb.verification.process.workload;
+
+import io.batondb.cli.local.Site;
+import io.batondb.verification.process.ProcessDeployment;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+
+/** The running workloads of one deployment. An error in any of them fails the next wait. */
+public final class WorkloadSet {
+  private final ProcessDeployment deployment;
+  private final SplittableRandom random;
+  private final List<BlockingWorkload> workloads = new ArrayList<>();
+  private final List<BlockingWorkload> clients = new ArrayList<>();
+
+  public WorkloadSet(ProcessDeployment deployment, long seed) {
+    this.deployment = deployment;
+    random = new SplittableRandom(seed);
+  }
+
+  /** Starts workloads on every path and in every site, and waits until each has written. */
+  public void startAllPaths() throws IOException, InterruptedException {
+    for (Site site : Site.values()) {
+      startClient(site);
+    }
+    start(new HttpRowWorkload(deployment, createName("http"), random.split()));
+    start(new HttpProducerWorkload(deployment, createName("producer"), random.split()));
+    start(new HttpChunkWorkload(deployment, createName("chunks"), random.split()));
+    start(new LoadCommandWorkload(deployment, createName("load"), random.split(), Site.WEST));
+    start(new ProbeWorkload(deployment, createName("probe"), random.split()));
+    waitForProgress();
+  }
+
+  /** Starts a Java client of the pair, or for the third site, one that feeds the inbound link. */
+  public void startClient(Site site) {
+    String name = createName(site + "-client");
+    start(
+        new JavaClientWorkload(
+            deployment, name, random.split(), RecordingClient.create(deployment, site, name)));
+    if (site != Site.THIRD) {
+      clients.add(workloads.getLast());
+    }
+  }
+
+  private String createName(String kind) {
+    return kind + "-" + workloads.size();
+  }
+
+  private void start(BlockingWorkload workload) {
+    workloads.add(deployment.addResource(workload));
+    workload.start();
+  }
+
+  /** Waits until every workload has had another write acknowledged. */
+  public void waitForProgress() throws IOException, InterruptedException {
+    waitForAcknowledgements(workloads, 1);
+  }
+
+  /** Waits until every Java client of the pair has had {@code count} more writes acknowledged. */
+  public void waitForClientWrites(int count) throws IOException, InterruptedException {
+    waitForAcknowledgements(clients, count);
+  }
+
+  private void waitForAcknowledgements(List<BlockingWorkload> selected, int count)
+      throws IOException, InterruptedException {
+    List<Long> startCounts =
+        selected.stream().map(BlockingWorkload::getAcknowledgementCount).toList();
+    for (int index = 0; index < selected.size(); index++) {
+      BlockingWorkload workload = selected.get(index);
+      long expectedCount = startCounts.get(index) + count;
+      deployment.waitUntil(
+          "workload=%s had %d acknowledgements".formatted(workload.name, expectedCount),
+          () -> workload.getAcknowledgementCount() >= expectedCount);
+    }
+  }
+
+  /** Lets every workload finish its current request, and waits until all have ended. */
+  public void stop() throws IOException, InterruptedException {
+    workloads.forEach(BlockingWorkload::stop);
+    for (BlockingWorkload workload : workloads) {
+      deployment.waitUntil("workload=" + workload.name + " had ended", workload::hasEnded);
+    }
+  }
+}

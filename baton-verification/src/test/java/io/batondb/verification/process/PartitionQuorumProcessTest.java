@@ -1,0 +1,52 @@
+package io.batondb.verification.process;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.batondb.cli.local.LocalSettings;
+import io.batondb.protocol.cluster.ServerInfo;
+import io.batondb.protocol.cluster.Topology;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/**
+ * With five servers per cluster, one partition can lose its quorum while the others keep theirs.
+ */
+class PartitionQuorumProcessTest extends ProcessTestBase {
+  private static final int PARTITION_COUNT = 4;
+
+  @Override
+  LocalSettings getSettings() {
+    return super.getSettings().withServerCount(5).withPartitionCount(PARTITION_COUNT);
+  }
+
+  @Test
+  void switchoverRollsBackWhileOneStandbyPartitionHasNoQuorum() throws Exception {
+    workloads.startAllPaths();
+    String[] victims = findServersThatShareOnePartition();
+    faults.kill(victims);
+    deployment.waitForStatus(
+        "all partitions of west but one had a leader",
+        status -> status.getCluster(WEST).partitions().size() == PARTITION_COUNT - 1);
+
+    requireRolledBack(commands.run("switchover --to west --now --max-pause 3s"), EAST);
+    requireWritableEast(2);
+
+    faults.start(victims);
+    assertThat(switchOver(WEST).epoch()).isEqualTo(3);
+    finishAndAudit();
+  }
+
+  private String[] findServersThatShareOnePartition() throws InterruptedException {
+    Topology topology = deployment.getSession().getView().topology();
+    for (ServerInfo first : topology.getServers(WEST)) {
+      for (ServerInfo second : topology.getServers(WEST)) {
+        List<Integer> partitions = topology.getPartitions(second);
+        if (first.id() < second.id()
+            && topology.getPartitions(first).stream().filter(partitions::contains).count() == 1) {
+          return new String[] {first.name(), second.name()};
+        }
+      }
+    }
+    throw new AssertionError("no two servers share exactly one partition in " + topology);
+  }
+}
