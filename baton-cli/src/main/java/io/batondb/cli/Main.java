@@ -1,5 +1,6 @@
 package io.batondb.cli;
 
+import io.batondb.cli.admin.NodeCommand;
 import io.batondb.cli.admin.StatusCommand;
 import io.batondb.cli.admin.SwitchoverCommand;
 import io.batondb.cli.admin.TableCommand;
@@ -41,6 +42,7 @@ public final class Main {
           StatusCommand.class,
           SwitchoverCommand.class,
           VerifyCommand.class,
+          NodeCommand.class,
           TableCommand.class,
           PutCommand.class,
           GetCommand.class,

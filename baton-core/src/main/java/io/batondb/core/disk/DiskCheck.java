@@ -156,6 +156,9 @@ public final class DiskCheck {
           : "the disk has rows, but no log";
     }
     for (DiskIdentity.Member member : identity.members().values()) {
+      if (MemberIds.getServerId(member.id()) != self.id()) {
+        return "the disk belongs to the removed serverId=" + MemberIds.getServerId(member.id());
+      }
       long savedIndex = AppliedLog.getSavedIndex(environment.rowStore(), member.groupId());
       long baseIndex = environment.logStore().getRecoveredLog(member.groupId()).base().index();
       if (savedIndex < baseIndex) {

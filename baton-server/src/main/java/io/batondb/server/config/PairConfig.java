@@ -49,7 +49,7 @@ public record PairConfig(
       ConfigChecks.requireAddress("httpAddress", httpAddress);
     }
 
-    private ServerInfo createInfo(int id) {
+    public ServerInfo createInfo(int id) {
       return new ServerInfo(
           id, name, cluster, zone == null ? name : zone, address, "http://" + httpAddress);
     }

@@ -1,0 +1,180 @@
+package io.batondb.cli.admin;
+
+import io.batondb.cli.ExitStatus;
+import io.batondb.cli.OutputOptions;
+import io.batondb.cli.PairSession;
+import io.batondb.cli.SessionOptions;
+import io.batondb.cli.TextTable;
+import io.batondb.protocol.cluster.PairStatus;
+import io.batondb.protocol.cluster.ServerInfo;
+import io.batondb.protocol.cluster.Topology;
+import io.batondb.protocol.message.AdminRequest;
+import io.batondb.server.config.PairConfig;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code baton node}. */
+@Command(
+    name = "node",
+    description = "Lists, adds, drains and removes servers.",
+    synopsisSubcommandLabel = "COMMAND")
+public final class NodeCommand {
+  private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
+
+  /** The options of {@code add}. */
+  static final class ServerOptions {
+    @Option(names = "--cluster", required = true, paramLabel = "CLUSTER")
+    String cluster = "";
+
+    @Option(
+        names = "--address",
+        required = true,
+        paramLabel = "HOST:PORT",
+        description = "Where the others reach the binary protocol.")
+    String address = "";
+
+    @Option(names = "--http-address", required = true, paramLabel = "HOST:PORT")
+    String httpAddress = "";
+
+    @Option(
+        names = "--zone",
+        paramLabel = "ZONE",
+        description = "The failure domain. Default: the server's name.")
+    @Nullable String zone;
+  }
+
+  /** The JSON output of {@code safe-to-stop}. */
+  record StopAdvice(boolean safe, List<String> blockers) {}
+
+  @Command(name = "list", description = "Lists the servers with their replicas.")
+  void listServers(@Mixin SessionOptions connection, @Mixin OutputOptions output)
+      throws InterruptedException {
+    try (PairSession session = connection.openSession()) {
+      List<ServerInventory.Entry> servers = readInventory(session).listServers();
+      var text =
+          new TextTable(
+              "SERVER", "CLUSTER", "ZONE", "ADDRESS", "STATE", "REPLICAS", "PLANNED", "LEADERS");
+      servers.forEach(server ->
+          text.addRow(
+              server.name(),
+              server.cluster(),
+              server.zone(),
+              server.address(),
+              (server.reachable() ? "up" : "down") + (server.draining() ? ", draining" : ""),
+              server.replicaCount(),
+              server.plannedReplicaCount(),
+              server.leaderCount()));
+      output.printResult(servers, text.toString());
+    }
+  }
+
+  @Command(
+      name = "add",
+      description = "Adds a server, or ends its drain. Replicas move to it once it runs.")
+  void addServer(
+      @Parameters(paramLabel = "NAME") String name,
+      @Mixin ServerOptions options,
+      @Mixin SessionOptions connection,
+      @Mixin OutputOptions output)
+      throws InterruptedException {
+    PairConfig.Server server =
+        output.parseUsage(() ->
+            new PairConfig.Server(
+                name, options.cluster, options.zone, options.address, options.httpAddress));
+    try (PairSession session = connection.openSession()) {
+      Topology topology =
+          session.call(new AdminRequest.AddServer(server.createInfo(0)), Topology.class);
+      output.printResult(
+          Objects.requireNonNull(topology.findServer(name)),
+          "Added " + name + ". Start it with 'baton server'.");
+    }
+  }
+
+  @Command(
+      name = "drain",
+      description = "Moves a server's replicas to the others, and waits for that.")
+  void drainServer(
+      @Parameters(paramLabel = "NAME") String name,
+      @Option(names = "--no-wait", description = "Returns at once.") boolean noWait,
+      @Mixin SessionOptions connection,
+      @Mixin OutputOptions output)
+      throws InterruptedException {
+    try (PairSession session = connection.openSession()) {
+      output.printResult(
+          drain(session, name, !noWait, output), noWait ? "Draining " + name : "Drained " + name);
+    }
+  }
+
+  @Command(
+      name = "remove",
+      description =
+          "Drains a server, running or dead, and removes it from the pair. It then stops.")
+  void removeServer(
+      @Parameters(paramLabel = "NAME") String name,
+      @Mixin SessionOptions connection,
+      @Mixin OutputOptions output)
+      throws InterruptedException {
+    try (PairSession session = connection.openSession()) {
+      if (session.getView().topology().findServer(name) != null) {
+        drain(session, name, true, output);
+      }
+      session.call(new AdminRequest.RemoveServer(name), Topology.class);
+      output.printResult(Map.of("removed", name), name + " is not part of the pair any more");
+    }
+  }
+
+  @Command(
+      name = "safe-to-stop",
+      description =
+          "Exits with 0 if every partition keeps a majority without the server, else with 1.")
+  int checkStop(
+      @Parameters(paramLabel = "NAME") String name,
+      @Mixin SessionOptions connection,
+      @Mixin OutputOptions output)
+      throws InterruptedException {
+    try (PairSession session = connection.openSession()) {
+      ServerInventory inventory = readInventory(session);
+      List<String> blockers = inventory.findStopBlockers(inventory.getServer(name));
+      output.printResult(
+          new StopAdvice(blockers.isEmpty(), blockers),
+          blockers.isEmpty()
+              ? name + " can be stopped"
+              : "Do not stop " + name + ": " + String.join("; ", blockers));
+      return blockers.isEmpty() ? ExitStatus.OK : ExitStatus.FAILED;
+    }
+  }
+
+  private static ServerInventory.Entry drain(
+      PairSession session, String name, boolean waits, OutputOptions output)
+      throws InterruptedException {
+    session.call(new AdminRequest.DrainServer(name), Topology.class);
+    long reportedCount = -1;
+    while (true) {
+      ServerInventory inventory = readInventory(session);
+      ServerInfo server = inventory.getServer(name);
+      ServerInventory.Entry entry = inventory.describeServer(server);
+      if (!waits || inventory.isDrained(server)) {
+        return entry;
+      }
+      if (entry.replicaCount() != reportedCount) {
+        reportedCount = entry.replicaCount();
+        output.printProgress(
+            "%s has %d replicas left. The drain continues if this command ends."
+                .formatted(name, reportedCount));
+      }
+      Thread.sleep(POLL_INTERVAL);
+    }
+  }
+
+  private static ServerInventory readInventory(PairSession session) throws InterruptedException {
+    PairStatus status = session.getStatus();
+    return new ServerInventory(session.getView(), status);
+  }
+}
