@@ -156,6 +156,7 @@ public final class BenchCommand implements Subcommand {
         thirdConfigFile != null || (Files.exists(thirdFile) && !thirdFile.equals(configFile));
     Workload workload = output.parseUsage(() -> workloadOptions.createWorkload(hasThirdCluster));
     ClientConfig clientConfig = config.readConfig();
+    warnAboutLinkCapacity(configFile, clientConfig, workload);
     if (clientSite != null) {
       clientConfig =
           LocalDeployment.open(Objects.requireNonNull(configFile.getParent()))
@@ -172,6 +173,16 @@ public final class BenchCommand implements Subcommand {
         workload,
         0,
         0);
+  }
+
+  /** A link of a local deployment is one process, with two sockets for each connection between its sites. */
+  private void warnAboutLinkCapacity(Path configFile, ClientConfig clientConfig, Workload workload) {
+    long remoteServerCount = clientConfig.seeds().stream().filter(clientConfig.addressMap()::containsKey).count();
+    long fileCount = 2 * remoteServerCount * workload.clientCount();
+    if (Files.exists(configFile.resolveSibling("deployment.json")) && fileCount > Distribution.getMaxFileCount()) {
+      output.printProgress("Warning: --clients %d needs %d open files in the link between the sites, but the limit is %d; some clients will not reach the other site"
+          .formatted(workload.clientCount(), fileCount, Distribution.getMaxFileCount()));
+    }
   }
 
   private Distribution createDistribution(Workload workload) {

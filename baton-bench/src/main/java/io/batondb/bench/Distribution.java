@@ -84,7 +84,7 @@ record Distribution(
             Math.max(1, coreCount * 3 / 8));
   }
 
-  private static long getMaxFileCount() {
+  static long getMaxFileCount() {
     return ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean system
         ? system.getMaxFileDescriptorCount()
         : Integer.MAX_VALUE;

@@ -1,5 +1,9 @@
 package io.batondb.bench.check;
 
+import org.jspecify.annotations.Nullable;
+import java.util.function.Predicate;
+import io.batondb.protocol.Receipt;
+
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
@@ -9,6 +13,9 @@ import java.util.function.Supplier;
 /** What the checks and the writers of one process have found. Thread-safe. */
 public final class Findings {
   private static final int MAX_EXAMPLES_PER_KIND = 3;
+  private static final int MAX_DEFERRED_COUNT = 200_000;
+
+  private record DeferredFinding(Kind kind, List<Receipt> receipts, Supplier<String> description) {}
 
   /** A kind of finding. */
   public enum Kind {
@@ -28,6 +35,8 @@ public final class Findings {
 
   private final Map<Kind, Long> counts = new EnumMap<>(Kind.class);
   private final List<String> examples = new ArrayList<>();
+  private final List<DeferredFinding> deferredFindings = new ArrayList<>();
+  private @Nullable Predicate<Receipt> isReportedLost;
 
   /**
    * Adds {@code count} findings. {@code description} is evaluated only for the first few of a kind.
@@ -41,6 +50,27 @@ public final class Findings {
 
   public void addFinding(Kind kind, Supplier<String> description) {
     addFindings(kind, 1, description);
+  }
+
+  /**
+   * Adds a finding unless a forced failover has lost all writes with {@code receipts}. The decision waits for {@link #applyLossReports},
+   * because a read can miss a write before the report is known.
+   */
+  synchronized void addUnlessLost(Kind kind, List<Receipt> receipts, Supplier<String> description) {
+    if (isReportedLost == null && deferredFindings.size() < MAX_DEFERRED_COUNT) {
+      deferredFindings.add(new DeferredFinding(kind, receipts, description));
+    } else if (isReportedLost == null || receipts.isEmpty() || !receipts.stream().allMatch(isReportedLost)) {
+      addFinding(kind, description);
+    } else if (kind == Kind.LOST_WRITE) {
+      counts.merge(Kind.REPORTED_LOSS, 1L, Long::sum);
+    }
+  }
+
+  /** Sets which receipts the loss reports cover, and decides the deferred findings. It precedes every use of the counts. */
+  public synchronized void applyLossReports(Predicate<Receipt> isLost) {
+    isReportedLost = isLost;
+    deferredFindings.forEach(finding -> addUnlessLost(finding.kind(), finding.receipts(), finding.description()));
+    deferredFindings.clear();
   }
 
   public synchronized long getCount(Kind kind) {

@@ -1,5 +1,8 @@
 package io.batondb.bench.check;
 
+import java.util.ArrayList;
+import java.util.stream.Stream;
+
 import io.batondb.client.KeyRange;
 import io.batondb.protocol.Receipt;
 import java.util.Arrays;
@@ -111,26 +114,26 @@ public final class ScanSeries implements Series {
   }
 
   @Override
-  public long checkWrites(Predicate<Receipt> isReportedLost) {
+  public long checkWrites() {
     long acknowledgedCount = 0;
     for (int index = 0; index < ledger.getWriteCount(); index++) {
       if (ledger.isAcknowledged(index)) {
         acknowledgedCount++;
         if (!ledger.isFound(index)) {
-          reportMissingRow(index, isReportedLost);
+          reportMissingRow(index);
         }
       }
     }
     return acknowledgedCount;
   }
 
-  private void reportMissingRow(int index, Predicate<Receipt> isReportedLost) {
-    Receipt receipt = ledger.findReceipt(index);
-    findings.addFinding(
-        receipt != null && isReportedLost.test(receipt)
-            ? Findings.Kind.REPORTED_LOSS
-            : Findings.Kind.LOST_WRITE,
-        () -> "the Active lacks %s, receipt=%s".formatted(createRow(index).describeKey(), receipt));
+  private void reportMissingRow(int index) {
+    List<Receipt> receipts = findReceipts(List.of(index));
+    findings.addUnlessLost(Findings.Kind.LOST_WRITE, receipts, () -> "the Active lacks %s, receipts=%s".formatted(createRow(index).describeKey(), receipts));
+  }
+
+  private List<Receipt> findReceipts(List<Integer> indexes) {
+    return indexes.stream().flatMap(index -> Stream.ofNullable(ledger.findReceipt(index))).toList();
   }
 
   private final class ScanWrite implements Write {
@@ -192,27 +195,23 @@ public final class ScanSeries implements Series {
 
     @Override
     public void checkAnswer(List<@Nullable Object[]> answer) {
-      String error = findError(answer);
-      if (error != null) {
-        findings.addFinding(
-            Findings.Kind.WRONG_READ, () -> "the query of %s %s".formatted(getRange(), error));
-      }
-    }
-
-    private @Nullable String findError(List<@Nullable Object[]> answer) {
+      var missingIndexes = new ArrayList<Integer>();
       int matchCount = 0;
       for (int scan = 0; scan < SCANS_PER_PARCEL; scan++) {
-        if (matchCount < answer.size()
-            && ScanRows.parseRowId(answer.get(matchCount)) == getRowId(scan)
+        if (matchCount < answer.size() && ScanRows.parseRowId(answer.get(matchCount)) == getRowId(scan)
             && isPossibleRow(getIndex(scan), answer.get(matchCount))) {
           matchCount++;
         } else if (required[scan]) {
-          return "did not return the acknowledged row " + createRow(getIndex(scan)).describeKey();
+          missingIndexes.add(getIndex(scan));
         }
       }
-      return matchCount == answer.size()
-          ? null
-          : "returned the unexpected row " + Arrays.toString(answer.get(matchCount));
+      if (matchCount < answer.size()) {
+        @Nullable Object[] row = answer.get(matchCount);
+        findings.addFinding(Findings.Kind.WRONG_READ, () -> "the query of %s returned the unexpected row %s".formatted(getRange(), Arrays.toString(row)));
+      } else if (!missingIndexes.isEmpty()) {
+        findings.addUnlessLost(Findings.Kind.WRONG_READ, findReceipts(missingIndexes),
+            () -> "a query did not return the acknowledged row " + createRow(missingIndexes.getFirst()).describeKey());
+      }
     }
   }
 }

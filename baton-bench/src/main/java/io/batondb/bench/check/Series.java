@@ -60,5 +60,5 @@ public sealed interface Series permits ScanSeries, SharedKeys {
    * After the final scan, adds a finding for each lost write, and returns the number of
    * acknowledged writes.
    */
-  long checkWrites(Predicate<Receipt> isReportedLost);
+  long checkWrites();
 }

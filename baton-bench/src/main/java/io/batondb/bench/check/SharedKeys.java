@@ -72,13 +72,10 @@ public final class SharedKeys implements Series {
   }
 
   @Override
-  public long checkWrites(Predicate<Receipt> isReportedLost) {
+  public long checkWrites() {
     for (Key key : keys) {
       if (!key.isPossibleAnswer(key.storedRows, key.latest)) {
-        findings.addFinding(
-            isReportedLost.test(key.latest)
-                ? Findings.Kind.REPORTED_LOSS
-                : Findings.Kind.LOST_WRITE,
+        findings.addUnlessLost(Findings.Kind.LOST_WRITE, List.of(key.latest),
             () -> "the final scan " + key.describeMismatch(key.storedRows, key.latest));
       }
     }
@@ -157,8 +154,7 @@ public final class SharedKeys implements Series {
       receipt = Objects.requireNonNull(newReceipt, "a write of a shared key needs a receipt");
       acknowledgedCount++;
       if (!isOlder(predecessor, newReceipt)) {
-        findings.addFinding(
-            Findings.Kind.LOST_WRITE,
+        findings.addUnlessLost(Findings.Kind.LOST_WRITE, List.of(predecessor),
             () ->
                 "the write of %s has receipt=%s, but began after receipt=%s"
                     .formatted(row.describeKey(), newReceipt, predecessor));
@@ -203,9 +199,7 @@ public final class SharedKeys implements Series {
     @Override
     public void checkAnswer(List<@Nullable Object[]> answer) {
       if (!key.isPossibleAnswer(answer, oldestAllowed)) {
-        findings.addFinding(
-            Findings.Kind.WRONG_READ,
-            () -> "a query " + key.describeMismatch(answer, oldestAllowed));
+        findings.addUnlessLost(Findings.Kind.WRONG_READ, List.of(oldestAllowed), () -> "a query " + key.describeMismatch(answer, oldestAllowed));
       }
       key.reads.remove(this);
     }

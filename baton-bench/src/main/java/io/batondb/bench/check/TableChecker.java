@@ -42,10 +42,8 @@ public final class TableChecker {
   /**
    * Adds to the findings of each series, whose writes must have ended, and returns the number of
    * acknowledged writes.
-   *
-   * @param isReportedLost whether a forced failover's loss report covers a receipt
    */
-  public long checkWrites(Predicate<Receipt> isReportedLost) throws InterruptedException {
+  public long checkWrites() throws InterruptedException {
     List<Callable<Long>> scans =
         IntStream.range(0, table.partitionCount())
             .<Callable<Long>>mapToObj(partition -> () -> scanPartition(partition))
@@ -56,7 +54,7 @@ public final class TableChecker {
       }
     }
     return seriesById.values().stream()
-        .mapToLong(series -> series.checkWrites(isReportedLost))
+        .mapToLong(Series::checkWrites)
         .sum();
   }
 

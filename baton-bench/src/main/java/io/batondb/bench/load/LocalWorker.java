@@ -1,5 +1,8 @@
 package io.batondb.bench.load;
 
+import io.batondb.client.ClientCore;
+import io.batondb.protocol.cluster.LossReport;
+
 import io.batondb.bench.check.TableChecker;
 import io.batondb.cli.PairSession;
 import io.batondb.cli.load.LoadTable;
@@ -85,9 +88,11 @@ public final class LocalWorker implements Worker {
         inboundDrainMillis = (System.nanoTime() - timeline.endNanos()) / 1_000_000;
       }
     }
+    List<LossReport> reports = session.call(ClientCore::getLossReports);
+    context.getFindings().applyLossReports(receipt -> reports.stream().anyMatch(report -> report.isLost(receipt)));
     long checkedWriteCount =
         new TableChecker(session, session.resolveTable(plan.table()), context.getSeries())
-            .checkWrites(_ -> false);
+            .checkWrites();
     return new WorkerResult(
         measurements,
         context.getFindings().getCounts(),
