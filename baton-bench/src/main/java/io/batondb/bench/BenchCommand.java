@@ -175,13 +175,20 @@ public final class BenchCommand implements Subcommand {
         0);
   }
 
-  /** A link of a local deployment is one process, with two sockets for each connection between its sites. */
-  private void warnAboutLinkCapacity(Path configFile, ClientConfig clientConfig, Workload workload) {
-    long remoteServerCount = clientConfig.seeds().stream().filter(clientConfig.addressMap()::containsKey).count();
+  /**
+   * A link of a local deployment is one process, with two sockets for each connection between its
+   * sites.
+   */
+  private void warnAboutLinkCapacity(
+      Path configFile, ClientConfig clientConfig, Workload workload) {
+    long remoteServerCount =
+        clientConfig.seeds().stream().filter(clientConfig.addressMap()::containsKey).count();
     long fileCount = 2 * remoteServerCount * workload.clientCount();
-    if (Files.exists(configFile.resolveSibling("deployment.json")) && fileCount > Distribution.getMaxFileCount()) {
-      output.printProgress("Warning: --clients %d needs %d open files in the link between the sites, but the limit is %d; some clients will not reach the other site"
-          .formatted(workload.clientCount(), fileCount, Distribution.getMaxFileCount()));
+    if (Files.exists(configFile.resolveSibling("deployment.json"))
+        && fileCount > Distribution.getMaxFileCount()) {
+      output.printProgress(
+          "Warning: --clients %d needs %d open files in the link between the sites, but the limit is %d; some clients will not reach the other site"
+              .formatted(workload.clientCount(), fileCount, Distribution.getMaxFileCount()));
     }
   }
 

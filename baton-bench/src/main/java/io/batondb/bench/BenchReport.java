@@ -33,7 +33,8 @@ record BenchReport(
     long unsentRequestCount,
     long checkedWriteCount,
     long lostWriteCount,
-    long wrongReadCount, long reportedLossCount,
+    long wrongReadCount,
+    long reportedLossCount,
     double serverCpuMicrosPerRow,
     double generatorCpuMicrosPerRow,
     double serverCoreCount,
@@ -96,7 +97,8 @@ record BenchReport(
         result.getFindingCount(Findings.Kind.UNSENT_REQUEST),
         result.checkedWriteCount(),
         result.getFindingCount(Findings.Kind.LOST_WRITE),
-        result.getFindingCount(Findings.Kind.WRONG_READ), result.getFindingCount(Findings.Kind.REPORTED_LOSS),
+        result.getFindingCount(Findings.Kind.WRONG_READ),
+        result.getFindingCount(Findings.Kind.REPORTED_LOSS),
         run.hasAllWorkers() ? divideRounded(serverCoreCount * seconds * 1e6, rowCount) : 0,
         divideRounded((double) result.cpuMicros(), rowCount),
         divideRounded(serverCoreCount, 1),
@@ -163,7 +165,9 @@ record BenchReport(
             wrongReadCount,
             failedWriteCount + failedReadCount));
     if (reportedLossCount > 0) {
-      text.append("A forced failover has lost %d further writes, as its loss report says.%n".formatted(reportedLossCount));
+      text.append(
+          "A forced failover has lost %d further writes, as its loss report says.%n"
+              .formatted(reportedLossCount));
     }
     examples.forEach(example -> text.append("  ").append(example).append('\n'));
     return text.toString();

@@ -1,14 +1,13 @@
 package io.batondb.bench.check;
 
-import org.jspecify.annotations.Nullable;
-import java.util.function.Predicate;
 import io.batondb.protocol.Receipt;
-
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** What the checks and the writers of one process have found. Thread-safe. */
 public final class Findings {
@@ -53,23 +52,30 @@ public final class Findings {
   }
 
   /**
-   * Adds a finding unless a forced failover has lost all writes with {@code receipts}. The decision waits for {@link #applyLossReports},
-   * because a read can miss a write before the report is known.
+   * Adds a finding unless a forced failover has lost all writes with {@code receipts}. The decision
+   * waits for {@link #applyLossReports}, because a read can miss a write before the report is
+   * known.
    */
   synchronized void addUnlessLost(Kind kind, List<Receipt> receipts, Supplier<String> description) {
     if (isReportedLost == null && deferredFindings.size() < MAX_DEFERRED_COUNT) {
       deferredFindings.add(new DeferredFinding(kind, receipts, description));
-    } else if (isReportedLost == null || receipts.isEmpty() || !receipts.stream().allMatch(isReportedLost)) {
+    } else if (isReportedLost == null
+        || receipts.isEmpty()
+        || !receipts.stream().allMatch(isReportedLost)) {
       addFinding(kind, description);
     } else if (kind == Kind.LOST_WRITE) {
       counts.merge(Kind.REPORTED_LOSS, 1L, Long::sum);
     }
   }
 
-  /** Sets which receipts the loss reports cover, and decides the deferred findings. It precedes every use of the counts. */
+  /**
+   * Sets which receipts the loss reports cover, and decides the deferred findings. It precedes
+   * every use of the counts.
+   */
   public synchronized void applyLossReports(Predicate<Receipt> isLost) {
     isReportedLost = isLost;
-    deferredFindings.forEach(finding -> addUnlessLost(finding.kind(), finding.receipts(), finding.description()));
+    deferredFindings.forEach(
+        finding -> addUnlessLost(finding.kind(), finding.receipts(), finding.description()));
     deferredFindings.clear();
   }
 

@@ -1,14 +1,12 @@
 package io.batondb.bench.check;
 
-import java.util.ArrayList;
-import java.util.stream.Stream;
-
 import io.batondb.client.KeyRange;
 import io.batondb.protocol.Receipt;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -129,7 +127,11 @@ public final class ScanSeries implements Series {
 
   private void reportMissingRow(int index) {
     List<Receipt> receipts = findReceipts(List.of(index));
-    findings.addUnlessLost(Findings.Kind.LOST_WRITE, receipts, () -> "the Active lacks %s, receipts=%s".formatted(createRow(index).describeKey(), receipts));
+    findings.addUnlessLost(
+        Findings.Kind.LOST_WRITE,
+        receipts,
+        () ->
+            "the Active lacks %s, receipts=%s".formatted(createRow(index).describeKey(), receipts));
   }
 
   private List<Receipt> findReceipts(List<Integer> indexes) {
@@ -198,7 +200,8 @@ public final class ScanSeries implements Series {
       var missingIndexes = new ArrayList<Integer>();
       int matchCount = 0;
       for (int scan = 0; scan < SCANS_PER_PARCEL; scan++) {
-        if (matchCount < answer.size() && ScanRows.parseRowId(answer.get(matchCount)) == getRowId(scan)
+        if (matchCount < answer.size()
+            && ScanRows.parseRowId(answer.get(matchCount)) == getRowId(scan)
             && isPossibleRow(getIndex(scan), answer.get(matchCount))) {
           matchCount++;
         } else if (required[scan]) {
@@ -207,10 +210,18 @@ public final class ScanSeries implements Series {
       }
       if (matchCount < answer.size()) {
         @Nullable Object[] row = answer.get(matchCount);
-        findings.addFinding(Findings.Kind.WRONG_READ, () -> "the query of %s returned the unexpected row %s".formatted(getRange(), Arrays.toString(row)));
+        findings.addFinding(
+            Findings.Kind.WRONG_READ,
+            () ->
+                "the query of %s returned the unexpected row %s"
+                    .formatted(getRange(), Arrays.toString(row)));
       } else if (!missingIndexes.isEmpty()) {
-        findings.addUnlessLost(Findings.Kind.WRONG_READ, findReceipts(missingIndexes),
-            () -> "a query did not return the acknowledged row " + createRow(missingIndexes.getFirst()).describeKey());
+        findings.addUnlessLost(
+            Findings.Kind.WRONG_READ,
+            findReceipts(missingIndexes),
+            () ->
+                "a query did not return the acknowledged row "
+                    + createRow(missingIndexes.getFirst()).describeKey());
       }
     }
   }

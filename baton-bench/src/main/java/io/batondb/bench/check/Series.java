@@ -3,7 +3,6 @@ package io.batondb.bench.check;
 import io.batondb.client.KeyRange;
 import io.batondb.protocol.Receipt;
 import java.util.List;
-import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 

@@ -10,7 +10,6 @@ import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -75,7 +74,9 @@ public final class SharedKeys implements Series {
   public long checkWrites() {
     for (Key key : keys) {
       if (!key.isPossibleAnswer(key.storedRows, key.latest)) {
-        findings.addUnlessLost(Findings.Kind.LOST_WRITE, List.of(key.latest),
+        findings.addUnlessLost(
+            Findings.Kind.LOST_WRITE,
+            List.of(key.latest),
             () -> "the final scan " + key.describeMismatch(key.storedRows, key.latest));
       }
     }
@@ -154,7 +155,9 @@ public final class SharedKeys implements Series {
       receipt = Objects.requireNonNull(newReceipt, "a write of a shared key needs a receipt");
       acknowledgedCount++;
       if (!isOlder(predecessor, newReceipt)) {
-        findings.addUnlessLost(Findings.Kind.LOST_WRITE, List.of(predecessor),
+        findings.addUnlessLost(
+            Findings.Kind.LOST_WRITE,
+            List.of(predecessor),
             () ->
                 "the write of %s has receipt=%s, but began after receipt=%s"
                     .formatted(row.describeKey(), newReceipt, predecessor));
@@ -199,7 +202,10 @@ public final class SharedKeys implements Series {
     @Override
     public void checkAnswer(List<@Nullable Object[]> answer) {
       if (!key.isPossibleAnswer(answer, oldestAllowed)) {
-        findings.addUnlessLost(Findings.Kind.WRONG_READ, List.of(oldestAllowed), () -> "a query " + key.describeMismatch(answer, oldestAllowed));
+        findings.addUnlessLost(
+            Findings.Kind.WRONG_READ,
+            List.of(oldestAllowed),
+            () -> "a query " + key.describeMismatch(answer, oldestAllowed));
       }
       key.reads.remove(this);
     }

@@ -3,7 +3,6 @@ package io.batondb.bench.check;
 import io.batondb.cli.PairSession;
 import io.batondb.client.TableHandle;
 import io.batondb.protocol.Limits;
-import io.batondb.protocol.Receipt;
 import io.batondb.protocol.message.Consistency;
 import io.batondb.protocol.message.ReadRequest;
 import io.batondb.protocol.message.ReadResponse;
@@ -17,7 +16,6 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
-import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -53,9 +51,7 @@ public final class TableChecker {
         PairSession.await(scan);
       }
     }
-    return seriesById.values().stream()
-        .mapToLong(Series::checkWrites)
-        .sum();
+    return seriesById.values().stream().mapToLong(Series::checkWrites).sum();
   }
 
   private long scanPartition(int partition) throws InterruptedException {

@@ -1,12 +1,11 @@
 package io.batondb.bench.load;
 
-import io.batondb.client.ClientCore;
-import io.batondb.protocol.cluster.LossReport;
-
 import io.batondb.bench.check.TableChecker;
 import io.batondb.cli.PairSession;
 import io.batondb.cli.load.LoadTable;
+import io.batondb.client.ClientCore;
 import io.batondb.client.TableHandle;
+import io.batondb.protocol.cluster.LossReport;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -89,7 +88,9 @@ public final class LocalWorker implements Worker {
       }
     }
     List<LossReport> reports = session.call(ClientCore::getLossReports);
-    context.getFindings().applyLossReports(receipt -> reports.stream().anyMatch(report -> report.isLost(receipt)));
+    context
+        .getFindings()
+        .applyLossReports(receipt -> reports.stream().anyMatch(report -> report.isLost(receipt)));
     long checkedWriteCount =
         new TableChecker(session, session.resolveTable(plan.table()), context.getSeries())
             .checkWrites();

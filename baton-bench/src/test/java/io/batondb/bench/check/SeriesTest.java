@@ -1,23 +1,23 @@
 package io.batondb.bench.check;
 
-import java.util.ArrayList;
-import java.util.HashMap;
-import java.time.Instant;
-import java.util.stream.IntStream;
-import io.batondb.client.KeyRange;
-import java.util.List;
-import java.util.Map;
-import java.util.NavigableMap;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.function.Predicate;
-import java.util.random.RandomGenerator;
-import io.batondb.protocol.Receipt;
-import java.util.SplittableRandom;
-import org.junit.jupiter.api.Test;
-import java.util.TreeMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.batondb.bench.check.Findings.Kind;
+import io.batondb.client.KeyRange;
+import io.batondb.protocol.Receipt;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** Runs concurrent writes and reads against an in-memory table, with and without a defect. */
@@ -25,9 +25,20 @@ class SeriesTest {
   private static final int STEP_COUNT = 60_000;
   private static final int MAX_PENDING_COUNT = 40;
 
-  enum Layout { ORDINARY, HOT, SHARED }
+  enum Layout {
+    ORDINARY,
+    HOT,
+    SHARED
+  }
 
-  enum Defect { NONE, DROPS_WRITES, CHANGES_CONTENT, APPLIES_REFUSED_WRITES, READS_STALE_COPY, FAILS_OVER }
+  enum Defect {
+    NONE,
+    DROPS_WRITES,
+    CHANGES_CONTENT,
+    APPLIES_REFUSED_WRITES,
+    READS_STALE_COPY,
+    FAILS_OVER
+  }
 
   @ParameterizedTest
   @EnumSource
@@ -42,34 +53,44 @@ class SeriesTest {
   @ParameterizedTest
   @EnumSource
   void droppedWritesAreLostWritesAndWrongReads(Layout layout) {
-    assertThat(new Model(layout, Defect.DROPS_WRITES, 1).runAndCheck(_ -> false)).containsOnlyKeys(Kind.LOST_WRITE, Kind.WRONG_READ);
+    assertThat(new Model(layout, Defect.DROPS_WRITES, 1).runAndCheck(_ -> false))
+        .containsOnlyKeys(Kind.LOST_WRITE, Kind.WRONG_READ);
   }
 
   @ParameterizedTest
   @EnumSource
   void changedContentIsALostWriteAndAWrongRead(Layout layout) {
-    assertThat(new Model(layout, Defect.CHANGES_CONTENT, 1).runAndCheck(_ -> false)).containsOnlyKeys(Kind.LOST_WRITE, Kind.WRONG_READ);
+    assertThat(new Model(layout, Defect.CHANGES_CONTENT, 1).runAndCheck(_ -> false))
+        .containsOnlyKeys(Kind.LOST_WRITE, Kind.WRONG_READ);
   }
 
   @ParameterizedTest
   @EnumSource
   void visibleRefusedWriteIsAWrongRead(Layout layout) {
-    assertThat(new Model(layout, Defect.APPLIES_REFUSED_WRITES, 1).runAndCheck(_ -> false)).containsKey(Kind.WRONG_READ);
+    assertThat(new Model(layout, Defect.APPLIES_REFUSED_WRITES, 1).runAndCheck(_ -> false))
+        .containsKey(Kind.WRONG_READ);
   }
 
   @ParameterizedTest
   @EnumSource
   void staleReadIsAWrongReadButNoLoss(Layout layout) {
-    assertThat(new Model(layout, Defect.READS_STALE_COPY, 1).runAndCheck(_ -> false)).containsOnlyKeys(Kind.WRONG_READ);
+    assertThat(new Model(layout, Defect.READS_STALE_COPY, 1).runAndCheck(_ -> false))
+        .containsOnlyKeys(Kind.WRONG_READ);
   }
 
   @Test
   void lossReportExcusesExactlyTheWritesThatItCovers() {
-    Map<Kind, Long> covered = new Model(Layout.ORDINARY, Defect.FAILS_OVER, 1).runAndCheck(receipt -> receipt.position() > 1000 && receipt.position() <= 2000);
-    Map<Kind, Long> partlyCovered = new Model(Layout.ORDINARY, Defect.FAILS_OVER, 1).runAndCheck(receipt -> receipt.position() > 1500 && receipt.position() <= 2000);
+    Map<Kind, Long> covered =
+        new Model(Layout.ORDINARY, Defect.FAILS_OVER, 1)
+            .runAndCheck(receipt -> receipt.position() > 1000 && receipt.position() <= 2000);
+    Map<Kind, Long> partlyCovered =
+        new Model(Layout.ORDINARY, Defect.FAILS_OVER, 1)
+            .runAndCheck(receipt -> receipt.position() > 1500 && receipt.position() <= 2000);
     assertThat(covered).containsOnlyKeys(Kind.REPORTED_LOSS);
-    assertThat(partlyCovered).containsOnlyKeys(Kind.REPORTED_LOSS, Kind.LOST_WRITE, Kind.WRONG_READ);
-    assertThat(partlyCovered.get(Kind.REPORTED_LOSS) + partlyCovered.get(Kind.LOST_WRITE)).isEqualTo(covered.get(Kind.REPORTED_LOSS));
+    assertThat(partlyCovered)
+        .containsOnlyKeys(Kind.REPORTED_LOSS, Kind.LOST_WRITE, Kind.WRONG_READ);
+    assertThat(partlyCovered.get(Kind.REPORTED_LOSS) + partlyCovered.get(Kind.LOST_WRITE))
+        .isEqualTo(covered.get(Kind.REPORTED_LOSS));
   }
 
   @Test
@@ -77,23 +98,35 @@ class SeriesTest {
     var findings = new Findings();
     var series = ScanSeries.forOrdinaryParcels(1, new ScanRows(1), findings);
     series.recordLoad(50_000, 40_000);
-    IntStream.range(0, 45_000).filter(index -> index != 39_999).forEach(index -> series.recordStoredRow(index, series.createRow(index).toArray()));
+    IntStream.range(0, 45_000)
+        .filter(index -> index != 39_999)
+        .forEach(index -> series.recordStoredRow(index, series.createRow(index).toArray()));
     findings.applyLossReports(_ -> true);
     assertThat(series.checkWrites()).isEqualTo(40_000);
     assertThat(findings.getCounts()).isEqualTo(Map.of(Kind.LOST_WRITE, 1L));
-    assertThat(findings.getExamples()).singleElement().asString().contains(series.createRow(39_999).parcelId());
+    assertThat(findings.getExamples())
+        .singleElement()
+        .asString()
+        .contains(series.createRow(39_999).parcelId());
   }
 
   @Test
   void ledgerKeepsEpochPartitionAndPosition() {
     var ledger = new WriteLedger();
-    List<Receipt> receipts = List.of(new Receipt(1023, 4095, (1L << 39) - 1, 0), new Receipt(1024, 0, 1, 0), new Receipt(2000, 7, 99, 0));
+    List<Receipt> receipts =
+        List.of(
+            new Receipt(1023, 4095, (1L << 39) - 1, 0),
+            new Receipt(1024, 0, 1, 0),
+            new Receipt(2000, 7, 99, 0));
     receipts.forEach(receipt -> ledger.markAcknowledged(ledger.addWrite(), receipt));
     ledger.markFound(0);
     assertThat(IntStream.range(0, 3).mapToObj(ledger::findReceipt)).isEqualTo(receipts);
   }
 
-  /** Each operation begins, takes effect and is answered in three steps, which interleave with those of others. */
+  /**
+   * Each operation begins, takes effect and is answered in three steps, which interleave with those
+   * of others.
+   */
   private static final class Model {
     private final Findings findings = new Findings();
     private final Series series;
@@ -110,11 +143,12 @@ class SeriesTest {
       this.defect = defect;
       random = new SplittableRandom(seed);
       var rows = new ScanRows(seed);
-      series = switch (layout) {
-        case ORDINARY -> ScanSeries.forOrdinaryParcels(7, rows, findings);
-        case HOT -> ScanSeries.forHotParcels(7, rows, findings, 10);
-        case SHARED -> new SharedKeys(7, rows, findings, 10);
-      };
+      series =
+          switch (layout) {
+            case ORDINARY -> ScanSeries.forOrdinaryParcels(7, rows, findings);
+            case HOT -> ScanSeries.forHotParcels(7, rows, findings, 10);
+            case SHARED -> new SharedKeys(7, rows, findings, 10);
+          };
     }
 
     Map<Kind, Long> runAndCheck(Predicate<Receipt> isLost) {
@@ -130,7 +164,13 @@ class SeriesTest {
         }
       }
       findings.applyLossReports(isLost);
-      table.values().forEach(parcel -> parcel.values().forEach(row -> series.recordStoredRow(ScanRows.getIndex(ScanRows.parseRowId(row)), row)));
+      table
+          .values()
+          .forEach(parcel ->
+              parcel
+                  .values()
+                  .forEach(row ->
+                      series.recordStoredRow(ScanRows.getIndex(ScanRows.parseRowId(row)), row)));
       checkedCount = series.checkWrites();
       return findings.getCounts();
     }
@@ -158,19 +198,29 @@ class SeriesTest {
       if (affected && defect == Defect.CHANGES_CONTENT) {
         values[values.length - 1] = "other";
       }
-      if ((affected && defect == Defect.DROPS_WRITES) || (defect == Defect.FAILS_OVER && position > 1000 && position <= 2000)) {
+      if ((affected && defect == Defect.DROPS_WRITES)
+          || (defect == Defect.FAILS_OVER && position > 1000 && position <= 2000)) {
         return;
       }
       for (var copy : affected ? List.of(table) : List.of(table, staleCopy)) {
-        copy.computeIfAbsent(values[0], _ -> new TreeMap<>()).compute(write.getRow().scannedAt(), (_, _) -> write.isDelete() ? null : values);
+        copy.computeIfAbsent(values[0], _ -> new TreeMap<>())
+            .compute(write.getRow().scannedAt(), (_, _) -> write.isDelete() ? null : values);
       }
     }
 
     private void executeRead(Series.Read read) {
       KeyRange range = read.getRange();
-      var parcel = (defect == Defect.READS_STALE_COPY ? staleCopy : table).getOrDefault(range.partitionKey(), new TreeMap<>());
-      List<Object[]> answer = List.copyOf((range.fromInclusive().isEmpty() ? parcel
-          : parcel.subMap((Instant) range.fromInclusive().getFirst(), (Instant) range.toExclusive().getFirst())).values());
+      var parcel =
+          (defect == Defect.READS_STALE_COPY ? staleCopy : table)
+              .getOrDefault(range.partitionKey(), new TreeMap<>());
+      List<Object[]> answer =
+          List.copyOf(
+              (range.fromInclusive().isEmpty()
+                      ? parcel
+                      : parcel.subMap(
+                          (Instant) range.fromInclusive().getFirst(),
+                          (Instant) range.toExclusive().getFirst()))
+                  .values());
       pendingSteps.add(() -> read.checkAnswer(answer));
     }
   }

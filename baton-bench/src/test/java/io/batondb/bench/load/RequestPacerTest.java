@@ -1,17 +1,18 @@
 package io.batondb.bench.load;
 
-import java.time.Duration;
-import io.batondb.bench.check.Findings;
-import java.util.Map;
-import io.batondb.protocol.wire.MessageCodec;
-import io.batondb.protocol.net.NettyRuntime;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.batondb.bench.check.Findings;
+import io.batondb.protocol.net.NettyRuntime;
+import io.batondb.protocol.wire.MessageCodec;
+import java.time.Duration;
+import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
 
 class RequestPacerTest {
-  private final NettyRuntime runtime = NettyRuntime.create("test", MessageCodec.CLIENT, 0, Map.of());
+  private final NettyRuntime runtime =
+      NettyRuntime.create("test", MessageCodec.CLIENT, 0, Map.of());
   private final Findings findings = new Findings();
   private int inFlightCount;
   private int maxInFlightCount;
@@ -29,22 +30,48 @@ class RequestPacerTest {
   @Test
   void latencyIncludesTheWaitBehindAStalledRequest() {
     Timeline timeline = createTimeline();
-    Measurement result = RequestPacer.startRequests(runtime.getScheduler(), timeline, 100, 1,
-        onFinished -> runtime.getScheduler().schedule(Duration.ofNanos(timeline.endNanos() - System.nanoTime()), () -> onFinished.accept(1)), findings).join();
-    assertThat(result.decodeHistogram().getTotalCount() + findings.getCount(Findings.Kind.UNSENT_REQUEST)).isEqualTo(100);
+    Measurement result =
+        RequestPacer.startRequests(
+                runtime.getScheduler(),
+                timeline,
+                100,
+                1,
+                onFinished ->
+                    runtime
+                        .getScheduler()
+                        .schedule(
+                            Duration.ofNanos(timeline.endNanos() - System.nanoTime()),
+                            () -> onFinished.accept(1)),
+                findings)
+            .join();
+    assertThat(
+            result.decodeHistogram().getTotalCount()
+                + findings.getCount(Findings.Kind.UNSENT_REQUEST))
+        .isEqualTo(100);
     assertThat(result.decodeHistogram().getValueAtPercentile(50)).isGreaterThan(400_000);
     assertThat(result.count()).as("requests that succeeded before the end").isZero();
   }
 
   @Test
   void closedLoopNeverExceedsItsConcurrency() {
-    RequestPacer.startRequests(runtime.getScheduler(), createTimeline(), Workload.MAX_RATE, 7, onFinished -> {
-      maxInFlightCount = Math.max(maxInFlightCount, ++inFlightCount);
-      runtime.getScheduler().schedule(Duration.ofMillis(1), () -> {
-        inFlightCount--;
-        onFinished.accept(1);
-      });
-    }, findings).join();
+    RequestPacer.startRequests(
+            runtime.getScheduler(),
+            createTimeline(),
+            Workload.MAX_RATE,
+            7,
+            onFinished -> {
+              maxInFlightCount = Math.max(maxInFlightCount, ++inFlightCount);
+              runtime
+                  .getScheduler()
+                  .schedule(
+                      Duration.ofMillis(1),
+                      () -> {
+                        inFlightCount--;
+                        onFinished.accept(1);
+                      });
+            },
+            findings)
+        .join();
     assertThat(maxInFlightCount).isEqualTo(7);
     assertThat(inFlightCount).isZero();
   }

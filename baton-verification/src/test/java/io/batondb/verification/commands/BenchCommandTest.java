@@ -1,31 +1,32 @@
 package io.batondb.verification.commands;
 
-import io.batondb.client.BatonClient;
-import java.util.concurrent.CompletableFuture;
-import io.batondb.cli.ExitStatus;
-import java.nio.file.Files;
-import java.io.IOException;
-import java.time.Instant;
-import tools.jackson.databind.JsonNode;
-import java.util.List;
-import io.batondb.cli.local.LocalDeployment;
-import io.batondb.cli.local.LocalSettings;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.nio.file.Path;
-import io.batondb.cli.Polling;
-import io.batondb.client.ReadOptions;
-import io.batondb.cli.local.Site;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.batondb.cli.ExitStatus;
+import io.batondb.cli.Polling;
+import io.batondb.cli.local.LocalDeployment;
+import io.batondb.cli.local.LocalSettings;
+import io.batondb.cli.local.Site;
+import io.batondb.client.BatonClient;
+import io.batondb.client.ReadOptions;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import tools.jackson.databind.JsonNode;
 
 /** Runs {@code baton bench} against real processes. */
 class BenchCommandTest {
-  private static final String SMALL_RUN = "bench --clients 4 --rate 200 --bulk-rate 200 --inbound-rate 50 --read-rate 50 --warmup 1s ";
+  private static final String SMALL_RUN =
+      "bench --clients 4 --rate 200 --bulk-rate 200 --inbound-rate 50 --read-rate 50 --warmup 1s ";
 
   @TempDir static Path directory;
   private static LocalDeployment deployment;
@@ -33,7 +34,13 @@ class BenchCommandTest {
 
   @BeforeAll
   static void startDeployment() throws Exception {
-    deployment = LocalDeployment.up(directory, LocalSettings.DEFAULT.withBasePort(CommandRunner.findBasePort()).withServerCount(1).withPartitionCount(4));
+    deployment =
+        LocalDeployment.up(
+            directory,
+            LocalSettings.DEFAULT
+                .withBasePort(CommandRunner.findBasePort())
+                .withServerCount(1)
+                .withPartitionCount(4));
     runner = new CommandRunner(directory);
   }
 
@@ -45,26 +52,48 @@ class BenchCommandTest {
   @Test
   void twoProcessesCheckEveryPathAcrossASwitchover() throws Exception {
     runner.waitUntilHealthy();
-    JsonNode report = runner.runForJson(SMALL_RUN + "--duration 4s --http-rate 10 --switchover-every 4s --processes 2");
+    JsonNode report =
+        runner.runForJson(
+            SMALL_RUN + "--duration 4s --http-rate 10 --switchover-every 4s --processes 2");
     assertThat(report.get("switchoverCount").asInt()).isEqualTo(1);
-    assertThat(report.get("switchovers").get(0).get("longestWriteWaitMillis").asDouble()).isPositive();
+    assertThat(report.get("switchovers").get(0).get("longestWriteWaitMillis").asDouble())
+        .isPositive();
     assertThat(List.of("failedWriteCount", "failedReadCount", "lostWriteCount", "wrongReadCount"))
         .allSatisfy(field -> assertThat(report.get(field).asLong()).as(field).isZero());
-    assertThat(List.of("clientRate", "bulkRate", "inboundRate", "httpRate", "readRate", "serverCpuMicrosPerRow", "generatorCpuMicrosPerRow"))
+    assertThat(
+            List.of(
+                "clientRate",
+                "bulkRate",
+                "inboundRate",
+                "httpRate",
+                "readRate",
+                "serverCpuMicrosPerRow",
+                "generatorCpuMicrosPerRow"))
         .allSatisfy(field -> assertThat(report.get(field).asDouble()).as(field).isPositive());
-    assertThat(report.get("writeLatencyMillis").propertyNames()).containsExactly("p50", "p99", "p999", "max");
-    assertThat(runner.expectSuccess("table list").out()).doesNotContain(report.get("table").asString());
+    assertThat(report.get("writeLatencyMillis").propertyNames())
+        .containsExactly("p50", "p99", "p999", "max");
+    assertThat(runner.expectSuccess("table list").out())
+        .doesNotContain(report.get("table").asString());
   }
 
   @Test
   void rowThatAnotherClientDeletesIsALostWrite() throws Exception {
     Instant start = Instant.now().plusSeconds(15);
     String table = "bench_" + start.toEpochMilli();
-    var run = CompletableFuture.supplyAsync(() -> runner.run(
-        "bench --clients 1 --rate 0 --bulk-rate 0 --inbound-rate 0 --read-rate 50 --preload 2 --warmup 0 --duration 2s --json --start-at " + start));
-    try (var client = BatonClient.builder().seeds(deployment.getClientConfig(Site.EAST).seeds()).build()) {
-      assertThat(Polling.waitUntil(CommandRunner.TIMEOUT, () -> client.listTables().stream().anyMatch(each -> each.name().equals(table))
-          && client.scanAll(table, ReadOptions.STRONG).count() == 2)).isTrue();
+    var run =
+        CompletableFuture.supplyAsync(() ->
+            runner.run(
+                "bench --clients 1 --rate 0 --bulk-rate 0 --inbound-rate 0 --read-rate 50 --preload 2 --warmup 0 --duration 2s --json --start-at "
+                    + start));
+    try (var client =
+        BatonClient.builder().seeds(deployment.getClientConfig(Site.EAST).seeds()).build()) {
+      assertThat(
+              Polling.waitUntil(
+                  CommandRunner.TIMEOUT,
+                  () ->
+                      client.listTables().stream().anyMatch(each -> each.name().equals(table))
+                          && client.scanAll(table, ReadOptions.STRONG).count() == 2))
+          .isTrue();
       client.delete(table, client.scanAll(table, ReadOptions.STRONG).findFirst().orElseThrow());
     }
     assertThat(run.get().exitStatus()).isEqualTo(ExitStatus.FAILED);
@@ -76,30 +105,60 @@ class BenchCommandTest {
 
   @Test
   void resultsOfTwoWorkersMerge(@TempDir Path results) throws Exception {
-    String command = SMALL_RUN + "--duration 1s --worker-count 2 --start-at " + Instant.now().plusSeconds(15) + " --worker-index ";
+    String command =
+        SMALL_RUN
+            + "--duration 1s --worker-count 2 --start-at "
+            + Instant.now().plusSeconds(15)
+            + " --worker-index ";
     var second = CompletableFuture.supplyAsync(() -> runner.runForJson(command + 1));
     List<JsonNode> parts = List.of(runner.runForJson(command + 0), second.get());
     Path firstFile = Files.writeString(results.resolve("0.json"), parts.get(0).toString());
     Path secondFile = Files.writeString(results.resolve("1.json"), parts.get(1).toString());
 
     JsonNode merged = runner.runForJson("bench --merge %s %s".formatted(secondFile, firstFile));
-    assertThat(merged.get("checkedWriteCount").asLong()).isEqualTo(parts.stream().mapToLong(part -> part.get("checkedWriteCount").asLong()).sum()).isPositive();
+    assertThat(merged.get("checkedWriteCount").asLong())
+        .isEqualTo(parts.stream().mapToLong(part -> part.get("checkedWriteCount").asLong()).sum())
+        .isPositive();
     assertThat(merged.get("writeLatencyMillis").get("max").asDouble())
-        .isEqualTo(parts.stream().mapToDouble(part -> part.get("writeLatencyMillis").get("max").asDouble()).max().orElseThrow());
-    assertThat(runner.expectStatus(ExitStatus.FAILED, "bench --merge " + firstFile).err()).contains("workerCount=2");
-    assertThat(runner.expectStatus(ExitStatus.FAILED, "bench --merge %s %s".formatted(firstFile, firstFile)).err()).contains("different workers");
+        .isEqualTo(
+            parts.stream()
+                .mapToDouble(part -> part.get("writeLatencyMillis").get("max").asDouble())
+                .max()
+                .orElseThrow());
+    assertThat(runner.expectStatus(ExitStatus.FAILED, "bench --merge " + firstFile).err())
+        .contains("workerCount=2");
+    assertThat(
+            runner
+                .expectStatus(
+                    ExitStatus.FAILED, "bench --merge %s %s".formatted(firstFile, firstFile))
+                .err())
+        .contains("different workers");
   }
 
   @Test
   void closedLoopUsesOnlyTheRequestedPath() {
-    JsonNode report = runner.runForJson("bench --clients 2 --rate max --concurrency 8 --warmup 0 --duration 2s");
+    JsonNode report =
+        runner.runForJson("bench --clients 2 --rate max --concurrency 8 --warmup 0 --duration 2s");
     assertThat(report.get("checkedWriteCount").asLong()).isPositive();
-    assertThat(report.get("bulkRate").asLong() + report.get("inboundRate").asLong() + report.get("readRate").asLong()).isZero();
+    assertThat(
+            report.get("bulkRate").asLong()
+                + report.get("inboundRate").asLong()
+                + report.get("readRate").asLong())
+        .isZero();
   }
 
   @ParameterizedTest
-  @CsvSource({"--clients 0", "--rate -5", "--rate NaN", "--hot-percent 101", "--worker-count 2", "--worker-index 1", "--duration 30d"})
+  @CsvSource({
+    "--clients 0",
+    "--rate -5",
+    "--rate NaN",
+    "--hot-percent 101",
+    "--worker-count 2",
+    "--worker-index 1",
+    "--duration 30d"
+  })
   void invalidOptionIsNamed(String option) {
-    assertThat(runner.expectStatus(ExitStatus.WRONG_USAGE, "bench " + option).err()).contains(option.substring(0, option.indexOf(' ')));
+    assertThat(runner.expectStatus(ExitStatus.WRONG_USAGE, "bench " + option).err())
+        .contains(option.substring(0, option.indexOf(' ')));
   }
 }

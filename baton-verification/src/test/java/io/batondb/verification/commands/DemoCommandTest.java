@@ -1,12 +1,13 @@
 package io.batondb.verification.commands;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.batondb.cli.ExitStatus;
-import java.util.List;
 import io.batondb.cli.Main;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.util.List;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
 
 class DemoCommandTest {
   @Test
@@ -14,9 +15,25 @@ class DemoCommandTest {
     List<ProcessHandle> childrenBefore = ProcessHandle.current().children().toList();
     var out = new StringWriter();
     var err = new StringWriter();
-    int exitStatus = Main.execute(new PrintWriter(out), new PrintWriter(err), "demo", "--base-port", Integer.toString(CommandRunner.findBasePort()));
+    int exitStatus =
+        Main.execute(
+            new PrintWriter(out),
+            new PrintWriter(err),
+            "demo",
+            "--base-port",
+            Integer.toString(CommandRunner.findBasePort()));
     assertThat(exitStatus).as("%s%s", err, out).isEqualTo(ExitStatus.OK);
-    assertThat(out.toString()).contains("client writes", "HTTP writes", "bulk rows", "inbound rows", "Switchover to west", ": 0 lost", "The demo passed.");
-    assertThat(ProcessHandle.current().children().filter(child -> child.info().command().isPresent())).isSubsetOf(childrenBefore);
+    assertThat(out.toString())
+        .contains(
+            "client writes",
+            "HTTP writes",
+            "bulk rows",
+            "inbound rows",
+            "Switchover to west",
+            ": 0 lost",
+            "The demo passed.");
+    assertThat(
+            ProcessHandle.current().children().filter(child -> child.info().command().isPresent()))
+        .isSubsetOf(childrenBefore);
   }
 }
