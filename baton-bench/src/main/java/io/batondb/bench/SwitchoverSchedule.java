@@ -2,7 +2,7 @@ package io.batondb.bench;
 
 import io.batondb.bench.load.Timeline;
 import io.batondb.cli.PairSession;
-import io.batondb.cli.admin.SwitchoverRunner;
+import io.batondb.cli.admin.TransitionRunner;
 import io.batondb.protocol.cluster.RoleChange;
 import io.batondb.protocol.cluster.RoleRecord;
 import java.io.IOException;
@@ -40,7 +40,7 @@ final class SwitchoverSchedule {
       PairSession session, Timeline timeline, Duration interval, Consumer<String> progress)
       throws IOException, InterruptedException {
     var attempts = new ArrayList<Attempt>();
-    var runner = new SwitchoverRunner(session, _ -> {});
+    var runner = new TransitionRunner(session, _ -> {});
     long dueNanos = timeline.measureNanos() + interval.toNanos() / 2;
     while (!timeline.isAfterEnd(dueNanos)) {
       Timeline.sleepUntil(dueNanos);
@@ -65,8 +65,8 @@ final class SwitchoverSchedule {
     return attempts;
   }
 
-  private static RoleChange requestSwitchover(SwitchoverRunner runner, String target)
+  private static RoleChange requestSwitchover(TransitionRunner runner, String target)
       throws IOException, InterruptedException {
-    return runner.run(SwitchoverRunner.createRequest(target, MAX_PAUSE, CATCH_UP_TIMEOUT, false));
+    return runner.run(TransitionRunner.createSwitchover(target, MAX_PAUSE, CATCH_UP_TIMEOUT, false));
   }
 }

@@ -1,5 +1,11 @@
 package io.batondb.cli;
 
+import io.batondb.cli.admin.FailoverCommand;
+import io.batondb.cli.admin.HistoryCommand;
+import io.batondb.cli.admin.LossReportCommand;
+import io.batondb.cli.admin.OfflineCommand;
+import io.batondb.cli.admin.RejoinCommand;
+
 import io.batondb.cli.admin.NodeCommand;
 import io.batondb.cli.admin.StatusCommand;
 import io.batondb.cli.admin.SwitchoverCommand;
@@ -40,7 +46,7 @@ public final class Main {
       List.of(
           LocalCommand.class,
           StatusCommand.class,
-          SwitchoverCommand.class,
+          SwitchoverCommand.class, FailoverCommand.class, LossReportCommand.class, OfflineCommand.class, RejoinCommand.class, HistoryCommand.class,
           VerifyCommand.class,
           NodeCommand.class,
           TableCommand.class,

@@ -140,7 +140,7 @@ final class FakeServer {
                   null,
                   List.of(),
                   List.of(),
-                  FailoverPolicy.MANUAL,
+                  FailoverPolicy.MANUAL, List.of(),
                   List.of(),
                   List.of()));
     } else {

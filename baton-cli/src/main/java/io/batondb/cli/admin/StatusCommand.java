@@ -1,5 +1,8 @@
 package io.batondb.cli.admin;
 
+import io.batondb.protocol.routing.Destination;
+import org.jspecify.annotations.Nullable;
+
 import io.batondb.cli.ExitStatus;
 import io.batondb.cli.OutputOptions;
 import io.batondb.cli.PairSession;
@@ -17,7 +20,7 @@ import picocli.CommandLine.Option;
 /** {@code baton status}. */
 @Command(
     name = "status",
-    description = "Shows roles, servers, lag, links and loads, and whether a switchover can run.")
+    description = "Shows roles, servers, lag, links and loads, and whether a switchover or failover can run.")
 public final class StatusCommand implements Subcommand {
   private static final Duration WATCH_INTERVAL = Duration.ofSeconds(1);
   private static final String CLEAR_SCREEN = "\033[H\033[J";
@@ -31,13 +34,16 @@ public final class StatusCommand implements Subcommand {
           "Prints the status every second until interrupted; with --json, one value a line.")
   boolean watch;
 
+@Option(names = "--cluster", paramLabel = "NAME", description = "Asks a server of this cluster, which matters while the two are cut off from each other.")
+@Nullable String cluster;
+
   @Override
   public Integer call() throws InterruptedException {
     try (PairSession session = connection.openSession()) {
       if (watch) {
         watchStatus(session);
       } else {
-        PairStatus status = session.getStatus();
+        PairStatus status = fetchStatus(session);
         output.printResult(status, StatusText.formatStatus(status));
       }
     }
@@ -51,7 +57,7 @@ public final class StatusCommand implements Subcommand {
             : "\n";
     while (!output.getOut().checkError()) {
       try {
-        PairStatus status = session.getStatus();
+        PairStatus status = fetchStatus(session);
         output.printResult(status, separator + StatusText.formatStatus(status));
       } catch (BatonException exception) {
         output.printProgress("baton: " + exception.getMessage());
@@ -59,4 +65,9 @@ public final class StatusCommand implements Subcommand {
       Thread.sleep(WATCH_INTERVAL);
     }
   }
+
+private PairStatus fetchStatus(PairSession session) throws InterruptedException {
+ session.getView();
+ return PairSession.await(session.requestStatus(new Destination.AnyServer(cluster), session.getTimeout()));
+}
 }

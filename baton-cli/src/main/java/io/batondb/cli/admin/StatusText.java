@@ -1,5 +1,11 @@
 package io.batondb.cli.admin;
 
+import java.time.Duration;
+import io.batondb.cli.Durations;
+import io.batondb.protocol.cluster.FailoverPolicy;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
 import io.batondb.cli.ByteSizes;
 import io.batondb.cli.TextTable;
 import io.batondb.protocol.cluster.LoadRecord;
@@ -24,7 +30,7 @@ final class StatusText {
     text.append(formatServers(status)).append('\n');
     if (status.clusters().size() > 1) {
       text.append("Lag: ").append(formatLag(status)).append('\n');
-      text.append("Switchover: ").append(formatSwitchover(status)).append('\n');
+      text.append(formatRoleChanges(status));
     }
     for (PairStatus.LinkStatus link : status.links()) {
       text.append(
@@ -72,21 +78,29 @@ final class StatusText {
     if (!server.reachable()) {
       return "unreachable";
     }
-    return "up"
-        + (server.controller() ? ", controller" : "")
+    return (server.ready() ? "up" : "catching up") + (server.hasLease() ? "" : ", no lease") + (server.controller() ? ", controller" : "")
         + (server.roleStoreConnected() ? "" : ", no role store");
   }
 
-  private static String formatSwitchover(PairStatus status) {
-    Transition switchover = status.transition();
-    String blockers =
-        status.switchoverBlockers().stream()
-            .map(blocker -> "\n  " + blocker)
-            .collect(Collectors.joining());
-    if (switchover != null) {
-      return "in progress to %s, requested by %s%s"
-          .formatted(switchover.target(), switchover.requestedBy(), blockers);
-    }
-    return blockers.isEmpty() ? "can run" : "cannot run" + blockers;
-  }
+  private static String formatRoleChanges(PairStatus status) {
+ var text = new StringBuilder();
+ Transition transition = status.transition();
+ if (transition != null) {
+  text.append("In progress: %s, requested by %s\n".formatted(transition.describe(), transition.requestedBy()));
+ }
+ text.append(formatBlockers(Transition.Kind.SWITCHOVER, "Switchover", status.switchoverBlockers(), transition));
+ text.append(formatBlockers(Transition.Kind.FAILOVER, "Failover", status.failoverBlockers(), transition));
+ text.append(formatPolicy(status.failoverPolicy())).append('\n');
+ status.openLossEpochs().forEach(epoch -> text.append("Loss report of epoch %d: not final; see 'baton loss-report'\n".formatted(epoch)));
+ return text.toString();
+}
+
+private static String formatBlockers(Transition.Kind kind, String label, List<String> blockers, @Nullable Transition transition) {
+ String state = transition != null && transition.kind() == kind ? "in progress to " + transition.target() : blockers.isEmpty() ? "can run" : "cannot run";
+ return label + ": " + state + blockers.stream().map(blocker -> "\n  " + blocker).collect(Collectors.joining()) + "\n";
+}
+
+static String formatPolicy(FailoverPolicy policy) {
+ return policy.automatic() ? "Automatic failover: after %s of silence, if at most %s of writes can be lost".formatted(Durations.format(Duration.ofMillis(policy.silenceMillis())), Durations.format(Duration.ofMillis(policy.maxLossMillis()))) : "Automatic failover: off";
+}
 }

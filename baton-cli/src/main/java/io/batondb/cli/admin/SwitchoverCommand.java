@@ -22,9 +22,7 @@ import picocli.CommandLine.Option;
 
 /** {@code baton switchover}. */
 @Command(name = "switchover", description = "Makes the Standby the Active without losing a write.")
-public final class SwitchoverCommand implements Subcommand {
-  @Mixin ConfigOptions config = new ConfigOptions();
-  @Mixin OutputOptions output = new OutputOptions();
+public final class SwitchoverCommand extends TransitionCommand {
 
   @Option(names = "--to", paramLabel = "CLUSTER", description = "The cluster that becomes Active.")
   @Nullable String target;
@@ -56,68 +54,22 @@ public final class SwitchoverCommand implements Subcommand {
       description = "Ends the switchover in progress and keeps the old Active.")
   boolean abort;
 
-  /**
-   * The output when no switchover was requested. It has the fields of a {@link RoleChange} that
-   * scripts rely on.
-   */
-  record Unchanged(
-      RoleChange.Outcome outcome,
-      long epoch,
-      String active,
-      long pauseMillis,
-      List<RoleChange.Watermark> watermark,
-      String reason,
-      @Nullable Long lagMillis,
-      List<String> blockers) {
-    Unchanged(RoleRecord roles, String reason, @Nullable Long lagMillis, List<String> blockers) {
-      this(
-          RoleChange.Outcome.NOT_STARTED,
-          roles.epoch(),
-          roles.getOwner(),
-          0,
-          List.of(),
-          reason,
-          lagMillis,
-          blockers);
-    }
-  }
+  
 
   @Override
-  public Integer call() throws IOException, InterruptedException {
-    output.requireUsage(abort != (target != null), "expected either --to CLUSTER or --abort");
-    output.requireUsage(!abort || !(immediate || dryRun), "--abort excludes --now and --dry-run");
-    try (var session = new PairSession(config.readConfig(), PairSession.DEFAULT_TIMEOUT)) {
-      RoleRecord roles = session.getView().roles();
-      output.printHeading("Pair " + roles.pairName());
-      var runner = new SwitchoverRunner(session, output::printProgress);
-      if (target == null) {
-        return abortSwitchover(runner);
-      }
-      output.requireUsage(
-          roles.roles().containsKey(target),
-          "--to %s is not one of the clusters %s"
-              .formatted(Diagnostics.describeValue(target), roles.roles().keySet()));
-      if (dryRun) {
-        return checkSwitchover(session, target);
-      }
-      return printResult(
-              runner.run(SwitchoverRunner.createRequest(target, maxPause, timeout, immediate)))
-          ? ExitStatus.OK
-          : ExitStatus.ROLES_UNCHANGED;
-    }
-  }
+  @Nullable String validateOptions() {
+ output.requireUsage(abort != (target != null), "expected either --to CLUSTER or --abort");
+ output.requireUsage(!abort || !(immediate || dryRun), "--abort excludes --now and --dry-run");
+ return target;
+}
 
-  private int abortSwitchover(SwitchoverRunner runner) throws IOException, InterruptedException {
-    RoleRecord roles = runner.fetchRoles();
-    Transition current = roles.transition();
-    if (current == null) {
-      output.printResult(
-          new Unchanged(roles, "no switchover is in progress", null, List.of()),
-          "No switchover is in progress.");
-      return ExitStatus.OK;
-    }
-    return printResult(runner.abort(current)) ? ExitStatus.FAILED : ExitStatus.OK;
-  }
+@Override
+int runCommand(PairSession session, TransitionRunner runner) throws IOException, InterruptedException {
+ if (target == null) { return abortTransition(runner, Transition.Kind.SWITCHOVER); }
+ return dryRun ? checkSwitchover(session, target) : printResult(runner.run(TransitionRunner.createSwitchover(target, maxPause, timeout, immediate)));
+}
+
+  
 
   private int checkSwitchover(PairSession session, String cluster) throws InterruptedException {
     PairStatus status = session.getStatus();
@@ -126,7 +78,7 @@ public final class SwitchoverCommand implements Subcommand {
     var blockers = new ArrayList<>(active ? List.<String>of() : status.switchoverBlockers());
     if (roles.transition() != null) {
       blockers.addFirst(
-          "a switchover to cluster=" + roles.transition().target() + " is in progress");
+          "the " + roles.transition().describe() + " is in progress");
     }
     String reason =
         !blockers.isEmpty()
@@ -139,22 +91,5 @@ public final class SwitchoverCommand implements Subcommand {
     return blockers.isEmpty() ? ExitStatus.OK : ExitStatus.ROLES_UNCHANGED;
   }
 
-  /** Returns whether the target is Active. */
-  private boolean printResult(RoleChange result) {
-    String roles = "%s is Active at epoch %d".formatted(result.active(), result.epoch());
-    output.printResult(
-        result,
-        switch (result.outcome()) {
-          case COMPLETED ->
-              result.watermark().isEmpty()
-                  ? "Nothing to do: " + roles + "."
-                  : "Completed: %s. Writes were refused for %dms."
-                      .formatted(roles, result.pauseMillis());
-          case ROLLED_BACK ->
-              "Rolled back: %s.\n%s. Writes were refused for %dms."
-                  .formatted(result.reason(), roles, result.pauseMillis());
-          case NOT_STARTED -> "Not started: " + result.reason();
-        });
-    return result.outcome() == RoleChange.Outcome.COMPLETED;
-  }
+  
 }

@@ -15,7 +15,7 @@ final class SwitchoverProgress {
   private final ArrayDeque<Sample> samples = new ArrayDeque<>();
 
   String describeStatus(PairStatus status, long elapsedMillis) {
-    var line = new StringBuilder("[%3ds] ".formatted(elapsedMillis / 1000));
+    var line = new StringBuilder();
     boolean paused =
         status.clusters().values().stream().noneMatch(cluster -> cluster.role() == Role.ACTIVE);
     line.append(

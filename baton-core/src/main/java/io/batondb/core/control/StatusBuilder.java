@@ -1,5 +1,7 @@
 package io.batondb.core.control;
 
+import io.batondb.protocol.cluster.LossReport;
+
 import io.batondb.core.metadata.MetadataCache;
 import io.batondb.core.peer.PeerMessage;
 import io.batondb.protocol.cluster.PairStatus;
@@ -89,12 +91,17 @@ final class StatusBuilder {
         roles.transition(),
         findBlockers(lagMillis),
         findFailoverBlockers(),
-        metadata.getFailoverPolicy(),
+        metadata.getFailoverPolicy(), roles.lossEpochs().stream().filter(this::isReportOpen).toList(),
         combineLinks(),
         metadata.getOpenLoads());
   }
 
-  private List<PairStatus.PartitionStatus> getOwnerPartitions() {
+  private boolean isReportOpen(long epoch) {
+ LossReport report = metadata.findLossReport(epoch);
+ return report == null || !report.isFinal();
+}
+
+private List<PairStatus.PartitionStatus> getOwnerPartitions() {
     return Objects.requireNonNull(clusters.get(roles.getOwner())).partitions();
   }
 

@@ -70,7 +70,7 @@ final class TransitionRules {
     if (!status.failoverBlockers().isEmpty()) {
       throw createConflict(String.join("; ", status.failoverBlockers()));
     }
-    if (!request.forced() && status.writable() && status.lagMillis() != null) {
+    if (!request.forced() && status.isReplicating()) {
       throw createConflict(
           "the Active is healthy and replicating, so a switchover would lose nothing; a failover needs --force");
     }

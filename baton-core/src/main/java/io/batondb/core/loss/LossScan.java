@@ -54,12 +54,7 @@ public final class LossScan {
    */
   public LossScan(
       Router router, LossReport report, boolean replay, Duration timeout, Listener listener) {
-    if (!report.isFinal()) {
-      throw new BatonException(
-          ErrorCode.CONFLICT,
-          "the loss report of epoch=%d is not final: its rows are on cluster=%s, which has not exported them yet"
-              .formatted(report.epoch(), report.cluster()));
-    }
+    report.requireFinal();
     this.router = router;
     this.report = report;
     this.replay = replay;

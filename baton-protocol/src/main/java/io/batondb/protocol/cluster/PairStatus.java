@@ -1,5 +1,7 @@
 package io.batondb.protocol.cluster;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
+
 import java.util.List;
 import java.util.Objects;
 import java.util.SortedMap;
@@ -16,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param lagBytes the uncompressed stream bytes that the Standby lacks, or null if unknown
  * @param switchoverBlockers why a switchover cannot start now; empty if it can
  * @param failoverBlockers why the Standby could not take over now; empty if it could
+ * @param openLossEpochs the epochs of the loss reports that are not final
  * @param links the inbound links that this cluster pushes to another pair
  */
 public record PairStatus(
@@ -30,7 +33,7 @@ public record PairStatus(
     @Nullable Transition transition,
     List<String> switchoverBlockers,
     List<String> failoverBlockers,
-    FailoverPolicy failoverPolicy,
+    FailoverPolicy failoverPolicy, List<Long> openLossEpochs,
     List<LinkStatus> links,
     List<LoadRecord> loads) {
 
@@ -38,7 +41,11 @@ public record PairStatus(
     return Objects.requireNonNull(clusters.get(name), name);
   }
 
-  /** One cluster. {@code partitions} has the partitions whose leader answered. */
+  /** Returns whether the Active is healthy enough for a switchover to replace a failover. */
+@JsonIgnore
+public boolean isReplicating() { return writable && lagMillis != null; }
+
+/** One cluster. {@code partitions} has the partitions whose leader answered. */
   public record ClusterStatus(
       Role role, List<ServerStatus> servers, List<PartitionStatus> partitions) {}
 

@@ -1,5 +1,7 @@
 package io.batondb.protocol.cluster;
 
+import java.util.Locale;
+
 import com.fasterxml.jackson.annotation.JsonProperty;
 
 /**
@@ -31,8 +33,11 @@ public record Transition(
     @JsonProperty("offline")
     OFFLINE,
     @JsonProperty("rejoin")
-    REJOIN
-  }
+    REJOIN;
+
+@Override
+public String toString() { return name().toLowerCase(Locale.ROOT); }
+}
 
   /** Creates a request of a kind that has no time limits. */
   public Transition(
@@ -63,4 +68,7 @@ public record Transition(
         requestedBy,
         requestedAtMillis);
   }
+
+/** Returns a noun phrase, such as "failover to west". */
+public String describe() { return kind + (kind == Kind.SWITCHOVER || kind == Kind.FAILOVER ? " to " : " of ") + target; }
 }

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.batondb.cli.ClientConfig;
 import io.batondb.cli.PairSession;
 import io.batondb.cli.Polling;
-import io.batondb.cli.admin.SwitchoverRunner;
+import io.batondb.cli.admin.TransitionRunner;
 import io.batondb.cli.local.LocalDeployment;
 import io.batondb.cli.local.LocalSettings;
 import io.batondb.cli.local.Site;
@@ -109,8 +109,8 @@ final class TestPair implements AutoCloseable {
   long switchOver() throws IOException, InterruptedException {
     try (var session = new PairSession(config, TIMEOUT)) {
       RoleChange change =
-          new SwitchoverRunner(session, _ -> {})
-              .run(SwitchoverRunner.createRequest(getStandbyCluster(), TIMEOUT, TIMEOUT, false));
+          new TransitionRunner(session, _ -> {})
+              .run(TransitionRunner.createSwitchover(getStandbyCluster(), TIMEOUT, TIMEOUT, false));
       assertThat(change.outcome()).isEqualTo(RoleChange.Outcome.COMPLETED);
       activeCluster = change.active();
       waitUntil(() -> getActiveHttp().get("/v1/health/active").status() == 200);

@@ -1,0 +1,72 @@
+package io.batondb.cli.admin;
+
+import io.batondb.protocol.message.AdminRequest;
+import java.util.ArrayList;
+import io.batondb.protocol.BatonException;
+import java.time.temporal.ChronoUnit;
+import io.batondb.protocol.routing.Destination;
+import io.batondb.protocol.ErrorCode;
+import io.batondb.cli.ExitStatus;
+import java.time.Instant;
+import io.batondb.protocol.Json;
+import java.util.List;
+import io.batondb.cli.OutputOptions;
+import io.batondb.cli.PairSession;
+import io.batondb.protocol.cluster.RoleChange;
+import io.batondb.cli.SessionOptions;
+import io.batondb.cli.Subcommand;
+import io.batondb.cli.TextTable;
+import io.batondb.protocol.cluster.Transition;
+
+/** {@code baton history}. */
+@Command(name = "history", description = "Lists every role change, the oldest first, with who, when, outcome and report.")
+public final class HistoryCommand implements Subcommand {
+  @Mixin SessionOptions connection = new SessionOptions();
+  @Mixin OutputOptions output = new OutputOptions();
+
+  @Option(names = "--limit", paramLabel = "COUNT", description = "Lists only the latest ones.")
+  int limit = Integer.MAX_VALUE;
+
+  @Override
+  public Integer call() throws InterruptedException {
+    output.requireUsage(limit > 0, "--limit=" + limit + " must be positive");
+    try (PairSession session = connection.openSession()) {
+      var json = new ArrayList<ObjectNode>();
+      var table = new TextTable("FINISHED", "CHANGE", "BY", "OUTCOME", "EPOCH", "ACTIVE", "PAUSE", "DETAIL");
+      for (RoleChange change : fetchChanges(session)) {
+        Transition request = change.request();
+        LossReportView report = request.kind() == Transition.Kind.FAILOVER && change.outcome() == RoleChange.Outcome.COMPLETED
+            ? LossReportView.fetch(session, Destination.ANY_SERVER, change.epoch())
+            : null;
+        ObjectNode entry = Json.MAPPER.valueToTree(change);
+        json.add(entry.set("lossReport", report == null ? entry.nullNode() : report.toJson()));
+        table.addRow(
+            Instant.ofEpochMilli(change.finishedAtMillis()).truncatedTo(ChronoUnit.SECONDS),
+            request.describe() + (request.forced() ? " (forced)" : ""),
+            request.requestedBy(),
+            entry.get("outcome").asString(),
+            change.epoch(),
+            change.active(),
+            change.pauseMillis() == 0 ? null : change.pauseMillis() + "ms",
+            report == null ? change.reason() : report.formatSummary());
+      }
+      output.printResult(json, table.toString());
+    }
+    return ExitStatus.OK;
+  }
+
+  private List<RoleChange> fetchChanges(PairSession session) throws InterruptedException {
+    session.getStatus();
+    var changes = new ArrayList<RoleChange>();
+    String id = session.getView().roles().lastTransitionId();
+    while (id != null && changes.size() < limit) {
+      RoleChange change = session.call(new AdminRequest.AwaitTransition(id), AdminRequest.TransitionResponse.class).result();
+      if (change == null) {
+        throw new BatonException(ErrorCode.UNAVAILABLE, "the role store has not returned role change id=" + id + "; see 'baton status'");
+      }
+      changes.add(change);
+      id = change.previousId();
+    }
+    return changes.reversed();
+  }
+}

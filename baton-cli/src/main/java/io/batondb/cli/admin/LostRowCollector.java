@@ -1,0 +1,111 @@
+package io.batondb.cli.admin;
+
+import io.batondb.protocol.BatonException;
+import java.util.concurrent.CompletableFuture;
+import java.util.EnumMap;
+import java.util.concurrent.Future;
+import java.util.HashMap;
+import java.io.IOException;
+import io.batondb.protocol.Json;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import io.batondb.core.loss.LossScan;
+import io.batondb.core.loss.LostRow;
+import java.util.Map;
+import io.batondb.core.loss.MarkedRow;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import io.batondb.protocol.schema.RowBlock;
+import io.batondb.protocol.schema.RowCodec;
+import io.batondb.format.RowJson;
+import io.batondb.protocol.schema.Table;
+import java.io.Writer;
+
+/** Counts the rows of a {@link LossScan}, and writes them as JSON Lines. */
+final class LostRowCollector implements LossScan.Listener {
+  private final @Nullable Writer writer;
+  private final CompletableFuture<Totals> result = new CompletableFuture<>();
+  private final Map<Table, RowCodec> codecsByTable = new HashMap<>();
+  private final Map<MarkedRow.State, Long> countsByState = new EnumMap<>(MarkedRow.State.class);
+  private long droppedTableRowCount;
+
+  /** The rows of dropped tables are in no other count. */
+  record Totals(long missingRowCount, long recoveredRowCount, long supersededRowCount, long droppedTableRowCount) {}
+
+  /** Only counts if {@code writer} is null. */
+  LostRowCollector(@Nullable Writer writer) {
+    this.writer = writer;
+  }
+
+  Future<Totals> getResult() {
+    return result;
+  }
+
+  @Override
+  public void onRows(List<MarkedRow> rows) {
+    try {
+      for (MarkedRow row : rows) {
+        if (row.table() == null) {
+          droppedTableRowCount++;
+        } else {
+          countsByState.merge(row.state(), 1L, Long::sum);
+        }
+        if (writer != null) {
+          writer.append(Json.MAPPER.writeValueAsString(describeRow(row))).append('\n');
+        }
+      }
+    } catch (IOException | BatonException exception) {
+      result.completeExceptionally(exception);
+    }
+  }
+
+  private Map<String, @Nullable Object> describeRow(MarkedRow marked) {
+    LostRow row = marked.row();
+    Table table = marked.table();
+    var line = new LinkedHashMap<String, @Nullable Object>();
+    line.put("table", table == null ? null : table.name());
+    line.put("operation", row.value() == null ? "delete" : "put");
+    line.put("path", LostRow.getPathName(row.kind()));
+    line.put("partition", marked.partition());
+    line.put("position", row.position());
+    line.put("version", row.version());
+    line.put("state", marked.state().name().toLowerCase(Locale.ROOT));
+    line.put("row", table == null ? null : RowJson.toJsonObject(decodeRow(table, row)));
+    if (table == null) {
+      line.put("tableId", row.tableId());
+      line.put("encodedKey", row.key());
+      line.put("encodedValue", row.value());
+    }
+    return line;
+  }
+
+  /** Returns only the key columns of a delete. */
+  private Map<String, @Nullable Object> decodeRow(Table table, LostRow row) {
+    RowCodec codec = codecsByTable.computeIfAbsent(table, _ -> new RowCodec(table.schema()));
+    var builder = new RowBlock.Builder();
+    builder.add(row.key(), row.value(), RowBlock.NO_VERSION);
+    RowBlock block = builder.build();
+    RowBlock.Reader reader = block.createReader();
+    reader.advance();
+    var columns = new LinkedHashMap<String, @Nullable Object>(codec.decodeRow(block.data(), reader));
+    if (row.value() == null) {
+      columns.values().removeIf(Objects::isNull);
+    }
+    return columns;
+  }
+
+  @Override
+  public void onCompleted() {
+    result.complete(new Totals(
+        countsByState.getOrDefault(MarkedRow.State.MISSING, 0L),
+        countsByState.getOrDefault(MarkedRow.State.RECOVERED, 0L),
+        countsByState.getOrDefault(MarkedRow.State.SUPERSEDED, 0L),
+        droppedTableRowCount));
+  }
+
+  @Override
+  public void onFailure(BatonException exception) {
+    result.completeExceptionally(exception);
+  }
+}
