@@ -69,8 +69,7 @@ public final class BenchCommand implements Subcommand {
   @Option(
       names = "--client-site",
       paramLabel = "SITE",
-      description =
-          "The clients' site in a local deployment: east, west or third. Default: that of the configuration.")
+      description = "The clients' site in a local deployment: east, west or third. Default: east.")
   @Nullable Site clientSite;
 
   @Option(
@@ -155,7 +154,12 @@ public final class BenchCommand implements Subcommand {
     boolean hasThirdCluster =
         thirdConfigFile != null || (Files.exists(thirdFile) && !thirdFile.equals(configFile));
     Workload workload = output.parseUsage(() -> workloadOptions.createWorkload(hasThirdCluster));
-    ClientConfig clientConfig = config.readConfig();
+    // A local deployment's client.yaml bypasses the links, which would hide their round trip.
+    Path eastFile = configFile.resolveSibling("client-east.yaml");
+    ClientConfig clientConfig =
+        configFile.endsWith("client.yaml") && Files.exists(eastFile)
+            ? ClientConfig.read(eastFile)
+            : config.readConfig();
     warnAboutLinkCapacity(configFile, clientConfig, workload);
     if (clientSite != null) {
       clientConfig =

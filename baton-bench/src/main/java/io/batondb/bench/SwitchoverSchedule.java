@@ -67,6 +67,7 @@ final class SwitchoverSchedule {
 
   private static RoleChange requestSwitchover(TransitionRunner runner, String target)
       throws IOException, InterruptedException {
-    return runner.run(TransitionRunner.createSwitchover(target, MAX_PAUSE, CATCH_UP_TIMEOUT, false));
+    return runner.run(
+        TransitionRunner.createSwitchover(target, MAX_PAUSE, CATCH_UP_TIMEOUT, false));
   }
 }

@@ -3,10 +3,9 @@ package io.batondb.cli;
 import io.batondb.cli.admin.FailoverCommand;
 import io.batondb.cli.admin.HistoryCommand;
 import io.batondb.cli.admin.LossReportCommand;
+import io.batondb.cli.admin.NodeCommand;
 import io.batondb.cli.admin.OfflineCommand;
 import io.batondb.cli.admin.RejoinCommand;
-
-import io.batondb.cli.admin.NodeCommand;
 import io.batondb.cli.admin.StatusCommand;
 import io.batondb.cli.admin.SwitchoverCommand;
 import io.batondb.cli.admin.TableCommand;
@@ -46,7 +45,12 @@ public final class Main {
       List.of(
           LocalCommand.class,
           StatusCommand.class,
-          SwitchoverCommand.class, FailoverCommand.class, LossReportCommand.class, OfflineCommand.class, RejoinCommand.class, HistoryCommand.class,
+          SwitchoverCommand.class,
+          FailoverCommand.class,
+          LossReportCommand.class,
+          OfflineCommand.class,
+          RejoinCommand.class,
+          HistoryCommand.class,
           VerifyCommand.class,
           NodeCommand.class,
           TableCommand.class,

@@ -94,16 +94,26 @@ public final class PairSession implements AutoCloseable {
   /** Sends {@code request} to any server. */
   public <T extends Message> T call(AdminRequest request, Class<T> responseType)
       throws InterruptedException {
-    return call(Destination.ANY_SERVER, request, responseType); }
+    return call(Destination.ANY_SERVER, request, responseType);
+  }
 
-public <T extends Message> T call(Destination destination, Message request, Class<T> responseType) throws InterruptedException {
- return await(send(destination, _ -> request, responseType, timeout));
-}
+  public <T extends Message> T call(Destination destination, Message request, Class<T> responseType)
+      throws InterruptedException {
+    return await(send(destination, _ -> request, responseType, timeout));
+  }
 
-/** Asks {@code destination} for the status. A server reports only on the servers that it reaches. */
-public CompletableFuture<PairStatus> requestStatus(Destination destination, Duration requestTimeout) {
- return send(destination, _ -> new AdminRequest.GetStatus(), AdminRequest.StatusResponse.class, requestTimeout).thenApply(AdminRequest.StatusResponse::status);
-}
+  /**
+   * Asks {@code destination} for the status. A server reports only on the servers that it reaches.
+   */
+  public CompletableFuture<PairStatus> requestStatus(
+      Destination destination, Duration requestTimeout) {
+    return send(
+            destination,
+            _ -> new AdminRequest.GetStatus(),
+            AdminRequest.StatusResponse.class,
+            requestTimeout)
+        .thenApply(AdminRequest.StatusResponse::status);
+  }
 
   /** Sends an idempotent request; see {@link Router#callWithView}. */
   public <T extends Message> CompletableFuture<T> send(

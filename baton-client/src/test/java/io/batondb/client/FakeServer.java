@@ -140,7 +140,8 @@ final class FakeServer {
                   null,
                   List.of(),
                   List.of(),
-                  FailoverPolicy.MANUAL, List.of(),
+                  FailoverPolicy.MANUAL,
+                  List.of(),
                   List.of(),
                   List.of()));
     } else {

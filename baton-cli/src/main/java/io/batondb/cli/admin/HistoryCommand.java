@@ -1,25 +1,31 @@
 package io.batondb.cli.admin;
 
-import io.batondb.protocol.message.AdminRequest;
-import java.util.ArrayList;
-import io.batondb.protocol.BatonException;
-import java.time.temporal.ChronoUnit;
-import io.batondb.protocol.routing.Destination;
-import io.batondb.protocol.ErrorCode;
 import io.batondb.cli.ExitStatus;
-import java.time.Instant;
-import io.batondb.protocol.Json;
-import java.util.List;
 import io.batondb.cli.OutputOptions;
 import io.batondb.cli.PairSession;
-import io.batondb.protocol.cluster.RoleChange;
 import io.batondb.cli.SessionOptions;
 import io.batondb.cli.Subcommand;
 import io.batondb.cli.TextTable;
+import io.batondb.protocol.BatonException;
+import io.batondb.protocol.ErrorCode;
+import io.batondb.protocol.Json;
+import io.batondb.protocol.cluster.RoleChange;
 import io.batondb.protocol.cluster.Transition;
+import io.batondb.protocol.message.AdminRequest;
+import io.batondb.protocol.routing.Destination;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.List;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import tools.jackson.databind.node.ObjectNode;
 
 /** {@code baton history}. */
-@Command(name = "history", description = "Lists every role change, the oldest first, with who, when, outcome and report.")
+@Command(
+    name = "history",
+    description = "Lists every role change, the oldest first, with who, when, outcome and report.")
 public final class HistoryCommand implements Subcommand {
   @Mixin SessionOptions connection = new SessionOptions();
   @Mixin OutputOptions output = new OutputOptions();
@@ -32,12 +38,16 @@ public final class HistoryCommand implements Subcommand {
     output.requireUsage(limit > 0, "--limit=" + limit + " must be positive");
     try (PairSession session = connection.openSession()) {
       var json = new ArrayList<ObjectNode>();
-      var table = new TextTable("FINISHED", "CHANGE", "BY", "OUTCOME", "EPOCH", "ACTIVE", "PAUSE", "DETAIL");
+      var table =
+          new TextTable(
+              "FINISHED", "CHANGE", "BY", "OUTCOME", "EPOCH", "ACTIVE", "PAUSE", "DETAIL");
       for (RoleChange change : fetchChanges(session)) {
         Transition request = change.request();
-        LossReportView report = request.kind() == Transition.Kind.FAILOVER && change.outcome() == RoleChange.Outcome.COMPLETED
-            ? LossReportView.fetch(session, Destination.ANY_SERVER, change.epoch())
-            : null;
+        LossReportView report =
+            request.kind() == Transition.Kind.FAILOVER
+                    && change.outcome() == RoleChange.Outcome.COMPLETED
+                ? LossReportView.fetch(session, Destination.ANY_SERVER, change.epoch())
+                : null;
         ObjectNode entry = Json.MAPPER.valueToTree(change);
         json.add(entry.set("lossReport", report == null ? entry.nullNode() : report.toJson()));
         table.addRow(
@@ -60,9 +70,14 @@ public final class HistoryCommand implements Subcommand {
     var changes = new ArrayList<RoleChange>();
     String id = session.getView().roles().lastTransitionId();
     while (id != null && changes.size() < limit) {
-      RoleChange change = session.call(new AdminRequest.AwaitTransition(id), AdminRequest.TransitionResponse.class).result();
+      RoleChange change =
+          session
+              .call(new AdminRequest.AwaitTransition(id), AdminRequest.TransitionResponse.class)
+              .result();
       if (change == null) {
-        throw new BatonException(ErrorCode.UNAVAILABLE, "the role store has not returned role change id=" + id + "; see 'baton status'");
+        throw new BatonException(
+            ErrorCode.UNAVAILABLE,
+            "the role store has not returned role change id=" + id + "; see 'baton status'");
       }
       changes.add(change);
       id = change.previousId();

@@ -1,44 +1,62 @@
 package io.batondb.cli.admin;
 
-import io.batondb.protocol.BatonException;
-import io.batondb.protocol.routing.Destination;
-import java.time.Duration;
-import io.batondb.protocol.ErrorCode;
 import io.batondb.cli.ExitStatus;
-import java.nio.file.Files;
-import java.io.IOException;
-import io.batondb.protocol.Json;
-import java.util.List;
-import io.batondb.protocol.cluster.LossReport;
-import io.batondb.core.loss.LossScan;
-import org.jspecify.annotations.Nullable;
 import io.batondb.cli.OutputOptions;
 import io.batondb.cli.PairSession;
-import java.nio.file.Path;
 import io.batondb.cli.Polling;
 import io.batondb.cli.SessionOptions;
 import io.batondb.cli.Subcommand;
+import io.batondb.core.loss.LossScan;
+import io.batondb.protocol.BatonException;
+import io.batondb.protocol.ErrorCode;
+import io.batondb.protocol.Json;
+import io.batondb.protocol.cluster.LossReport;
+import io.batondb.protocol.routing.Destination;
+import java.io.IOException;
 import java.io.Writer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import tools.jackson.databind.node.ObjectNode;
 
 /** {@code baton loss-report}. */
-@Command(name = "loss-report", description = "Shows what a forced failover has lost, exports the rows, and writes the missing ones again.")
+@Command(
+    name = "loss-report",
+    description =
+        "Shows what a forced failover has lost, exports the rows, and writes the missing ones again.")
 public final class LossReportCommand implements Subcommand {
   @Mixin SessionOptions connection = new SessionOptions();
   @Mixin OutputOptions output = new OutputOptions();
 
-  @Option(names = "--epoch", paramLabel = "EPOCH", description = "The epoch that the failover began. Default: the latest report.")
+  @Option(
+      names = "--epoch",
+      paramLabel = "EPOCH",
+      description = "The epoch that the failover began. Default: the latest report.")
   @Nullable Long epoch;
 
-  @Option(names = "--rows", paramLabel = "FILE", description = "Writes every lost row to this file as JSON Lines.")
+  @Option(
+      names = "--rows",
+      paramLabel = "FILE",
+      description = "Writes every lost row to this file as JSON Lines.")
   @Nullable Path rowsFile;
 
-  @Option(names = "--replay", description = "Writes the missing rows to the Active. It can be repeated.")
+  @Option(
+      names = "--replay",
+      description = "Writes the missing rows to the Active. It can be repeated.")
   boolean replay;
 
   @Option(names = "--dry-run", description = "With --replay, only counts the rows.")
   boolean dryRun;
 
-  @Option(names = "--wait", paramLabel = "DURATION", description = "Waits this long for the report to become final, and fails if it does not.")
+  @Option(
+      names = "--wait",
+      paramLabel = "DURATION",
+      description = "Waits this long for the report to become final, and fails if it does not.")
   @Nullable Duration finalityTimeout;
 
   @Override
@@ -47,7 +65,12 @@ public final class LossReportCommand implements Subcommand {
     try (PairSession session = connection.openSession()) {
       long reportEpoch = selectEpoch(session);
       if (finalityTimeout != null) {
-        Polling.waitUntil(finalityTimeout, () -> LossReportView.fetch(session, Destination.ANY_SERVER, reportEpoch).report().isFinal());
+        Polling.waitUntil(
+            finalityTimeout,
+            () ->
+                LossReportView.fetch(session, Destination.ANY_SERVER, reportEpoch)
+                    .report()
+                    .isFinal());
       }
       var view = LossReportView.fetch(session, Destination.ANY_SERVER, reportEpoch);
       if (finalityTimeout != null || replay || rowsFile != null) {
@@ -66,18 +89,24 @@ public final class LossReportCommand implements Subcommand {
     session.getStatus();
     List<Long> epochs = session.getView().roles().lossEpochs();
     if (epochs.isEmpty()) {
-      throw new BatonException(ErrorCode.NOT_FOUND, "there is no loss report, because no failover has completed");
+      throw new BatonException(
+          ErrorCode.NOT_FOUND, "there is no loss report, because no failover has completed");
     }
     if (epoch != null && !epochs.contains(epoch)) {
-      throw new BatonException(ErrorCode.NOT_FOUND, "epoch=%d has no loss report; expected one of %s".formatted(epoch, epochs));
+      throw new BatonException(
+          ErrorCode.NOT_FOUND,
+          "epoch=%d has no loss report; expected one of %s".formatted(epoch, epochs));
     }
     return epoch != null ? epoch : epochs.getLast();
   }
 
-  private LostRowCollector.Totals scanRows(PairSession session, LossReport report) throws IOException, InterruptedException {
+  private LostRowCollector.Totals scanRows(PairSession session, LossReport report)
+      throws IOException, InterruptedException {
     try (Writer writer = rowsFile == null ? null : Files.newBufferedWriter(rowsFile)) {
       var collector = new LostRowCollector(writer);
-      var scan = new LossScan(session.getRouter(), report, replay && !dryRun, session.getTimeout(), collector);
+      var scan =
+          new LossScan(
+              session.getRouter(), report, replay && !dryRun, session.getTimeout(), collector);
       session.getRouter().getScheduler().execute(scan::start);
       return PairSession.await(collector.getResult());
     }
@@ -85,11 +114,18 @@ public final class LossReportCommand implements Subcommand {
 
   private void printTotals(LossReportView view, LostRowCollector.Totals totals) {
     ObjectNode json = view.toJson().setAll(Json.MAPPER.<ObjectNode>valueToTree(totals));
-    String text = view.formatText() + "\nRows: %d missing, %d recovered, %d superseded, %d of dropped tables.\n".formatted(
-        totals.missingRowCount(), totals.recoveredRowCount(), totals.supersededRowCount(), totals.droppedTableRowCount());
+    String text =
+        view.formatText()
+            + "\nRows: %d missing, %d recovered, %d superseded, %d of dropped tables.\n"
+                .formatted(
+                    totals.missingRowCount(),
+                    totals.recoveredRowCount(),
+                    totals.supersededRowCount(),
+                    totals.droppedTableRowCount());
     if (replay) {
       json.put("replayedRowCount", dryRun ? 0 : totals.missingRowCount());
-      text += (dryRun ? "Dry run: would replay " : "Replayed ") + totals.missingRowCount() + " rows.";
+      text +=
+          (dryRun ? "Dry run: would replay " : "Replayed ") + totals.missingRowCount() + " rows.";
     }
     output.printResult(json, text);
   }

@@ -1,32 +1,44 @@
 package io.batondb.cli.admin;
 
-import io.batondb.protocol.message.AdminRequest;
-import io.batondb.protocol.schema.Catalog;
-import io.batondb.protocol.routing.Destination;
-import java.time.Instant;
+import io.batondb.cli.PairSession;
+import io.batondb.cli.TextTable;
 import io.batondb.protocol.Json;
 import io.batondb.protocol.cluster.LossReport;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import io.batondb.cli.PairSession;
+import io.batondb.protocol.message.AdminRequest;
+import io.batondb.protocol.routing.Destination;
+import io.batondb.protocol.schema.Catalog;
 import io.batondb.protocol.schema.Table;
-import io.batondb.cli.TextTable;
+import java.time.Instant;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.node.ObjectNode;
 
-/** A {@link LossReport} for a terminal or a script, with the names that {@code catalog} has for its tables. */
+/**
+ * A {@link LossReport} for a terminal or a script, with the names that {@code catalog} has for its
+ * tables.
+ */
 record LossReportView(LossReport report, Catalog catalog) {
-  static LossReportView fetch(PairSession session, Destination destination, long epoch) throws InterruptedException {
-    LossReport report = session.call(destination, new AdminRequest.GetLossReport(epoch), LossReport.class);
+  static LossReportView fetch(PairSession session, Destination destination, long epoch)
+      throws InterruptedException {
+    LossReport report =
+        session.call(destination, new AdminRequest.GetLossReport(epoch), LossReport.class);
     return new LossReportView(report, session.getView().catalog());
   }
 
   ObjectNode toJson() {
     ObjectNode json = Json.MAPPER.valueToTree(report);
-    json.get("counts").forEach(count -> ((ObjectNode) count).put("table", findTableName(count.get("tableId").asInt())));
+    json.get("counts")
+        .forEach(count ->
+            ((ObjectNode) count).put("table", findTableName(count.get("tableId").asInt())));
     return json;
   }
 
   private @Nullable String findTableName(int tableId) {
-    return catalog.tables().stream().filter(table -> table.id() == tableId).map(Table::name).findAny().orElse(null);
+    return catalog.tables().stream()
+        .filter(table -> table.id() == tableId)
+        .map(Table::name)
+        .findAny()
+        .orElse(null);
   }
 
   String formatSummary() {
@@ -39,20 +51,39 @@ record LossReportView(LossReport report, Catalog catalog) {
   }
 
   String formatText() {
-    var text = new StringBuilder("Loss report of epoch %d: %s.\n".formatted(report.epoch(), formatSummary()));
-    text.append("A write is lost if its epoch is below %d and its position is above its partition's cut.\n\n".formatted(report.epoch()));
+    var text =
+        new StringBuilder(
+            "Loss report of epoch %d: %s.\n".formatted(report.epoch(), formatSummary()));
+    text.append(
+        "A write is lost if its epoch is below %d and its position is above its partition's cut.\n\n"
+            .formatted(report.epoch()));
     var ranges = new TextTable("PARTITION", "CUT", "CUT TIME", "KNOWN END", "END");
-    report.partitions().forEach(range -> ranges.addRow(
-        range.partition(), range.cutPosition(), Instant.ofEpochMilli(range.cutTimeMillis()), range.knownPosition(), range.lastPosition()));
+    report
+        .partitions()
+        .forEach(range ->
+            ranges.addRow(
+                range.partition(),
+                range.cutPosition(),
+                Instant.ofEpochMilli(range.cutTimeMillis()),
+                range.knownPosition(),
+                range.lastPosition()));
     text.append(ranges);
     if (!report.counts().isEmpty()) {
       var counts = new TextTable("TABLE", "PATH", "LOST ROWS");
-      report.counts().forEach(count -> counts.addRow(
-          Objects.requireNonNullElse(findTableName(count.tableId()), "(dropped, id " + count.tableId() + ")"), count.path(), count.rowCount()));
+      report
+          .counts()
+          .forEach(count ->
+              counts.addRow(
+                  Objects.requireNonNullElse(
+                      findTableName(count.tableId()), "(dropped, id " + count.tableId() + ")"),
+                  count.path(),
+                  count.rowCount()));
       text.append('\n').append(counts);
     }
     if (!report.openLoads().isEmpty()) {
-      text.append("\nOpen loads, which send their lost rows again: ").append(String.join(", ", report.openLoads())).append('\n');
+      text.append("\nOpen loads, which send their lost rows again: ")
+          .append(String.join(", ", report.openLoads()))
+          .append('\n');
     }
     return text.toString();
   }

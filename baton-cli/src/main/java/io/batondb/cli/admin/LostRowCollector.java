@@ -1,26 +1,26 @@
 package io.batondb.cli.admin;
 
+import io.batondb.core.loss.LossScan;
+import io.batondb.core.loss.LostRow;
+import io.batondb.core.loss.MarkedRow;
+import io.batondb.format.RowJson;
 import io.batondb.protocol.BatonException;
-import java.util.concurrent.CompletableFuture;
-import java.util.EnumMap;
-import java.util.concurrent.Future;
-import java.util.HashMap;
-import java.io.IOException;
 import io.batondb.protocol.Json;
+import io.batondb.protocol.schema.RowBlock;
+import io.batondb.protocol.schema.RowCodec;
+import io.batondb.protocol.schema.Table;
+import java.io.IOException;
+import java.io.Writer;
+import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
-import io.batondb.core.loss.LossScan;
-import io.batondb.core.loss.LostRow;
 import java.util.Map;
-import io.batondb.core.loss.MarkedRow;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
-import io.batondb.protocol.schema.RowBlock;
-import io.batondb.protocol.schema.RowCodec;
-import io.batondb.format.RowJson;
-import io.batondb.protocol.schema.Table;
-import java.io.Writer;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import org.jspecify.annotations.Nullable;
 
 /** Counts the rows of a {@link LossScan}, and writes them as JSON Lines. */
 final class LostRowCollector implements LossScan.Listener {
@@ -31,7 +31,11 @@ final class LostRowCollector implements LossScan.Listener {
   private long droppedTableRowCount;
 
   /** The rows of dropped tables are in no other count. */
-  record Totals(long missingRowCount, long recoveredRowCount, long supersededRowCount, long droppedTableRowCount) {}
+  record Totals(
+      long missingRowCount,
+      long recoveredRowCount,
+      long supersededRowCount,
+      long droppedTableRowCount) {}
 
   /** Only counts if {@code writer} is null. */
   LostRowCollector(@Nullable Writer writer) {
@@ -88,7 +92,8 @@ final class LostRowCollector implements LossScan.Listener {
     RowBlock block = builder.build();
     RowBlock.Reader reader = block.createReader();
     reader.advance();
-    var columns = new LinkedHashMap<String, @Nullable Object>(codec.decodeRow(block.data(), reader));
+    var columns =
+        new LinkedHashMap<String, @Nullable Object>(codec.decodeRow(block.data(), reader));
     if (row.value() == null) {
       columns.values().removeIf(Objects::isNull);
     }
@@ -97,11 +102,12 @@ final class LostRowCollector implements LossScan.Listener {
 
   @Override
   public void onCompleted() {
-    result.complete(new Totals(
-        countsByState.getOrDefault(MarkedRow.State.MISSING, 0L),
-        countsByState.getOrDefault(MarkedRow.State.RECOVERED, 0L),
-        countsByState.getOrDefault(MarkedRow.State.SUPERSEDED, 0L),
-        droppedTableRowCount));
+    result.complete(
+        new Totals(
+            countsByState.getOrDefault(MarkedRow.State.MISSING, 0L),
+            countsByState.getOrDefault(MarkedRow.State.RECOVERED, 0L),
+            countsByState.getOrDefault(MarkedRow.State.SUPERSEDED, 0L),
+            droppedTableRowCount));
   }
 
   @Override

@@ -1,11 +1,15 @@
 package io.batondb.cli.admin;
 
-import java.io.IOException;
 import io.batondb.cli.PairSession;
 import io.batondb.protocol.cluster.Transition;
+import java.io.IOException;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Parameters;
 
 /** {@code baton offline}. */
-@Command(name = "offline", description = "Takes the Standby out of the pair for maintenance. 'rejoin' brings it back.")
+@Command(
+    name = "offline",
+    description = "Takes the Standby out of the pair for maintenance. 'rejoin' brings it back.")
 public final class OfflineCommand extends TransitionCommand {
   @Parameters(paramLabel = "CLUSTER", description = "The Standby.")
   String target = "";
@@ -16,7 +20,9 @@ public final class OfflineCommand extends TransitionCommand {
   }
 
   @Override
-  int runCommand(PairSession session, TransitionRunner runner) throws IOException, InterruptedException {
-    return printResult(runner.run(TransitionRunner.createRequest(Transition.Kind.OFFLINE, target, false)));
+  int runCommand(PairSession session, TransitionRunner runner)
+      throws IOException, InterruptedException {
+    return printResult(
+        runner.run(TransitionRunner.createRequest(Transition.Kind.OFFLINE, target, false)));
   }
 }

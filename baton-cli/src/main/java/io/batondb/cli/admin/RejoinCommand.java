@@ -1,9 +1,12 @@
 package io.batondb.cli.admin;
 
-import java.io.IOException;
-import org.jspecify.annotations.Nullable;
 import io.batondb.cli.PairSession;
 import io.batondb.protocol.cluster.Transition;
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
 
 /** {@code baton rejoin}. */
 @Command(name = "rejoin", description = "Turns an Offline cluster into the Standby.")
@@ -11,10 +14,15 @@ public final class RejoinCommand extends TransitionCommand {
   @Parameters(paramLabel = "CLUSTER", arity = "0..1", description = "The Offline cluster.")
   @Nullable String target;
 
-  @Option(names = "--discard", description = "Erases the cluster's data, with any lost rows that it has not exported, and copies the Active's.")
+  @Option(
+      names = "--discard",
+      description =
+          "Erases the cluster's data, with any lost rows that it has not exported, and copies the Active's.")
   boolean discard;
 
-  @Option(names = "--abort", description = "Ends the rejoin in progress. The cluster stays Offline.")
+  @Option(
+      names = "--abort",
+      description = "Ends the rejoin in progress. The cluster stays Offline.")
   boolean abort;
 
   @Override
@@ -25,9 +33,11 @@ public final class RejoinCommand extends TransitionCommand {
   }
 
   @Override
-  int runCommand(PairSession session, TransitionRunner runner) throws IOException, InterruptedException {
+  int runCommand(PairSession session, TransitionRunner runner)
+      throws IOException, InterruptedException {
     return target == null
         ? abortTransition(runner, Transition.Kind.REJOIN)
-        : printResult(runner.run(TransitionRunner.createRequest(Transition.Kind.REJOIN, target, discard)));
+        : printResult(
+            runner.run(TransitionRunner.createRequest(Transition.Kind.REJOIN, target, discard)));
   }
 }

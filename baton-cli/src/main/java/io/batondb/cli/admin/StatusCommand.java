@@ -1,8 +1,5 @@
 package io.batondb.cli.admin;
 
-import io.batondb.protocol.routing.Destination;
-import org.jspecify.annotations.Nullable;
-
 import io.batondb.cli.ExitStatus;
 import io.batondb.cli.OutputOptions;
 import io.batondb.cli.PairSession;
@@ -10,9 +7,11 @@ import io.batondb.cli.SessionOptions;
 import io.batondb.cli.Subcommand;
 import io.batondb.protocol.BatonException;
 import io.batondb.protocol.cluster.PairStatus;
+import io.batondb.protocol.routing.Destination;
 import java.io.Console;
 import java.time.Duration;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -20,7 +19,8 @@ import picocli.CommandLine.Option;
 /** {@code baton status}. */
 @Command(
     name = "status",
-    description = "Shows roles, servers, lag, links and loads, and whether a switchover or failover can run.")
+    description =
+        "Shows roles, servers, lag, links and loads, and whether a switchover or failover can run.")
 public final class StatusCommand implements Subcommand {
   private static final Duration WATCH_INTERVAL = Duration.ofSeconds(1);
   private static final String CLEAR_SCREEN = "\033[H\033[J";
@@ -34,8 +34,12 @@ public final class StatusCommand implements Subcommand {
           "Prints the status every second until interrupted; with --json, one value a line.")
   boolean watch;
 
-@Option(names = "--cluster", paramLabel = "NAME", description = "Asks a server of this cluster, which matters while the two are cut off from each other.")
-@Nullable String cluster;
+  @Option(
+      names = "--cluster",
+      paramLabel = "NAME",
+      description =
+          "Asks a server of this cluster, which matters while the two are cut off from each other.")
+  @Nullable String cluster;
 
   @Override
   public Integer call() throws InterruptedException {
@@ -66,8 +70,9 @@ public final class StatusCommand implements Subcommand {
     }
   }
 
-private PairStatus fetchStatus(PairSession session) throws InterruptedException {
- session.getView();
- return PairSession.await(session.requestStatus(new Destination.AnyServer(cluster), session.getTimeout()));
-}
+  private PairStatus fetchStatus(PairSession session) throws InterruptedException {
+    session.getView();
+    return PairSession.await(
+        session.requestStatus(new Destination.AnyServer(cluster), session.getTimeout()));
+  }
 }

@@ -1,19 +1,18 @@
 package io.batondb.cli.admin;
 
-import java.time.Duration;
-import io.batondb.cli.Durations;
-import io.batondb.protocol.cluster.FailoverPolicy;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-
 import io.batondb.cli.ByteSizes;
+import io.batondb.cli.Durations;
 import io.batondb.cli.TextTable;
+import io.batondb.protocol.cluster.FailoverPolicy;
 import io.batondb.protocol.cluster.LoadRecord;
 import io.batondb.protocol.cluster.PairStatus;
 import io.batondb.protocol.cluster.Transition;
+import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import java.util.Objects;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Renders a {@link PairStatus} for a terminal. */
 final class StatusText {
@@ -78,29 +77,54 @@ final class StatusText {
     if (!server.reachable()) {
       return "unreachable";
     }
-    return (server.ready() ? "up" : "catching up") + (server.hasLease() ? "" : ", no lease") + (server.controller() ? ", controller" : "")
+    return (server.ready() ? "up" : "catching up")
+        + (server.hasLease() ? "" : ", no lease")
+        + (server.controller() ? ", controller" : "")
         + (server.roleStoreConnected() ? "" : ", no role store");
   }
 
   private static String formatRoleChanges(PairStatus status) {
- var text = new StringBuilder();
- Transition transition = status.transition();
- if (transition != null) {
-  text.append("In progress: %s, requested by %s\n".formatted(transition.describe(), transition.requestedBy()));
- }
- text.append(formatBlockers(Transition.Kind.SWITCHOVER, "Switchover", status.switchoverBlockers(), transition));
- text.append(formatBlockers(Transition.Kind.FAILOVER, "Failover", status.failoverBlockers(), transition));
- text.append(formatPolicy(status.failoverPolicy())).append('\n');
- status.openLossEpochs().forEach(epoch -> text.append("Loss report of epoch %d: not final; see 'baton loss-report'\n".formatted(epoch)));
- return text.toString();
-}
+    var text = new StringBuilder();
+    Transition transition = status.transition();
+    if (transition != null) {
+      text.append(
+          "In progress: %s, requested by %s\n"
+              .formatted(transition.describe(), transition.requestedBy()));
+    }
+    text.append(
+        formatBlockers(
+            Transition.Kind.SWITCHOVER, "Switchover", status.switchoverBlockers(), transition));
+    text.append(
+        formatBlockers(
+            Transition.Kind.FAILOVER, "Failover", status.failoverBlockers(), transition));
+    text.append(formatPolicy(status.failoverPolicy())).append('\n');
+    status
+        .openLossEpochs()
+        .forEach(epoch ->
+            text.append(
+                "Loss report of epoch %d: not final; see 'baton loss-report'\n".formatted(epoch)));
+    return text.toString();
+  }
 
-private static String formatBlockers(Transition.Kind kind, String label, List<String> blockers, @Nullable Transition transition) {
- String state = transition != null && transition.kind() == kind ? "in progress to " + transition.target() : blockers.isEmpty() ? "can run" : "cannot run";
- return label + ": " + state + blockers.stream().map(blocker -> "\n  " + blocker).collect(Collectors.joining()) + "\n";
-}
+  private static String formatBlockers(
+      Transition.Kind kind, String label, List<String> blockers, @Nullable Transition transition) {
+    String state =
+        transition != null && transition.kind() == kind
+            ? "in progress to " + transition.target()
+            : blockers.isEmpty() ? "can run" : "cannot run";
+    return label
+        + ": "
+        + state
+        + blockers.stream().map(blocker -> "\n  " + blocker).collect(Collectors.joining())
+        + "\n";
+  }
 
-static String formatPolicy(FailoverPolicy policy) {
- return policy.automatic() ? "Automatic failover: after %s of silence, if at most %s of writes can be lost".formatted(Durations.format(Duration.ofMillis(policy.silenceMillis())), Durations.format(Duration.ofMillis(policy.maxLossMillis()))) : "Automatic failover: off";
-}
+  static String formatPolicy(FailoverPolicy policy) {
+    return policy.automatic()
+        ? "Automatic failover: after %s of silence, if at most %s of writes can be lost"
+            .formatted(
+                Durations.format(Duration.ofMillis(policy.silenceMillis())),
+                Durations.format(Duration.ofMillis(policy.maxLossMillis())))
+        : "Automatic failover: off";
+  }
 }

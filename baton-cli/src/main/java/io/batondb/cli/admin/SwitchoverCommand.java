@@ -1,14 +1,9 @@
 package io.batondb.cli.admin;
 
-import io.batondb.cli.ConfigOptions;
 import io.batondb.cli.Durations;
 import io.batondb.cli.ExitStatus;
-import io.batondb.cli.OutputOptions;
 import io.batondb.cli.PairSession;
-import io.batondb.cli.Subcommand;
-import io.batondb.protocol.Diagnostics;
 import io.batondb.protocol.cluster.PairStatus;
-import io.batondb.protocol.cluster.RoleChange;
 import io.batondb.protocol.cluster.RoleRecord;
 import io.batondb.protocol.cluster.Transition;
 import java.io.IOException;
@@ -17,7 +12,6 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** {@code baton switchover}. */
@@ -54,22 +48,24 @@ public final class SwitchoverCommand extends TransitionCommand {
       description = "Ends the switchover in progress and keeps the old Active.")
   boolean abort;
 
-  
-
   @Override
   @Nullable String validateOptions() {
- output.requireUsage(abort != (target != null), "expected either --to CLUSTER or --abort");
- output.requireUsage(!abort || !(immediate || dryRun), "--abort excludes --now and --dry-run");
- return target;
-}
+    output.requireUsage(abort != (target != null), "expected either --to CLUSTER or --abort");
+    output.requireUsage(!abort || !(immediate || dryRun), "--abort excludes --now and --dry-run");
+    return target;
+  }
 
-@Override
-int runCommand(PairSession session, TransitionRunner runner) throws IOException, InterruptedException {
- if (target == null) { return abortTransition(runner, Transition.Kind.SWITCHOVER); }
- return dryRun ? checkSwitchover(session, target) : printResult(runner.run(TransitionRunner.createSwitchover(target, maxPause, timeout, immediate)));
-}
-
-  
+  @Override
+  int runCommand(PairSession session, TransitionRunner runner)
+      throws IOException, InterruptedException {
+    if (target == null) {
+      return abortTransition(runner, Transition.Kind.SWITCHOVER);
+    }
+    return dryRun
+        ? checkSwitchover(session, target)
+        : printResult(
+            runner.run(TransitionRunner.createSwitchover(target, maxPause, timeout, immediate)));
+  }
 
   private int checkSwitchover(PairSession session, String cluster) throws InterruptedException {
     PairStatus status = session.getStatus();
@@ -77,8 +73,7 @@ int runCommand(PairSession session, TransitionRunner runner) throws IOException,
     boolean active = cluster.equals(roles.getActive());
     var blockers = new ArrayList<>(active ? List.<String>of() : status.switchoverBlockers());
     if (roles.transition() != null) {
-      blockers.addFirst(
-          "the " + roles.transition().describe() + " is in progress");
+      blockers.addFirst("the " + roles.transition().describe() + " is in progress");
     }
     String reason =
         !blockers.isEmpty()
@@ -90,6 +85,4 @@ int runCommand(PairSession session, TransitionRunner runner) throws IOException,
         new Unchanged(roles, reason, status.lagMillis(), blockers), "Dry run: " + reason);
     return blockers.isEmpty() ? ExitStatus.OK : ExitStatus.ROLES_UNCHANGED;
   }
-
-  
 }

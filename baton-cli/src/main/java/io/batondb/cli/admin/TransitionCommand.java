@@ -1,24 +1,28 @@
 package io.batondb.cli.admin;
 
 import io.batondb.cli.ConfigOptions;
-import io.batondb.protocol.Diagnostics;
 import io.batondb.cli.ExitStatus;
+import io.batondb.cli.OutputOptions;
+import io.batondb.cli.PairSession;
+import io.batondb.cli.Subcommand;
+import io.batondb.protocol.Diagnostics;
+import io.batondb.protocol.cluster.RoleChange;
+import io.batondb.protocol.cluster.RoleRecord;
+import io.batondb.protocol.cluster.Transition;
 import java.io.IOException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import io.batondb.cli.OutputOptions;
-import io.batondb.cli.PairSession;
-import io.batondb.protocol.cluster.RoleChange;
-import io.batondb.protocol.cluster.RoleRecord;
-import io.batondb.cli.Subcommand;
-import io.batondb.protocol.cluster.Transition;
+import picocli.CommandLine.Mixin;
 
 /** What the commands that change roles have in common. */
 abstract class TransitionCommand implements Subcommand {
   @Mixin ConfigOptions config = new ConfigOptions();
   @Mixin OutputOptions output = new OutputOptions();
 
-  /** The output when nothing was requested. It has the fields of a {@link RoleChange} that scripts rely on. */
+  /**
+   * The output when nothing was requested. It has the fields of a {@link RoleChange} that scripts
+   * rely on.
+   */
   record Unchanged(
       RoleChange.Outcome outcome,
       long epoch,
@@ -29,15 +33,27 @@ abstract class TransitionCommand implements Subcommand {
       @Nullable Long lagMillis,
       List<String> blockers) {
     Unchanged(RoleRecord roles, String reason, @Nullable Long lagMillis, List<String> blockers) {
-      this(RoleChange.Outcome.NOT_STARTED, roles.epoch(), roles.getOwner(), 0, List.of(), reason, lagMillis, blockers);
+      this(
+          RoleChange.Outcome.NOT_STARTED,
+          roles.epoch(),
+          roles.getOwner(),
+          0,
+          List.of(),
+          reason,
+          lagMillis,
+          blockers);
     }
   }
 
-  /** Checks the options before any connection is made, and returns the cluster that they name, if any. */
+  /**
+   * Checks the options before any connection is made, and returns the cluster that they name, if
+   * any.
+   */
   abstract @Nullable String validateOptions();
 
   /** Returns the exit status. */
-  abstract int runCommand(PairSession session, TransitionRunner runner) throws IOException, InterruptedException;
+  abstract int runCommand(PairSession session, TransitionRunner runner)
+      throws IOException, InterruptedException;
 
   @Override
   public Integer call() throws IOException, InterruptedException {
@@ -48,18 +64,24 @@ abstract class TransitionCommand implements Subcommand {
       if (target != null) {
         output.requireUsage(
             roles.roles().containsKey(target),
-            "%s is not one of the clusters %s".formatted(Diagnostics.describeValue(target), roles.roles().keySet()));
+            "%s is not one of the clusters %s"
+                .formatted(Diagnostics.describeValue(target), roles.roles().keySet()));
       }
       return runCommand(session, new TransitionRunner(session, output::printProgress));
     }
   }
 
-  /** Ends the role change in progress only if it is of {@code kind}, and returns the exit status. */
-  int abortTransition(TransitionRunner runner, Transition.Kind kind) throws IOException, InterruptedException {
+  /**
+   * Ends the role change in progress only if it is of {@code kind}, and returns the exit status.
+   */
+  int abortTransition(TransitionRunner runner, Transition.Kind kind)
+      throws IOException, InterruptedException {
     RoleRecord roles = runner.fetchRoles();
     Transition current = roles.transition();
     if (current != null && current.kind() == kind) {
-      return printResult(runner.abort(current)) == ExitStatus.OK ? ExitStatus.FAILED : ExitStatus.OK;
+      return printResult(runner.abort(current)) == ExitStatus.OK
+          ? ExitStatus.FAILED
+          : ExitStatus.OK;
     }
     String remark = current == null ? "" : "; the " + current.describe() + " continues";
     output.printResult(
@@ -71,20 +93,25 @@ abstract class TransitionCommand implements Subcommand {
   /** Returns the exit status of the command that requested the change. */
   int printResult(RoleChange result) {
     output.printResult(result, formatResult(result));
-    return result.outcome() == RoleChange.Outcome.COMPLETED ? ExitStatus.OK : ExitStatus.ROLES_UNCHANGED;
+    return result.outcome() == RoleChange.Outcome.COMPLETED
+        ? ExitStatus.OK
+        : ExitStatus.ROLES_UNCHANGED;
   }
 
   static String formatResult(RoleChange result) {
     String roles = "%s is Active at epoch %d".formatted(result.active(), result.epoch());
     String pause = "%s. Writes were refused for %dms.".formatted(roles, result.pauseMillis());
     return switch (result.outcome()) {
-      case COMPLETED -> result.reason() != null
-          ? "Nothing to do: %s, at epoch %d.".formatted(result.reason(), result.epoch())
-          : "Completed: " + switch (result.request().kind()) {
-            case SWITCHOVER, FAILOVER -> pause;
-            case OFFLINE -> result.request().target() + " is Offline; " + roles + ", with no Standby.";
-            case REJOIN -> result.request().target() + " is Standby; " + roles + ".";
-          };
+      case COMPLETED ->
+          result.reason() != null
+              ? "Nothing to do: %s, at epoch %d.".formatted(result.reason(), result.epoch())
+              : "Completed: "
+                  + switch (result.request().kind()) {
+                    case SWITCHOVER, FAILOVER -> pause;
+                    case OFFLINE ->
+                        result.request().target() + " is Offline; " + roles + ", with no Standby.";
+                    case REJOIN -> result.request().target() + " is Standby; " + roles + ".";
+                  };
       case ROLLED_BACK -> "Rolled back: " + result.reason() + ".\n" + pause;
       case NOT_STARTED -> "Not started: " + result.reason();
     };

@@ -1,10 +1,10 @@
 package io.batondb.cli.admin;
 
 import io.batondb.protocol.cluster.PairStatus;
-import java.util.function.Predicate;
 import io.batondb.protocol.cluster.Role;
-import java.util.stream.Stream;
 import io.batondb.protocol.cluster.Transition;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /** Says what a role change is waiting for. */
 final class TransitionProgress {
@@ -19,16 +19,21 @@ final class TransitionProgress {
 
   String describeStatus(PairStatus status, long elapsedMillis) {
     return "[%3ds] ".formatted(elapsedMillis / 1000)
-        + (transition.equals(status.transition()) ? describeStep(status, elapsedMillis) : "waiting for the outcome");
+        + (transition.equals(status.transition())
+            ? describeStep(status, elapsedMillis)
+            : "waiting for the outcome");
   }
 
   private String describeStep(PairStatus status, long elapsedMillis) {
     PairStatus.ClusterStatus target = status.getCluster(transition.target());
     return switch (transition.kind()) {
       case SWITCHOVER -> switchoverProgress.describeStatus(status, elapsedMillis);
-      case FAILOVER -> target.role() == Role.ACTIVE
-          ? "promoted; " + describeCount(target, partition -> partition.epoch() == status.epoch(), "are writable")
-          : "waiting for the old Active's leases to expire, writes refused";
+      case FAILOVER ->
+          target.role() == Role.ACTIVE
+              ? "promoted; "
+                  + describeCount(
+                      target, partition -> partition.epoch() == status.epoch(), "are writable")
+              : "waiting for the old Active's leases to expire, writes refused";
       case OFFLINE -> "waiting for a controller";
       case REJOIN -> describeRejoin(status, target);
     };
@@ -39,21 +44,37 @@ final class TransitionProgress {
       return "waiting: no server of cluster=" + transition.target() + " is reachable";
     }
     if (target.partitions().size() < partitionCount) {
-      return "waiting: " + describeCount(target, _ -> true, "have a leader")
+      return "waiting: "
+          + describeCount(target, _ -> true, "have a leader")
           + "; if a majority of a partition's disks is lost, use --discard";
     }
     if (!status.openLossEpochs().isEmpty()) {
-      return "exporting the lost rows: " + describeCount(target, partition -> partition.tail() != null, "are done");
+      return "exporting the lost rows: "
+          + describeCount(target, partition -> partition.tail() != null, "are done");
     }
-    PairStatus.ClusterStatus active = status.clusters().values().stream().filter(cluster -> cluster.role() == Role.ACTIVE).findAny().orElseThrow();
+    PairStatus.ClusterStatus active =
+        status.clusters().values().stream()
+            .filter(cluster -> cluster.role() == Role.ACTIVE)
+            .findAny()
+            .orElseThrow();
     if (active.partitions().stream().anyMatch(PairStatus.PartitionStatus::awaitsSnapshot)) {
-      return "copying: " + describeCount(active, PairStatus.PartitionStatus::awaitsSnapshot, "still need a snapshot");
+      return "copying: "
+          + describeCount(
+              active, PairStatus.PartitionStatus::awaitsSnapshot, "still need a snapshot");
     }
-    long remainingCount = active.partitions().stream()
-        .mapToLong(source -> Math.max(0, source.position() - target.partitions().get(source.partition()).position()))
-        .sum();
-    return "catching up: %s, %d positions behind".formatted(
-            describeCount(target, partition -> partition.epoch() == status.epoch(), "are in epoch " + status.epoch()), remainingCount)
+    long remainingCount =
+        active.partitions().stream()
+            .mapToLong(source ->
+                Math.max(
+                    0, source.position() - target.partitions().get(source.partition()).position()))
+            .sum();
+    return "catching up: %s, %d positions behind"
+            .formatted(
+                describeCount(
+                    target,
+                    partition -> partition.epoch() == status.epoch(),
+                    "are in epoch " + status.epoch()),
+                remainingCount)
         + Stream.concat(active.partitions().stream(), target.partitions().stream())
             .filter(partition -> partition.error() != null)
             .findFirst()
@@ -61,7 +82,12 @@ final class TransitionProgress {
             .orElse("");
   }
 
-  private String describeCount(PairStatus.ClusterStatus cluster, Predicate<PairStatus.PartitionStatus> predicate, String description) {
-    return "%d of %d partitions %s".formatted(cluster.partitions().stream().filter(predicate).count(), partitionCount, description);
+  private String describeCount(
+      PairStatus.ClusterStatus cluster,
+      Predicate<PairStatus.PartitionStatus> predicate,
+      String description) {
+    return "%d of %d partitions %s"
+        .formatted(
+            cluster.partitions().stream().filter(predicate).count(), partitionCount, description);
   }
 }

@@ -1,26 +1,29 @@
 package io.batondb.cli.admin;
 
-import io.batondb.protocol.message.AdminRequest;
-import io.batondb.protocol.BatonException;
-import java.util.function.Consumer;
-import io.batondb.protocol.routing.Destination;
-import java.time.Duration;
-import io.batondb.protocol.ErrorCode;
-import java.io.IOException;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
 import io.batondb.cli.PairSession;
-import io.batondb.protocol.cluster.PairStatus;
-import io.batondb.protocol.message.Ping;
 import io.batondb.cli.Polling;
+import io.batondb.protocol.BatonException;
+import io.batondb.protocol.ErrorCode;
+import io.batondb.protocol.cluster.PairStatus;
 import io.batondb.protocol.cluster.Role;
 import io.batondb.protocol.cluster.RoleChange;
 import io.batondb.protocol.cluster.RoleRecord;
 import io.batondb.protocol.cluster.Transition;
+import io.batondb.protocol.message.AdminRequest;
+import io.batondb.protocol.message.Ping;
+import io.batondb.protocol.routing.Destination;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
 import java.util.UUID;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
-/** Requests a role change and follows it. The controllers carry it out, so it continues if this process ends. */
+/**
+ * Requests a role change and follows it. The controllers carry it out, so it continues if this
+ * process ends.
+ */
 public final class TransitionRunner {
   /** How long a result may be overdue, for example while a controller or the role store is down. */
   private static final Duration RESULT_GRACE_PERIOD = Duration.ofMinutes(1);
@@ -37,16 +40,27 @@ public final class TransitionRunner {
   }
 
   /** Returns a switchover request with a new id, in the name of the current user. */
-  public static Transition createSwitchover(String target, Duration maxPause, Duration timeout, boolean immediate) {
+  public static Transition createSwitchover(
+      String target, Duration maxPause, Duration timeout, boolean immediate) {
     return Transition.forSwitchover(
-        UUID.randomUUID().toString(), target, maxPause.toMillis(), timeout.toMillis(), immediate,
-        System.getProperty("user.name"), System.currentTimeMillis());
+        UUID.randomUUID().toString(),
+        target,
+        maxPause.toMillis(),
+        timeout.toMillis(),
+        immediate,
+        System.getProperty("user.name"),
+        System.currentTimeMillis());
   }
 
   /** Like {@link #createSwitchover}, for a {@code kind} that has no time limits. */
   public static Transition createRequest(Transition.Kind kind, String target, boolean forced) {
     return new Transition(
-        UUID.randomUUID().toString(), kind, target, forced, System.getProperty("user.name"), System.currentTimeMillis());
+        UUID.randomUUID().toString(),
+        kind,
+        target,
+        forced,
+        System.getProperty("user.name"),
+        System.currentTimeMillis());
   }
 
   /** Returns the newest role record, after a server has asked all the others for their state. */
@@ -61,31 +75,38 @@ public final class TransitionRunner {
   }
 
   /**
-   * Starts {@code request}, or follows an equal role change that is in progress. If the target has its role already, the
-   * result is COMPLETED and has a reason.
+   * Starts {@code request}, or follows an equal role change that is in progress. If the target has
+   * its role already, the result is COMPLETED and has a reason.
    *
    * @throws BatonException if the outcome is unknown
    */
-  public RoleChange run(Transition request, @Nullable Long expectedEpoch) throws IOException, InterruptedException {
+  public RoleChange run(Transition request, @Nullable Long expectedEpoch)
+      throws IOException, InterruptedException {
     RoleRecord roles;
     try {
       roles = request.kind() == Transition.Kind.FAILOVER ? fetchTargetRoles(request) : fetchRoles();
       Role role = roles.getRole(request.target());
       if (roles.transition() == null && role == getGoalRole(request)) {
-        return createResult(request, RoleChange.Outcome.COMPLETED, request.target() + " is already " + role);
+        return createResult(
+            request, RoleChange.Outcome.COMPLETED, request.target() + " is already " + role);
       }
     } catch (BatonException exception) {
       return createResult(request, RoleChange.Outcome.NOT_STARTED, exception.getMessage());
     }
     Transition current = roles.transition();
     if (current != null && isSameChange(current, request)) {
-      progress.accept("Following the %s that %s requested, with its options".formatted(current.describe(), current.requestedBy()));
+      progress.accept(
+          "Following the %s that %s requested, with its options"
+              .formatted(current.describe(), current.requestedBy()));
       return followTransition(current);
     }
     return startTransition(request, Objects.requireNonNullElse(expectedEpoch, roles.epoch()));
   }
 
-  /** A server pushes its role record before it answers. Unlike a status, a ping waits for no silent server. */
+  /**
+   * A server pushes its role record before it answers. Unlike a status, a ping waits for no silent
+   * server.
+   */
   private RoleRecord fetchTargetRoles(Transition request) throws InterruptedException {
     session.call(getDestination(request), new Ping(), Ping.class);
     return session.getView().roles();
@@ -93,7 +114,9 @@ public final class TransitionRunner {
 
   /** A failover must not depend on the old Active, which may be silent or cut off. */
   private static Destination getDestination(Transition transition) {
-    return transition.kind() == Transition.Kind.FAILOVER ? new Destination.AnyServer(transition.target()) : Destination.ANY_SERVER;
+    return transition.kind() == Transition.Kind.FAILOVER
+        ? new Destination.AnyServer(transition.target())
+        : Destination.ANY_SERVER;
   }
 
   private static Role getGoalRole(Transition request) {
@@ -111,9 +134,13 @@ public final class TransitionRunner {
         && (request.kind() != Transition.Kind.REJOIN || current.forced() || !request.forced());
   }
 
-  private RoleChange startTransition(Transition request, long expectedEpoch) throws IOException, InterruptedException {
+  private RoleChange startTransition(Transition request, long expectedEpoch)
+      throws IOException, InterruptedException {
     try {
-      session.call(getDestination(request), new AdminRequest.StartTransition(request, expectedEpoch), AdminRequest.TransitionResponse.class);
+      session.call(
+          getDestination(request),
+          new AdminRequest.StartTransition(request, expectedEpoch),
+          AdminRequest.TransitionResponse.class);
     } catch (BatonException exception) {
       if (exception.getCode() == ErrorCode.OUTCOME_UNKNOWN) {
         throw createOutcomeUnknown(request, exception.getMessage());
@@ -121,34 +148,56 @@ public final class TransitionRunner {
       return createResult(request, RoleChange.Outcome.NOT_STARTED, exception.getMessage());
     }
     if (request.kind() != Transition.Kind.OFFLINE) {
-      progress.accept("Started the %s. It continues if this command ends; 'baton %s --abort' stops it.".formatted(request.describe(), request.kind()));
+      progress.accept(
+          "Started the %s. It continues if this command ends; 'baton %s --abort' stops it."
+              .formatted(request.describe(), request.kind()));
     }
     return followTransition(request);
   }
 
-  /** Ends {@code transition} and returns its outcome, which is COMPLETED if the abort came too late. */
+  /**
+   * Ends {@code transition} and returns its outcome, which is COMPLETED if the abort came too late.
+   */
   public RoleChange abort(Transition transition) throws IOException, InterruptedException {
-    RoleChange result = session.call(new AdminRequest.AbortTransition(transition.id()), AdminRequest.TransitionResponse.class).result();
+    RoleChange result =
+        session
+            .call(
+                new AdminRequest.AbortTransition(transition.id()),
+                AdminRequest.TransitionResponse.class)
+            .result();
     return result != null ? waitUntilWritable(result) : followTransition(transition);
   }
 
   /** A rejoin may copy all data, so it has no timeout. */
-  private RoleChange followTransition(Transition transition) throws IOException, InterruptedException {
-    long timeoutMillis = transition.kind() == Transition.Kind.REJOIN
-        ? Long.MAX_VALUE
-        : transition.timeoutMillis() + transition.maxPauseMillis() + RESULT_GRACE_PERIOD.toMillis();
+  private RoleChange followTransition(Transition transition)
+      throws IOException, InterruptedException {
+    long timeoutMillis =
+        transition.kind() == Transition.Kind.REJOIN
+            ? Long.MAX_VALUE
+            : transition.timeoutMillis()
+                + transition.maxPauseMillis()
+                + RESULT_GRACE_PERIOD.toMillis();
     long startNanos = System.nanoTime();
-    var description = new TransitionProgress(transition, session.getView().topology().partitionCount());
+    var description =
+        new TransitionProgress(transition, session.getView().topology().partitionCount());
     Destination destination = getDestination(transition);
     String lastError = "no controller has ended it";
     while ((System.nanoTime() - startNanos) / 1_000_000 < timeoutMillis) {
       try {
-        RoleChange result = session.call(destination, new AdminRequest.AwaitTransition(transition.id()), AdminRequest.TransitionResponse.class).result();
+        RoleChange result =
+            session
+                .call(
+                    destination,
+                    new AdminRequest.AwaitTransition(transition.id()),
+                    AdminRequest.TransitionResponse.class)
+                .result();
         if (result != null) {
           return waitUntilWritable(result);
         }
-        progress.accept(description.describeStatus(
-            PairSession.await(session.requestStatus(destination, session.getTimeout())), (System.nanoTime() - startNanos) / 1_000_000));
+        progress.accept(
+            description.describeStatus(
+                PairSession.await(session.requestStatus(destination, session.getTimeout())),
+                (System.nanoTime() - startNanos) / 1_000_000));
       } catch (BatonException exception) {
         if (!exception.getCode().isRetryable()) {
           throw exception;
@@ -160,34 +209,62 @@ public final class TransitionRunner {
     throw createOutcomeUnknown(transition, lastError);
   }
 
-  /** Lets a script write as soon as the command has returned. The result stands even if this times out. */
+  /**
+   * Lets a script write as soon as the command has returned. The result stands even if this times
+   * out.
+   */
   private RoleChange waitUntilWritable(RoleChange result) throws IOException, InterruptedException {
-    if (result.outcome() == RoleChange.Outcome.NOT_STARTED || getGoalRole(result.request()) != Role.ACTIVE) {
+    if (result.outcome() == RoleChange.Outcome.NOT_STARTED
+        || getGoalRole(result.request()) != Role.ACTIVE) {
       return result;
     }
-    Destination destination = result.outcome() == RoleChange.Outcome.COMPLETED ? getDestination(result.request()) : Destination.ANY_SERVER;
+    Destination destination =
+        result.outcome() == RoleChange.Outcome.COMPLETED
+            ? getDestination(result.request())
+            : Destination.ANY_SERVER;
     try {
-      boolean writable = Polling.waitUntil(WRITABLE_TIMEOUT, () -> {
-        PairStatus status = PairSession.await(session.requestStatus(destination, WRITABLE_TIMEOUT));
-        return status.epoch() > result.epoch() || (status.epoch() == result.epoch() && status.writable());
-      });
+      boolean writable =
+          Polling.waitUntil(
+              WRITABLE_TIMEOUT,
+              () -> {
+                PairStatus status =
+                    PairSession.await(session.requestStatus(destination, WRITABLE_TIMEOUT));
+                return status.epoch() > result.epoch()
+                    || (status.epoch() == result.epoch() && status.writable());
+              });
       if (!writable) {
-        progress.accept("Not every partition of %s is known to be writable yet; see 'baton status'".formatted(result.active()));
+        progress.accept(
+            "Not every partition of %s is known to be writable yet; see 'baton status'"
+                .formatted(result.active()));
       }
     } catch (BatonException exception) {
-      progress.accept("Cannot check that %s is writable: %s".formatted(result.active(), exception.getMessage()));
+      progress.accept(
+          "Cannot check that %s is writable: %s"
+              .formatted(result.active(), exception.getMessage()));
     }
     return result;
   }
 
-  private RoleChange createResult(Transition request, RoleChange.Outcome outcome, @Nullable String reason) throws InterruptedException {
+  private RoleChange createResult(
+      Transition request, RoleChange.Outcome outcome, @Nullable String reason)
+      throws InterruptedException {
     RoleRecord roles = session.getView().roles();
-    return new RoleChange(request, outcome, roles.epoch(), roles.getOwner(), 0, List.of(), reason, System.currentTimeMillis(), null);
+    return new RoleChange(
+        request,
+        outcome,
+        roles.epoch(),
+        roles.getOwner(),
+        0,
+        List.of(),
+        reason,
+        System.currentTimeMillis(),
+        null);
   }
 
   private static BatonException createOutcomeUnknown(Transition transition, String cause) {
     return new BatonException(
         ErrorCode.OUTCOME_UNKNOWN,
-        "the outcome of %s id=%s is unknown, see 'baton status': %s".formatted(transition.kind(), transition.id(), cause));
+        "the outcome of %s id=%s is unknown, see 'baton status': %s"
+            .formatted(transition.kind(), transition.id(), cause));
   }
 }

@@ -128,8 +128,7 @@ public final class LocalCommand {
       }
     }
     printProcesses(deployment, output);
-    output.printProgress(
-        "Ready. Client configuration: " + deployment.getClientConfigFile(Site.EAST));
+    output.printProgress("Ready. Client configuration: " + deployment.getDirectClientConfigFile());
   }
 
   @Command(name = "ps", description = "Lists the processes.")

@@ -171,11 +171,19 @@ public final class LocalDeployment implements AutoCloseable {
     return layout.createClientConfig(site);
   }
 
+  /**
+   * Returns the file of a client in no site, which reaches every server directly, whatever links
+   * are cut.
+   */
+  public Path getDirectClientConfigFile() {
+    return directory.resolve("client.yaml");
+  }
+
   /** Returns the file with {@link #getClientConfig} for east or west. */
   public Path getClientConfigFile(Site site) {
     return directory.resolve(
         switch (site) {
-          case EAST -> "client.yaml";
+          case EAST -> "client-east.yaml";
           case WEST -> "client-west.yaml";
           case THIRD ->
               throw BatonException.invalid(

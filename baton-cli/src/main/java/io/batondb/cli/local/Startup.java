@@ -15,6 +15,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
@@ -176,6 +177,8 @@ final class Startup {
   }
 
   private void writeClientConfigs() {
+    new ClientConfig(deployment.getClientConfig(Site.EAST).seeds(), Map.of())
+        .write(deployment.getDirectClientConfigFile());
     deployment.getClientConfig(Site.EAST).write(deployment.getClientConfigFile(Site.EAST));
     deployment.getClientConfig(Site.WEST).write(deployment.getClientConfigFile(Site.WEST));
     deployment.getThirdClientConfig().write(deployment.getThirdClientConfigFile());

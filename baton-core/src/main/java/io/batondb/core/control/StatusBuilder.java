@@ -1,9 +1,8 @@
 package io.batondb.core.control;
 
-import io.batondb.protocol.cluster.LossReport;
-
 import io.batondb.core.metadata.MetadataCache;
 import io.batondb.core.peer.PeerMessage;
+import io.batondb.protocol.cluster.LossReport;
 import io.batondb.protocol.cluster.PairStatus;
 import io.batondb.protocol.cluster.Role;
 import io.batondb.protocol.cluster.RoleRecord;
@@ -91,17 +90,18 @@ final class StatusBuilder {
         roles.transition(),
         findBlockers(lagMillis),
         findFailoverBlockers(),
-        metadata.getFailoverPolicy(), roles.lossEpochs().stream().filter(this::isReportOpen).toList(),
+        metadata.getFailoverPolicy(),
+        roles.lossEpochs().stream().filter(this::isReportOpen).toList(),
         combineLinks(),
         metadata.getOpenLoads());
   }
 
   private boolean isReportOpen(long epoch) {
- LossReport report = metadata.findLossReport(epoch);
- return report == null || !report.isFinal();
-}
+    LossReport report = metadata.findLossReport(epoch);
+    return report == null || !report.isFinal();
+  }
 
-private List<PairStatus.PartitionStatus> getOwnerPartitions() {
+  private List<PairStatus.PartitionStatus> getOwnerPartitions() {
     return Objects.requireNonNull(clusters.get(roles.getOwner())).partitions();
   }
 

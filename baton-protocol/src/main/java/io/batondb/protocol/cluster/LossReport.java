@@ -1,9 +1,8 @@
 package io.batondb.protocol.cluster;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import io.batondb.protocol.BatonException;
 import io.batondb.protocol.ErrorCode;
-
-import com.fasterxml.jackson.annotation.JsonProperty;
 import io.batondb.protocol.Receipt;
 import io.batondb.protocol.message.Message;
 import java.util.Comparator;
@@ -77,11 +76,16 @@ public record LossReport(
   }
 
   /** Throws CONFLICT unless the lost rows have been exported. */
-public void requireFinal() {
- if (!isFinal) { throw new BatonException(ErrorCode.CONFLICT, "the loss report of epoch=%d is not final: cluster=%s has not exported its lost rows yet".formatted(epoch, cluster)); }
-}
+  public void requireFinal() {
+    if (!isFinal) {
+      throw new BatonException(
+          ErrorCode.CONFLICT,
+          "the loss report of epoch=%d is not final: cluster=%s has not exported its lost rows yet"
+              .formatted(epoch, cluster));
+    }
+  }
 
-/** Returns the final report. {@code tails} is indexed by partition. */
+  /** Returns the final report. {@code tails} is indexed by partition. */
   public LossReport withTails(List<Tail> tails) {
     List<Count> totals = sumCounts(tails.stream().flatMap(tail -> tail.counts().stream()));
     return new LossReport(

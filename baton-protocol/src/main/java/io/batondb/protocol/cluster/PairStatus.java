@@ -1,7 +1,6 @@
 package io.batondb.protocol.cluster;
 
 import com.fasterxml.jackson.annotation.JsonIgnore;
-
 import java.util.List;
 import java.util.Objects;
 import java.util.SortedMap;
@@ -33,7 +32,8 @@ public record PairStatus(
     @Nullable Transition transition,
     List<String> switchoverBlockers,
     List<String> failoverBlockers,
-    FailoverPolicy failoverPolicy, List<Long> openLossEpochs,
+    FailoverPolicy failoverPolicy,
+    List<Long> openLossEpochs,
     List<LinkStatus> links,
     List<LoadRecord> loads) {
 
@@ -42,10 +42,12 @@ public record PairStatus(
   }
 
   /** Returns whether the Active is healthy enough for a switchover to replace a failover. */
-@JsonIgnore
-public boolean isReplicating() { return writable && lagMillis != null; }
+  @JsonIgnore
+  public boolean isReplicating() {
+    return writable && lagMillis != null;
+  }
 
-/** One cluster. {@code partitions} has the partitions whose leader answered. */
+  /** One cluster. {@code partitions} has the partitions whose leader answered. */
   public record ClusterStatus(
       Role role, List<ServerStatus> servers, List<PartitionStatus> partitions) {}
 

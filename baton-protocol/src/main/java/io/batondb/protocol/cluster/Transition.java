@@ -1,8 +1,7 @@
 package io.batondb.protocol.cluster;
 
-import java.util.Locale;
-
 import com.fasterxml.jackson.annotation.JsonProperty;
+import java.util.Locale;
 
 /**
  * An operator's request for a role change. It stays in the role record until it has an outcome.
@@ -35,9 +34,11 @@ public record Transition(
     @JsonProperty("rejoin")
     REJOIN;
 
-@Override
-public String toString() { return name().toLowerCase(Locale.ROOT); }
-}
+    @Override
+    public String toString() {
+      return name().toLowerCase(Locale.ROOT);
+    }
+  }
 
   /** Creates a request of a kind that has no time limits. */
   public Transition(
@@ -69,6 +70,8 @@ public String toString() { return name().toLowerCase(Locale.ROOT); }
         requestedAtMillis);
   }
 
-/** Returns a noun phrase, such as "failover to west". */
-public String describe() { return kind + (kind == Kind.SWITCHOVER || kind == Kind.FAILOVER ? " to " : " of ") + target; }
+  /** Returns a noun phrase, such as "failover to west". */
+  public String describe() {
+    return kind + (kind == Kind.SWITCHOVER || kind == Kind.FAILOVER ? " to " : " of ") + target;
+  }
 }
