@@ -1,5 +1,10 @@
 package io.batondb.verification.simulation;
 
+import io.batondb.verification.simulation.workload.ClientWorkload;
+import io.batondb.verification.simulation.cluster.Deployment;
+import io.batondb.protocol.message.ReadResponse;
+import io.batondb.protocol.cluster.Role;
+
 import static io.batondb.verification.simulation.Scenario.LONG_TIMEOUT;
 import static io.batondb.verification.simulation.cluster.Deployment.EAST;
 import static io.batondb.verification.simulation.cluster.Deployment.WEST;
@@ -153,5 +158,37 @@ class FenceScenarioTest {
     delays.forEach(Scheduler.Cancellable::cancel);
     simulation.finishAndVerify();
     Scenario.assertNoApplicationErrors(simulation);
+  }
+
+
+  @SeededTest
+  void fencedLeaderThatMissesThePromotionAnswersNoStrongRead(long seed) {
+    var simulation = new Simulation(seed);
+    SimulatedPair pair = simulation.getPair();
+    MisroutedWorkload client = simulation.getWorkloads().addMisroutedClient(EAST);
+    SimulatedServer leader = pair.getReplicas(EAST, 0).getFirst();
+    RowKey key = RowKey.listKeysByPartition(pair.getPartitionCount()).getFirst();
+    Scheduler.Cancellable drainCut = simulation.getNetwork().block(Scenario.selectStreamLane(simulation));
+    CompletableFuture<RoleChange> switchover = simulation.getOperator().startSwitchover(true, LONG_TIMEOUT, LONG_TIMEOUT);
+    simulation.runFor(Duration.ofSeconds(1));
+    var responses = new ArrayList<Message>();
+    client.readParcel(leader, key, responses::add);
+    simulation.runUntil("the read during the pause had an answer", client::isIdle);
+
+    Predicate<Machine> isEast = Deployment.selectSite(EAST);
+    Scheduler.Cancellable freeze = simulation.getNetwork().block(PathFilter.fromTo(isEast.negate(), isEast));
+    drainCut.cancel();
+    simulation.runUntil("west was promoted", () -> WEST.equals(pair.getRoles().getActive()));
+    ClientWorkload westClient = simulation.getWorkloads().addClient(WEST, LONG_TIMEOUT);
+    Write write = westClient.put(key);
+    simulation.runUntil("west had saved a write", () -> write.getOutcome() == Write.Outcome.ACKNOWLEDGED);
+    client.readParcel(leader, key, responses::add);
+    simulation.runUntil("the read after the promotion had an answer", client::isIdle);
+
+    assertThat(leader.findView().roles().getRole(EAST)).as("the old leader's cached role").isEqualTo(Role.ACTIVE_TO_STANDBY);
+    assertThat(responses).hasExactlyElementsOfTypes(ReadResponse.class, Failure.class);
+    freeze.cancel();
+    assertThat(simulation.awaitResult(switchover).active()).isEqualTo(WEST);
+    simulation.finishAndVerify();
   }
 }

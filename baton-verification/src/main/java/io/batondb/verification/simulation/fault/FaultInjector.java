@@ -26,9 +26,10 @@ public final class FaultInjector {
           RoleStoreFaults::disconnectStore,
           RoleStoreFaults::destabilizeStore,
           RoleStoreFaults::delayReads,
-          RoleStoreFaults::freezeRoleRecords);
+          RoleStoreFaults::freezeRoleRecords, RoleStoreFaults::freezeBeforeFence, RoleStoreFaults::freezeAfterFence);
   private static final long MAX_FAULT_MILLIS = 8000;
-  private static final double ROLE_CHANGE_FAULT_PROBABILITY = 0.3;
+  private static final double LONG_FAULT_PROBABILITY = 0.25;
+ private static final double ROLE_CHANGE_FAULT_PROBABILITY = 0.3;
 
   private final Deployment deployment;
   private final EventQueue events;
@@ -73,7 +74,7 @@ public final class FaultInjector {
       Fault.Injection injection = events.drawElement(enabledFaults).inject(deployment);
       events.logEvent("inject: " + injection.description());
       injections.add(injection);
-      events.schedule(events.drawDuration(100, MAX_FAULT_MILLIS), () -> healFault(injection));
+      events.schedule(events.drawDuration(events.drawChance(LONG_FAULT_PROBABILITY) ? MAX_FAULT_MILLIS / 2 : 100, MAX_FAULT_MILLIS), () -> healFault(injection));
     }
   }
 
