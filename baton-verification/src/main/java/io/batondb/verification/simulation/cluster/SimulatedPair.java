@@ -17,7 +17,7 @@ import io.batondb.verification.simulation.storage.SimulatedRowStore;
 import io.batondb.verification.simulation.storage.StoredRow;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.IdentityHashMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
 public final class SimulatedPair {
   private final SimulatedRoleStore roleStore;
   private final List<SimulatedServer> servers = new ArrayList<>();
-  private final Map<Machine, SimulatedServer> serversByMachine = new IdentityHashMap<>();
+  private final Map<Machine, SimulatedServer> serversByMachine = new HashMap<>();
   private final List<SimulatedRowStore.Observer> rowObservers = new ArrayList<>();
   private final List<BiConsumer<RoleRecord, RoleRecord>> roleObservers = new ArrayList<>();
   private final Topology topology;
