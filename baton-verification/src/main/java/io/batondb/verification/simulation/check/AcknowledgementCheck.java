@@ -1,5 +1,7 @@
 package io.batondb.verification.simulation.check;
 
+import io.batondb.verification.simulation.cluster.DurableRange;
+
 import io.batondb.core.stream.StreamRecord;
 import io.batondb.protocol.Receipt;
 import io.batondb.protocol.cluster.RoleRecord;
@@ -55,11 +57,7 @@ public final class AcknowledgementCheck {
   }
 
   private static boolean hasWrite(SimulatedServer replica, Receipt receipt) {
-    StreamRecord record =
-        replica.findDurableRecord(
-            receipt.partition(), candidate -> candidate.getPreviousPosition() < receipt.position());
-    return record != null
-        && record.getEndPosition() >= receipt.position()
-        && record.getEpoch() == receipt.epoch();
+    DurableRange range = replica.findDurableRange(receipt.partition(), receipt.position());
+    return range != null && (range.snapshot() ? range.epoch() >= receipt.epoch() : range.epoch() == receipt.epoch());
   }
 }

@@ -1,5 +1,7 @@
 package io.batondb.verification.simulation.check;
 
+import io.batondb.verification.simulation.cluster.DurableRange;
+
 import io.batondb.core.metadata.Documents;
 import io.batondb.core.stream.StreamRecord;
 import io.batondb.protocol.Json;
@@ -65,13 +67,8 @@ public final class PromotionCheck {
     List<SimulatedServer> replicas = pair.getReplicas(cluster, partition);
     List<Long> checksums = new ArrayList<>();
     for (SimulatedServer server : replicas) {
-      StreamRecord fence =
-          server.findDurableRecord(partition, record -> record.getEndPosition() <= watermark);
-      if (fence != null
-          && fence.getType() == StreamRecord.Type.FENCE
-          && fence.getEpoch() == fencedEpoch
-          && fence.getEndPosition() == watermark) {
-        checksums.add(fence.computeChecksum());
+      DurableRange range = server.findDurableRange(partition, watermark);
+ if (range != null && range.fence() && range.epoch() == fencedEpoch && range.endPosition() == watermark) { checksums.add(range.checksum());
       }
     }
     return checksums.stream()

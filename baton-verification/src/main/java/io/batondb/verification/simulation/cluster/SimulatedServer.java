@@ -135,17 +135,12 @@ public final class SimulatedServer {
     return running.rowStore().getRows(running.node().getKeyspace(partition));
   }
 
-  /**
-   * Returns the last stream record in the durable log of {@code partition} that matches {@code
-   * filter}, or null.
-   */
-  public @Nullable StreamRecord findDurableRecord(int partition, Predicate<StreamRecord> filter) {
+  /** Returns the part of the durable log of {@code partition} that holds {@code position}, or null. */
+  public @Nullable DurableRange findDurableRange(int partition, long position) {
     for (LogEntry entry : disk.getImage().getLog(partition).getEntries().reversed()) {
-      if (entry.type() == LogEntry.Type.COMMAND && !LocalCommand.isLocal(entry)) {
-        for (StreamRecord record : StreamRecord.parseAll(entry.payload()).reversed()) {
-          if (filter.test(record)) {
-            return record;
-          }
+      for (DurableRange range : DurableRange.parseEntry(entry).reversed()) {
+        if (range.previousPosition() < position) {
+          return range.endPosition() >= position ? range : null;
         }
       }
     }

@@ -30,6 +30,11 @@ public record StoredRow(
     return rows;
   }
 
+  /** Returns what a snapshot preserves of this row. */
+  public StoredRow withoutPosition() {
+    return new StoredRow(tableId, key, value, version, 0);
+  }
+
   boolean outranks(StoredRow other) {
     return version != other.version ? version > other.version : position > other.position;
   }
