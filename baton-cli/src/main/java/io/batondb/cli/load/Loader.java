@@ -1,5 +1,11 @@
 package io.batondb.cli.load;
 
+import io.batondb.protocol.message.AdminRequest;
+import io.batondb.protocol.schema.Catalog;
+import io.batondb.protocol.Diagnostics;
+import io.batondb.protocol.ErrorCode;
+import io.batondb.protocol.schema.Table;
+
 import io.batondb.cli.ClientConfig;
 import io.batondb.cli.PairSession;
 import io.batondb.client.TableHandle;
@@ -38,8 +44,17 @@ public final class Loader implements AutoCloseable {
    * @throws BatonException if there is none, or no server answers
    */
   public LoadTable getTable(String name) throws InterruptedException {
-    TableHandle handle = session.resolveTable(name);
-    return new LoadTable(handle.table(), handle.catalogVersion(), handle.partitionCount());
+    return fetchTable(session, name);
+  }
+
+  static LoadTable fetchTable(PairSession session, String name) throws InterruptedException {
+    int partitionCount = session.getView().topology().partitionCount();
+    Catalog catalog = session.call(new AdminRequest.GetCatalog(), Catalog.class);
+    Table table = catalog.findTable(name);
+    if (table == null) {
+      throw new BatonException(ErrorCode.NOT_FOUND, "table %s does not exist".formatted(Diagnostics.describeValue(name)));
+    }
+    return new LoadTable(table, catalog.version(), partitionCount);
   }
 
   /**

@@ -140,7 +140,7 @@ public final class LoadsCommand {
     public Integer call() throws InterruptedException {
       try (var session = new PairSession(configOptions.readConfig(), PairSession.DEFAULT_TIMEOUT)) {
         Table table =
-            tableName != null ? session.resolveTable(tableName).table() : findTable(session);
+            tableName != null ? Loader.fetchTable(session, tableName).table() : findTable(session);
         session.call(
             new AdminRequest.CancelLoad(table.id(), loadId), AdminRequest.LoadResponse.class);
         output.printResult(

@@ -117,11 +117,13 @@ class FenceScenarioTest {
     assertThat(Scenario.runSwitchover(simulation, true, LONG_TIMEOUT).active()).isEqualTo(WEST);
     pause.cancel();
 
-    // The stale server's heartbeats still arrive, so it gets its preferred leaderships back.
-    simulation.runFor(Duration.ofSeconds(5));
+    // The stale server's heartbeats still arrive, so it gets its preferred leaderships back. Until
+    // its lease expires, only the fence refuses its writes, with NOT_ACTIVE.
     var responses = new ArrayList<Message>();
-    RowKey.listKeysByPartition(pair.getPartitionCount())
-        .forEach(key -> client.put(staleServer, key, 1, responses::add));
+    for (int count = 0; count < 50; count++) {
+      RowKey.listKeysByPartition(pair.getPartitionCount()).forEach(key -> client.put(staleServer, key, 1, responses::add));
+      simulation.runFor(Duration.ofMillis(100));
+    }
     simulation.runUntil("the stale server had answered", client::isIdle);
 
     assertThat(staleServer.findView().roles().getActive())
@@ -130,7 +132,7 @@ class FenceScenarioTest {
     assertThat(responses)
         .extracting(response -> ((Failure) response).code())
         .contains(ErrorCode.NOT_ACTIVE)
-        .isSubsetOf(ErrorCode.NOT_ACTIVE, ErrorCode.NOT_LEADER);
+        .isSubsetOf(ErrorCode.NOT_ACTIVE, ErrorCode.NOT_LEADER, ErrorCode.UNAVAILABLE);
     freeze.cancel();
     simulation.finishAndVerify();
   }

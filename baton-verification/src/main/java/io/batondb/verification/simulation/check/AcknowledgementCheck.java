@@ -1,5 +1,7 @@
 package io.batondb.verification.simulation.check;
 
+import java.util.Optional;
+
 import io.batondb.verification.simulation.cluster.DurableRange;
 
 import io.batondb.core.stream.StreamRecord;
@@ -30,10 +32,8 @@ public final class AcknowledgementCheck {
     check.recordOwner(pair.getRoles());
     pair.addRoleObserver((_, next) -> check.recordOwner(next));
     network.addObserver((source, _, message) -> {
-      if (message instanceof Envelope(_, WriteResponse response)
-          && pair.findServer(source) instanceof SimulatedServer server) {
-        check.checkResponse(server, response);
-      }
+      if (message instanceof Envelope(_, WriteResponse response)) {
+   Optional.ofNullable(pair.findServer(source)).ifPresent(server -> check.checkResponse(server, response)); }
     });
   }
 

@@ -69,8 +69,8 @@ public final class StreamCheck {
             "P8: %s at position=%d has overtaken an earlier write of its writer"
                 .formatted(write, position));
       }
-      if (write.getReceipt() instanceof Receipt receipt
-          && write.getWriter().getPath() != WritePath.INBOUND) {
+      Receipt receipt = write.getReceipt();
+ if (receipt != null && write.getWriter().getPath() != WritePath.INBOUND) {
         checkReceipt(write, receipt);
       }
     }

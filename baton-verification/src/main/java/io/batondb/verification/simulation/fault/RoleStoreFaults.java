@@ -72,12 +72,18 @@ final class RoleStoreFaults {
   static Fault.Injection freezeAfterFence(Deployment deployment) {
     SimulatedServer server = drawOwnerServer(deployment);
     PathFilter filter = (_, destination, lane) -> (lane == Lane.CONTROL || lane == Lane.STREAM) && destination.equals(server.getMachine())
-        && server.findView() instanceof PairView view && view.roles().getActive() == null;
+        && hasSeenFence(server);
     return new Fault.Injection("freeze the role record of " + server + " at the next fence", deployment.getNetwork().block(filter));
   }
 
   private static SimulatedServer drawOwnerServer(Deployment deployment) {
     SimulatedPair pair = deployment.getPair();
     return deployment.getEvents().drawElement(pair.getServers(pair.getRoles().getOwner()));
+  }
+
+
+  private static boolean hasSeenFence(SimulatedServer server) {
+    PairView view = server.findView();
+    return view != null && view.roles().getActive() == null;
   }
 }
