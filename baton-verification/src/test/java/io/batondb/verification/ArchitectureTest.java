@@ -4,9 +4,11 @@ import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 
 import com.tngtech.archunit.base.DescribedPredicate;
 import com.tngtech.archunit.core.domain.JavaAccess;
+import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
+import io.batondb.protocol.net.Address;
 import io.batondb.verification.simulation.runtime.EventQueue;
 import java.util.List;
 import java.util.regex.Pattern;
@@ -62,20 +64,25 @@ class ArchitectureTest {
     return "io.batondb." + module + "..";
   }
 
+  /** {@link Address} may be parsed, but not resolved. */
   @Test
   void deterministicCodeDoesNoInputOrOutput() {
     noClasses()
         .that()
         .resideInAnyPackage(DETERMINISTIC_PACKAGES)
         .should()
-        .dependOnClassesThat()
-        .resideInAnyPackage(
-            "java.io..",
-            "java.net..",
-            "java.nio.file..",
-            "java.nio.channels..",
-            "io.netty.channel..",
-            "io.batondb.protocol.net..")
+        .dependOnClassesThat(
+            DescribedPredicate.not(JavaClass.Predicates.belongToAnyOf(Address.class))
+                .and(
+                    JavaClass.Predicates.resideInAnyPackage(
+                        "java.io..",
+                        "java.net..",
+                        "java.nio.file..",
+                        "java.nio.channels..",
+                        "io.netty.channel..",
+                        "io.batondb.protocol.net..")))
+        .orShould()
+        .callMethod(Address.class, "resolve")
         .check(CLASSES);
   }
 

@@ -1,18 +1,16 @@
 package io.batondb.cli.load;
 
-import io.batondb.protocol.message.AdminRequest;
-import io.batondb.protocol.schema.Catalog;
-import io.batondb.protocol.Diagnostics;
-import io.batondb.protocol.ErrorCode;
-import io.batondb.protocol.schema.Table;
-
 import io.batondb.cli.ClientConfig;
 import io.batondb.cli.PairSession;
-import io.batondb.client.TableHandle;
 import io.batondb.core.load.ChunkSource;
 import io.batondb.core.load.LoadSettings;
 import io.batondb.core.load.LoadTarget;
 import io.batondb.protocol.BatonException;
+import io.batondb.protocol.Diagnostics;
+import io.batondb.protocol.ErrorCode;
+import io.batondb.protocol.message.AdminRequest;
+import io.batondb.protocol.schema.Catalog;
+import io.batondb.protocol.schema.Table;
 
 /**
  * A connection to both clusters of a pair that runs bulk loads. Their rows go straight to the
@@ -52,7 +50,9 @@ public final class Loader implements AutoCloseable {
     Catalog catalog = session.call(new AdminRequest.GetCatalog(), Catalog.class);
     Table table = catalog.findTable(name);
     if (table == null) {
-      throw new BatonException(ErrorCode.NOT_FOUND, "table %s does not exist".formatted(Diagnostics.describeValue(name)));
+      throw new BatonException(
+          ErrorCode.NOT_FOUND,
+          "table %s does not exist".formatted(Diagnostics.describeValue(name)));
     }
     return new LoadTable(table, catalog.version(), partitionCount);
   }

@@ -1,28 +1,27 @@
 package io.batondb.verification.simulation;
 
-import io.batondb.verification.simulation.workload.ClientWorkload;
-import io.batondb.verification.simulation.cluster.Deployment;
-import io.batondb.protocol.message.ReadResponse;
-import io.batondb.protocol.cluster.Role;
-
 import static io.batondb.verification.simulation.Scenario.LONG_TIMEOUT;
 import static io.batondb.verification.simulation.cluster.Deployment.EAST;
 import static io.batondb.verification.simulation.cluster.Deployment.WEST;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.batondb.protocol.ErrorCode;
+import io.batondb.protocol.cluster.Role;
 import io.batondb.protocol.cluster.RoleChange;
 import io.batondb.protocol.message.Failure;
 import io.batondb.protocol.message.Message;
+import io.batondb.protocol.message.ReadResponse;
 import io.batondb.protocol.runtime.Lane;
 import io.batondb.protocol.runtime.Scheduler;
 import io.batondb.verification.history.Write;
 import io.batondb.verification.simulation.Scenario.SeededTest;
+import io.batondb.verification.simulation.cluster.Deployment;
 import io.batondb.verification.simulation.cluster.SimulatedPair;
 import io.batondb.verification.simulation.cluster.SimulatedServer;
 import io.batondb.verification.simulation.runtime.Machine;
 import io.batondb.verification.simulation.runtime.Network;
 import io.batondb.verification.simulation.runtime.PathFilter;
+import io.batondb.verification.simulation.workload.ClientWorkload;
 import io.batondb.verification.simulation.workload.LoadWorkload;
 import io.batondb.verification.simulation.workload.MisroutedWorkload;
 import io.batondb.verification.simulation.workload.RowKey;
@@ -121,7 +120,8 @@ class FenceScenarioTest {
     // its lease expires, only the fence refuses its writes, with NOT_ACTIVE.
     var responses = new ArrayList<Message>();
     for (int count = 0; count < 50; count++) {
-      RowKey.listKeysByPartition(pair.getPartitionCount()).forEach(key -> client.put(staleServer, key, 1, responses::add));
+      RowKey.listKeysByPartition(pair.getPartitionCount())
+          .forEach(key -> client.put(staleServer, key, 1, responses::add));
       simulation.runFor(Duration.ofMillis(100));
     }
     simulation.runUntil("the stale server had answered", client::isIdle);
@@ -162,7 +162,6 @@ class FenceScenarioTest {
     Scenario.assertNoApplicationErrors(simulation);
   }
 
-
   @SeededTest
   void fencedLeaderThatMissesThePromotionAnswersNoStrongRead(long seed) {
     var simulation = new Simulation(seed);
@@ -170,24 +169,30 @@ class FenceScenarioTest {
     MisroutedWorkload client = simulation.getWorkloads().addMisroutedClient(EAST);
     SimulatedServer leader = pair.getReplicas(EAST, 0).getFirst();
     RowKey key = RowKey.listKeysByPartition(pair.getPartitionCount()).getFirst();
-    Scheduler.Cancellable drainCut = simulation.getNetwork().block(Scenario.selectStreamLane(simulation));
-    CompletableFuture<RoleChange> switchover = simulation.getOperator().startSwitchover(true, LONG_TIMEOUT, LONG_TIMEOUT);
+    Scheduler.Cancellable drainCut =
+        simulation.getNetwork().block(Scenario.selectStreamLane(simulation));
+    CompletableFuture<RoleChange> switchover =
+        simulation.getOperator().startSwitchover(true, LONG_TIMEOUT, LONG_TIMEOUT);
     simulation.runFor(Duration.ofSeconds(1));
     var responses = new ArrayList<Message>();
     client.readParcel(leader, key, responses::add);
     simulation.runUntil("the read during the pause had an answer", client::isIdle);
 
     Predicate<Machine> isEast = Deployment.selectSite(EAST);
-    Scheduler.Cancellable freeze = simulation.getNetwork().block(PathFilter.fromTo(isEast.negate(), isEast));
+    Scheduler.Cancellable freeze =
+        simulation.getNetwork().block(PathFilter.fromTo(isEast.negate(), isEast));
     drainCut.cancel();
     simulation.runUntil("west was promoted", () -> WEST.equals(pair.getRoles().getActive()));
     ClientWorkload westClient = simulation.getWorkloads().addClient(WEST, LONG_TIMEOUT);
     Write write = westClient.put(key);
-    simulation.runUntil("west had saved a write", () -> write.getOutcome() == Write.Outcome.ACKNOWLEDGED);
+    simulation.runUntil(
+        "west had saved a write", () -> write.getOutcome() == Write.Outcome.ACKNOWLEDGED);
     client.readParcel(leader, key, responses::add);
     simulation.runUntil("the read after the promotion had an answer", client::isIdle);
 
-    assertThat(leader.findView().roles().getRole(EAST)).as("the old leader's cached role").isEqualTo(Role.ACTIVE_TO_STANDBY);
+    assertThat(leader.findView().roles().getRole(EAST))
+        .as("the old leader's cached role")
+        .isEqualTo(Role.ACTIVE_TO_STANDBY);
     assertThat(responses).hasExactlyElementsOfTypes(ReadResponse.class, Failure.class);
     freeze.cancel();
     assertThat(simulation.awaitResult(switchover).active()).isEqualTo(WEST);

@@ -51,11 +51,12 @@ class RollbackScenarioTest {
   @SeededTest
   void oneStandbyPartitionWithoutAQuorumRollsBack(long seed) {
     DeploymentSettings defaults = DeploymentSettings.DEFAULT;
+    // With three servers per partition, two of them hold a majority of only one.
     var simulation =
         new Simulation(
             new EventQueue(seed),
             new DeploymentSettings(
-                6, 4, 1, 2, defaults.siteDelay(), defaults.highWatermarkBytes(), defaults.node()));
+                12, 4, 1, 2, defaults.siteDelay(), defaults.highWatermarkBytes(), defaults.node()));
     Scenario.startLoad(simulation);
     List<SimulatedServer> stopped = simulation.getPair().getReplicas(WEST, 0).subList(0, 2);
     stopped.forEach(SimulatedServer::kill);

@@ -1,19 +1,16 @@
 package io.batondb.verification.simulation.check;
 
-import java.util.Optional;
-
-import io.batondb.verification.simulation.cluster.DurableRange;
-
-import io.batondb.core.stream.StreamRecord;
 import io.batondb.protocol.Receipt;
 import io.batondb.protocol.cluster.RoleRecord;
 import io.batondb.protocol.message.Envelope;
 import io.batondb.protocol.message.WriteResponse;
+import io.batondb.verification.simulation.cluster.DurableRange;
 import io.batondb.verification.simulation.cluster.SimulatedPair;
 import io.batondb.verification.simulation.cluster.SimulatedServer;
 import io.batondb.verification.simulation.runtime.Network;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
 
 /**
  * P1 and P3, at the moment that a server sends an acknowledgement on any path: its cluster owns the
@@ -33,7 +30,9 @@ public final class AcknowledgementCheck {
     pair.addRoleObserver((_, next) -> check.recordOwner(next));
     network.addObserver((source, _, message) -> {
       if (message instanceof Envelope(_, WriteResponse response)) {
-   Optional.ofNullable(pair.findServer(source)).ifPresent(server -> check.checkResponse(server, response)); }
+        Optional.ofNullable(pair.findServer(source))
+            .ifPresent(server -> check.checkResponse(server, response));
+      }
     });
   }
 
@@ -58,6 +57,7 @@ public final class AcknowledgementCheck {
 
   private static boolean hasWrite(SimulatedServer replica, Receipt receipt) {
     DurableRange range = replica.findDurableRange(receipt.partition(), receipt.position());
-    return range != null && (range.snapshot() ? range.epoch() >= receipt.epoch() : range.epoch() == receipt.epoch());
+    return range != null
+        && (range.snapshot() ? range.epoch() >= receipt.epoch() : range.epoch() == receipt.epoch());
   }
 }

@@ -11,15 +11,15 @@ import java.util.stream.IntStream;
 public final class Convergence {
   private Convergence() {}
 
-  /**
-   * Returns whether every replica of every cluster has the same rows, tombstones and versions.
-   */
+  /** Returns whether every replica of every cluster has the same rows, tombstones and versions. */
   public static boolean hasEqualReplicas(SimulatedPair pair) {
     return IntStream.range(0, pair.getPartitionCount())
         .allMatch(partition ->
             pair.getClusters().stream()
                     .flatMap(cluster -> pair.getReplicas(cluster, partition).stream())
-                    .map(server -> server.getRows(partition).stream().map(StoredRow::withoutPosition).toList()).distinct()
+                    .map(server ->
+                        server.getRows(partition).stream().map(StoredRow::withoutPosition).toList())
+                    .distinct()
                     .count()
                 == 1);
   }

@@ -1,11 +1,9 @@
 package io.batondb.verification.simulation.check;
 
-import io.batondb.verification.simulation.cluster.DurableRange;
-
 import io.batondb.core.metadata.Documents;
-import io.batondb.core.stream.StreamRecord;
 import io.batondb.protocol.Json;
 import io.batondb.protocol.cluster.RoleChange;
+import io.batondb.verification.simulation.cluster.DurableRange;
 import io.batondb.verification.simulation.cluster.SimulatedPair;
 import io.batondb.verification.simulation.cluster.SimulatedServer;
 import java.util.ArrayList;
@@ -68,7 +66,11 @@ public final class PromotionCheck {
     List<Long> checksums = new ArrayList<>();
     for (SimulatedServer server : replicas) {
       DurableRange range = server.findDurableRange(partition, watermark);
- if (range != null && range.fence() && range.epoch() == fencedEpoch && range.endPosition() == watermark) { checksums.add(range.checksum());
+      if (range != null
+          && range.fence()
+          && range.epoch() == fencedEpoch
+          && range.endPosition() == watermark) {
+        checksums.add(range.checksum());
       }
     }
     return checksums.stream()

@@ -70,7 +70,7 @@ public final class StreamCheck {
                 .formatted(write, position));
       }
       Receipt receipt = write.getReceipt();
- if (receipt != null && write.getWriter().getPath() != WritePath.INBOUND) {
+      if (receipt != null && write.getWriter().getPath() != WritePath.INBOUND) {
         checkReceipt(write, receipt);
       }
     }

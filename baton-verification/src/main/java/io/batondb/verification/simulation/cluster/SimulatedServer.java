@@ -2,10 +2,8 @@ package io.batondb.verification.simulation.cluster;
 
 import io.batondb.core.Node;
 import io.batondb.core.NodeSettings;
-import io.batondb.core.log.LocalCommand;
 import io.batondb.core.port.Disk;
 import io.batondb.core.port.NodeEnvironment;
-import io.batondb.core.stream.StreamRecord;
 import io.batondb.protocol.cluster.PairView;
 import io.batondb.protocol.cluster.ServerInfo;
 import io.batondb.raft.LogEntry;
@@ -19,7 +17,6 @@ import io.batondb.verification.simulation.storage.SimulatedRowStore;
 import io.batondb.verification.simulation.storage.StoredRow;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** One server: a machine, its disk, and the production {@link Node} while a process runs. */
@@ -135,7 +132,9 @@ public final class SimulatedServer {
     return running.rowStore().getRows(running.node().getKeyspace(partition));
   }
 
-  /** Returns the part of the durable log of {@code partition} that holds {@code position}, or null. */
+  /**
+   * Returns the part of the durable log of {@code partition} that holds {@code position}, or null.
+   */
   public @Nullable DurableRange findDurableRange(int partition, long position) {
     for (LogEntry entry : disk.getImage().getLog(partition).getEntries().reversed()) {
       for (DurableRange range : DurableRange.parseEntry(entry).reversed()) {

@@ -26,10 +26,12 @@ public final class FaultInjector {
           RoleStoreFaults::disconnectStore,
           RoleStoreFaults::destabilizeStore,
           RoleStoreFaults::delayReads,
-          RoleStoreFaults::freezeRoleRecords, RoleStoreFaults::freezeBeforeFence, RoleStoreFaults::freezeAfterFence);
+          RoleStoreFaults::freezeRoleRecords,
+          RoleStoreFaults::freezeBeforeFence,
+          RoleStoreFaults::freezeAfterFence);
   private static final long MAX_FAULT_MILLIS = 8000;
   private static final double LONG_FAULT_PROBABILITY = 0.25;
- private static final double ROLE_CHANGE_FAULT_PROBABILITY = 0.3;
+  private static final double ROLE_CHANGE_FAULT_PROBABILITY = 0.3;
 
   private final Deployment deployment;
   private final EventQueue events;
@@ -74,7 +76,11 @@ public final class FaultInjector {
       Fault.Injection injection = events.drawElement(enabledFaults).inject(deployment);
       events.logEvent("inject: " + injection.description());
       injections.add(injection);
-      events.schedule(events.drawDuration(events.drawChance(LONG_FAULT_PROBABILITY) ? MAX_FAULT_MILLIS / 2 : 100, MAX_FAULT_MILLIS), () -> healFault(injection));
+      events.schedule(
+          events.drawDuration(
+              events.drawChance(LONG_FAULT_PROBABILITY) ? MAX_FAULT_MILLIS / 2 : 100,
+              MAX_FAULT_MILLIS),
+          () -> healFault(injection));
     }
   }
 

@@ -1,13 +1,12 @@
 package io.batondb.verification.simulation.fault;
 
-import io.batondb.verification.simulation.runtime.EventQueue;
 import io.batondb.protocol.cluster.PairView;
+import io.batondb.protocol.runtime.Lane;
 import io.batondb.protocol.runtime.Scheduler;
+import io.batondb.verification.simulation.cluster.Deployment;
 import io.batondb.verification.simulation.cluster.SimulatedPair;
 import io.batondb.verification.simulation.cluster.SimulatedServer;
-
-import io.batondb.protocol.runtime.Lane;
-import io.batondb.verification.simulation.cluster.Deployment;
+import io.batondb.verification.simulation.runtime.EventQueue;
 import io.batondb.verification.simulation.runtime.Machine;
 import io.batondb.verification.simulation.runtime.PathFilter;
 import io.batondb.verification.simulation.storage.SimulatedRoleStore;
@@ -53,34 +52,47 @@ final class RoleStoreFaults {
                     .restrictToLane(Lane.CONTROL)));
   }
 
-
-  /** Lets a server of the Active miss a whole switchover as a follower, so that it leads a fenced partition afterwards. */
+  /**
+   * Lets a server of the Active miss a whole switchover as a follower, so that it leads a fenced
+   * partition afterwards.
+   */
   static Fault.Injection freezeBeforeFence(Deployment deployment) {
     EventQueue events = deployment.getEvents();
     Machine machine = drawOwnerServer(deployment).getMachine();
     PathFilter inbound = PathFilter.fromTo(_ -> true, machine::equals);
-    Scheduler.Cancellable deposition = deployment.getNetwork().block(inbound.restrictToLane(Lane.RAFT));
-    Scheduler.Cancellable freeze = deployment.getNetwork().block(inbound.restrictToLane(Lane.CONTROL));
+    Scheduler.Cancellable deposition =
+        deployment.getNetwork().block(inbound.restrictToLane(Lane.RAFT));
+    Scheduler.Cancellable freeze =
+        deployment.getNetwork().block(inbound.restrictToLane(Lane.CONTROL));
     events.schedule(events.drawDuration(1000, 3000), deposition::cancel);
-    return new Fault.Injection("depose " + machine + " and freeze its role record", () -> {
-      deposition.cancel();
-      freeze.cancel();
-    });
+    return new Fault.Injection(
+        "depose " + machine + " and freeze its role record",
+        () -> {
+          deposition.cancel();
+          freeze.cancel();
+        });
   }
 
-  /** Lets a server of the Active learn of a fence, but not of the promotion or rollback that follows. */
+  /**
+   * Lets a server of the Active learn of a fence, but not of the promotion or rollback that
+   * follows.
+   */
   static Fault.Injection freezeAfterFence(Deployment deployment) {
     SimulatedServer server = drawOwnerServer(deployment);
-    PathFilter filter = (_, destination, lane) -> (lane == Lane.CONTROL || lane == Lane.STREAM) && destination.equals(server.getMachine())
-        && hasSeenFence(server);
-    return new Fault.Injection("freeze the role record of " + server + " at the next fence", deployment.getNetwork().block(filter));
+    PathFilter filter =
+        (_, destination, lane) ->
+            (lane == Lane.CONTROL || lane == Lane.STREAM)
+                && destination.equals(server.getMachine())
+                && hasSeenFence(server);
+    return new Fault.Injection(
+        "freeze the role record of " + server + " at the next fence",
+        deployment.getNetwork().block(filter));
   }
 
   private static SimulatedServer drawOwnerServer(Deployment deployment) {
     SimulatedPair pair = deployment.getPair();
     return deployment.getEvents().drawElement(pair.getServers(pair.getRoles().getOwner()));
   }
-
 
   private static boolean hasSeenFence(SimulatedServer server) {
     PairView view = server.findView();
