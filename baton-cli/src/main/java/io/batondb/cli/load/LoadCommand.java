@@ -216,20 +216,23 @@ public final class LoadCommand implements Subcommand {
         return load.getResult().get(PROGRESS_INTERVAL.toNanos(), TimeUnit.NANOSECONDS);
       } catch (TimeoutException _) {
         LoadState state = load.getState();
-        LoadProgress progress = state.progress();
+        String line =
+            meter.describeProgress(System.nanoTime(), state.rowCount(), source.getReadFraction());
         output.printProgress(
-            "%s; chunks: %d saved%s"
-                .formatted(
-                    meter.describeProgress(
-                        System.nanoTime(), state.rowCount(), source.getReadFraction()),
-                    progress.nextChunk() - 1,
-                    state.hasStandby()
-                        ? ", %s on the Standby"
-                            .formatted(
-                                Objects.requireNonNullElse(progress.replicatedChunk(), "unknown"))
-                        : ""));
+            (state.waitReason() == null ? line : "waiting: " + state.waitReason())
+                + "; "
+                + describeChunks(state));
       }
     }
+  }
+
+  private static String describeChunks(LoadState state) {
+    LoadProgress progress = state.progress();
+    String saved = "chunks: %d saved".formatted(progress.nextChunk() - 1);
+    return state.hasStandby()
+        ? "%s, %s on the Standby"
+            .formatted(saved, Objects.toString(progress.replicatedChunk(), "unknown"))
+        : saved;
   }
 
   private BatonException explainFailure(BatonException cause, LoadState state) {

@@ -15,6 +15,7 @@ import io.batondb.protocol.runtime.Scheduler;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -73,12 +74,25 @@ public final class RunningLoad {
 
   private LoadState createState() {
     PairView view = router.getView();
+    boolean hasStandby = view != null && view.roles().roles().size() > 1;
     return new LoadState(
         load,
         producer.getProgress(),
         rowCount,
         resumedRowCount,
-        view != null && view.roles().roles().size() > 1);
+        hasStandby,
+        view == null ? "no server answers" : findWaitReason(view));
+  }
+
+  private @Nullable String findWaitReason(PairView view) {
+    String active = view.roles().getActive();
+    if (active == null || view.roles().transition() != null) {
+      return "a role change is in progress";
+    }
+    boolean isReachable =
+        IntStream.range(0, view.topology().partitionCount())
+            .allMatch(partition -> router.findLeader(active, partition) != null);
+    return isReachable ? null : "a partition of the Active, %s, is unreachable".formatted(active);
   }
 
   private void readPacedChunk(

@@ -194,17 +194,9 @@ public final class LoadProducer {
   private void pollStandby() {
     cancelStandbyPoll();
     standbyRequests.readReplicatedChunk(chunkNumber -> {
-      // Replicas differ in how far they have applied, but within an epoch the Standby loses
-      // nothing.
-      if (chunkNumber != null && (replicatedChunk == null || chunkNumber > replicatedChunk)) {
-        replicatedChunk = chunkNumber;
-        standbyDeadlineNanos = router.computeDeadline(settings.standbyTimeout());
-      }
+      updateReplicatedChunk(chunkNumber);
       boolean isFinal = session != null && session.awaitsStandby;
-      if (isFinal
-          && (!requests.hasStandby()
-              || getProgress().hasStandbyCaughtUp()
-              || router.getScheduler().getNanoTime() >= standbyDeadlineNanos)) {
+      if (isFinal && isStandbyWaitOver()) {
         requests.completeLoad(
             firstUnsavedChunk - 1,
             _ -> {
@@ -212,14 +204,35 @@ public final class LoadProducer {
               listener.onCompleted(getProgress());
             });
       } else {
-        standbyTimer =
-            router
-                .getScheduler()
-                .schedule(
-                    isFinal ? FINAL_STANDBY_POLL_INTERVAL : STANDBY_POLL_INTERVAL,
-                    this::pollStandby);
+        Duration interval = isFinal ? FINAL_STANDBY_POLL_INTERVAL : STANDBY_POLL_INTERVAL;
+        standbyTimer = router.getScheduler().schedule(interval, this::pollStandby);
       }
     });
+  }
+
+  /**
+   * Replicas differ in how far they have applied, but a cluster loses nothing while it is the
+   * Standby.
+   */
+  private void updateReplicatedChunk(@Nullable Long chunkNumber) {
+    if (!requests.hasStandby()) {
+      replicatedChunk = null;
+    } else if (chunkNumber != null && (replicatedChunk == null || chunkNumber > replicatedChunk)) {
+      replicatedChunk = chunkNumber;
+      standbyDeadlineNanos = router.computeDeadline(settings.standbyTimeout());
+    }
+  }
+
+  private boolean isStandbyWaitOver() {
+    if (getProgress().hasStandbyCaughtUp()) {
+      return true;
+    }
+    long overdueNanos = router.getScheduler().getNanoTime() - standbyDeadlineNanos;
+    if (Objects.requireNonNull(router.getView()).roles().getActive() == null) {
+      // This may be a forced failover, after which the lost chunks can be sent again.
+      return Duration.ofNanos(overdueNanos).compareTo(settings.timeout()) >= 0;
+    }
+    return overdueNanos >= 0 || !requests.hasStandby();
   }
 
   private void cancelStandbyPoll() {

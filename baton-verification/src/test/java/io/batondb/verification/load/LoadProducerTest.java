@@ -75,6 +75,8 @@ class LoadProducerTest {
     List<LoadChunk> chunks = createChunks(40);
     var run = new LoadRun(chunks, null);
     pair.runUntil(() -> run.producer.getProgress().nextChunk() == 41);
+    pair.beginFailover();
+    pair.events.runFor(SETTINGS.standbyTimeout().multipliedBy(2));
     pair.failOver();
     pair.replicating = true;
     assertThat(run.awaitCompletion().hasStandbyCaughtUp()).isTrue();

@@ -158,13 +158,38 @@ final class ScriptedPair {
     failOver();
   }
 
+  /** Starts a forced failover, which {@link #failOver} ends. */
+  void beginFailover() {
+    SortedMap<String, Role> clusterRoles = new TreeMap<>(roles.roles());
+    clusterRoles.replaceAll(
+        (_, role) -> role == Role.ACTIVE ? Role.OFFLINE : Role.STANDBY_TO_ACTIVE);
+    var abandonment = new RoleRecord.Abandonment(roles.getOwner(), roles.epoch(), 0);
+    roles =
+        new RoleRecord(
+            PAIR_ID,
+            "test",
+            roles.version() + 1,
+            roles.epoch(),
+            clusterRoles,
+            null,
+            null,
+            abandonment,
+            List.of(),
+            List.of());
+    pushRoles();
+  }
+
+  private void pushRoles() {
+    servers
+        .values()
+        .forEach(server -> server.subscribers.forEach(connection -> connection.send(roles)));
+  }
+
   /** Promotes the Standby with what it has, and rewinds the old Active to the same state. */
   void failOver() {
     roles = createRoles(roles.epoch() + 1, Objects.requireNonNull(roles.getPeer(roles.getOwner())));
     IntStream.range(0, PARTITION_COUNT).forEach(this::replicatePartition);
-    servers
-        .values()
-        .forEach(server -> server.subscribers.forEach(connection -> connection.send(roles)));
+    pushRoles();
   }
 
   /** Removes the last batch of a partition without an epoch change. */
@@ -185,7 +210,7 @@ final class ScriptedPair {
         .keySet()
         .forEach(cluster ->
             clusterRoles.put(cluster, cluster.equals(active) ? Role.ACTIVE : Role.STANDBY));
-    return new RoleRecord(PAIR_ID, "test", epoch, epoch, clusterRoles, null);
+    return new RoleRecord(PAIR_ID, "test", 2 * epoch, epoch, clusterRoles, null);
   }
 
   private void replicatePeriodically() {

@@ -1,0 +1,83 @@
+# Bulk loads
+
+## Problem
+
+A loader bypasses the client library and runs for hours, across leader changes and role changes. It must apply each row
+once, never overwrite a newer write, resume under the same id, and refuse that id with other content. A forced failover
+can lose chunks that were acknowledged, and a different number of them in each partition.
+
+All figures are from one 32-core AMD EPYC that other jobs kept at a load average of 12 to 34, so they are noisy. The input
+is 5 million rows of six columns: 476 MB of CSV, or 801 MB of JSON Lines.
+
+## Detecting other content
+
+| Option | Verdict |
+| --- | --- |
+| Hash the files first, and store the hash in the load's record | Reads the input twice, excludes pipes and HTTP chunks, and forbids fixing a bad row before resuming. |
+| Every partition keeps every chunk's hash | 8 bytes per chunk in every partition's state. Partitions that lack the chunk would still apply their part before another refuses it. |
+| One anchor partition keeps the hashes and acknowledges first | Chosen. It adds a round trip of latency per chunk, which the window of 32 chunks hides. |
+
+The anchor alone is not enough under pipelining. If chunk 5 differs and chunk 11 is new, both are in flight, and the anchor
+refuses 5 but appends 11. So `ChunkWriter` pipelines the chunks below the anchor's cursor, then sends one at a time until
+an acknowledgement says "not a duplicate", and only then pipelines again. Trusting the cursor alone would miss a killed
+loader's uncommitted tail.
+
+Two limits remain. Two concurrent loaders with one id and different files can each get a chunk into the anchor behind a
+refused one. And if a failover loses the anchor's part of a chunk but not another partition's, that chunk is not compared.
+
+On a resume, only the anchor gets the saved chunks. Sending it the hash without rows was rejected: if its cursor went back
+in between, it would save an empty chunk. The resume of the complete 5 million rows took 3.3 s, bound by parsing gzip CSV.
+
+## Cursors that go back
+
+Keeping every chunk until the Standby has it would need memory for the whole lag: 40 s at 100 MB/s is 4 GB. Instead the
+window holds only unacknowledged chunks (32 MiB), and the source can be read again from a chunk number. Every write is
+pinned to the epoch in which the cursors were read. On a new epoch the producer reads them again; it keeps its window if
+no cursor went back, so a switchover reads no file twice.
+
+The first version ended its wait as soon as no cluster had the role Standby. That is also true in the middle of a forced
+failover, so the loader would have exited seconds before it could resend the lost chunks. It now waits while no cluster is
+Active.
+
+## Chunk boundaries
+
+Boundaries cannot depend on `--rate`, threads or timing, or a resume with other options would be a mismatch. With a fixed
+8,192 rows, `--rate 1000` would send one burst every 8 s. A chunk therefore has 1/32 of the records before it, from 128 to
+8,192. The 5 million rows take 746 chunks instead of 611.
+
+## Parsing
+
+One thread splits records with FastCSV, and up to six encode them, split them by partition and hash them.
+
+| Change | Before | After |
+| --- | --- | --- |
+| Thread-local Jackson buffers (alternating runs, million rows/s of JSON Lines) | 1.23, 1.07, 1.08 | 2.32, 2.46, 1.98 |
+
+The wrong guess was that JSON tokenizing was the cost. A profile showed 45% of the encoders' samples in Jackson's default
+buffer pool, one `ConcurrentLinkedDeque` that every parser takes from and returns to. CPU time fell from 28 s to 14 s.
+
+CSV parses at 1.0 to 2.3 million rows/s, depending on the machine's other load. Its splitter thread is the limit, with 90%
+of its samples inside FastCSV. The JSON Lines splitter, which only looks for line ends, takes a third of the time per byte,
+so moving CSV tokenizing to the encoders could give about three times as much. It was not built: it needs a second
+implementation of the quoting rules, and the servers are slower.
+
+End to end on `local up` with 16 partitions, five runs took 10.2, 8.5, 9.3, 9.0 and 5.3 s. During the last, the sampled
+server's row flush thread was at 94% of a core and its owner thread at 19%, and the disk wrote about 950 MB/s for all six
+replicas.
+
+## Files as users bring them
+
+122 generated variants of one CSV and one JSON Lines sample were loaded into a real pair, and the export compared. None
+crashed. They led to these changes:
+
+- A file with every field quoted turned null text into empty text, the only silent difference. `""` must stay empty text for
+  exports to load back, so `--empty-is-null` is an option.
+- An extra column could not be loaded at all: `--ignore-unknown-columns`.
+- A `.jsonl` file with a comment in its first line was taken for CSV, with a message about its header. The name now decides.
+- A bare `NaN` in JSON gave Jackson's advice to enable a parser feature.
+- A file of zero bytes, as a failed export leaves, now gets a warning. It cannot be an error: an empty table exports that way.
+
+Thousands separators, `(3)`, `3-` and `n/a` stay errors that name the line, column and value.
+
+A loader that was cut off from the Active printed `0 rows/s` for 11 minutes with no reason, and finished when the link
+healed. The progress line now says what it waits for.
