@@ -14,10 +14,9 @@ import io.batondb.protocol.cluster.RoleChange;
 import io.batondb.protocol.schema.Column;
 import io.batondb.protocol.schema.ColumnType;
 import io.batondb.protocol.schema.TableSchema;
+import io.batondb.verification.process.PortRange;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.net.http.HttpClient;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -39,8 +38,7 @@ final class TestPair implements AutoCloseable {
           "parcel",
           List.of("step"));
 
-  private static final int FIRST_BASE_PORT = 12_000;
-  private static final int PORTS_PER_DEPLOYMENT = 100;
+  private final PortRange ports = PortRange.reserve();
 
   final LocalDeployment deployment;
   final ClientConfig config;
@@ -58,20 +56,9 @@ final class TestPair implements AutoCloseable {
                 .withServerCount(2)
                 .withPartitionCount(4)
                 .withRoundTripTime(Duration.ofMillis(4))
-                .withBasePort(findBasePort()));
+                .withBasePort(ports.getBasePort()));
     config = deployment.getClientConfig(Site.EAST);
     client = createBuilder().build();
-  }
-
-  /** Probes only the first port of each range, which every running deployment uses. */
-  private static int findBasePort() {
-    for (int basePort = FIRST_BASE_PORT; ; basePort += PORTS_PER_DEPLOYMENT) {
-      try (var _ = new ServerSocket(basePort + 1, 1, InetAddress.getLoopbackAddress())) {
-        return basePort;
-      } catch (IOException _) {
-        // Another deployment has this range.
-      }
-    }
   }
 
   BatonClient.Builder createBuilder() {
@@ -133,7 +120,8 @@ final class TestPair implements AutoCloseable {
 
   @Override
   public void close() throws IOException {
-    try (deployment;
+    try (ports;
+        deployment;
         client;
         httpClient) {
       httpClient.shutdownNow();

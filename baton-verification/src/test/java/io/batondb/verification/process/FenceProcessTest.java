@@ -38,6 +38,9 @@ class FenceProcessTest extends ProcessTestBase {
     ServerProbe probe = deployment.addResource(new ServerProbe(deployment, leader));
     assertThat(probe.send(new Ping()).get()).isInstanceOf(Ping.class);
     faults.pause(leader.name());
+    // Its peers replace their silent connections. It must accept the new ones to learn the new
+    // roles, so it reads the probe's open connection first.
+    Thread.sleep(Duration.ofSeconds(4));
 
     switchOver(WEST);
     RecordingClient.create(deployment, Site.WEST, "new-writer").put(KEY_IN_PARTITION_0);
@@ -56,10 +59,12 @@ class FenceProcessTest extends ProcessTestBase {
       assertThat(attempt.response().get()).isInstanceOf(Failure.class);
       // The answer may be OUTCOME_UNKNOWN. This makes the audit require the write's absence.
       attempt.write().refuse();
+      deployment.logEvent("the resumed leader answered " + attempt.response().get());
     }
-    loader.acknowledge(loader.process().waitForResult());
+    CommandResult loadResult = loader.process().waitForResult();
     faults.resume("east-store");
     faults.healLinks();
+    loader.acknowledge(loadResult);
     finishAndAudit();
   }
 

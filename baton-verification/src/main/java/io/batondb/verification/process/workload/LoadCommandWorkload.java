@@ -2,6 +2,7 @@ package io.batondb.verification.process.workload;
 
 import io.batondb.cli.ExitStatus;
 import io.batondb.cli.local.Site;
+import io.batondb.verification.process.CommandResult;
 import io.batondb.verification.process.Commands;
 import io.batondb.verification.process.ProcessDeployment;
 import java.io.IOException;
@@ -9,7 +10,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.random.RandomGenerator;
 
-/** Runs {@code baton load} in this JVM on one file after another. Every load must succeed. */
+/**
+ * Runs {@code baton load} in this JVM on one file after another. A load that has begun must
+ * succeed.
+ */
 final class LoadCommandWorkload extends BlockingWorkload {
   private static final int ROW_COUNT = 500;
   private static final int ROWS_PER_SECOND = 500;
@@ -27,9 +31,18 @@ final class LoadCommandWorkload extends BlockingWorkload {
   void runRequest() throws IOException, InterruptedException {
     var load = new RecordedLoad(deployment, name + "-" + ++loadCount);
     Path file = load.writeFile(ROW_COUNT, random);
-    commands.run(load.formatCommand(ROWS_PER_SECOND), file.toString()).requireStatus(ExitStatus.OK);
+    CommandResult result;
+    do {
+      result = commands.run(load.formatCommand(ROWS_PER_SECOND), file.toString());
+    } while (hasTimedOutBeforeLoading(result));
+    result.requireStatus(ExitStatus.OK);
     load.acknowledgeRows();
     countAcknowledgement();
     Files.delete(file);
+  }
+
+  /** By design, a command that reaches no server at its start fails within seconds. */
+  private static boolean hasTimedOutBeforeLoading(CommandResult result) {
+    return result.err().startsWith("baton: the deadline passed");
   }
 }
