@@ -10,6 +10,9 @@ import io.batondb.protocol.cluster.PairStatus;
 import io.batondb.protocol.routing.Destination;
 import java.io.Console;
 import java.time.Duration;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -23,6 +26,11 @@ import picocli.CommandLine.Option;
         "Shows roles, servers, lag, links and loads, and whether a switchover or failover can run.")
 public final class StatusCommand implements Subcommand {
   private static final Duration WATCH_INTERVAL = Duration.ofSeconds(1);
+  private static final Duration SECOND_CLUSTER_TIMEOUT = Duration.ofSeconds(1);
+  private static final Comparator<PairStatus> USEFULNESS =
+      Comparator.comparingLong(PairStatus::epoch)
+          .thenComparing(PairStatus::writable)
+          .thenComparing(StatusCommand::hasAnyLease);
   private static final String CLEAR_SCREEN = "\033[H\033[J";
 
   @Mixin SessionOptions connection = new SessionOptions();
@@ -70,9 +78,34 @@ public final class StatusCommand implements Subcommand {
     }
   }
 
+  /**
+   * While the clusters are cut off from each other, each has its own status, and the more useful
+   * one is returned.
+   */
   private PairStatus fetchStatus(PairSession session) throws InterruptedException {
     session.getView();
+    PairStatus status =
+        PairSession.await(
+            session.requestStatus(new Destination.AnyServer(cluster), session.getTimeout()));
+    Optional<String> silentCluster =
+        status.clusters().keySet().stream()
+            .filter(name ->
+                status.getCluster(name).servers().stream()
+                    .noneMatch(PairStatus.ServerStatus::reachable))
+            .findAny();
+    if (cluster != null || status.writable() || silentCluster.isEmpty()) {
+      return status;
+    }
     return PairSession.await(
-        session.requestStatus(new Destination.AnyServer(cluster), session.getTimeout()));
+        session
+            .requestStatus(new Destination.AnyServer(silentCluster.get()), SECOND_CLUSTER_TIMEOUT)
+            .thenApply(other -> Collections.max(List.of(status, other), USEFULNESS))
+            .exceptionally(_ -> status));
+  }
+
+  private static boolean hasAnyLease(PairStatus status) {
+    return status.clusters().values().stream()
+        .flatMap(each -> each.servers().stream())
+        .anyMatch(PairStatus.ServerStatus::hasLease);
   }
 }

@@ -76,7 +76,8 @@ final class StatusBuilder {
   PairStatus build() {
     boolean active = roles.getActive() != null;
     boolean fenced = !active && countOwnerPartitions(true) == topology.partitionCount();
-    boolean writable = active && countOwnerPartitions(false) == topology.partitionCount();
+    boolean writable =
+        active && haveLeadersLeases() && countOwnerPartitions(false) == topology.partitionCount();
     Long lagMillis = combineLag(PairStatus.PartitionStatus::lagMillis, Math::max);
     return new PairStatus(
         roles.pairId(),
@@ -94,6 +95,11 @@ final class StatusBuilder {
         roles.lossEpochs().stream().filter(this::isReportOpen).toList(),
         combineLinks(),
         metadata.getOpenLoads());
+  }
+
+  private boolean haveLeadersLeases() {
+    return Objects.requireNonNull(clusters.get(roles.getOwner())).servers().stream()
+        .allMatch(server -> server.leaderCount() == 0 || server.hasLease());
   }
 
   private boolean isReportOpen(long epoch) {

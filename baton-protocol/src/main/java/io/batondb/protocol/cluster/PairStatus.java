@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param fenced whether the owner is ActiveToStandby and has committed the fence in every partition
  * @param writable whether a cluster is Active and every partition there has been activated in this
- *     epoch
+ *     epoch, and its leader has a lease
  * @param lagMillis the worst partition's lag, or null if any partition's lag is unknown
  * @param lagBytes the uncompressed stream bytes that the Standby lacks, or null if unknown
  * @param switchoverBlockers why a switchover cannot start now; empty if it can

@@ -122,10 +122,16 @@ final class Call<T extends Message> implements Operation, Scheduler.Cancellable 
     }
   }
 
-  /** Also rejects the status of a server that has missed a role change. */
-  private static @Nullable Failure findFailure(Route attemptRoute, Message response) {
+  /**
+   * Also rejects the status of a server that has missed a role change, unless its cluster was asked
+   * for.
+   */
+  private @Nullable Failure findFailure(Route attemptRoute, Message response) {
     long epoch = attemptRoute.roles().epoch();
-    if (response instanceof AdminRequest.StatusResponse answer && answer.status().epoch() < epoch) {
+    if (response instanceof AdminRequest.StatusResponse answer
+        && answer.status().epoch() < epoch
+        && !(specification.destination() instanceof Destination.AnyServer server
+            && server.cluster() != null)) {
       String message =
           "the server has epoch=%d, expected epoch=%d".formatted(answer.status().epoch(), epoch);
       return new Failure(ErrorCode.UNAVAILABLE, message, answer.status().epoch(), 0);
