@@ -1,25 +1,33 @@
 package io.batondb.cli;
 
 import io.batondb.protocol.BatonException;
+import io.batondb.protocol.net.Address;
+import io.batondb.protocol.net.NettyRuntime;
+import io.batondb.protocol.net.TransportSecurity;
+import io.batondb.protocol.wire.MessageCodec;
+import io.batondb.server.config.ConfigFiles;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
-import tools.jackson.core.JacksonException;
-import tools.jackson.databind.DeserializationFeature;
-import tools.jackson.dataformat.yaml.YAMLMapper;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The client configuration file.
  *
  * @param seeds {@code host:port} of some servers of each cluster
  * @param addressMap the address to connect to in place of a server's own; optional in the file
+ * @param tlsDirectory the client's certificate; null for plaintext
+ * @param insecure whether plaintext may leave loopback; null for false
  */
-public record ClientConfig(List<String> seeds, Map<String, String> addressMap) {
-  private static final YAMLMapper MAPPER =
-      YAMLMapper.builder().enable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES).build();
+public record ClientConfig(
+    List<String> seeds,
+    Map<String, String> addressMap,
+    @Nullable Path tlsDirectory,
+    @Nullable Boolean insecure) {
 
   public ClientConfig {
     if (seeds == null || seeds.isEmpty()) {
@@ -28,6 +36,11 @@ public record ClientConfig(List<String> seeds, Map<String, String> addressMap) {
     seeds = List.copyOf(seeds);
     addressMap =
         Collections.unmodifiableMap(new TreeMap<>(addressMap == null ? Map.of() : addressMap));
+  }
+
+  /** Creates a configuration for loopback addresses, without TLS. */
+  public ClientConfig(List<String> seeds, Map<String, String> addressMap) {
+    this(seeds, addressMap, null, null);
   }
 
   /**
@@ -41,14 +54,27 @@ public record ClientConfig(List<String> seeds, Map<String, String> addressMap) {
           "client configuration %s does not exist; run 'baton local up', or pass --config FILE",
           path);
     }
-    try {
-      return MAPPER.readValue(path, ClientConfig.class);
-    } catch (JacksonException exception) {
-      throw BatonException.invalid("%s: %s", path, exception.getOriginalMessage());
-    }
+    return ConfigFiles.read(path, ClientConfig.class);
   }
 
   public void write(Path path) {
-    MAPPER.writeValue(path, this);
+    ConfigFiles.write(path, this);
+  }
+
+  public ClientConfig withTlsDirectory(@Nullable Path directory) {
+    return new ClientConfig(seeds, addressMap, directory, insecure);
+  }
+
+  /**
+   * Returns a runtime for clients with this address map and security.
+   *
+   * @throws BatonException if the certificate is unusable, or a seed would be dialed in plaintext
+   *     off loopback
+   */
+  public NettyRuntime createRuntime(String threadName) {
+    var security =
+        TransportSecurity.create(tlsDirectory, Objects.requireNonNullElse(insecure, false));
+    seeds.forEach(seed -> security.requireAllowed("seed", Address.translate(seed, addressMap)));
+    return NettyRuntime.create(threadName, MessageCodec.CLIENT, 0, addressMap, security);
   }
 }

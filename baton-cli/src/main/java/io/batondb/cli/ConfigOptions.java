@@ -1,6 +1,7 @@
 package io.batondb.cli;
 
 import java.nio.file.Path;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** The {@code --config} mixin of every command that connects to a pair. */
@@ -12,12 +13,17 @@ public final class ConfigOptions {
       description = "The client configuration. Default: $BATON_CONFIG, else .baton/client.yaml.")
   Path path = Path.of("");
 
+  @Mixin InsecureOption insecure = new InsecureOption();
+
   public Path getPath() {
     return path;
   }
 
   /** Reads the file; see {@link ClientConfig#read}. */
   public ClientConfig readConfig() {
-    return ClientConfig.read(path);
+    ClientConfig config = ClientConfig.read(path);
+    return insecure.isEnabled()
+        ? new ClientConfig(config.seeds(), config.addressMap(), config.tlsDirectory(), true)
+        : config;
   }
 }

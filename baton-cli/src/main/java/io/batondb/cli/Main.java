@@ -9,6 +9,7 @@ import io.batondb.cli.admin.RejoinCommand;
 import io.batondb.cli.admin.StatusCommand;
 import io.batondb.cli.admin.SwitchoverCommand;
 import io.batondb.cli.admin.TableCommand;
+import io.batondb.cli.certs.CertsCommand;
 import io.batondb.cli.data.DeleteCommand;
 import io.batondb.cli.data.ExportCommand;
 import io.batondb.cli.data.GetCommand;
@@ -61,6 +62,7 @@ public final class Main {
           LoadCommand.class,
           LoadsCommand.class,
           ExportCommand.class,
+          CertsCommand.class,
           InitCommand.class,
           ServerCommand.class,
           RoleStoreCommand.class);
@@ -80,6 +82,13 @@ public final class Main {
   public static void main(String[] arguments) {
     if (arguments.length == 0 || !LOGGING_COMMANDS.contains(arguments[0])) {
       System.getProperties().putIfAbsent("org.slf4j.simpleLogger.defaultLogLevel", "warn");
+    }
+    if (arguments.length > 0 && arguments[0].equals("role-store")) {
+      // Without a quorum, ZooKeeper's listener throws after every failed TLS handshake, even a port
+      // probe's.
+      System.getProperties()
+          .putIfAbsent(
+              "org.slf4j.simpleLogger.log.io.netty.util.concurrent.DefaultPromise", "error");
     }
     // System.out hides write errors, so a command could not notice a closed pipe or a full disk.
     var out =

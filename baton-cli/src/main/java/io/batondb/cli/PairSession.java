@@ -10,7 +10,6 @@ import io.batondb.protocol.message.Message;
 import io.batondb.protocol.net.NettyRuntime;
 import io.batondb.protocol.routing.Destination;
 import io.batondb.protocol.routing.Router;
-import io.batondb.protocol.wire.MessageCodec;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
@@ -40,7 +39,7 @@ public final class PairSession implements AutoCloseable {
   /** Starts to connect. Each request is retried for {@code timeout}. */
   public PairSession(ClientConfig config, Duration timeout) {
     this.timeout = timeout;
-    runtime = NettyRuntime.create("baton-command", MessageCodec.CLIENT, 0, config.addressMap());
+    runtime = config.createRuntime("baton-command");
     router = new Router(config.seeds(), runtime.getScheduler(), runtime.getTransport());
     client = new ClientCore(router, timeout);
     runtime.getScheduler().execute(router::start);
@@ -137,6 +136,10 @@ public final class PairSession implements AutoCloseable {
   /** Returns the router, which may be used only on its scheduler's thread. */
   public Router getRouter() {
     return router;
+  }
+
+  public boolean usesTls() {
+    return runtime.getSecurity().getTlsDirectory() != null;
   }
 
   public Duration getTimeout() {

@@ -9,6 +9,7 @@ import io.batondb.protocol.cluster.PairStatus;
 import io.batondb.protocol.cluster.RoleRecord;
 import io.batondb.protocol.net.Address;
 import io.batondb.protocol.net.NettyRuntime;
+import io.batondb.protocol.net.TransportSecurity;
 import io.batondb.protocol.routing.Router;
 import io.batondb.protocol.runtime.Scheduler;
 import io.batondb.protocol.schema.Column;
@@ -16,6 +17,7 @@ import io.batondb.protocol.schema.ColumnType;
 import io.batondb.protocol.schema.Table;
 import io.batondb.protocol.schema.TableSchema;
 import io.batondb.protocol.wire.MessageCodec;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -65,7 +67,12 @@ public final class BatonClient implements AutoCloseable {
     runtime =
         builder.runtime != null
             ? builder.runtime
-            : NettyRuntime.create("baton-client", MessageCodec.CLIENT, 0, builder.addressMap);
+            : NettyRuntime.create(
+                "baton-client",
+                MessageCodec.CLIENT,
+                0,
+                builder.addressMap,
+                TransportSecurity.create(builder.tlsDirectory, builder.insecure));
     router = new Router(builder.seeds, runtime.getScheduler(), runtime.getTransport());
     core = new ClientCore(router, builder.timeout);
     dispatcher = new OperationDispatcher(runtime.getOwnerLoop(), builder.maxBufferBytes);
@@ -318,6 +325,8 @@ public final class BatonClient implements AutoCloseable {
     private Map<String, String> addressMap = Map.of();
     private Duration timeout = DEFAULT_TIMEOUT;
     private long maxBufferBytes = DEFAULT_MAX_BUFFER_BYTES;
+    private @Nullable Path tlsDirectory;
+    private boolean insecure;
     private @Nullable NettyRuntime runtime;
 
     private Builder() {}
@@ -346,6 +355,24 @@ public final class BatonClient implements AutoCloseable {
       return this;
     }
 
+    /**
+     * Uses TLS with {@code tls.key}, {@code tls.crt} and {@code ca.crt} in {@code directory}.
+     * Renewed files take effect by themselves.
+     */
+    public Builder tlsDirectory(Path directory) {
+      tlsDirectory = directory;
+      return this;
+    }
+
+    /**
+     * Allows a client without {@link #tlsDirectory} to dial addresses other than loopback, in
+     * plaintext.
+     */
+    public Builder insecure(boolean allowed) {
+      insecure = allowed;
+      return this;
+    }
+
     /** Sets the time from the start of an operation to its deadline. */
     public Builder timeout(Duration duration) {
       if (duration.isNegative() || duration.isZero()) {
@@ -369,8 +396,8 @@ public final class BatonClient implements AutoCloseable {
 
     /**
      * Runs the client on the event loop of {@code sharedRuntime} instead of a thread of its own. It
-     * still has its own connections and producers. The runtime's address map applies. Close the
-     * runtime after its clients.
+     * still has its own connections and producers. The runtime's address map and security apply.
+     * Close the runtime after its clients.
      */
     public Builder runtime(NettyRuntime sharedRuntime) {
       runtime = sharedRuntime;
@@ -389,6 +416,11 @@ public final class BatonClient implements AutoCloseable {
         throw BatonException.invalid(
             "addressMap=%s has no effect with a shared runtime; pass it to NettyRuntime.create",
             addressMap);
+      }
+      if (runtime != null && (tlsDirectory != null || insecure)) {
+        throw BatonException.invalid(
+            "tlsDirectory=%s and insecure=%s have no effect with a shared runtime; pass a TransportSecurity to NettyRuntime.create",
+            tlsDirectory, insecure);
       }
       return new BatonClient(this);
     }

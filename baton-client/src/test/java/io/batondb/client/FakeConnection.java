@@ -6,6 +6,7 @@ import io.batondb.protocol.message.WriteRequest;
 import io.batondb.protocol.runtime.Connection;
 import io.batondb.protocol.runtime.ConnectionListener;
 import io.batondb.protocol.runtime.Scheduler;
+import io.batondb.protocol.security.Caller;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -78,5 +79,10 @@ final class FakeConnection implements Connection {
       closed = true;
       scheduler.execute(() -> listener.onClose(this));
     }
+  }
+
+  @Override
+  public Caller getCaller() {
+    return Caller.UNRESTRICTED;
   }
 }

@@ -18,6 +18,7 @@ import io.batondb.protocol.message.Ping;
 import io.batondb.protocol.message.Subscribe;
 import io.batondb.protocol.runtime.Connection;
 import io.batondb.protocol.runtime.ConnectionListener;
+import io.batondb.protocol.security.Permission;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -118,6 +119,9 @@ public final class Node implements ConnectionListener {
 
   @Override
   public void onMessage(Connection connection, Message message) {
+    if (!authorizeMessage(connection, message)) {
+      return;
+    }
     switch (message) {
       case Envelope envelope ->
           handleRequest(envelope.body(), new Responder(connection, envelope.requestId(), metadata));
@@ -130,6 +134,24 @@ public final class Node implements ConnectionListener {
       case PeerMessage.Hello hello -> acceptPeer(connection, hello);
       default -> handlePeerMessage(connection, message);
     }
+  }
+
+  /** Answers FORBIDDEN and returns false if the caller lacks the permission for {@code message}. */
+  private boolean authorizeMessage(Connection connection, Message message) {
+    Message body = message instanceof Envelope envelope ? envelope.body() : message;
+    Permission required = AccessRules.getRequiredPermission(body);
+    if (connection.getCaller().hasPermission(required)) {
+      return true;
+    }
+    BatonException refusal =
+        connection.getCaller().createRefusal(required, body.getClass().getSimpleName());
+    if (message instanceof Envelope envelope) {
+      new Responder(connection, envelope.requestId(), metadata).fail(refusal);
+    } else {
+      connection.send(new Failure(refusal.getCode(), refusal.getMessage(), 0, 0));
+      connection.close();
+    }
+    return false;
   }
 
   private void handleRequest(Message request, Responder responder) {

@@ -27,7 +27,11 @@ public enum ErrorCode {
   NOT_FOUND(false),
   TOO_LARGE(false),
   /** The request contradicts the current state, for example a table exists with another schema. */
-  CONFLICT(false);
+  CONFLICT(false),
+  /** TLS or a valid certificate is missing. */
+  UNAUTHENTICATED(false),
+  /** The certificate lacks the permission for the request. */
+  FORBIDDEN(false);
 
   private final boolean retryable;
 

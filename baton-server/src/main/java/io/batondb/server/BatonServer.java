@@ -1,6 +1,7 @@
 package io.batondb.server;
 
 import io.batondb.protocol.BatonException;
+import io.batondb.protocol.net.TransportSecurity;
 import io.batondb.server.config.ListenAddresses;
 import io.batondb.server.config.ServerConfig;
 import io.batondb.storage.log.CorruptLogException;
@@ -21,6 +22,7 @@ public final class BatonServer implements AutoCloseable {
   private static final int FATAL_EXIT_STATUS = 1;
 
   private final ServerConfig config;
+  private final TransportSecurity security;
   private final Consumer<Throwable> onFatal;
   private final DataDirectory directory;
   private @Nullable ServerInstance instance;
@@ -29,7 +31,7 @@ public final class BatonServer implements AutoCloseable {
    * Opens the data directory and listens. Does not wait for the role store. From then on, a fatal
    * error halts the process.
    *
-   * @param insecure whether addresses other than loopback may be bound
+   * @param insecure whether plaintext may leave loopback
    * @throws BatonException if an address or the data directory is refused
    * @throws UncheckedIOException if a file cannot be opened or an address cannot be bound
    */
@@ -42,10 +44,11 @@ public final class BatonServer implements AutoCloseable {
    * thread.
    */
   static BatonServer start(ServerConfig config, boolean insecure, Consumer<Throwable> onFatal) {
-    ListenAddresses.requireAllowed("address", config.address(), insecure);
-    ListenAddresses.requireAllowed("httpAddress", config.httpAddress(), insecure);
+    var security = TransportSecurity.create(config.tlsDirectory(), insecure);
+    ListenAddresses.requireAllowed("address", config.address(), security);
+    ListenAddresses.requireAllowed("httpAddress", config.httpAddress(), security);
     try {
-      var server = new BatonServer(config, onFatal);
+      var server = new BatonServer(config, security, onFatal);
       server.startInstance();
       return server;
     } catch (IOException e) {
@@ -54,7 +57,9 @@ public final class BatonServer implements AutoCloseable {
     }
   }
 
-  private BatonServer(ServerConfig config, Consumer<Throwable> onFatal) throws IOException {
+  private BatonServer(ServerConfig config, TransportSecurity security, Consumer<Throwable> onFatal)
+      throws IOException {
+    this.security = security;
     this.config = config;
     this.onFatal = onFatal;
     directory = DataDirectory.open(config.dataDirectory(), config.name());
@@ -62,10 +67,10 @@ public final class BatonServer implements AutoCloseable {
 
   private synchronized void startInstance() throws IOException {
     try {
-      instance = new ServerInstance(config, directory, this::requestRestart, onFatal);
+      instance = new ServerInstance(config, security, directory, this::requestRestart, onFatal);
     } catch (CorruptLogException | CorruptRowStoreException e) {
       directory.setAside(e.toString());
-      instance = new ServerInstance(config, directory, this::requestRestart, onFatal);
+      instance = new ServerInstance(config, security, directory, this::requestRestart, onFatal);
     }
   }
 

@@ -5,10 +5,13 @@ import io.batondb.core.Node;
 import io.batondb.core.PeerMessages;
 import io.batondb.core.port.Disk;
 import io.batondb.core.port.NodeEnvironment;
+import io.batondb.protocol.BatonException;
 import io.batondb.protocol.net.NettyRuntime;
+import io.batondb.protocol.net.TransportSecurity;
 import io.batondb.protocol.runtime.Scheduler;
 import io.batondb.server.config.ServerConfig;
 import io.batondb.server.http.HttpApi;
+import io.batondb.server.rolestore.RoleStoreLogin;
 import io.batondb.server.rolestore.ZooKeeperRoleStore;
 import io.batondb.storage.log.WriteAheadLog;
 import io.batondb.storage.rows.RocksRowStore;
@@ -21,6 +24,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -45,6 +49,7 @@ final class ServerInstance implements Disk {
 
   ServerInstance(
       ServerConfig config,
+      TransportSecurity security,
       DataDirectory directory,
       Consumer<String> requestRestart,
       Consumer<Throwable> onFatal)
@@ -54,7 +59,8 @@ final class ServerInstance implements Disk {
     this.config = config;
     int ioThreadCount = config.getIoThreadCount(Runtime.getRuntime().availableProcessors());
     runtime =
-        NettyRuntime.create("baton-owner", PeerMessages.CODEC, ioThreadCount, config.addressMap());
+        NettyRuntime.create(
+            "baton-owner", PeerMessages.CODEC, ioThreadCount, config.addressMap(), security);
     runtime.setFatalHandler(onFatal);
     try {
       node = createNode(onFatal);
@@ -66,10 +72,11 @@ final class ServerInstance implements Disk {
     }
     runtime.getScheduler().execute(node::start);
     LOGGER.info(
-        "server={} listens on address={} with ioThreads={}",
+        "server={} listens on address={} with ioThreads={} and tls={}",
         config.name(),
         config.address(),
-        ioThreadCount);
+        ioThreadCount,
+        security.describeProvider());
   }
 
   private Node createNode(Consumer<Throwable> onFatal) throws IOException {
@@ -79,7 +86,9 @@ final class ServerInstance implements Disk {
     closeActions.addFirst(log::close);
     var rows = RocksRowStore.open(directory.getRowDirectory(), scheduler, onFatal);
     closeActions.addFirst(rows::close);
-    var roleStore = ZooKeeperRoleStore.open(config.roleStore(), config.addressMap(), scheduler);
+    var login = new RoleStoreLogin(runtime.getSecurity(), runtime.getSecurity().getServerPair());
+    var roleStore =
+        ZooKeeperRoleStore.open(config.roleStore(), config.addressMap(), login, scheduler);
     closeActions.addFirst(roleStore::close);
     var environment =
         new NodeEnvironment(
@@ -95,14 +104,26 @@ final class ServerInstance implements Disk {
             config.name(),
             config.createNodeSettings(Runtime.getRuntime().maxMemory()),
             environment);
+    created.addViewListener(view -> requireSamePair(login.pair(), view.roles().pairName()));
     created.addViewListener(view -> directory.claimForPair(view.topology()));
     return created;
+  }
+
+  /** Callers get their permissions in {@code certificatePair}, which is null without TLS. */
+  private void requireSamePair(@Nullable String certificatePair, String pairName) {
+    if (certificatePair != null && !certificatePair.equals(pairName)) {
+      throw BatonException.invalid(
+          "the certificate in tlsDirectory=%s is for a server of pair=%s, but the role store holds pair=%s",
+          config.tlsDirectory(), certificatePair, pairName);
+    }
   }
 
   private HttpApi startHttp() {
     var started =
         HttpApi.start(
-            config, new HttpApi.Health(runtime.getScheduler(), node::isActive, node::isReady));
+            config,
+            runtime.getSecurity(),
+            new HttpApi.Health(runtime.getScheduler(), node::isActive, node::isReady));
     runtime
         .getScheduler()
         .execute(() ->

@@ -72,7 +72,9 @@ final class TestPair implements AutoCloseable {
 
   RoleStoreAccess createPair(String rootPath) {
     var access = new RoleStoreAccess(config.roleStore().members(), List.of(), rootPath);
-    try (var admin = RoleStoreAdmin.connect(access, Map.of(), TIMEOUT)) {
+    var relocated =
+        new PairConfig(config.name(), config.active(), null, access, config.servers(), Map.of());
+    try (var admin = RoleStoreAdmin.connect(relocated, false, TIMEOUT)) {
       admin.createPair(config, PARTITION_COUNT);
     }
     return access;

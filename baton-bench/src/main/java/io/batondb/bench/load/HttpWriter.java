@@ -9,6 +9,7 @@ import io.batondb.protocol.Receipt;
 import io.batondb.protocol.cluster.PairStatus;
 import io.batondb.protocol.cluster.Role;
 import io.batondb.protocol.net.NettyRuntime;
+import io.batondb.protocol.security.TrustRule;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -19,6 +20,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.IntConsumer;
@@ -38,11 +40,7 @@ final class HttpWriter implements AutoCloseable {
 
   private final WorkerContext context;
   private final NettyRuntime runtime;
-  private final HttpClient client =
-      HttpClient.newBuilder()
-          .version(HttpClient.Version.HTTP_1_1)
-          .proxy(HttpClient.Builder.NO_PROXY)
-          .build();
+  private final HttpClient client;
   private final Map<String, List<URI>> urisByCluster = new HashMap<>();
   private final Series series;
   private volatile String activeCluster = "";
@@ -50,6 +48,13 @@ final class HttpWriter implements AutoCloseable {
   HttpWriter(WorkerContext context, PairStatus status) {
     this.context = context;
     runtime = context.createRuntime("bench-http", context.getPlan().config());
+    HttpClient.Builder builder =
+        HttpClient.newBuilder()
+            .version(HttpClient.Version.HTTP_1_1)
+            .proxy(HttpClient.Builder.NO_PROXY);
+    Optional.ofNullable(runtime.getSecurity().getTlsDirectory())
+        .ifPresent(tls -> builder.sslContext(tls.createSslContext(TrustRule.SERVER)));
+    client = builder.build();
     series = context.createOrdinarySeries();
     status
         .clusters()

@@ -13,7 +13,6 @@ import io.batondb.protocol.BatonException;
 import io.batondb.protocol.OutcomeUnknownException;
 import io.batondb.protocol.Receipt;
 import io.batondb.protocol.net.NettyRuntime;
-import io.batondb.protocol.wire.MessageCodec;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -86,7 +85,7 @@ final class WorkerContext {
   }
 
   NettyRuntime createRuntime(String threadName, ClientConfig config) {
-    var runtime = NettyRuntime.create(threadName, MessageCodec.CLIENT, 0, config.addressMap());
+    var runtime = config.createRuntime(threadName);
     runtime.setFatalHandler(this::reportFatal);
     return runtime;
   }

@@ -90,7 +90,8 @@ public final class NodeCommand {
                 name, options.cluster, options.zone, options.address, options.httpAddress));
     try (PairSession session = connection.openSession()) {
       Topology topology =
-          session.call(new AdminRequest.AddServer(server.createInfo(0)), Topology.class);
+          session.call(
+              new AdminRequest.AddServer(server.createInfo(0, session.usesTls())), Topology.class);
       output.printResult(
           Objects.requireNonNull(topology.findServer(name)),
           "Added " + name + ". Start it with 'baton server'.");

@@ -17,6 +17,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The processes, ports and configurations that follow from {@link LocalSettings}. Does no I/O.
@@ -27,6 +28,10 @@ import java.util.stream.Stream;
 final class Layout {
   static final String HOST = "127.0.0.1";
   static final Path DATA_DIRECTORY = Path.of("data");
+
+  static final String PAIR_NAME = "local";
+  static final String THIRD_NAME = "local-third";
+  static final String THIRD_STORE_NAME = "third-own-store";
 
   private static final String ROOT_PATH = "/baton";
 
@@ -57,7 +62,7 @@ final class Layout {
     pairMembers.forEach((site, member) ->
         processes.add(
             planMember(site + "-store", site, member, List.copyOf(pairMembers.values()))));
-    processes.add(planMember("third-own-store", Site.THIRD, thirdMember, List.of(thirdMember)));
+    processes.add(planMember(THIRD_STORE_NAME, Site.THIRD, thirdMember, List.of(thirdMember)));
     processes.addAll(links);
   }
 
@@ -74,24 +79,26 @@ final class Layout {
     return processes;
   }
 
-  PairConfig createPairConfig() {
+  PairConfig createPairConfig(@Nullable Path tlsDirectory) {
     return new PairConfig(
-        "local",
+        PAIR_NAME,
         Site.EAST.toString(),
         settings.partitionCount(),
         createAccess(Site.EAST),
         getPairServers(),
-        getAddressMap(Site.EAST));
+        getAddressMap(Site.EAST),
+        tlsDirectory);
   }
 
-  PairConfig createThirdConfig() {
+  PairConfig createThirdConfig(@Nullable Path tlsDirectory) {
     return new PairConfig(
-        "local-third",
+        THIRD_NAME,
         Site.THIRD.toString(),
         settings.getThirdPartitionCount(),
         createAccess(Site.THIRD),
         getServers(Site.THIRD),
-        Map.of());
+        Map.of(),
+        tlsDirectory);
   }
 
   /** Returns the configuration of a client of the pair that runs in {@code site}. */
@@ -149,13 +156,14 @@ final class Layout {
   private ProcessPlan planServer(Site site, PairConfig.Server server) {
     var config =
         new ServerConfig(
-            server.name(),
-            server.address(),
-            server.httpAddress(),
-            DATA_DIRECTORY,
-            createAccess(site),
-            getAddressMap(site),
-            null);
+                server.name(),
+                server.address(),
+                server.httpAddress(),
+                DATA_DIRECTORY,
+                createAccess(site),
+                getAddressMap(site),
+                null)
+            .withTlsDirectory(findTlsDirectory(server.name()));
     return new ProcessPlan(
         server.name(),
         site,
@@ -169,13 +177,20 @@ final class Layout {
       Site site,
       RoleStoreConfig.Member member,
       List<RoleStoreConfig.Member> ensemble) {
-    var config = new RoleStoreConfig(member.id(), ensemble, DATA_DIRECTORY, getAddressMap(site));
+    var config =
+        new RoleStoreConfig(
+            member.id(), ensemble, DATA_DIRECTORY, getAddressMap(site), findTlsDirectory(name));
     return new ProcessPlan(
         name,
         site,
         ProcessKind.ROLE_STORE,
         config,
         member.getAddresses().stream().map(Layout::parsePort).toList());
+  }
+
+  /** Returns a path relative to the directory of the process, or null without TLS. */
+  private @Nullable Path findTlsDirectory(String processName) {
+    return settings.tls() ? Path.of("..", LocalCertificates.DIRECTORY, processName) : null;
   }
 
   /** Returns the role store of the cluster in {@code site}. */

@@ -64,13 +64,19 @@ public final class LocalCommand {
         description = "Added to each server's JVM, as in --jvm-option=-Xmx8g. Repeatable.")
     @Nullable List<String> jvmOptions;
 
+    @Option(
+        names = "--tls",
+        description = "Creates certificates in DIR/certs, and runs everything with TLS.")
+    boolean tls;
+
     LocalSettings applyTo(LocalSettings base) {
       return new LocalSettings(
           Objects.requireNonNullElse(serverCount, base.serverCount()),
           Objects.requireNonNullElse(partitionCount, base.partitionCount()),
           Objects.requireNonNullElse(roundTripTime, base.roundTripTime()),
           Objects.requireNonNullElse(basePort, base.basePort()),
-          Objects.requireNonNullElse(jvmOptions, base.jvmOptions()));
+          Objects.requireNonNullElse(jvmOptions, base.jvmOptions()),
+          tls || base.tls());
     }
   }
 

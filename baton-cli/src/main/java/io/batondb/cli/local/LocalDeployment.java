@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A pair, a third cluster and the links between their sites, as processes on 127.0.0.1.
@@ -168,7 +169,7 @@ public final class LocalDeployment implements AutoCloseable {
    * sites through the links.
    */
   public ClientConfig getClientConfig(Site site) {
-    return layout.createClientConfig(site);
+    return layout.createClientConfig(site).withTlsDirectory(findOperatorTlsDirectory());
   }
 
   /**
@@ -193,11 +194,20 @@ public final class LocalDeployment implements AutoCloseable {
 
   /** Returns the configuration of a client of the third cluster, in that site. */
   public ClientConfig getThirdClientConfig() {
-    return layout.createThirdClientConfig();
+    return layout.createThirdClientConfig().withTlsDirectory(findOperatorTlsDirectory());
   }
 
   public Path getThirdClientConfigFile() {
     return directory.resolve("third.yaml");
+  }
+
+  /** Returns the directory of the authority, which exists only with TLS. */
+  public Path getAuthorityDirectory() {
+    return directory.resolve(LocalCertificates.DIRECTORY);
+  }
+
+  @Nullable Path findOperatorTlsDirectory() {
+    return settings.tls() ? getAuthorityDirectory().resolve(LocalCertificates.OPERATOR) : null;
   }
 
   public Path getDirectory() {

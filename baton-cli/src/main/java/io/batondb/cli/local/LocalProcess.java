@@ -6,6 +6,7 @@ import io.batondb.cli.link.LinkProcess;
 import io.batondb.cli.link.LinkSettings;
 import io.batondb.protocol.net.Address;
 import io.batondb.server.config.ConfigFiles;
+import io.batondb.server.config.PairConfig;
 import io.batondb.server.config.RoleStoreConfig;
 import io.batondb.server.config.ServerConfig;
 import io.batondb.server.rolestore.RoleStoreMember;
@@ -204,7 +205,9 @@ final class LocalProcess {
         identity.isPresent(),
         identity.filter(ProcessIdentity::isPaused).isPresent(),
         address,
-        plan.config() instanceof ServerConfig server ? "http://" + server.httpAddress() : null,
+        plan.config() instanceof ServerConfig server
+            ? PairConfig.formatHttpUrl(server.httpAddress(), server.tlsDirectory() != null)
+            : null,
         directory.resolve(Layout.DATA_DIRECTORY).toString(),
         logFile.toString(),
         Files.exists(linkSettingsFile)

@@ -106,23 +106,34 @@ final class Startup {
       for (LocalProcess process : previous.processes()) {
         LocalFiles.deleteTree(process.getDirectory());
       }
+      if (LocalDeployment.open(directory).getSettings().tls()) {
+        LocalFiles.deleteTree(deployment.getAuthorityDirectory());
+      }
       Files.delete(directory.resolve(LocalDeployment.SETTINGS_FILE));
     }
   }
 
   private void createFiles() throws IOException {
-    for (LocalProcess process : allProcesses.processes()) {
-      if (Files.exists(process.getDirectory())) {
-        throw BatonException.invalid(
-            "%s exists, but %s has no %s; use another --dir",
-            process.getDirectory(), directory, LocalDeployment.SETTINGS_FILE);
-      }
+    allProcesses.processes().forEach(process -> requireAbsent(process.getDirectory()));
+    if (settings.tls()) {
+      requireAbsent(deployment.getAuthorityDirectory());
     }
     allProcesses.requireFreePorts();
     Files.writeString(directory.resolve(INCOMPLETE_FILE), "");
     LocalFiles.writeJson(directory.resolve(LocalDeployment.SETTINGS_FILE), settings);
     for (LocalProcess process : allProcesses.processes()) {
       process.createFiles(settings.roundTripTime());
+    }
+    if (settings.tls()) {
+      LocalCertificates.createCertificates(deployment.getAuthorityDirectory(), layout);
+    }
+  }
+
+  private void requireAbsent(Path path) {
+    if (Files.exists(path)) {
+      throw BatonException.invalid(
+          "%s exists, but %s has no %s; use another --dir",
+          path, directory, LocalDeployment.SETTINGS_FILE);
     }
   }
 
@@ -147,11 +158,14 @@ final class Startup {
     CompletableFuture<?> creation =
         CompletableFuture.allOf(
             CompletableFuture.runAsync(
-                () -> createCluster(layout.createPairConfig(), null), Thread::startVirtualThread),
+                () ->
+                    createCluster(
+                        layout.createPairConfig(deployment.findOperatorTlsDirectory()), null),
+                Thread::startVirtualThread),
             CompletableFuture.runAsync(
                 () ->
                     createCluster(
-                        layout.createThirdConfig(),
+                        layout.createThirdConfig(deployment.findOperatorTlsDirectory()),
                         new InboundLink("to-pair", deployment.getClientConfig(Site.THIRD).seeds())),
                 Thread::startVirtualThread));
     Polling.waitUntil(
@@ -166,9 +180,7 @@ final class Startup {
   }
 
   private static void createCluster(PairConfig config, @Nullable InboundLink link) {
-    try (var admin =
-        RoleStoreAdmin.connect(
-            config.roleStore(), config.addressMap(), ProcessGroup.START_TIMEOUT)) {
+    try (var admin = RoleStoreAdmin.connect(config, false, ProcessGroup.START_TIMEOUT)) {
       admin.createPair(config, Objects.requireNonNull(config.partitionCount()));
       if (link != null) {
         admin.createLink(link);

@@ -3,6 +3,7 @@ package io.batondb.cli.node;
 import io.batondb.cli.ByteSizes;
 import io.batondb.cli.Durations;
 import io.batondb.cli.ExitStatus;
+import io.batondb.cli.InsecureOption;
 import io.batondb.cli.OutputOptions;
 import io.batondb.cli.PairSession;
 import io.batondb.cli.Subcommand;
@@ -70,6 +71,7 @@ public final class InitCommand implements Subcommand {
       description = "How long to wait for the role store. Default: 30s.")
   Duration timeout = PairSession.DEFAULT_TIMEOUT;
 
+  @Mixin InsecureOption insecure = new InsecureOption();
   @Mixin OutputOptions output = new OutputOptions();
 
   /** The output for a pair. {@code pairId} is null after a dry run. */
@@ -130,7 +132,7 @@ public final class InitCommand implements Subcommand {
           config.createServerInfos(),
           partitionCount);
     } else {
-      try (var admin = RoleStoreAdmin.connect(config.roleStore(), config.addressMap(), timeout)) {
+      try (var admin = RoleStoreAdmin.connect(config, insecure.isEnabled(), timeout)) {
         pairId = admin.createPair(config, partitionCount);
       }
     }

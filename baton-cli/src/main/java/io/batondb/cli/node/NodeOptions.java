@@ -1,7 +1,9 @@
 package io.batondb.cli.node;
 
 import io.batondb.cli.ExitStatus;
+import io.batondb.cli.InsecureOption;
 import java.nio.file.Path;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** The mixin of the commands that run one node. */
@@ -13,11 +15,7 @@ final class NodeOptions {
       description = "The node's configuration; see docs/configuration.md.")
   Path configFile = Path.of("");
 
-  @Option(
-      names = "--insecure",
-      description =
-          "Allows addresses other than loopback, although traffic is neither encrypted nor authenticated.")
-  boolean insecure;
+  @Mixin InsecureOption insecure = new InsecureOption();
 
   /** Blocks until the process ends. SIGTERM and SIGINT run {@code stop} first. */
   static int awaitShutdown(Runnable stop) throws InterruptedException {

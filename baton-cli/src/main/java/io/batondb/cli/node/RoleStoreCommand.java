@@ -18,7 +18,8 @@ public final class RoleStoreCommand implements Subcommand {
   public Integer call() throws InterruptedException {
     RoleStoreMember member =
         RoleStoreMember.start(
-            ConfigFiles.read(options.configFile, RoleStoreConfig.class), options.insecure);
+            ConfigFiles.read(options.configFile, RoleStoreConfig.class),
+            options.insecure.isEnabled());
     return NodeOptions.awaitShutdown(member::close);
   }
 }

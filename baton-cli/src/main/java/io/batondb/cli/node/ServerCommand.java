@@ -16,7 +16,7 @@ public final class ServerCommand implements Subcommand {
   public Integer call() throws InterruptedException {
     BatonServer server =
         BatonServer.start(
-            ConfigFiles.read(options.configFile, ServerConfig.class), options.insecure);
+            ConfigFiles.read(options.configFile, ServerConfig.class), options.insecure.isEnabled());
     return NodeOptions.awaitShutdown(server::close);
   }
 }

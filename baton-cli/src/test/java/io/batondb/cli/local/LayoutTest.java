@@ -47,9 +47,9 @@ final class LayoutTest {
   @ValueSource(ints = {1, 2, 4, 16})
   void thirdClusterHasItsOwnStoreAndPartitionCount(int partitionCount) {
     var layout = new Layout(LocalSettings.DEFAULT.withPartitionCount(partitionCount));
-    assertThat(layout.createThirdConfig().partitionCount()).isNotEqualTo(partitionCount);
-    assertThat(layout.createThirdConfig().roleStore().members())
-        .doesNotContainAnyElementsOf(layout.createPairConfig().roleStore().members());
+    assertThat(layout.createThirdConfig(null).partitionCount()).isNotEqualTo(partitionCount);
+    assertThat(layout.createThirdConfig(null).roleStore().members())
+        .doesNotContainAnyElementsOf(layout.createPairConfig(null).roleStore().members());
   }
 
   @Test

@@ -64,15 +64,17 @@ public final class MetadataCache {
     watchDocuments(store, Documents.ROLES, RoleRecord.class, (path, document) -> offer(document));
     watchDocuments(store, Documents.TOPOLOGY, Topology.class, (path, document) -> offer(document));
     watchDocuments(store, Documents.CATALOG, Catalog.class, (path, document) -> offer(document));
-    watchDocuments(store, Documents.LOADS, LoadRecord.class, this::updateLoad);
+    watchDocuments(
+        store, Documents.LOADS, LoadRecord.class, (path, load) -> updateLoad(store, path, load));
   }
 
-  private void updateLoad(String path, LoadRecord load) {
+  private void updateLoad(RoleStore store, String path, LoadRecord load) {
     if (load.chunkCount() == null && !load.cancelled()) {
       openLoads.put(path, load);
       return;
     }
     openLoads.remove(path);
+    store.markFinal(path);
     if (load.cancelled()) {
       cancelledLoads.put(ProducerId.forLoad(load.tableId(), load.loadId()), load);
     }

@@ -21,6 +21,12 @@ public interface RoleStore {
   void watch(String path, Consumer<Document> listener);
 
   /**
+   * Declares that the delivered version of a watched document is its last, so a new connection need
+   * not read it again.
+   */
+  default void markFinal(String path) {}
+
+  /**
    * Reads a document. The result may be stale, but is never older than this server's last
    * transaction with a known outcome.
    *

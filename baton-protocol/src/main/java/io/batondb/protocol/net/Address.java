@@ -3,6 +3,7 @@ package io.batondb.protocol.net;
 import io.batondb.protocol.BatonException;
 import java.net.InetSocketAddress;
 import java.util.Map;
+import java.util.Optional;
 import java.util.regex.Pattern;
 
 /** A {@code host:port} pair. An IPv6 host is written in brackets. */
@@ -18,13 +19,20 @@ public record Address(String host, int port) {
    * @throws BatonException if {@code text} is malformed
    */
   public static Address parse(String parameter, String text) {
+    return find(text)
+        .orElseThrow(() ->
+            BatonException.invalid(
+                "%s=%s must be host:port, with a port from 1 to %d", parameter, text, MAX_PORT));
+  }
+
+  /** Returns empty if {@code text} is malformed. */
+  static Optional<Address> find(String text) {
     var matcher = FORMAT.matcher(text);
     int port = matcher.matches() ? Integer.parseInt(matcher.group(3)) : 0;
-    if (port < 1 || port > MAX_PORT) {
-      throw BatonException.invalid(
-          "%s=%s must be host:port, with a port from 1 to %d", parameter, text, MAX_PORT);
-    }
-    return new Address(matcher.group(1) != null ? matcher.group(1) : matcher.group(2), port);
+    return port < 1 || port > MAX_PORT
+        ? Optional.empty()
+        : Optional.of(
+            new Address(matcher.group(1) != null ? matcher.group(1) : matcher.group(2), port));
   }
 
   /**

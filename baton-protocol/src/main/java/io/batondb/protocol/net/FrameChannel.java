@@ -5,6 +5,7 @@ import io.batondb.protocol.ErrorCode;
 import io.batondb.protocol.message.Failure;
 import io.batondb.protocol.message.Message;
 import io.batondb.protocol.runtime.Lane;
+import io.batondb.protocol.security.RefusalLog;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.ChannelHandlerContext;
@@ -77,7 +78,8 @@ final class FrameChannel extends ByteToMessageDecoder {
         .closeFuture()
         .addListener(future -> {
           closing = true;
-          reportClose();
+          // TLS closes the socket first, and then reports the reason.
+          worker.getLoop().executeUnlessShutDown(this::reportClose);
         });
     newSocket.write(Preface.encode(lane));
     if (lane == Lane.STREAM) {
@@ -178,6 +180,12 @@ final class FrameChannel extends ByteToMessageDecoder {
     }
   }
 
+  /** Tells the listener of a dialed connection why it is about to close. */
+  void reportTlsFailure(BatonException failure) {
+    RefusalLog.logRefusal("closing the %s: %s".formatted(connection, failure.getMessage()));
+    deliverMessage(new Failure(failure.getCode(), failure.getMessage(), 0, 0), 0);
+  }
+
   private void reportClose() {
     if (isOwnerLane(lane)) {
       worker.getOwner().execute(connection::close);
@@ -258,7 +266,7 @@ final class FrameChannel extends ByteToMessageDecoder {
           cause instanceof BatonException known ? known.getCode() : ErrorCode.INVALID_REQUEST;
       var failure =
           new Failure(code, Objects.requireNonNullElse(cause.getMessage(), cause.toString()), 0, 0);
-      LOGGER.warn("closing the {}: {}", connection, failure.message());
+      RefusalLog.logRefusal("closing the %s: %s".formatted(connection, failure.message()));
       if (accepted) {
         writeOutput(new Output(null, List.of(failure), 0, false));
       } else {

@@ -4,10 +4,12 @@ import io.batondb.protocol.message.Message;
 import io.batondb.protocol.runtime.Connection;
 import io.batondb.protocol.runtime.ConnectionListener;
 import io.batondb.protocol.runtime.Lane;
+import io.batondb.protocol.security.Caller;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -23,6 +25,7 @@ final class NettyConnection implements Connection {
   static final int ESTIMATED_MESSAGE_BYTES = 256;
 
   private final String description;
+  private final Caller caller;
   private final IoWorker worker;
   private final FrameCodec frames;
   private final ConnectionListener listener;
@@ -40,13 +43,16 @@ final class NettyConnection implements Connection {
   private boolean flushRequested;
   private boolean closed;
 
+  /** {@code caller} is null for a dialed connection. */
   NettyConnection(
       String address,
       Lane lane,
-      boolean accepted,
+      @Nullable Caller caller,
       IoWorker worker,
       FrameCodec frames,
       ConnectionListener listener) {
+    boolean accepted = caller != null;
+    this.caller = Objects.requireNonNullElse(caller, Caller.ANONYMOUS);
     description = "%s connection %s address=%s".formatted(lane, accepted ? "from" : "to", address);
     this.worker = worker;
     this.frames = frames;
@@ -92,6 +98,11 @@ final class NettyConnection implements Connection {
   @Override
   public boolean isWritable() {
     return !closed && getQueuedBytes() <= HIGH_WATERMARK_BYTES;
+  }
+
+  @Override
+  public Caller getCaller() {
+    return caller;
   }
 
   @Override

@@ -6,6 +6,9 @@ import io.batondb.protocol.runtime.ConnectionListener;
 import io.batondb.protocol.runtime.Lane;
 import io.batondb.protocol.runtime.Scheduler;
 import io.batondb.protocol.runtime.Transport;
+import io.batondb.protocol.security.Caller;
+import io.batondb.protocol.security.Permission;
+import io.batondb.protocol.security.RefusalLog;
 import io.batondb.protocol.wire.MessageCodec;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -46,6 +49,7 @@ public final class NettyRuntime implements AutoCloseable {
 
   private final FrameCodec frames;
   private final Map<String, String> addressMap;
+  private final TransportSecurity security;
   private final LoopScheduler scheduler;
   private final IoWorker ownerWorker;
   private final List<IoWorker> ioWorkers = new ArrayList<>();
@@ -54,7 +58,12 @@ public final class NettyRuntime implements AutoCloseable {
   private final ExecutorService resolver;
 
   private NettyRuntime(
-      String threadName, MessageCodec codec, int ioThreadCount, Map<String, String> addressMap) {
+      String threadName,
+      MessageCodec codec,
+      int ioThreadCount,
+      Map<String, String> addressMap,
+      TransportSecurity security) {
+    this.security = security;
     frames = new FrameCodec(codec);
     this.addressMap = Map.copyOf(addressMap);
     scheduler = new LoopScheduler(new Loop(threadName));
@@ -72,6 +81,12 @@ public final class NettyRuntime implements AutoCloseable {
             RESOLVER_THREAD_COUNT, new DefaultThreadFactory(threadName + "-resolver", true));
   }
 
+  /** Creates a runtime without TLS, which dials only loopback addresses. */
+  public static NettyRuntime create(
+      String threadName, MessageCodec codec, int ioThreadCount, Map<String, String> addressMap) {
+    return create(threadName, codec, ioThreadCount, addressMap, TransportSecurity.LOOPBACK_ONLY);
+  }
+
   /**
    * Creates a runtime.
    *
@@ -79,11 +94,15 @@ public final class NettyRuntime implements AutoCloseable {
    * @param addressMap replaces an address before it is dialed
    */
   public static NettyRuntime create(
-      String threadName, MessageCodec codec, int ioThreadCount, Map<String, String> addressMap) {
+      String threadName,
+      MessageCodec codec,
+      int ioThreadCount,
+      Map<String, String> addressMap,
+      TransportSecurity security) {
     if (ioThreadCount < 0) {
       throw BatonException.invalid("ioThreadCount=%d must not be negative", ioThreadCount);
     }
-    return new NettyRuntime(threadName, codec, ioThreadCount, addressMap);
+    return new NettyRuntime(threadName, codec, ioThreadCount, addressMap, security);
   }
 
   /** Returns the owner's scheduler. It drops tasks once the runtime is closed. */
@@ -93,6 +112,10 @@ public final class NettyRuntime implements AutoCloseable {
 
   public Transport getTransport() {
     return this::connect;
+  }
+
+  public TransportSecurity getSecurity() {
+    return security;
   }
 
   public EventLoop getOwnerLoop() {
@@ -139,7 +162,7 @@ public final class NettyRuntime implements AutoCloseable {
     return new ChannelInitializer<SocketChannel>() {
       @Override
       protected void initChannel(SocketChannel socket) {
-        // Every dialed and accepted socket passes here, so a TLS handler belongs here, in front.
+
         socket.config().setWriteBufferWaterMark(SOCKET_WATERMARK);
         addHandlers.accept(socket);
       }
@@ -155,18 +178,43 @@ public final class NettyRuntime implements AutoCloseable {
     Function<Lane, IoWorker> selectWorker =
         lane -> FrameChannel.isOwnerLane(lane) ? ownerWorker : current;
     String address = String.valueOf(socket.remoteAddress());
+    security.secureAccepted(socket, true);
     socket
         .pipeline()
         .addLast(
             new PrefaceHandler(
-                lane -> selectWorker.apply(lane).getLoop(),
-                lane -> {
-                  FrameChannel channel =
-                      new NettyConnection(
-                              address, lane, true, selectWorker.apply(lane), frames, listener)
-                          .getChannel();
-                  channel.startWriting(socket);
-                  return channel;
+                new PrefaceHandler.Host() {
+                  private Caller caller = Caller.ANONYMOUS;
+
+                  @Override
+                  public Loop admitLane(Lane lane) {
+                    caller = security.authenticate(socket);
+                    // The other lanes have larger frames, a decompressor, and direct access to the
+                    // owner thread.
+                    Permission required =
+                        lane == Lane.CLIENT ? Permission.MONITOR : Permission.SERVER;
+                    if (!caller.hasPermission(required)) {
+                      throw caller.createRefusal(required, "lane=" + lane);
+                    }
+                    return selectWorker.apply(lane).getLoop();
+                  }
+
+                  @Override
+                  public FrameChannel openChannel(Lane lane) {
+                    FrameChannel channel =
+                        new NettyConnection(
+                                address, lane, caller, selectWorker.apply(lane), frames, listener)
+                            .getChannel();
+                    channel.startWriting(socket);
+                    return channel;
+                  }
+
+                  @Override
+                  public void onTlsFailure(BatonException failure) {
+                    RefusalLog.logRefusal(
+                        "closing the connection from address=%s: %s"
+                            .formatted(address, failure.getMessage()));
+                  }
                 }));
   }
 
@@ -175,7 +223,7 @@ public final class NettyRuntime implements AutoCloseable {
         FrameChannel.isOwnerLane(lane)
             ? ownerWorker
             : ioWorkers.get(Math.floorMod(nextWorkerIndex.getAndIncrement(), ioWorkers.size()));
-    var connection = new NettyConnection(address, lane, false, worker, frames, listener);
+    var connection = new NettyConnection(address, lane, null, worker, frames, listener);
     worker.getLoop().runInLoop(() -> dial(address, worker.getLoop(), connection.getChannel()));
     return connection;
   }
@@ -189,8 +237,12 @@ public final class NettyRuntime implements AutoCloseable {
         Sockets.createBootstrap()
             .group(loop)
             .handler(
-                createInitializer(socket ->
-                    socket.pipeline().addLast(new PrefaceHandler(lane -> loop, lane -> channel))))
+                createInitializer(socket -> {
+                  // The certificate must name the server's own address, not that of a proxy in the
+                  // address map.
+                  security.secureDialed(socket, address);
+                  socket.pipeline().addLast(new PrefaceHandler(new DialedHost(loop, channel)));
+                }))
             .register();
     // On the loop's own thread, registration completes inside the call.
     if (!registration.isSuccess()) {
@@ -203,18 +255,52 @@ public final class NettyRuntime implements AutoCloseable {
     resolve(address)
         .whenComplete((target, error) ->
             loop.executeUnlessShutDown(() -> {
-              if (error != null) {
+              if (error == null) {
+                connectSocket(socket, address, target, channel);
+              } else {
                 channel.handleError(error);
-                return;
               }
-              socket
-                  .connect(target)
-                  .addListener(future -> {
-                    if (!future.isSuccess()) {
-                      channel.handleError(future.cause());
-                    }
-                  });
             }));
+  }
+
+  private void connectSocket(
+      SocketChannel socket, String address, InetSocketAddress target, FrameChannel channel) {
+
+    try {
+
+      if (!target.isUnresolved()) {
+        security.requireAllowed(
+            "address", Address.translate(address, addressMap), target.getAddress());
+      }
+    } catch (BatonException e) {
+      channel.handleError(e);
+      return;
+    }
+
+    socket
+        .connect(target)
+        .addListener(future -> {
+          if (!future.isSuccess()) {
+            channel.handleError(future.cause());
+          }
+        });
+  }
+
+  private record DialedHost(Loop loop, FrameChannel channel) implements PrefaceHandler.Host {
+    @Override
+    public Loop admitLane(Lane lane) {
+      return loop;
+    }
+
+    @Override
+    public FrameChannel openChannel(Lane lane) {
+      return channel;
+    }
+
+    @Override
+    public void onTlsFailure(BatonException failure) {
+      channel.reportTlsFailure(failure);
+    }
   }
 
   private CompletableFuture<InetSocketAddress> resolve(String address) {

@@ -7,8 +7,8 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.socket.SocketChannel;
+import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -18,16 +18,25 @@ final class PrefaceHandler extends ChannelInboundHandlerAdapter {
   private static final Logger LOGGER = LoggerFactory.getLogger(PrefaceHandler.class);
   private static final long TIMEOUT_SECONDS = 30;
 
-  private final Function<Lane, Loop> selectLoop;
-  private final Function<Lane, FrameChannel> openChannel;
+  /** The side of the connection: the one that has accepted, or the one that has dialed. */
+  interface Host {
+    /**
+     * Returns the loop that serves {@code lane}, or throws a {@link BatonException} if the peer may
+     * not use it.
+     */
+    Loop admitLane(Lane lane);
+
+    /** Called on that loop. Returns a channel that has started writing. */
+    FrameChannel openChannel(Lane lane);
+
+    void onTlsFailure(BatonException failure);
+  }
+
+  private final Host host;
   private final ByteBuf received = Unpooled.buffer(Preface.SIZE);
 
-  /**
-   * @param openChannel called on the selected loop; returns a channel that has started writing
-   */
-  PrefaceHandler(Function<Lane, Loop> selectLoop, Function<Lane, FrameChannel> openChannel) {
-    this.selectLoop = selectLoop;
-    this.openChannel = openChannel;
+  PrefaceHandler(Host host) {
+    this.host = host;
   }
 
   @Override
@@ -57,17 +66,18 @@ final class PrefaceHandler extends ChannelInboundHandlerAdapter {
     }
     var socket = (SocketChannel) context.channel();
     Lane lane;
+    Loop loop;
     try {
       lane = Preface.decode(received);
+      loop = host.admitLane(lane);
     } catch (BatonException e) {
-      // The lane is unknown, so the refusal is sent on the CLIENT lane, which every peer can
-      // decode.
-      startFrames(socket, Lane.CLIENT, e);
+      // The refusal is sent on the CLIENT lane, which every peer can decode.
+      startFrames(context, Lane.CLIENT, e);
       return;
     }
-    Loop loop = selectLoop.apply(lane);
+
     if (loop.inEventLoop()) {
-      startFrames(socket, lane, null);
+      startFrames(context, lane, null);
       return;
     }
     // The end of the stream must not close the socket before its frames have been delivered.
@@ -78,20 +88,23 @@ final class PrefaceHandler extends ChannelInboundHandlerAdapter {
             loop.register(socket)
                 .addListener(registration -> {
                   if (registration.isSuccess()) {
-                    startFrames(socket, lane, null);
+                    startFrames(context, lane, null);
                   }
                 }));
   }
 
-  private void startFrames(SocketChannel socket, Lane lane, @Nullable BatonException refusal) {
-    FrameChannel channel = openChannel.apply(lane);
+  private void startFrames(
+      ChannelHandlerContext context, Lane lane, @Nullable BatonException refusal) {
+    var socket = (SocketChannel) context.channel();
+    FrameChannel channel = host.openChannel(lane);
     channel.startReading(socket, lane);
     socket.pipeline().remove(this);
     socket.flush();
     if (refusal != null) {
       channel.handleError(refusal);
     }
-    socket.pipeline().fireChannelRead(received);
+    // Not from the head of the pipeline, because TLS has decrypted these bytes already.
+    context.fireChannelRead(received);
     socket.config().setAllowHalfClosure(false);
     if (socket.isInputShutdown()) {
       channel.closeSocket();
@@ -99,7 +112,18 @@ final class PrefaceHandler extends ChannelInboundHandlerAdapter {
   }
 
   @Override
+  public void userEventTriggered(ChannelHandlerContext context, Object event) {
+    if (event instanceof SslHandshakeCompletionEvent handshake && !handshake.isSuccess()) {
+      exceptionCaught(context, handshake.cause());
+    }
+  }
+
+  @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable error) {
+    BatonException failure = TlsHandlers.findTlsFailure(error);
+    if (failure != null) {
+      host.onTlsFailure(failure);
+    }
     LOGGER.debug(
         "address={} failed before its preface: {}",
         context.channel().remoteAddress(),

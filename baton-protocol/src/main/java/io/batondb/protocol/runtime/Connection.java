@@ -1,6 +1,7 @@
 package io.batondb.protocol.runtime;
 
 import io.batondb.protocol.message.Message;
+import io.batondb.protocol.security.Caller;
 
 /**
  * An ordered, bidirectional message channel. Closing it may lose any suffix of the messages in each
@@ -19,6 +20,11 @@ public interface Connection {
    * closed.
    */
   boolean isWritable();
+
+  /**
+   * Returns who has opened an accepted connection, and {@link Caller#ANONYMOUS} for a dialed one.
+   */
+  Caller getCaller();
 
   /**
    * Sends what is queued, without waiting for the peer, and closes. The listener gets {@code

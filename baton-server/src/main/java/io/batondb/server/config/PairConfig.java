@@ -1,6 +1,7 @@
 package io.batondb.server.config;
 
 import io.batondb.protocol.cluster.ServerInfo;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -12,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param active the cluster that starts as the Active
  * @param partitionCount null to let {@code init} propose one
  * @param addressMap replaces a role store member's address before {@code init} dials it
+ * @param tlsDirectory the certificate of {@code init}; null if the pair runs without TLS
  */
 public record PairConfig(
     String name,
@@ -19,7 +21,8 @@ public record PairConfig(
     @Nullable Integer partitionCount,
     RoleStoreAccess roleStore,
     List<Server> servers,
-    Map<String, String> addressMap) {
+    Map<String, String> addressMap,
+    @Nullable Path tlsDirectory) {
   public PairConfig {
     ConfigChecks.requireName("name", "pair", name);
     ConfigChecks.requireName("active", "active cluster", active);
@@ -28,10 +31,25 @@ public record PairConfig(
     addressMap = ConfigChecks.copyAddressMap(addressMap);
   }
 
+  /** Creates a configuration without TLS. */
+  public PairConfig(
+      String name,
+      String active,
+      @Nullable Integer partitionCount,
+      RoleStoreAccess roleStore,
+      List<Server> servers,
+      Map<String, String> addressMap) {
+    this(name, active, partitionCount, roleStore, servers, addressMap, null);
+  }
+
+  public static String formatHttpUrl(String httpAddress, boolean tls) {
+    return (tls ? "https://" : "http://") + httpAddress;
+  }
+
   /** Returns the servers with their ids, which count from 1 in the order of {@link #servers}. */
   public List<ServerInfo> createServerInfos() {
     return IntStream.range(0, servers.size())
-        .mapToObj(index -> servers.get(index).createInfo(index + 1))
+        .mapToObj(index -> servers.get(index).createInfo(index + 1, tlsDirectory != null))
         .toList();
   }
 
@@ -49,9 +67,9 @@ public record PairConfig(
       ConfigChecks.requireAddress("httpAddress", httpAddress);
     }
 
-    public ServerInfo createInfo(int id) {
+    public ServerInfo createInfo(int id, boolean tls) {
       return new ServerInfo(
-          id, name, cluster, zone == null ? name : zone, address, "http://" + httpAddress);
+          id, name, cluster, zone == null ? name : zone, address, formatHttpUrl(httpAddress, tls));
     }
   }
 }

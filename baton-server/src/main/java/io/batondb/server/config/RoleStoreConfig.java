@@ -4,6 +4,7 @@ import io.batondb.protocol.BatonException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The configuration of one member of the embedded ZooKeeper ensemble.
@@ -11,9 +12,14 @@ import java.util.Map;
  * @param id the id of this member
  * @param members all members, this one included; equal in every member's file
  * @param addressMap replaces another member's quorum or election address before it is dialed
+ * @param tlsDirectory this member's certificate; null for plaintext
  */
 public record RoleStoreConfig(
-    int id, List<Member> members, Path dataDirectory, Map<String, String> addressMap) {
+    int id,
+    List<Member> members,
+    Path dataDirectory,
+    Map<String, String> addressMap,
+    @Nullable Path tlsDirectory) {
   // ZooKeeper puts the id in the high byte of session ids, and reserves 255.
   private static final int MAX_ID = 254;
 
@@ -25,6 +31,12 @@ public record RoleStoreConfig(
     findMember(members, id);
     ConfigChecks.requirePresent("dataDirectory", dataDirectory);
     addressMap = ConfigChecks.copyAddressMap(addressMap);
+  }
+
+  /** Creates a configuration without TLS. */
+  public RoleStoreConfig(
+      int id, List<Member> members, Path dataDirectory, Map<String, String> addressMap) {
+    this(id, members, dataDirectory, addressMap, null);
   }
 
   public Member getSelf() {

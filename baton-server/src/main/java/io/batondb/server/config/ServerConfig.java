@@ -23,6 +23,9 @@ import org.jspecify.annotations.Nullable;
  * @param diskReserveBytes the free space below which writes are refused; null for 512 MiB
  * @param rebuildDelaySeconds how long another server must be dead before this one, as the
  *     controller, has its replicas rebuilt; null for 600
+ * @param tlsDirectory this server's certificate; null for plaintext
+ * @param anonymousMonitoring whether the status, the metrics and the console need no certificate;
+ *     null for false
  */
 public record ServerConfig(
     String name,
@@ -34,7 +37,9 @@ public record ServerConfig(
     @Nullable Integer ioThreads,
     @Nullable Long logBudgetBytes,
     @Nullable Long diskReserveBytes,
-    @Nullable Integer rebuildDelaySeconds) {
+    @Nullable Integer rebuildDelaySeconds,
+    @Nullable Path tlsDirectory,
+    @Nullable Boolean anonymousMonitoring) {
   private static final int MAX_IO_THREADS = 256;
   private static final int CORES_PER_IO_THREAD = 4;
 
@@ -60,7 +65,7 @@ public record ServerConfig(
     }
   }
 
-  /** Creates a configuration with the default disk limits. */
+  /** Creates a configuration without TLS, and with the default disk limits. */
   public ServerConfig(
       String name,
       String address,
@@ -79,7 +84,25 @@ public record ServerConfig(
         ioThreads,
         null,
         null,
+        null,
+        null,
         null);
+  }
+
+  public ServerConfig withTlsDirectory(@Nullable Path directory) {
+    return new ServerConfig(
+        name,
+        address,
+        httpAddress,
+        dataDirectory,
+        roleStore,
+        addressMap,
+        ioThreads,
+        logBudgetBytes,
+        diskReserveBytes,
+        rebuildDelaySeconds,
+        directory,
+        anonymousMonitoring);
   }
 
   public NodeSettings createNodeSettings(long heapBytes) {
@@ -96,6 +119,9 @@ public record ServerConfig(
 
   /** Returns {@link #ioThreads}, or its default on a machine with {@code coreCount} cores. */
   public int getIoThreadCount(int coreCount) {
-    return ioThreads != null ? ioThreads : coreCount / CORES_PER_IO_THREAD;
+    // The handshakes of thousands of clients must not run on the thread that sends the heartbeats.
+    return ioThreads != null
+        ? ioThreads
+        : Math.max(coreCount / CORES_PER_IO_THREAD, tlsDirectory == null ? 0 : 1);
   }
 }

@@ -78,6 +78,8 @@ final class ErrorRenderer {
       case STALE_EPOCH, SEQUENCE_GAP, CHUNK_MISMATCH, CONFLICT, UNKNOWN_PRODUCER -> 409;
       case OUTCOME_UNKNOWN -> 504;
       case INVALID_REQUEST -> 400;
+      case UNAUTHENTICATED -> 401;
+      case FORBIDDEN -> 403;
       case NOT_FOUND -> 404;
       case TOO_LARGE -> 413;
     };

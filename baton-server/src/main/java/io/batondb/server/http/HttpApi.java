@@ -7,6 +7,7 @@ import io.batondb.protocol.cluster.PairView;
 import io.batondb.protocol.cluster.ServerInfo;
 import io.batondb.protocol.net.Address;
 import io.batondb.protocol.net.NettyRuntime;
+import io.batondb.protocol.net.TransportSecurity;
 import io.batondb.protocol.routing.Router;
 import io.batondb.protocol.wire.MessageCodec;
 import io.batondb.server.config.ServerConfig;
@@ -15,6 +16,7 @@ import io.netty.channel.socket.SocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.net.InetAddress;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -52,11 +54,12 @@ public final class HttpApi implements AutoCloseable {
   private @Nullable Routes routes;
   private int connectionCount;
 
-  private HttpApi(ServerConfig config, Health health) {
+  private HttpApi(ServerConfig config, TransportSecurity security, Health health) {
     this.health = health;
     Address address = Address.parse("httpAddress", config.httpAddress());
     InetAddress resolved = address.resolve().getAddress();
-    runtime = NettyRuntime.create("baton-http", MessageCodec.CLIENT, 0, config.addressMap());
+    runtime =
+        NettyRuntime.create("baton-http", MessageCodec.CLIENT, 0, config.addressMap(), security);
     parserPool =
         Executors.newFixedThreadPool(
             Math.ceilDiv(Runtime.getRuntime().availableProcessors(), CORES_PER_PARSER_THREAD),
@@ -66,6 +69,8 @@ public final class HttpApi implements AutoCloseable {
             this::dispatchRequest,
             errors,
             new OriginPolicy(address.host(), resolved != null && resolved.isLoopbackAddress()),
+            new AccessPolicy(
+                security, Objects.requireNonNullElse(config.anonymousMonitoring(), false)),
             MemoryBudget.forHeap(Runtime.getRuntime().maxMemory()));
   }
 
@@ -75,8 +80,8 @@ public final class HttpApi implements AutoCloseable {
    *
    * @throws UncheckedIOException if the address cannot be bound
    */
-  public static HttpApi start(ServerConfig config, Health health) {
-    var api = new HttpApi(config, health);
+  public static HttpApi start(ServerConfig config, TransportSecurity security, Health health) {
+    var api = new HttpApi(config, security, health);
     try {
       api.runtime.bind(
           config.httpAddress(),
@@ -155,6 +160,7 @@ public final class HttpApi implements AutoCloseable {
     }
     socket.closeFuture().addListener(_ -> connectionCount--);
     socket.config().setAllowHalfClosure(true);
+    runtime.getSecurity().secureAccepted(socket, false);
     HttpConnection.addHandlers(socket.pipeline(), services);
   }
 

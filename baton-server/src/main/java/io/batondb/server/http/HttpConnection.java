@@ -60,6 +60,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
       Function<Request, CompletableFuture<Response>> handler,
       ErrorRenderer errors,
       OriginPolicy originPolicy,
+      AccessPolicy accessPolicy,
       MemoryBudget budget) {}
 
   private enum State {
@@ -161,6 +162,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     // cannot be found.
     keepAlive = HttpUtil.isKeepAlive(head) && !expectsContinue;
     services.originPolicy().validateHeaders(head.headers());
+    services.accessPolicy().validateRequest(channel, head);
     buffer = new RequestBuffer(head, reservation);
     if (expectsContinue) {
       keepAlive = HttpUtil.isKeepAlive(head);
@@ -263,7 +265,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-    if (!(cause instanceof IOException)) {
+    // A failure of TLS arrives as the cause of a DecoderException.
+    if (!(cause instanceof IOException || cause.getCause() instanceof IOException)) {
       LOGGER.warn("closing the HTTP connection from {}", channel.remoteAddress(), cause);
     }
     channel.close();

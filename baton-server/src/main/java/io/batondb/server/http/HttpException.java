@@ -11,7 +11,6 @@ final class HttpException extends RuntimeException {
 
   /** The name of a constant is the error's code. */
   enum Kind {
-    FORBIDDEN(403),
     METHOD_NOT_ALLOWED(405),
     UNSUPPORTED_MEDIA_TYPE(415);
 

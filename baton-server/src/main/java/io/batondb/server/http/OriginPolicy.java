@@ -1,6 +1,8 @@
 package io.batondb.server.http;
 
+import io.batondb.protocol.BatonException;
 import io.batondb.protocol.Diagnostics;
+import io.batondb.protocol.ErrorCode;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.util.NetUtil;
@@ -29,7 +31,7 @@ final class OriginPolicy {
     this.loopback = loopback;
   }
 
-  /** Throws an {@link HttpException} unless the request is allowed. */
+  /** Throws FORBIDDEN unless the request is allowed. */
   void validateHeaders(HttpHeaders headers) {
     String host = headers.get(HttpHeaderNames.HOST);
     if (loopback && host != null && !isLoopbackHost(host)) {
@@ -60,9 +62,9 @@ final class OriginPolicy {
     return literal != null && literal.isLoopbackAddress();
   }
 
-  private static HttpException createRefusal(String header, String value, String reason) {
-    return new HttpException(
-        HttpException.Kind.FORBIDDEN,
+  private static BatonException createRefusal(String header, String value, String reason) {
+    return new BatonException(
+        ErrorCode.FORBIDDEN,
         "%s=%s is refused: %s".formatted(header, Diagnostics.describeValue(value), reason));
   }
 }

@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.apache.zookeeper.CreateMode;
 import org.apache.zookeeper.Op;
-import org.apache.zookeeper.ZooDefs;
 import org.apache.zookeeper.data.Stat;
 import org.jspecify.annotations.Nullable;
 
@@ -17,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * colon for each slash of its path, so a transaction never has to create a parent first. A
  * document's version is its node's version plus 1.
  */
-record DocumentNodes(String rootPath) {
+record DocumentNodes(String rootPath, RoleStoreLogin login) {
   /** ZooKeeper reads version -1 as "any", so version 0 is mapped to one that no node reaches. */
   private static final int UNREACHABLE_VERSION = Integer.MAX_VALUE;
 
@@ -51,10 +50,7 @@ record DocumentNodes(String rootPath) {
           Op.check(getNodePath(check.path()), convertVersion(check.expectedVersion()));
       case RoleStore.Put put when put.expectedVersion() == 0 ->
           Op.create(
-              getNodePath(put.path()),
-              put.data(),
-              ZooDefs.Ids.OPEN_ACL_UNSAFE,
-              CreateMode.PERSISTENT);
+              getNodePath(put.path()), put.data(), login.getDocumentAcl(), CreateMode.PERSISTENT);
       case RoleStore.Put put ->
           Op.setData(getNodePath(put.path()), put.data(), convertVersion(put.expectedVersion()));
     };

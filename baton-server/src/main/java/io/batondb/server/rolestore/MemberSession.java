@@ -16,7 +16,6 @@ import org.apache.zookeeper.KeeperException.Code;
 import org.apache.zookeeper.Op;
 import org.apache.zookeeper.WatchedEvent;
 import org.apache.zookeeper.Watcher;
-import org.apache.zookeeper.ZooDefs;
 import org.apache.zookeeper.ZooKeeper;
 import org.apache.zookeeper.client.HostProvider;
 import org.apache.zookeeper.client.ZKClientConfig;
@@ -58,6 +57,7 @@ final class MemberSession {
     var config = new ZKClientConfig();
     config.setProperty(ZKClientConfig.ENABLE_CLIENT_SASL_KEY, "false");
     config.setProperty(ZKClientConfig.JUTE_MAXBUFFER, String.valueOf(MAX_RESPONSE_BYTES));
+    nodes.login().configureClient(config);
     Watcher watcher = event -> owner.execute(() -> handleEvent(event));
     try {
       client =
@@ -124,7 +124,9 @@ final class MemberSession {
       client.create(
           path,
           new byte[0],
-          ZooDefs.Ids.OPEN_ACL_UNSAFE,
+          path.equals(nodes.rootPath())
+              ? nodes.login().getDocumentAcl()
+              : nodes.login().getAncestorAcl(),
           CreateMode.PERSISTENT,
           (code, node, context, name) ->
               handleResult(code, Set.of(Code.NODEEXISTS, Code.NOAUTH), () -> {}),

@@ -6,6 +6,7 @@ import io.batondb.core.port.RoleStore;
 import io.batondb.protocol.BatonException;
 import io.batondb.protocol.ErrorCode;
 import io.batondb.protocol.net.NettyRuntime;
+import io.batondb.protocol.net.TransportSecurity;
 import io.batondb.protocol.wire.MessageCodec;
 import io.batondb.server.config.PairConfig;
 import io.batondb.server.config.RoleStoreAccess;
@@ -26,17 +27,28 @@ public final class RoleStoreAdmin implements AutoCloseable {
   private final NettyRuntime runtime;
   private final ZooKeeperRoleStore store;
 
-  private RoleStoreAdmin(RoleStoreAccess access, Map<String, String> addressMap, Duration timeout) {
-    this.access = access;
+  private RoleStoreAdmin(PairConfig config, boolean insecure, Duration timeout) {
+    access = config.roleStore();
     this.timeout = timeout;
+    var login =
+        new RoleStoreLogin(
+            TransportSecurity.create(config.tlsDirectory(), insecure), config.name());
     runtime = NettyRuntime.create("role-store-admin", MessageCodec.CLIENT, 0, Map.of());
-    store = ZooKeeperRoleStore.open(access, addressMap, runtime.getScheduler());
+    try {
+      store = ZooKeeperRoleStore.open(access, config.addressMap(), login, runtime.getScheduler());
+    } catch (RuntimeException e) {
+      runtime.close();
+      throw e;
+    }
   }
 
-  /** Starts to connect. {@code timeout} limits each later call. */
-  public static RoleStoreAdmin connect(
-      RoleStoreAccess access, Map<String, String> addressMap, Duration timeout) {
-    return new RoleStoreAdmin(access, addressMap, timeout);
+  /**
+   * Starts to connect to the role store of {@code config}. {@code timeout} limits each later call.
+   *
+   * @param insecure whether plaintext may leave loopback
+   */
+  public static RoleStoreAdmin connect(PairConfig config, boolean insecure, Duration timeout) {
+    return new RoleStoreAdmin(config, insecure, timeout);
   }
 
   /**

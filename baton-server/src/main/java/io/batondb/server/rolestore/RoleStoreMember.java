@@ -3,6 +3,7 @@ package io.batondb.server.rolestore;
 import io.batondb.protocol.BatonException;
 import io.batondb.protocol.ErrorCode;
 import io.batondb.protocol.net.Address;
+import io.batondb.protocol.net.TransportSecurity;
 import io.batondb.server.config.ListenAddresses;
 import io.batondb.server.config.RoleStoreConfig;
 import java.io.File;
@@ -13,6 +14,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.apache.zookeeper.server.DatadirCleanupManager;
 import org.apache.zookeeper.server.ServerCnxnFactory;
@@ -39,6 +41,7 @@ public final class RoleStoreMember implements AutoCloseable {
   private static final int SYNC_LIMIT_TICKS = 8;
   private static final int INIT_LIMIT_TICKS = 20;
   private static final int UNLIMITED_CONNECTIONS = 0;
+  private static final int DEFAULT_BACKLOG = -1;
   private static final int RETAINED_SNAPSHOT_COUNT = 3;
   private static final int PURGE_INTERVAL_HOURS = 1;
   private static final Duration FIRST_ELECTION_DELAY = Duration.ofMillis(500);
@@ -88,13 +91,11 @@ public final class RoleStoreMember implements AutoCloseable {
   /**
    * Starts the member, without waiting for a quorum.
    *
-   * @param insecure whether addresses other than loopback may be bound
+   * @param insecure whether plaintext may leave loopback
    */
   public static RoleStoreMember start(RoleStoreConfig config, boolean insecure) {
     RoleStoreConfig.Member self = config.getSelf();
-    ListenAddresses.requireAllowed("clientAddress", self.clientAddress(), insecure);
-    ListenAddresses.requireAllowed("quorumAddress", self.quorumAddress(), insecure);
-    ListenAddresses.requireAllowed("electionAddress", self.electionAddress(), insecure);
+    configureSecurity(config, insecure);
     DEFAULT_PROPERTIES.forEach(System.getProperties()::putIfAbsent);
     System.setProperty("zookeeper.db.autocreate", "false");
     QuorumPeerConfig.setStandaloneEnabled(false);
@@ -119,6 +120,21 @@ public final class RoleStoreMember implements AutoCloseable {
       Thread.currentThread().interrupt();
       throw new IllegalStateException("interrupted while starting member id=" + config.id(), e);
     }
+  }
+
+  private static void configureSecurity(RoleStoreConfig config, boolean insecure) {
+    var security = TransportSecurity.create(config.tlsDirectory(), insecure);
+    RoleStoreConfig.Member self = config.getSelf();
+    ListenAddresses.requireAllowed("clientAddress", self.clientAddress(), security);
+    ListenAddresses.requireAllowed("quorumAddress", self.quorumAddress(), security);
+    ListenAddresses.requireAllowed("electionAddress", self.electionAddress(), security);
+    for (RoleStoreConfig.Member member : config.members()) {
+      security.requireAllowed(
+          "quorumAddress", Address.translate(member.quorumAddress(), config.addressMap()));
+      security.requireAllowed(
+          "electionAddress", Address.translate(member.electionAddress(), config.addressMap()));
+    }
+    Optional.ofNullable(security.getTlsDirectory()).ifPresent(RoleStoreTls::configureMember);
   }
 
   private static void prepareFirstElection(RoleStoreConfig config)
@@ -162,10 +178,15 @@ public final class RoleStoreMember implements AutoCloseable {
     peer.setSyncLimit(SYNC_LIMIT_TICKS);
     peer.setInitLimit(INIT_LIMIT_TICKS);
     peer.setMultiAddressEnabled(false);
-    peer.setCnxnFactory(
-        ServerCnxnFactory.createFactory(
-            Address.parse("clientAddress", config.getSelf().clientAddress()).resolve(),
-            UNLIMITED_CONNECTIONS));
+    boolean secure = config.tlsDirectory() != null;
+    ServerCnxnFactory clientPort = ServerCnxnFactory.createFactory();
+    clientPort.configure(
+        Address.parse("clientAddress", config.getSelf().clientAddress()).resolve(),
+        UNLIMITED_CONNECTIONS,
+        DEFAULT_BACKLOG,
+        secure);
+    peer.setCnxnFactory(clientPort);
+    peer.setSslQuorum(secure);
     peer.initialize();
     return peer;
   }

@@ -7,9 +7,11 @@ import io.batondb.server.config.RoleStoreAccess;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -76,6 +78,7 @@ public final class ZooKeeperRoleStore implements RoleStore, AutoCloseable {
   private final List<String> preferredMembers;
   private final Map<String, MemberSession> candidates = new HashMap<>();
   private final List<Watch> watches = new ArrayList<>();
+  private final Set<String> finalPaths = new HashSet<>();
 
   /** All were sent on {@link #active} if there is one, and none was sent otherwise. */
   private final LinkedHashSet<Request<?>> requests = new LinkedHashSet<>();
@@ -92,17 +95,29 @@ public final class ZooKeeperRoleStore implements RoleStore, AutoCloseable {
    * @param access its near members are preferred, or else its first member
    */
   public static ZooKeeperRoleStore open(
-      RoleStoreAccess access, Map<String, String> addressMap, Scheduler scheduler) {
-    var store = new ZooKeeperRoleStore(access, addressMap, scheduler);
+      RoleStoreAccess access,
+      Map<String, String> addressMap,
+      RoleStoreLogin login,
+      Scheduler scheduler) {
+    access
+        .members()
+        .forEach(member ->
+            login
+                .security()
+                .requireAllowed("roleStore.members", Address.translate(member, addressMap)));
+    var store = new ZooKeeperRoleStore(access, addressMap, login, scheduler);
     scheduler.execute(store::tick);
     return store;
   }
 
   private ZooKeeperRoleStore(
-      RoleStoreAccess access, Map<String, String> addressMap, Scheduler scheduler) {
+      RoleStoreAccess access,
+      Map<String, String> addressMap,
+      RoleStoreLogin login,
+      Scheduler scheduler) {
     this.scheduler = scheduler;
     this.addressMap = addressMap;
-    nodes = new DocumentNodes(access.rootPath());
+    nodes = new DocumentNodes(access.rootPath(), login);
     preferredMembers =
         access.nearMembers().isEmpty() ? access.members().subList(0, 1) : access.nearMembers();
     members =
@@ -117,6 +132,11 @@ public final class ZooKeeperRoleStore implements RoleStore, AutoCloseable {
     if (session != null && listed) {
       session.listDocuments(paths -> readWatchedDocuments(session, watch, paths));
     }
+  }
+
+  @Override
+  public void markFinal(String path) {
+    finalPaths.add(path);
   }
 
   @Override
@@ -246,7 +266,9 @@ public final class ZooKeeperRoleStore implements RoleStore, AutoCloseable {
     requests.forEach(request -> request.send(session));
     session.listDocuments(paths -> {
       listed = true;
-      watches.forEach(watch -> readWatchedDocuments(session, watch, paths));
+      List<String> changeablePaths =
+          paths.stream().filter(path -> !finalPaths.contains(path)).toList();
+      watches.forEach(watch -> readWatchedDocuments(session, watch, changeablePaths));
     });
   }
 

@@ -2,6 +2,7 @@ package io.batondb.server.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.batondb.protocol.net.TransportSecurity;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
@@ -51,6 +52,7 @@ class HttpConnectionTest {
             handler,
             new ErrorRenderer(() -> null),
             new OriginPolicy("127.0.0.1", loopback),
+            new AccessPolicy(TransportSecurity.LOOPBACK_ONLY, false),
             budget));
     return opened;
   }

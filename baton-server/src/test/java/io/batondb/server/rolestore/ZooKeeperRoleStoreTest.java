@@ -15,6 +15,7 @@ import io.batondb.core.port.RoleStore.Put;
 import io.batondb.protocol.Json;
 import io.batondb.protocol.cluster.RoleRecord;
 import io.batondb.protocol.net.NettyRuntime;
+import io.batondb.protocol.net.TransportSecurity;
 import io.batondb.protocol.wire.MessageCodec;
 import io.batondb.server.config.ListenAddresses;
 import io.batondb.server.config.PairConfig;
@@ -59,7 +60,11 @@ class ZooKeeperRoleStoreTest {
 
   private ZooKeeperRoleStore openStore(Map<String, String> addressMap, int... memberIds) {
     var store =
-        ZooKeeperRoleStore.open(ensemble.getAccess(memberIds), addressMap, runtime.getScheduler());
+        ZooKeeperRoleStore.open(
+            ensemble.getAccess(memberIds),
+            addressMap,
+            RoleStoreLogin.LOOPBACK_ONLY,
+            runtime.getScheduler());
     stores.add(store);
     waitForMember(store, memberIds[0]);
     return store;
@@ -134,7 +139,9 @@ class ZooKeeperRoleStoreTest {
   void watchesDeliverInTheirOrderAndSurviveRestartOfTheEnsemble() {
     startEnsemble(1);
     commit(openStore(Map.of(), 1), put("roles", 0), put("links/z", 0), put("linksNot", 0));
-    var store = ZooKeeperRoleStore.open(ensemble.getAccess(1), Map.of(), runtime.getScheduler());
+    var store =
+        ZooKeeperRoleStore.open(
+            ensemble.getAccess(1), Map.of(), RoleStoreLogin.LOOPBACK_ONLY, runtime.getScheduler());
     stores.add(store);
     List<String> versions = watch(store, "links", "roles");
     waitUntil("the documents arrive", () -> versions.contains("roles@1"));
@@ -216,7 +223,8 @@ class ZooKeeperRoleStoreTest {
         .hasMessageContaining("already holds a role store");
     Files.move(config.dataDirectory(), directory.resolve("lost"));
     assertThatThrownBy(() -> RoleStoreMember.start(config, false)).hasMessageContaining("is empty");
-    assertThatThrownBy(() -> ListenAddresses.requireAllowed("address", "0.0.0.0:1", false))
+    assertThatThrownBy(() ->
+            ListenAddresses.requireAllowed("address", "0.0.0.0:1", TransportSecurity.LOOPBACK_ONLY))
         .hasMessageContaining("--insecure");
   }
 
@@ -225,7 +233,7 @@ class ZooKeeperRoleStoreTest {
     startEnsemble(1);
     var servers = List.of(new PairConfig.Server("a", "east", null, "127.0.0.1:1", "127.0.0.1:2"));
     var config = new PairConfig("pair", "east", null, ensemble.getAccess(1), servers, Map.of());
-    try (var admin = RoleStoreAdmin.connect(config.roleStore(), Map.of(), ADMIN_TIMEOUT)) {
+    try (var admin = RoleStoreAdmin.connect(config, false, ADMIN_TIMEOUT)) {
       String pairId = admin.createPair(config, 4);
       assertThat(
               Json.decode(read(openStore(Map.of(), 1), Documents.ROLES).data(), RoleRecord.class)

@@ -4,6 +4,7 @@ import io.batondb.protocol.message.Message;
 import io.batondb.protocol.runtime.Connection;
 import io.batondb.protocol.runtime.ConnectionListener;
 import io.batondb.protocol.runtime.Lane;
+import io.batondb.protocol.security.Caller;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -197,5 +198,10 @@ public final class SimulatedConnection implements Connection {
     if (!closed) {
       listener.onMessage(this, network.decodeMessage(data));
     }
+  }
+
+  @Override
+  public Caller getCaller() {
+    return Caller.UNRESTRICTED;
   }
 }

@@ -1,0 +1,63 @@
+package io.batondb.core;
+
+import io.batondb.core.loss.LostRow;
+import io.batondb.protocol.message.AdminRequest;
+import io.batondb.protocol.message.Batch;
+import io.batondb.protocol.message.CheckpointRead;
+import io.batondb.protocol.message.CheckpointRequest;
+import io.batondb.protocol.message.CursorRequest;
+import io.batondb.protocol.message.LookupRequest;
+import io.batondb.protocol.message.Message;
+import io.batondb.protocol.message.Ping;
+import io.batondb.protocol.message.ReadRequest;
+import io.batondb.protocol.message.Subscribe;
+import io.batondb.protocol.message.WriteRequest;
+import io.batondb.protocol.security.Permission;
+
+/** The permission that each message needs. {@link Node} applies this to all that it receives. */
+final class AccessRules {
+  private AccessRules() {}
+
+  /**
+   * Returns SERVER, the strictest, for peer messages and for every type that is not listed here.
+   */
+  static Permission getRequiredPermission(Message message) {
+    return switch (message) {
+      case WriteRequest write -> getWritePermission(write.batch());
+      case ReadRequest _, LookupRequest _, CheckpointRead _ -> Permission.READ;
+      case CursorRequest request ->
+          request.producer().kind().isBulk() ? Permission.LOAD : Permission.MONITOR;
+      case Ping _,
+          Subscribe _,
+          AdminRequest.GetCatalog _,
+          AdminRequest.GetStatus _,
+          AdminRequest.AwaitTransition _,
+          AdminRequest.GetLossReport _ ->
+          Permission.MONITOR;
+      case AdminRequest.OpenLoad _,
+          AdminRequest.GetLoad _,
+          AdminRequest.CompleteLoad _,
+          AdminRequest.CancelLoad _ ->
+          Permission.LOAD;
+      case CheckpointRequest _,
+          AdminRequest.CreateTable _,
+          AdminRequest.AddColumn _,
+          AdminRequest.DropTable _,
+          AdminRequest.StartTransition _,
+          AdminRequest.AbortTransition _,
+          AdminRequest.SetFailoverPolicy _,
+          AdminRequest.AddServer _,
+          AdminRequest.DrainServer _,
+          AdminRequest.RemoveServer _ ->
+          Permission.ADMIN;
+      default -> Permission.SERVER;
+    };
+  }
+
+  private static Permission getWritePermission(Batch batch) {
+    if (LostRow.isExportTable(batch.tableId())) {
+      return Permission.SERVER;
+    }
+    return batch.producer().kind().isBulk() ? Permission.LOAD : Permission.WRITE;
+  }
+}
