@@ -96,7 +96,7 @@ final class RequestPacer {
   private void runTick() {
     long nowNanos = System.nanoTime();
     if (isSendingOver(nowNanos)) {
-      finishRun();
+      finishRun(nowNanos);
       return;
     }
     int count = 0;
@@ -142,32 +142,46 @@ final class RequestPacer {
     if (timeline.isMeasured(nowNanos)) {
       successCount += count;
     }
-    if (timeline.isMeasured(dueNanos)) {
-      long micros = (nowNanos - dueNanos) / 1000;
-      int slot = (int) ((dueNanos - timeline.measureNanos()) / Measurement.SLOT_NANOS);
-      latencyMicros.recordValue(micros);
-      maxMicrosBySlot[slot] = Math.max(maxMicrosBySlot[slot], micros);
-    }
+    recordLatency(dueNanos, nowNanos);
     // A failure can be synchronous, so the next tick replaces that request.
     if (closedLoop && count > 0 && isRequestDue(nowNanos)) {
       sendRequest(nowNanos);
     }
   }
 
-  private void finishRun() {
+  private void recordLatency(long dueNanos, long endNanos) {
+    if (timeline.isMeasured(dueNanos)) {
+      long micros = (endNanos - dueNanos) / 1000;
+      int slot = (int) ((dueNanos - timeline.measureNanos()) / Measurement.SLOT_NANOS);
+      latencyMicros.recordValue(micros);
+      maxMicrosBySlot[slot] = Math.max(maxMicrosBySlot[slot], micros);
+    }
+  }
+
+  /**
+   * Records each request that is still due with its wait so far, so that an overload cannot improve
+   * the percentiles.
+   */
+  private void abandonBacklog(long nowNanos) {
+    long firstUnsent = sentCount;
+    for (; !timeline.isAfterEnd(getDueNanos(nowNanos)); sentCount++) {
+      recordLatency(getDueNanos(nowNanos), nowNanos);
+    }
+    long unsentCount = sentCount - firstUnsent;
+    findings.addFindings(
+        Findings.Kind.UNSENT_REQUEST,
+        unsentCount,
+        () ->
+            "%d requests were not sent in time: the generator is saturated or has reached maxInFlightCount=%d"
+                .formatted(unsentCount, maxInFlightCount));
+  }
+
+  private void finishRun(long nowNanos) {
     if (inFlightCount > 0) {
       scheduleTick(BLOCKED_TICK_NANOS);
       return;
     }
-    if (!closedLoop && !timeline.isAfterEnd(getDueNanos(0))) {
-      long unsentCount = (long) Math.ceil((timeline.endNanos() - getDueNanos(0)) / intervalNanos);
-      findings.addFindings(
-          Findings.Kind.UNSENT_REQUEST,
-          unsentCount,
-          () ->
-              "%d requests were not sent in time: the generator is saturated or has reached maxInFlightCount=%d"
-                  .formatted(unsentCount, maxInFlightCount));
-    }
+    abandonBacklog(nowNanos);
     result.complete(
         new Measurement(
             successCount,

@@ -44,10 +44,7 @@ class RequestPacerTest {
                             () -> onFinished.accept(1)),
                 findings)
             .join();
-    assertThat(
-            result.decodeHistogram().getTotalCount()
-                + findings.getCount(Findings.Kind.UNSENT_REQUEST))
-        .isEqualTo(100);
+    assertThat(result.decodeHistogram().getTotalCount()).isEqualTo(100);
     assertThat(result.decodeHistogram().getValueAtPercentile(50)).isGreaterThan(400_000);
     assertThat(result.count()).as("requests that succeeded before the end").isZero();
   }
