@@ -61,3 +61,22 @@ disks is gone.
 
 It looks at the role store as well as at heartbeats, so a cut link alone never triggers it. Its loss bound includes a full
 lease, because a cut-off Active goes on acknowledging for that long.
+
+## The replay
+
+For each key, only the mutation that won on the old Active is replayed: the highest version, then the last position. Taking
+the last position alone would be wrong, because a late bulk row can follow a newer client write in the tail, and never took
+effect. `isLost` does a strong read first, and counts a failover whose report is not stored yet; the client's own role
+record could otherwise answer "not lost" for a lost write.
+
+## Bugs found
+
+On real processes:
+
+- A failover was refused with "no server reaches the role store" when the silent site held ZooKeeper's leader, although the
+  election had ended by the time of the refusal. Blockers are now retryable.
+- `status` came from whichever server connected first. An Offline one called a working pair "not writable", and a cut-off
+  Active without a lease called it "writable".
+- A server with an old role record answered NOT_FOUND, which is not retried, for a newer loss report.
+- The local `client.yaml` was behind east's links, so it could not fail over to west during a cut.
+- `rejoin --discard` on a Standby with lost disks said "nothing to do" and exited 0.

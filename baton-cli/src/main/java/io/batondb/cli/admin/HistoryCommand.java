@@ -9,6 +9,7 @@ import io.batondb.cli.TextTable;
 import io.batondb.protocol.BatonException;
 import io.batondb.protocol.ErrorCode;
 import io.batondb.protocol.Json;
+import io.batondb.protocol.cluster.PairStatus;
 import io.batondb.protocol.cluster.RoleChange;
 import io.batondb.protocol.cluster.Transition;
 import io.batondb.protocol.message.AdminRequest;
@@ -66,7 +67,12 @@ public final class HistoryCommand implements Subcommand {
   }
 
   private List<RoleChange> fetchChanges(PairSession session) throws InterruptedException {
-    session.getStatus();
+    if (session.getStatus().clusters().values().stream()
+        .flatMap(cluster -> cluster.servers().stream())
+        .noneMatch(PairStatus.ServerStatus::roleStoreConnected)) {
+      throw new BatonException(
+          ErrorCode.UNAVAILABLE, "no server reaches the role store, which has the history");
+    }
     var changes = new ArrayList<RoleChange>();
     String id = session.getView().roles().lastTransitionId();
     while (id != null && changes.size() < limit) {

@@ -86,7 +86,7 @@ public final class TransitionRunner {
     try {
       roles = request.kind() == Transition.Kind.FAILOVER ? fetchTargetRoles(request) : fetchRoles();
       Role role = roles.getRole(request.target());
-      if (roles.transition() == null && role == getGoalRole(request)) {
+      if (roles.transition() == null && role == getGoalRole(request) && !isDiscard(request)) {
         return createResult(
             request, RoleChange.Outcome.COMPLETED, request.target() + " is already " + role);
       }
@@ -131,7 +131,11 @@ public final class TransitionRunner {
   private static boolean isSameChange(Transition current, Transition request) {
     return current.kind() == request.kind()
         && current.target().equals(request.target())
-        && (request.kind() != Transition.Kind.REJOIN || current.forced() || !request.forced());
+        && (isDiscard(current) || !isDiscard(request));
+  }
+
+  private static boolean isDiscard(Transition transition) {
+    return transition.kind() == Transition.Kind.REJOIN && transition.forced();
   }
 
   private RoleChange startTransition(Transition request, long expectedEpoch)

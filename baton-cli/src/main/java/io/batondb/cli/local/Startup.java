@@ -189,9 +189,10 @@ final class Startup {
   }
 
   private void writeClientConfigs() {
-    new ClientConfig(deployment.getClientConfig(Site.EAST).seeds(), Map.of())
+    ClientConfig eastConfig = deployment.getClientConfig(Site.EAST);
+    new ClientConfig(eastConfig.seeds(), Map.of(), eastConfig.tlsDirectory(), eastConfig.insecure())
         .write(deployment.getDirectClientConfigFile());
-    deployment.getClientConfig(Site.EAST).write(deployment.getClientConfigFile(Site.EAST));
+    eastConfig.write(deployment.getClientConfigFile(Site.EAST));
     deployment.getClientConfig(Site.WEST).write(deployment.getClientConfigFile(Site.WEST));
     deployment.getThirdClientConfig().write(deployment.getThirdClientConfigFile());
   }

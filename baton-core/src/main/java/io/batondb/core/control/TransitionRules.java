@@ -68,7 +68,9 @@ final class TransitionRules {
           "the status is of epoch=%d, not %d".formatted(status.epoch(), epoch));
     }
     if (!status.failoverBlockers().isEmpty()) {
-      throw createConflict(String.join("; ", status.failoverBlockers()));
+      // The outage may have taken the role store's leader with it, so the caller retries during the
+      // election.
+      throw new BatonException(ErrorCode.UNAVAILABLE, String.join("; ", status.failoverBlockers()));
     }
     if (!request.forced() && status.isReplicating()) {
       throw createConflict(
