@@ -10,6 +10,8 @@ import java.util.random.RandomGenerator;
 
 /** A seeded scheduler whose time advances only while a test runs it. */
 final class VirtualScheduler implements Scheduler {
+  private static final int MAX_EVENT_COUNT = 1_000_000;
+
   private static final long WALL_ORIGIN_MICROS = 1_800_000_000_000_000L;
 
   private record Event(long nanos, long order, Runnable task) {}
@@ -17,6 +19,7 @@ final class VirtualScheduler implements Scheduler {
   private final PriorityQueue<Event> events =
       new PriorityQueue<>(Comparator.comparingLong(Event::nanos).thenComparingLong(Event::order));
   private final RandomGenerator random;
+  private int executedEventCount;
   private long nowNanos;
   private long eventCount;
 
@@ -76,6 +79,11 @@ final class VirtualScheduler implements Scheduler {
   }
 
   private void runNextEvent() {
+    if (++executedEventCount > MAX_EVENT_COUNT) {
+      throw new AssertionError(
+          "more than %d events by nowNanos=%d: a retry loop has no delay"
+              .formatted(MAX_EVENT_COUNT, nowNanos));
+    }
     Event event = events.remove();
     nowNanos = event.nanos();
     event.task().run();

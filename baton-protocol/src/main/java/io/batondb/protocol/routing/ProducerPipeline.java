@@ -224,6 +224,9 @@ public final class ProducerPipeline {
     if (next == null) {
       return;
     }
+    if (route != null && !next.hasSameServer(route) && isAwaitingAnswer(route, next)) {
+      next = route;
+    }
     if (route != null
         && (!next.hasSameServer(route) || next.roles().epoch() != route.roles().epoch())) {
       supersedeAttempts(0);
@@ -240,6 +243,19 @@ public final class ProducerPipeline {
         sendAttempt(next, index);
       }
     }
+  }
+
+  /**
+   * Returns whether the window stays with the server of {@code current} until that refuses it. Only
+   * a push or silence moves a window in flight. Hints must not: each refusal carries one, so
+   * servers with contradictory hints would cause a resend of the whole window per refusal, without
+   * a backoff.
+   */
+  private boolean isAwaitingAnswer(Route current, Route next) {
+    return !next.isNewerThan(current)
+        && current.connection().isResponsive()
+        && window.stream()
+            .anyMatch(pending -> pending.currentAttemptId != 0 && pending.response == null);
   }
 
   private void supersedeAttempts(int fromIndex) {
