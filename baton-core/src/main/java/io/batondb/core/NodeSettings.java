@@ -20,6 +20,7 @@ import java.time.Duration;
  *     appended
  * @param rebuildDelay how long a server must have been dead before its replicas are rebuilt
  *     elsewhere
+ * @param tombstoneGrace how far the horizon trails the clock and every inbound link
  */
 public record NodeSettings(
     RaftSettings raft,
@@ -30,7 +31,8 @@ public record NodeSettings(
     long streamWindowBytes,
     long logBudgetBytes,
     long diskReserveBytes,
-    Duration rebuildDelay) {
+    Duration rebuildDelay,
+    Duration tombstoneGrace) {
   public static final NodeSettings DEFAULT = forHeap(1L << 30);
 
   public static NodeSettings forHeap(long heapBytes) {
@@ -43,7 +45,8 @@ public record NodeSettings(
         8 << 20,
         Long.MAX_VALUE,
         512 << 20,
-        Duration.ofMinutes(10));
+        Duration.ofMinutes(10),
+        Duration.ofDays(7));
   }
 
   public NodeSettings withDiskLimits(long budgetBytes, long reserveBytes) {
@@ -56,7 +59,8 @@ public record NodeSettings(
         streamWindowBytes,
         budgetBytes,
         reserveBytes,
-        rebuildDelay);
+        rebuildDelay,
+        tombstoneGrace);
   }
 
   public NodeSettings withRebuildDelay(Duration delay) {
@@ -69,6 +73,21 @@ public record NodeSettings(
         streamWindowBytes,
         logBudgetBytes,
         diskReserveBytes,
-        delay);
+        delay,
+        tombstoneGrace);
+  }
+
+  public NodeSettings withTombstoneGrace(Duration grace) {
+    return new NodeSettings(
+        raft,
+        saveInterval,
+        cacheBytes,
+        shipInterval,
+        maxPushBytes,
+        streamWindowBytes,
+        logBudgetBytes,
+        diskReserveBytes,
+        rebuildDelay,
+        grace);
   }
 }

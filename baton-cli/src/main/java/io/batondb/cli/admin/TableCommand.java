@@ -1,6 +1,7 @@
 package io.batondb.cli.admin;
 
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
+import io.batondb.cli.Durations;
 import io.batondb.cli.OutputOptions;
 import io.batondb.cli.PairSession;
 import io.batondb.cli.SessionOptions;
@@ -13,9 +14,12 @@ import io.batondb.protocol.schema.ColumnType;
 import io.batondb.protocol.schema.RowCodec;
 import io.batondb.protocol.schema.Table;
 import io.batondb.protocol.schema.TableSchema;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.Mixin;
@@ -54,8 +58,21 @@ public final class TableCommand {
         description = "The columns that order the rows of one partition key.")
     List<String> sortKey = new ArrayList<>();
 
+    @Option(
+        names = "--ttl",
+        paramLabel = "DURATION",
+        description = "Rows expire this long after they were written. It cannot be changed later.")
+    @Nullable Duration ttl;
+
+    @Option(
+        names = "--ttl-column",
+        paramLabel = "COLUMN",
+        description = "Counts --ttl from this timestamp column instead. A null never expires.")
+    @Nullable String ttlColumn;
+
     TableSchema createSchema() {
-      return new RowCodec(new TableSchema(columns, partitionKey, sortKey)).getSchema();
+      return new RowCodec(new TableSchema(columns, partitionKey, sortKey, ttl, ttlColumn))
+          .getSchema();
     }
   }
 
@@ -177,6 +194,13 @@ public final class TableCommand {
               ? "partition key"
               : sortIndex < 0 ? "" : "sort key " + (sortIndex + 1));
     }
-    output.printResult(new TableDescription(table), "Table " + table.name() + "\n" + text);
+    String expiry =
+        schema.ttl() == null
+            ? ""
+            : ", rows expire %s after %s"
+                .formatted(
+                    Durations.format(schema.ttl()),
+                    Objects.requireNonNullElse(schema.ttlColumn(), "their write"));
+    output.printResult(new TableDescription(table), "Table " + table.name() + expiry + "\n" + text);
   }
 }

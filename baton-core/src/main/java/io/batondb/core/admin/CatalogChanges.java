@@ -56,7 +56,9 @@ final class CatalogChanges {
             new TableSchema(
                 Stream.concat(schema.columns().stream(), Stream.of(column)).toList(),
                 schema.partitionKey(),
-                schema.sortKey()));
+                schema.sortKey(),
+                schema.ttl(),
+                schema.ttlColumn()));
     var changed = new Table(tableId, table.name(), codec.getSchema());
     return createNext(
         catalog,

@@ -57,6 +57,7 @@ final class TableLink {
    */
   private boolean behind;
 
+  private long readTimeMillis;
   private long replicatedPosition;
   private long advancedAtNanos;
   private long failedAtNanos;
@@ -127,10 +128,20 @@ final class TableLink {
                     ProducerPipeline.forProducer(
                         router, partition, producer, WINDOW_BYTES, cursor -> stopSending()),
                     cursors[partition],
-                    rows -> new PartitionWrite(target.id(), targetView.catalog().version(), rows),
+                    this::createWrite,
                     failure -> fail(failure.getMessage())))
             .toList();
     readRows();
+  }
+
+  /**
+   * A range without rows tells the target how far the link has come, so that its horizon can
+   * follow.
+   */
+  private PartitionWrite createWrite(RowBlock rows) {
+    long version = rows.rowCount() == 0 ? readTimeMillis * 1000 : 0;
+    return new PartitionWrite(
+        target.id(), targetView.catalog().version(), rows, version, 0, PartitionWrite.ANY_EPOCH);
   }
 
   private long getPositionBeforeFirstRow() {
@@ -164,6 +175,7 @@ final class TableLink {
           if (current.isTruncated()) {
             stopSending();
           } else {
+            records.forEach(record -> readTimeMillis = record.getTimeMillis());
             sendRanges(current.getPosition(), false);
             behind = current.getPosition() < endPosition;
             if (behind) {

@@ -4,6 +4,7 @@ import io.batondb.core.disk.DiskIdentity;
 import io.batondb.core.peer.NodeContext;
 import io.batondb.core.port.RowBatch;
 import io.batondb.core.port.RowStore;
+import io.batondb.core.retention.Reclaimer;
 import io.batondb.core.stream.PartitionState;
 import io.batondb.core.stream.StreamHead;
 import io.batondb.core.stream.StreamRecord;
@@ -37,6 +38,7 @@ public final class AppliedLog {
   private final RowStore rowStore;
   private final Listener listener;
   private final Keyspaces keyspaces;
+  private final Reclaimer reclaimer;
   private final PositionIndex positionIndex = new PositionIndex();
 
   /**
@@ -74,6 +76,7 @@ public final class AppliedLog {
     rowStore = context.environment().rowStore();
     recoveredIndex = raft.getLastIndex();
     keyspaces = new Keyspaces(partition, rowStore);
+    reclaimer = new Reclaimer(context.metadata(), rowStore);
     byte[] saved = rowStore.getRecoveredState(groupId);
     if (saved != null) {
       decodeState(Unpooled.wrappedBuffer(saved));
@@ -333,10 +336,17 @@ public final class AppliedLog {
       WireFields.writeBytes(state.encode(), output);
       states.put(groupId, ByteBufUtil.getBytes(output));
     }
+    Runnable reclaim = reclaimer.prepareSave(keyspaces.getLive(), state);
     return () -> {
       savedIndex = index;
       savedInstallCount = savedInstalls;
+      reclaim.run();
     };
+  }
+
+  /** See {@link Reclaimer#reclaimSpace}. */
+  public void reclaimSpace() {
+    reclaimer.reclaimSpace(keyspaces.getLive());
   }
 
   private static LogPoint readHeader(ByteBuf input, int partition) {

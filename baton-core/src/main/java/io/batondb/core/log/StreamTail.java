@@ -1,10 +1,12 @@
 package io.batondb.core.log;
 
 import io.batondb.core.peer.NodeContext;
+import io.batondb.core.stream.HorizonChange;
 import io.batondb.core.stream.PartitionState;
 import io.batondb.core.stream.RoleEntry;
 import io.batondb.core.stream.StreamHead;
 import io.batondb.core.stream.StreamRecord;
+import io.batondb.core.stream.TableHorizon;
 import io.batondb.protocol.message.Batch;
 import io.batondb.protocol.message.ProducerId;
 import io.batondb.raft.RaftNode;
@@ -32,6 +34,11 @@ public final class StreamTail {
   private final Map<ProducerId, Long> pendingSequences = new HashMap<>();
 
   private final List<Batch> openBatches = new ArrayList<>();
+
+  /** The last horizon record of this term, which may not be applied yet. */
+  private List<HorizonChange> horizonChanges = List.of();
+
+  private long horizonPosition;
   private StreamHead head;
   private int openBytes;
   private long position;
@@ -163,6 +170,32 @@ public final class StreamTail {
       clock = PartitionState.raiseClock(getClock(), timeMillis);
     }
     return true;
+  }
+
+  /** Returns whether a horizon record is appended and not yet applied. */
+  public boolean hasPendingHorizon() {
+    return horizonPosition > log.getHead().position();
+  }
+
+  /** Returns the version below which {@code tableId} refuses rows at the end of the log. */
+  public long getHorizon(int tableId) {
+    if (hasPendingHorizon()) {
+      for (HorizonChange change : horizonChanges) {
+        if (change.tableId() == tableId && change.horizon() instanceof TableHorizon horizon) {
+          return horizon.version();
+        }
+      }
+    }
+    return log.getState().getHorizon(tableId).version();
+  }
+
+  /** Appends a horizon record in the open epoch. None may be pending. */
+  public void appendHorizon(List<HorizonChange> changes) {
+    seal();
+    propose(List.of(StreamRecord.encodeHorizon(head, advanceTime(), changes)));
+    horizonChanges = changes;
+    horizonPosition = position;
+    changes.forEach(change -> clock = Math.max(clock, getHorizon(change.tableId())));
   }
 
   /** Appends {@code command}, which needs {@link #canAppend}. */

@@ -51,7 +51,10 @@ final class Rewind {
     reader = cutPosition < log.getHead().position() ? log.openReader(cutPosition) : null;
   }
 
-  /** Returns whether the tail is not in the log, so that only a snapshot can replace it. */
+  /**
+   * Returns whether the tail is not in the log or rows of the cut are reclaimed, so that only a
+   * snapshot can replace it.
+   */
   boolean isImpossible() {
     return impossible || reader == null || reader.isTruncated();
   }
@@ -113,8 +116,11 @@ final class Rewind {
 
   private void installState(CutStateRequest.Response response) {
     byte[] state = response.state();
+    PartitionState cutState = state == null ? null : PartitionState.decode(state);
     impossible =
-        state == null || PartitionState.decode(state).getHead().position() != cutPosition + 1;
+        cutState == null
+            || cutState.getHead().position() != cutPosition + 1
+            || log.getState().hasReclaimedBeyond(cutState);
     if (state != null && !impossible) {
       tail.appendLocal(new LocalCommand.InstallState(false, state));
     }

@@ -13,6 +13,7 @@ import io.batondb.protocol.cluster.Topology;
 import io.batondb.protocol.message.Message;
 import io.batondb.protocol.message.ProducerId;
 import io.batondb.protocol.schema.Catalog;
+import io.batondb.protocol.schema.ExpiryRule;
 import io.batondb.protocol.schema.RowCodec;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -182,6 +183,12 @@ public final class MetadataCache {
               .formatted(tableId, getCatalog().version()));
     }
     return codec;
+  }
+
+  /** Returns null if the catalog has no such table, or the table has no time to live. */
+  public @Nullable ExpiryRule findExpiryRule(int tableId) {
+    RowCodec codec = codecsByTable.get(tableId);
+    return codec == null ? null : codec.findExpiryRule();
   }
 
   /** Returns the loads that are not complete, except those of dropped tables. */

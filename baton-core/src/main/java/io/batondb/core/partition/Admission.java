@@ -4,7 +4,9 @@ import io.batondb.core.log.AppliedLog;
 import io.batondb.core.log.StreamTail;
 import io.batondb.core.peer.NodeContext;
 import io.batondb.core.peer.Responder;
+import io.batondb.core.retention.HorizonPlanner;
 import io.batondb.core.stream.CursorTable;
+import io.batondb.core.stream.HorizonChange;
 import io.batondb.protocol.ErrorCode;
 import io.batondb.protocol.Receipt;
 import io.batondb.protocol.cluster.Role;
@@ -12,11 +14,12 @@ import io.batondb.protocol.cluster.Transition;
 import io.batondb.protocol.message.Batch;
 import io.batondb.protocol.message.ProducerId;
 import io.batondb.protocol.message.WriteRequest;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The one gate into a partition's stream for clients, HTTP, bulk loads, inbound links, checkpoints
- * and heartbeats.
+ * The one gate into a partition's stream for clients, HTTP, bulk loads, inbound links, checkpoints,
+ * heartbeats and horizons.
  *
  * <p>It decides against the tail of the leader's log, in the step that appends. A write is
  * therefore either before the fence in the log, and drains, or it is refused. The server's role
@@ -111,6 +114,9 @@ final class Admission {
           cursor);
       return null;
     }
+    if (batch.producer().kind().isBulk()) {
+      BatchValidator.validateHorizon(request, tail.getHorizon(batch.tableId()));
+    }
     String overload = findOverload(batch.producer().kind(), cursor == 0, tail);
     if (overload != null) {
       responder.fail(ErrorCode.OVERLOADED, overload);
@@ -124,6 +130,27 @@ final class Admission {
         new Receipt(request.epoch(), request.partition(), tail.getPosition() + 1, version);
     tail.appendBatch(batch.withVersion(version));
     return new PendingWrite(tail.getPosition(), batch, receipt, responder);
+  }
+
+  /**
+   * Appends a horizon record if one is due and the partition is open. See {@link HorizonPlanner}.
+   */
+  void admitHorizon(StreamTail tail, long replicatedPosition) {
+    if (checkRole(context.metadata().getRoles().epoch(), tail) != Verdict.OPEN
+        || tail.hasPendingHorizon()
+        || !log.getHead().role().equals(tail.getRole())) {
+      return;
+    }
+    List<HorizonChange> changes =
+        new HorizonPlanner(
+                context.metadata(),
+                context.settings().tombstoneGrace(),
+                log.getState(),
+                replicatedPosition)
+            .planChanges();
+    if (!changes.isEmpty()) {
+      tail.appendHorizon(changes);
+    }
   }
 
   private static boolean isExpiredClient(ProducerId producer, long timeMillis) {

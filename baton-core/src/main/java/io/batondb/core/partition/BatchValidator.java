@@ -6,6 +6,7 @@ import io.batondb.core.peer.NodeContext;
 import io.batondb.protocol.BatonException;
 import io.batondb.protocol.ErrorCode;
 import io.batondb.protocol.Limits;
+import io.batondb.protocol.cluster.LoadRecord;
 import io.batondb.protocol.message.Batch;
 import io.batondb.protocol.message.ProducerId;
 import io.batondb.protocol.message.WriteRequest;
@@ -53,6 +54,33 @@ public final class BatchValidator {
     }
   }
 
+  /**
+   * Refuses a batch of a load or link with a row below {@code horizon}, which could undo a delete
+   * whose tombstone has been collected. A load is already refused at its empty first chunk.
+   */
+  static void validateHorizon(WriteRequest request, long horizon) {
+    Batch batch = request.batch();
+    boolean load = batch.producer().kind() == ProducerId.Kind.LOAD;
+    long version = load ? batch.version() : Long.MAX_VALUE;
+    for (RowBlock.Reader row = batch.rows().createReader();
+        !load && horizon > 0 && row.advance(); ) {
+      version = Math.min(version, row.getVersion(RowBlock.NO_VERSION));
+    }
+    if (version < horizon) {
+      throw new BatonException(
+          ErrorCode.CONFLICT,
+          "rows of time=%s are below horizon=%s of tableId=%d in partition=%d: tombstones up to the horizon are collected, so they could undo a delete; %s"
+              .formatted(
+                  LoadRecord.toInstant(version),
+                  LoadRecord.toInstant(horizon),
+                  batch.tableId(),
+                  request.partition(),
+                  load
+                      ? "cancel this load, and use a new load id with a later --as-of or none"
+                      : "an inbound link or a loss replay cannot deliver them; export them, and write those that are still valid as new rows"));
+    }
+  }
+
   private static void validateHeader(Batch batch) {
     ProducerId.Kind kind = batch.producer().kind();
     long minPrevious = kind == ProducerId.Kind.NAMED ? Batch.ANY_PREVIOUS : 0;
@@ -71,7 +99,9 @@ public final class BatchValidator {
             "a load needs consecutive chunks up to %d and a positive version: previous=%d, sequence=%d, version=%d",
             Limits.MAX_CHUNK_COUNT, batch.previous(), batch.sequence(), batch.version());
       }
-    } else if (batch.version() != 0 || batch.contentHash() != 0) {
+    } else if (batch.contentHash() != 0
+        || (batch.version() != 0
+            && (kind != ProducerId.Kind.INBOUND || batch.rows().rowCount() > 0))) {
       throw BatonException.invalid(
           "only a load sets version=%d and contentHash=%d", batch.version(), batch.contentHash());
     }

@@ -5,6 +5,7 @@ import io.batondb.core.peer.NodeContext;
 import io.batondb.core.peer.Responder;
 import io.batondb.core.port.RowQuery;
 import io.batondb.core.port.RowStore;
+import io.batondb.core.stream.Horizons;
 import io.batondb.protocol.BatonException;
 import io.batondb.protocol.ErrorCode;
 import io.batondb.protocol.message.CheckpointPage;
@@ -30,7 +31,7 @@ final class CheckpointSnapshots {
   private final NavigableMap<Long, OpenSnapshot> snapshotsByPosition = new TreeMap<>();
   private int pendingReadCount;
 
-  private record OpenSnapshot(RowStore.Snapshot rows, long usedAtNanos) {}
+  private record OpenSnapshot(RowStore.Snapshot rows, Horizons horizons, long usedAtNanos) {}
 
   CheckpointSnapshots(NodeContext context, AppliedLog log) {
     this.context = context;
@@ -40,7 +41,8 @@ final class CheckpointSnapshots {
   void openSnapshot(long position) {
     RowStore.Snapshot rows =
         context.environment().rowStore().openSnapshot(log.getKeyspaces().getLive());
-    snapshotsByPosition.put(position, new OpenSnapshot(rows, context.getNanoTime()));
+    snapshotsByPosition.put(
+        position, new OpenSnapshot(rows, log.getState().copyHorizons(), context.getNanoTime()));
     if (snapshotsByPosition.size() > MAX_SNAPSHOTS) {
       releaseSnapshot(snapshotsByPosition.firstKey());
     }
@@ -88,11 +90,13 @@ final class CheckpointSnapshots {
     }
     pendingReadCount++;
     snapshotsByPosition.put(
-        request.position(), new OpenSnapshot(snapshot.rows(), context.getNanoTime()));
+        request.position(),
+        new OpenSnapshot(snapshot.rows(), snapshot.horizons(), context.getNanoTime()));
     snapshot
         .rows()
         .read(
-            query,
+            query.withRetention(
+                snapshot.horizons().getVisible(request.tableId(), context.metadata())),
             page -> {
               pendingReadCount--;
               RowBlock rows = page.rows();

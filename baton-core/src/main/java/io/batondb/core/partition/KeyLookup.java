@@ -1,5 +1,6 @@
 package io.batondb.core.partition;
 
+import io.batondb.core.port.Retention;
 import io.batondb.core.port.RowQuery;
 import io.batondb.core.port.RowStore;
 import io.batondb.protocol.BatonException;
@@ -21,6 +22,7 @@ final class KeyLookup {
 
   private final RowStore.Snapshot snapshot;
   private final LookupRequest request;
+  private final Retention retention;
   private final Consumer<LookupResponse> onResponse;
   private final RowBlock.Builder rows = new RowBlock.Builder();
   private int keyCount;
@@ -28,7 +30,11 @@ final class KeyLookup {
 
   /** Releases {@code snapshot} at the end. */
   KeyLookup(
-      RowStore.Snapshot snapshot, LookupRequest request, Consumer<LookupResponse> onResponse) {
+      RowStore.Snapshot snapshot,
+      LookupRequest request,
+      Retention retention,
+      Consumer<LookupResponse> onResponse) {
+    this.retention = retention;
     this.snapshot = snapshot;
     this.request = request;
     this.onResponse = onResponse;
@@ -63,7 +69,7 @@ final class KeyLookup {
               Arrays.copyOf(key, key.length + 1),
               false);
       snapshot.read(
-          new RowQuery(request.tableId(), range, 1, true),
+          new RowQuery(request.tableId(), range, 1, true, retention),
           page -> {
             pages[pageIndex] = page;
             if (--pendingCount == 0) {

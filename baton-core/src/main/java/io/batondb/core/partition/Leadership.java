@@ -98,9 +98,13 @@ final class Leadership {
    * Lets the log be truncated up to what the other cluster and every inbound link's target have.
    */
   void updateRetention() {
+    log.releaseUpTo(Math.min(getReplicatedPosition(), links.getReleasedPosition()));
+  }
+
+  /** Returns the position up to which the other cluster, if there is one, has the stream. */
+  long getReplicatedPosition() {
     boolean paired = context.metadata().getRoles().getPeer(context.getCluster()) != null;
-    long replicatedPosition = paired ? sender.getReleasedPosition() : log.getHead().position();
-    log.releaseUpTo(Math.min(replicatedPosition, links.getReleasedPosition()));
+    return paired ? sender.getReleasedPosition() : log.getHead().position();
   }
 
   PairStatus.PartitionStatus getStatus(GroupMembers members) {

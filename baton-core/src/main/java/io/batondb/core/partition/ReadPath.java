@@ -5,6 +5,7 @@ import io.batondb.core.loss.LostRow;
 import io.batondb.core.metadata.MetadataCache;
 import io.batondb.core.peer.NodeContext;
 import io.batondb.core.peer.Responder;
+import io.batondb.core.port.Retention;
 import io.batondb.core.port.RowQuery;
 import io.batondb.core.stream.PartitionState;
 import io.batondb.core.stream.RoleEntry;
@@ -19,6 +20,7 @@ import io.batondb.protocol.message.CutStateRequest;
 import io.batondb.protocol.message.LookupRequest;
 import io.batondb.protocol.message.ReadRequest;
 import io.batondb.protocol.message.ReadResponse;
+import io.batondb.protocol.schema.ExpiryRule;
 import io.batondb.protocol.schema.RowRange;
 import io.batondb.raft.RaftNode;
 import java.util.ArrayDeque;
@@ -64,6 +66,7 @@ final class ReadPath {
     }
     RowQuery query =
         createQuery(context.metadata(), request.tableId(), request.range(), request.limit(), false);
+    ExpiryRule rule = context.metadata().findExpiryRule(request.tableId());
     startRead(
         request.consistency(),
         new Read(
@@ -79,7 +82,8 @@ final class ReadPath {
                   .rowStore()
                   .read(
                       log.getKeyspaces().getLive(),
-                      query,
+                      query.withRetention(
+                          new Retention(rule, log.getHead().timeMillis() * 1000, 0)),
                       page -> {
                         pendingReadCount--;
                         responder.respond(new ReadResponse(page, stalenessMillis));
@@ -97,6 +101,9 @@ final class ReadPath {
                 new KeyLookup(
                         context.environment().rowStore().openSnapshot(log.getKeyspaces().getLive()),
                         request,
+                        log.getState()
+                            .getHorizon(request.tableId())
+                            .getReclaimable(context.metadata().findExpiryRule(request.tableId())),
                         response -> {
                           pendingReadCount--;
                           responder.respond(response);

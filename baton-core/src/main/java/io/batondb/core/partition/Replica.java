@@ -311,6 +311,10 @@ public final class Replica {
    */
   public void appendHeartbeat() {
     writePath.appendHeartbeat();
+    if (leadership != null) {
+      writePath.appendHorizon(leadership.getReplicatedPosition());
+    }
+    log.reclaimSpace();
   }
 
   /** Passes the leadership to the preferred replica, or to any other one if {@code stopping}. */

@@ -144,6 +144,13 @@ final class WritePath {
     }
   }
 
+  /** See {@link Admission#admitHorizon}. */
+  void appendHorizon(long replicatedPosition) {
+    if (tail != null) {
+      admission.admitHorizon(tail, replicatedPosition);
+    }
+  }
+
   private void refuse(Admission.Verdict verdict, long epoch, Responder responder) {
     if (verdict == Admission.Verdict.STALE_EPOCH) {
       responder.fail(

@@ -46,6 +46,19 @@ public interface RowStore {
   /** Like {@link #dropKeyspace}, for one table. */
   void dropTable(int keyspace, int tableId);
 
+  /**
+   * Returns a copy of the ids of the tables that have been written in {@code keyspace} and not
+   * dropped.
+   */
+  List<Integer> listTables(int keyspace);
+
+  /**
+   * Lets the store reclaim, at any later time, what {@code retention} hides in an existing table.
+   * All writes below its horizon must precede a completed {@link #saveStates}, and later reads and
+   * snapshots must hide at least as much. It is not durable.
+   */
+  void setRetention(int keyspace, int tableId, Retention retention);
+
   /** Reads a page. It sees every earlier write, and may see later ones. */
   void read(int keyspace, RowQuery query, Consumer<RowPage> onRead);
 

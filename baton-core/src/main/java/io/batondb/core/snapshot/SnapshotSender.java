@@ -4,8 +4,10 @@ import io.batondb.core.disk.MemberIds;
 import io.batondb.core.log.AppliedLog;
 import io.batondb.core.peer.NodeContext;
 import io.batondb.core.peer.PeerMessage;
+import io.batondb.core.port.Retention;
 import io.batondb.core.port.RowQuery;
 import io.batondb.core.port.RowStore;
+import io.batondb.core.stream.Horizons;
 import io.batondb.protocol.Json;
 import io.batondb.protocol.runtime.Lane;
 import io.batondb.protocol.schema.RowBlock;
@@ -43,6 +45,7 @@ public final class SnapshotSender {
     final long id;
     final SnapshotHeader header;
     final long position;
+    final Horizons horizons;
     final RowStore.Snapshot liveRows;
     final RowStore.Snapshot stagedRows;
     long usedAtNanos;
@@ -52,6 +55,7 @@ public final class SnapshotSender {
       this.header = header;
       id = context.getScheduler().getRandom().nextLong();
       position = log.getHead().position();
+      horizons = log.getState().copyHorizons();
       liveRows = context.environment().rowStore().openSnapshot(log.getKeyspaces().getLive());
       stagedRows = context.environment().rowStore().openSnapshot(log.getKeyspaces().getStaged());
       usedAtNanos = context.getNanoTime();
@@ -145,9 +149,13 @@ public final class SnapshotSender {
     RowRange range =
         request.lastKey() == null ? RowRange.ALL : RowRange.ALL.resumeAfter(request.lastKey());
     session.reading = true;
-    (session.header.isStaged(request.segment()) ? session.stagedRows : session.liveRows)
+    int tableId = session.header.getTableId(request.segment());
+    boolean staged = session.header.isStaged(request.segment());
+    Retention retention =
+        staged ? Retention.NONE : session.horizons.getReclaimable(tableId, context.metadata());
+    (staged ? session.stagedRows : session.liveRows)
         .read(
-            new RowQuery(session.header.getTableId(request.segment()), range, PAGE_ROWS, true),
+            new RowQuery(tableId, range, PAGE_ROWS, true, retention),
             page -> {
               session.reading = false;
               sendPage(serverId, request, new byte[0], page);

@@ -19,6 +19,7 @@ final class Cursor {
 
   private long sequence;
   private long usedAtMillis;
+  private int tableId;
   private long[] receipts = new long[RECEIPT_LONGS];
   private int receiptLongCount;
 
@@ -33,9 +34,20 @@ final class Cursor {
     return usedAtMillis;
   }
 
+  /** Returns the table of the last batch. */
+  int getTableId() {
+    return tableId;
+  }
+
+  /** Returns the version of the last batch. */
+  long getVersion() {
+    return receipts[receiptLongCount - 1];
+  }
+
   void advance(Batch batch, long epoch, long position, long timeMillis) {
     sequence = batch.sequence();
     usedAtMillis = timeMillis;
+    tableId = batch.tableId();
     discardReceipts(batch.confirmed());
     if (receiptLongCount == receipts.length) {
       receipts = Arrays.copyOf(receipts, receipts.length * 2);
@@ -78,7 +90,7 @@ final class Cursor {
   }
 
   void writeTo(ByteBuf output) {
-    output.writeLong(sequence).writeLong(usedAtMillis);
+    output.writeLong(sequence).writeLong(usedAtMillis).writeInt(tableId);
     StateEncoding.writeLongs(output, receipts, receiptLongCount);
     StateEncoding.writeLongs(output, contentHashes, contentHashes.length);
   }
@@ -87,6 +99,7 @@ final class Cursor {
     var cursor = new Cursor();
     cursor.sequence = input.readLong();
     cursor.usedAtMillis = input.readLong();
+    cursor.tableId = input.readInt();
     cursor.receipts = StateEncoding.readLongs(input);
     cursor.receiptLongCount = cursor.receipts.length;
     cursor.contentHashes = StateEncoding.readLongs(input);

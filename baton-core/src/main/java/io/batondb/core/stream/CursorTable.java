@@ -49,6 +49,21 @@ public final class CursorTable {
     return countsByKind[kind.ordinal()];
   }
 
+  /**
+   * Returns the version that the slowest inbound link of {@code tableId} has reached, or {@link
+   * Long#MAX_VALUE} if it has none.
+   */
+  public long getOldestInboundVersion(int tableId, long timeMillis) {
+    return cursors.entrySet().stream()
+        .filter(entry ->
+            entry.getKey().kind() == ProducerId.Kind.INBOUND
+                && entry.getValue().getTableId() == tableId
+                && !isExpired(entry.getKey(), entry.getValue(), timeMillis))
+        .mapToLong(entry -> entry.getValue().getVersion())
+        .min()
+        .orElse(Long.MAX_VALUE);
+  }
+
   /** Returns the receipt that {@code batch} was saved with, if it is still kept. */
   public @Nullable Receipt findReceipt(int partition, Batch batch) {
     Cursor cursor = cursors.get(batch.producer());

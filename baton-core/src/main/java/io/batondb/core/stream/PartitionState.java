@@ -6,8 +6,11 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -31,7 +34,7 @@ public final class PartitionState {
 
   private final List<RoleEntry> roleHistory = new ArrayList<>(List.of(RoleEntry.NONE));
   private final CursorTable cursors = new CursorTable();
-  private final Map<Integer, Long> firstPositionsByTable = new TreeMap<>();
+  private final Map<Integer, TableState> tables = new TreeMap<>();
 
   /**
    * The time of the record before the last activation, and the version to which the activation
@@ -57,7 +60,33 @@ public final class PartitionState {
 
   /** Returns the tables that have rows, in ascending order. */
   public Set<Integer> getTableIds() {
-    return firstPositionsByTable.keySet();
+    return tables.keySet();
+  }
+
+  public Map<Integer, TableState> getTables() {
+    return Collections.unmodifiableMap(tables);
+  }
+
+  public TableHorizon getHorizon(int tableId) {
+    TableState table = tables.get(tableId);
+    return table == null ? TableHorizon.NONE : table.getHorizon();
+  }
+
+  public Horizons copyHorizons() {
+    var horizons = new HashMap<Integer, TableHorizon>();
+    tables.forEach((tableId, table) -> horizons.put(tableId, table.getHorizon()));
+    return new Horizons(head.timeMillis(), horizons);
+  }
+
+  /**
+   * Returns whether rows that are visible in {@code target} may have been reclaimed under this
+   * state.
+   */
+  public boolean hasReclaimedBeyond(PartitionState target) {
+    return target.getTableIds().stream()
+        .anyMatch(tableId ->
+            getHorizon(tableId).reclaimTimeMillis() > target.head.timeMillis()
+                || getHorizon(tableId).reclaimVersion() > target.getHorizon(tableId).version());
   }
 
   /**
@@ -100,7 +129,8 @@ public final class PartitionState {
 
   /** Returns the position of the first row of {@code tableId}, or 0 if it has none. */
   public long getFirstPosition(int tableId) {
-    return firstPositionsByTable.getOrDefault(tableId, 0L);
+    TableState table = tables.get(tableId);
+    return table == null ? 0 : table.getFirstPosition();
   }
 
   /**
@@ -114,18 +144,32 @@ public final class PartitionState {
     head = previous.advance(record);
     if (head.role().position() == head.position()) {
       applyRole(previous);
+    } else if (record.getType() == StreamRecord.Type.HORIZON) {
+      record.getHorizonChanges().forEach(this::applyHorizon);
     }
     record.forEachBatch((batch, position) -> {
       cursors.advance(batch, record.getEpoch(), position, head.timeMillis());
       clock = Math.max(clock, batch.version());
       if (batch.rows().rowCount() > 0) {
-        firstPositionsByTable.computeIfAbsent(batch.tableId(), tableId -> position);
+        tables
+            .computeIfAbsent(batch.tableId(), _ -> new TableState(position))
+            .applyBatch(batch, position);
         rows.add(new RowBatch(batch.tableId(), position, batch.version(), batch.rows()));
       }
     });
     if (head.timeMillis() / SWEEP_INTERVAL_MILLIS
         != previous.timeMillis() / SWEEP_INTERVAL_MILLIS) {
       cursors.removeExpired(head.timeMillis());
+    }
+  }
+
+  private void applyHorizon(HorizonChange change) {
+    TableHorizon horizon = change.horizon();
+    if (horizon == null) {
+      tables.remove(change.tableId());
+    } else {
+      Objects.requireNonNull(tables.get(change.tableId())).applyHorizon(horizon, head.position());
+      clock = Math.max(clock, horizon.version());
     }
   }
 
@@ -150,9 +194,8 @@ public final class PartitionState {
         .writeLong(head.checksum())
         .writeLong(head.byteCount())
         .writeLong(head.timeMillis());
-    output.writeLong(clock).writeInt(firstPositionsByTable.size());
-    firstPositionsByTable.forEach(
-        (tableId, position) -> output.writeInt(tableId).writeLong(position));
+    output.writeLong(clock).writeInt(tables.size());
+    tables.forEach((tableId, table) -> table.writeTo(output.writeInt(tableId)));
     cursors.writeTo(output);
     WireFields.writeNullable(
         cutState,
@@ -177,7 +220,7 @@ public final class PartitionState {
             state.roleHistory.getLast());
     state.clock = input.readLong();
     for (int count = input.readInt(); count > 0; count--) {
-      state.firstPositionsByTable.put(input.readInt(), input.readLong());
+      state.tables.put(input.readInt(), TableState.readFrom(input));
     }
     state.cursors.readFrom(input);
     state.activation = new Activation(input.readLong(), input.readLong());

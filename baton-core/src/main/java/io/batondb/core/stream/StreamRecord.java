@@ -2,6 +2,7 @@ package io.batondb.core.stream;
 
 import io.batondb.protocol.message.Batch;
 import io.batondb.protocol.schema.RowKeys;
+import io.batondb.protocol.wire.WireFields;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.nio.ByteBuffer;
@@ -28,7 +29,9 @@ public final class StreamRecord {
     /** Marks a position at which replicas are compared. */
     CHECKPOINT,
     /** Advances the time of an idle stream, so that lag and staleness can be measured. */
-    HEARTBEAT
+    HEARTBEAT,
+    /** Moves the horizons of tables, and removes dropped tables from the state. */
+    HORIZON
   }
 
   private static final Type[] TYPES = Type.values();
@@ -70,6 +73,18 @@ public final class StreamRecord {
     byte[] body = cluster.getBytes(StandardCharsets.UTF_8);
     return new StreamRecord(
         encodeHeader(type, head, epoch, timeMillis, 1, body.length).writeBytes(body).array(), 0);
+  }
+
+  /** Returns a {@link Type#HORIZON} record that follows {@code head}. */
+  public static StreamRecord encodeHorizon(
+      StreamHead head, long timeMillis, List<HorizonChange> changes) {
+    ByteBuf body = Unpooled.buffer();
+    WireFields.writeList(changes, body, HorizonChange::writeTo);
+    return new StreamRecord(
+        encodeHeader(Type.HORIZON, head, head.role().epoch(), timeMillis, 1, body.readableBytes())
+            .writeBytes(body)
+            .array(),
+        0);
   }
 
   private static ByteBuf encodeHeader(
@@ -180,13 +195,21 @@ public final class StreamRecord {
     if (getType() != Type.ROWS) {
       return;
     }
-    ByteBuf body =
-        Unpooled.wrappedBuffer(data).setIndex(offset + HEADER_BYTES, offset + getLength());
+    ByteBuf body = wrapBody();
     long position = getPreviousPosition() + 1;
     while (body.isReadable()) {
       Batch batch = Batch.readFrom(body, true);
       visitor.accept(batch, position);
       position += batch.getPositionCount();
     }
+  }
+
+  /** Returns the changes of a {@link Type#HORIZON} record. */
+  List<HorizonChange> getHorizonChanges() {
+    return WireFields.readList(wrapBody(), HorizonChange::readFrom);
+  }
+
+  private ByteBuf wrapBody() {
+    return Unpooled.wrappedBuffer(data).setIndex(offset + HEADER_BYTES, offset + getLength());
   }
 }

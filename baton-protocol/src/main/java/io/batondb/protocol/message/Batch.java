@@ -14,8 +14,9 @@ import java.util.Objects;
  * @param confirmed the producer needs no more receipts for sequences up to this one
  * @param contentHash for a load's anchor partition, the non-zero hash of the whole chunk, which the
  *     partition keeps and compares with that of every duplicate; else 0
- * @param version for a load, its row version; for an inbound link 0, and each row has its own; else
- *     0, and the leader assigns it
+ * @param version for a load, its row version; for an inbound link 0, and each row has its own, but
+ *     without rows the source time in microseconds that the link has reached; else 0, and the
+ *     leader assigns it
  */
 public record Batch(
     ProducerId producer,

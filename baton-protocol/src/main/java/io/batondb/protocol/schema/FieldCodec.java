@@ -89,7 +89,7 @@ final class FieldCodec {
     return field;
   }
 
-  private static long decodeLong(byte[] data, int offset) {
+  static long decodeLong(byte[] data, int offset) {
     return (long) LONGS.get(data, offset) ^ Long.MIN_VALUE;
   }
 

@@ -151,4 +151,23 @@ final class KeyCodec {
         "malformed key: column %s is not a canonical %s",
         columns[position].name(), columns[position].type());
   }
+
+  /**
+   * Returns the offset of the fixed-width field at {@code position} in the valid key at {@code
+   * start}.
+   */
+  int findField(int position, byte[] data, int start) {
+    int offset = start + (position == 0 ? Short.BYTES : RowKeys.getPrefixLength(data, start));
+    for (int skipped = 1; skipped < position; skipped++) {
+      if (isEscaped(skipped)) {
+        while (data[offset] != 0 || data[offset + 1] != TERMINATOR) {
+          offset++;
+        }
+        offset += 2;
+      } else {
+        offset += FieldCodec.getWidth(columns[skipped].type());
+      }
+    }
+    return offset;
+  }
 }

@@ -24,6 +24,7 @@ public final class RowCodec {
   private final RowLayout layout;
   private final KeyCodec keyCodec;
   private final ValueCodec valueCodec;
+  private final @Nullable ExpiryRule expiryRule;
 
   /** Validates {@code schema}. */
   public RowCodec(TableSchema schema) {
@@ -31,6 +32,12 @@ public final class RowCodec {
     layout = new RowLayout(schema);
     keyCodec = new KeyCodec(layout);
     valueCodec = new ValueCodec(layout);
+    expiryRule = ExpiryRule.create(schema, layout, keyCodec);
+  }
+
+  /** Returns null if the table has no time to live. */
+  public @Nullable ExpiryRule findExpiryRule() {
+    return expiryRule;
   }
 
   public TableSchema getSchema() {

@@ -1,6 +1,45 @@
 package io.batondb.protocol.schema;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import io.batondb.protocol.DurationFormat;
+import java.time.Duration;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.annotation.JsonDeserialize;
+import tools.jackson.databind.annotation.JsonSerialize;
 
-/** The columns and key of a table. Columns are only ever appended. */
-public record TableSchema(List<Column> columns, String partitionKey, List<String> sortKey) {}
+/**
+ * The columns, key and time to live of a table. Columns are only ever appended, and the rest never
+ * changes.
+ *
+ * @param ttl how long a row lives, from 1 s; null if rows never expire
+ * @param ttlColumn the timestamp column from which {@code ttl} counts, or null for the row's write
+ *     time. A row in which it is null never expires.
+ */
+@JsonInclude(JsonInclude.Include.NON_NULL)
+public record TableSchema(
+    List<Column> columns,
+    String partitionKey,
+    List<String> sortKey,
+    @JsonSerialize(converter = DurationFormat.ToText.class)
+        @JsonDeserialize(converter = DurationFormat.FromText.class)
+        @Nullable Duration ttl,
+    @Nullable String ttlColumn) {
+  /** Creates a schema whose rows never expire. */
+  public TableSchema(List<Column> columns, String partitionKey, List<String> sortKey) {
+    this(columns, partitionKey, sortKey, null, null);
+  }
+
+  /** Returns this schema with rows that expire {@code timeToLive} after they were written. */
+  public TableSchema withTtl(Duration timeToLive) {
+    return new TableSchema(columns, partitionKey, sortKey, timeToLive, null);
+  }
+
+  /**
+   * Returns this schema with rows that expire {@code timeToLive} after their value of {@code
+   * column}.
+   */
+  public TableSchema withTtl(Duration timeToLive, String column) {
+    return new TableSchema(columns, partitionKey, sortKey, timeToLive, column);
+  }
+}

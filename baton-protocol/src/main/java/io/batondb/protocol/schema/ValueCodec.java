@@ -111,4 +111,25 @@ final class ValueCodec {
         "malformed row: column %s is not a valid %s",
         columns[position].name(), columns[position].type());
   }
+
+  /**
+   * Returns the offset of the field at {@code position} in the valid value {@code data[start,
+   * end)}, or -1 if it is null.
+   */
+  static int findField(int position, byte[] data, int start, int end) {
+    int offset = start;
+    for (int current = 0; offset < end; current++) {
+      int header = 0;
+      int shift = 0;
+      do {
+        header |= (data[offset] & 0x7f) << shift;
+        shift += 7;
+      } while (data[offset++] < 0);
+      if (current == position) {
+        return header == 0 ? -1 : offset;
+      }
+      offset += Math.max(0, header - 1);
+    }
+    return -1;
+  }
 }

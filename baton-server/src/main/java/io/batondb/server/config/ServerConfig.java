@@ -26,6 +26,8 @@ import org.jspecify.annotations.Nullable;
  * @param tlsDirectory this server's certificate; null for plaintext
  * @param anonymousMonitoring whether the status, the metrics and the console need no certificate;
  *     null for false
+ * @param tombstoneGraceSeconds how long a tombstone is kept at least, by the partitions that this
+ *     server leads; null for 7 days
  */
 public record ServerConfig(
     String name,
@@ -39,7 +41,8 @@ public record ServerConfig(
     @Nullable Long diskReserveBytes,
     @Nullable Integer rebuildDelaySeconds,
     @Nullable Path tlsDirectory,
-    @Nullable Boolean anonymousMonitoring) {
+    @Nullable Boolean anonymousMonitoring,
+    @Nullable Integer tombstoneGraceSeconds) {
   private static final int MAX_IO_THREADS = 256;
   private static final int CORES_PER_IO_THREAD = 4;
 
@@ -53,6 +56,10 @@ public record ServerConfig(
     addressMap = ConfigChecks.copyAddressMap(addressMap);
     if (ioThreads != null) {
       ConfigChecks.requireRange("ioThreads", ioThreads, 0, MAX_IO_THREADS);
+    }
+    if (tombstoneGraceSeconds != null) {
+      ConfigChecks.requireRange(
+          "tombstoneGraceSeconds", tombstoneGraceSeconds, 1, Integer.MAX_VALUE);
     }
     if (rebuildDelaySeconds != null) {
       ConfigChecks.requireRange("rebuildDelaySeconds", rebuildDelaySeconds, 2, Integer.MAX_VALUE);
@@ -81,8 +88,7 @@ public record ServerConfig(
         dataDirectory,
         roleStore,
         addressMap,
-        ioThreads,
-        null,
+        ioThreads, null, null,
         null,
         null,
         null,
@@ -111,6 +117,10 @@ public record ServerConfig(
         .withDiskLimits(
             Objects.requireNonNullElse(logBudgetBytes, defaults.logBudgetBytes()),
             Objects.requireNonNullElse(diskReserveBytes, defaults.diskReserveBytes()))
+        .withTombstoneGrace(
+            tombstoneGraceSeconds == null
+                ? defaults.tombstoneGrace()
+                : Duration.ofSeconds(tombstoneGraceSeconds))
         .withRebuildDelay(
             rebuildDelaySeconds == null
                 ? defaults.rebuildDelay()

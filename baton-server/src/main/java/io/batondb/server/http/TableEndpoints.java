@@ -1,8 +1,10 @@
 package io.batondb.server.http;
 
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import io.batondb.client.ClientCore;
 import io.batondb.protocol.BatonException;
 import io.batondb.protocol.Diagnostics;
+import io.batondb.protocol.DurationFormat;
 import io.batondb.protocol.ErrorCode;
 import io.batondb.protocol.schema.Column;
 import io.batondb.protocol.schema.ColumnType;
@@ -19,19 +21,14 @@ import tools.jackson.databind.JsonNode;
 /** Creates and describes tables. Either cluster answers, because both share the catalog. */
 final class TableEndpoints {
   private static final int MAX_SCHEMA_BYTES = 1 << 20;
-  private static final List<String> SCHEMA_FIELDS = List.of("columns", "partitionKey", "sortKey");
+  private static final List<String> SCHEMA_FIELDS =
+      List.of("columns", "partitionKey", "sortKey", "ttl", "ttlColumn");
   private static final List<String> COLUMN_FIELDS = List.of("name", "type");
 
   /** The JSON form of a table. */
-  record TableBody(
-      String name, int id, List<Column> columns, String partitionKey, List<String> sortKey) {
+  record TableBody(String name, int id, @JsonUnwrapped TableSchema schema) {
     TableBody(Table table) {
-      this(
-          table.name(),
-          table.id(),
-          table.schema().columns(),
-          table.schema().partitionKey(),
-          table.schema().sortKey());
+      this(table.name(), table.id(), table.schema());
     }
   }
 
@@ -88,7 +85,9 @@ final class TableEndpoints {
                 ? getElements("sortKey", root.path("sortKey"))
                     .map(name -> getText("an element of sortKey", name))
                     .toList()
-                : List.of());
+                : List.of(),
+            root.hasNonNull("ttl") ? DurationFormat.parse(getText("ttl", root.path("ttl"))) : null,
+            root.hasNonNull("ttlColumn") ? getText("ttlColumn", root.path("ttlColumn")) : null);
     return new RowCodec(schema).getSchema();
   }
 

@@ -1,5 +1,6 @@
 package io.batondb.storage.rows;
 
+import io.batondb.core.port.Retention;
 import io.batondb.core.port.RowBatch;
 import io.batondb.core.port.RowQuery;
 import io.batondb.core.port.RowStore;
@@ -150,6 +151,14 @@ public final class RocksRowStore implements RowStore, AutoCloseable {
   public void dropTable(int keyspace, int tableId) {
     catalog.dropTable(keyspace, tableId);
   }
+
+  @Override
+  public List<Integer> listTables(int keyspace) {
+    return List.copyOf(catalog.getSegments(keyspace).keySet());
+  }
+
+  @Override
+  public void setRetention(int keyspace, int tableId, Retention retention) {}
 
   @Override
   public void read(int partition, RowQuery query, Consumer<RowPage> onRead) {

@@ -46,7 +46,8 @@ public record DeploymentSettings(
             drawByteCount(events, 12, 23),
             Long.MAX_VALUE,
             1 << 20,
-            NodeSettings.DEFAULT.rebuildDelay());
+            NodeSettings.DEFAULT.rebuildDelay(),
+            NodeSettings.DEFAULT.tombstoneGrace());
     return new DeploymentSettings(
         events.drawElement(List.of(3, 3, 4, 5)),
         partitionCount,

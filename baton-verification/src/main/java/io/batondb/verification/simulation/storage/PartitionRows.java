@@ -1,11 +1,13 @@
 package io.batondb.verification.simulation.storage;
 
+import io.batondb.core.port.Retention;
 import io.batondb.core.port.RowQuery;
 import io.batondb.protocol.Limits;
 import io.batondb.protocol.schema.RowBlock;
 import io.batondb.protocol.schema.RowKeys;
 import io.batondb.protocol.schema.RowPage;
 import io.batondb.protocol.schema.RowRange;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -54,7 +56,11 @@ final class PartitionRows {
   RowPage readPage(RowQuery query) {
     var page = new RowBlock.Builder();
     byte[] lastKey = null;
-    for (StoredRow row : selectRows(query.tableId(), query.range())) {
+    for (StoredRow stored : selectRows(query.tableId(), query.range())) {
+      StoredRow row = stored.applyRetention(query.retention());
+      if (row == null) {
+        continue;
+      }
       if (page.getRowCount() >= query.limit() || page.getByteCount() >= Limits.MAX_PAGE_BYTES) {
         return new RowPage(page.build(), lastKey);
       }
@@ -95,5 +101,27 @@ final class PartitionRows {
 
   void removeTables(IntPredicate isRemoved) {
     rows.keySet().removeIf(key -> isRemoved.test(key.tableId()));
+  }
+
+  List<Integer> listTables() {
+    var tableIds = new ArrayList<Integer>();
+    for (Key key = rows.isEmpty() ? null : rows.firstKey();
+        key != null;
+        key = rows.ceilingKey(new Key(key.tableId() + 1, 0, new byte[0]))) {
+      tableIds.add(key.tableId());
+    }
+    return tableIds;
+  }
+
+  boolean hasReclaimableRows(int tableId, Retention retention) {
+    return !retention.equals(Retention.NONE)
+        && selectRows(tableId, RowRange.ALL).stream()
+            .anyMatch(row -> !row.equals(row.applyRetention(retention)));
+  }
+
+  void reclaimRows(int tableId, Retention retention) {
+    selectRows(tableId, RowRange.ALL)
+        .forEach(row ->
+            rows.compute(new Key(tableId, row.key()), (_, _) -> row.applyRetention(retention)));
   }
 }

@@ -1,5 +1,6 @@
 package io.batondb.verification.simulation.storage;
 
+import io.batondb.core.port.Retention;
 import io.batondb.core.port.RowBatch;
 import io.batondb.core.port.RowQuery;
 import io.batondb.core.port.RowStore;
@@ -81,6 +82,20 @@ public final class SimulatedRowStore implements RowStore {
   @Override
   public void dropTable(int keyspace, int tableId) {
     applyChange(new UnsavedChange(keyspace, rows -> rows.removeTables(id -> id == tableId), true));
+  }
+
+  @Override
+  public List<Integer> listTables(int keyspace) {
+    return memory.getRows(keyspace).listTables();
+  }
+
+  /** Reclaims at random times, so that replicas differ in what they still store. */
+  @Override
+  public void setRetention(int keyspace, int tableId, Retention retention) {
+    if (memory.getRows(keyspace).hasReclaimableRows(tableId, retention)
+        && process.getRandom().nextInt(3) == 0) {
+      applyChange(new UnsavedChange(keyspace, rows -> rows.reclaimRows(tableId, retention), false));
+    }
   }
 
   private void applyChange(UnsavedChange unsaved) {

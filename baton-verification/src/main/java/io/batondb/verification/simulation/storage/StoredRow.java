@@ -1,7 +1,10 @@
 package io.batondb.verification.simulation.storage;
 
+import io.batondb.core.port.Retention;
 import io.batondb.core.port.RowBatch;
+import io.batondb.protocol.schema.ExpiryRule;
 import io.batondb.protocol.schema.RowBlock;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
@@ -33,6 +36,21 @@ public record StoredRow(
   /** Returns what a snapshot preserves of this row. */
   public StoredRow withoutPosition() {
     return new StoredRow(tableId, key, value, version, 0);
+  }
+
+  /** Returns what {@code retention} leaves of this mutation, or null. */
+  @Nullable StoredRow applyRetention(Retention retention) {
+    long expiryMicros = ExpiryRule.NEVER;
+    if (retention.rule() instanceof ExpiryRule rule) {
+      byte[] payload = value == null ? new byte[0] : value;
+      byte[] data = ByteBuffer.allocate(key.length + payload.length).put(key).put(payload).array();
+      expiryMicros = rule.getExpiryMicros(version, data, 0, key.length, data.length);
+    }
+    return switch (retention.getVisibility(value == null, version, expiryMicros)) {
+      case ROW -> this;
+      case TOMBSTONE -> new StoredRow(tableId, key, null, version, position);
+      case ABSENT -> null;
+    };
   }
 
   boolean outranks(StoredRow other) {

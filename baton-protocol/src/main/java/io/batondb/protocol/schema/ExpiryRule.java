@@ -1,0 +1,104 @@
+package io.batondb.protocol.schema;
+
+import io.batondb.protocol.BatonException;
+import io.batondb.protocol.Diagnostics;
+import io.batondb.protocol.DurationFormat;
+import java.time.Duration;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the time at which a row of a table with a time to live expires. Immutable and thread-safe.
+ */
+public final class ExpiryRule {
+  /** The expiry time of a mutation that does not expire. */
+  public static final long NEVER = Long.MAX_VALUE;
+
+  private static final Duration MIN_TTL = Duration.ofSeconds(1);
+
+  private enum Source {
+    VERSION,
+    KEY,
+    VALUE
+  }
+
+  private final Duration ttl;
+  private final long ttlMicros;
+  private final Source source;
+
+  /** The position of the column among the key columns, or among the other ones. */
+  private final int columnPosition;
+
+  private final KeyCodec keyCodec;
+
+  private ExpiryRule(Duration ttl, Source source, int columnPosition, KeyCodec keyCodec) {
+    this.ttl = ttl;
+    this.source = source;
+    this.columnPosition = columnPosition;
+    this.keyCodec = keyCodec;
+    ttlMicros = ttl.toNanos() / 1000;
+  }
+
+  /** Validates the time to live of {@code schema}, and returns null if it has none. */
+  static @Nullable ExpiryRule create(TableSchema schema, RowLayout layout, KeyCodec keyCodec) {
+    Duration ttl = schema.ttl();
+    String column = schema.ttlColumn();
+    if (ttl == null) {
+      if (column != null) {
+        throw BatonException.invalid("ttlColumn=%s needs a ttl", Diagnostics.describeValue(column));
+      }
+      return null;
+    }
+    if (ttl.compareTo(MIN_TTL) < 0
+        || ttl.compareTo(DurationFormat.MAX_DURATION) > 0
+        || ttl.getNano() % 1000 != 0) {
+      throw BatonException.invalid(
+          "ttl=%s must be a whole number of microseconds from 1s to %s",
+          ttl, DurationFormat.format(DurationFormat.MAX_DURATION));
+    }
+    if (column == null) {
+      return new ExpiryRule(ttl, Source.VERSION, 0, keyCodec);
+    }
+    int index = layout.getIndex(column);
+    if (layout.columns[index].type() != ColumnType.TIMESTAMP) {
+      throw BatonException.invalid(
+          "ttlColumn=%s has type=%s, expected timestamp", column, layout.columns[index].type());
+    }
+    int keyPosition = Arrays.stream(layout.keyIndexes).boxed().toList().indexOf(index);
+    return keyPosition >= 0
+        ? new ExpiryRule(ttl, Source.KEY, keyPosition, keyCodec)
+        : new ExpiryRule(
+            ttl, Source.VALUE, Arrays.binarySearch(layout.valueIndexes, index), keyCodec);
+  }
+
+  public Duration getTtl() {
+    return ttl;
+  }
+
+  /**
+   * Returns whether no mutation expires before a lower version of its key. If so, an expired
+   * mutation hides nothing, and can be forgotten. That is false if the column is not part of the
+   * key.
+   */
+  public boolean isMonotonic() {
+    return source != Source.VALUE;
+  }
+
+  /**
+   * Returns the time in microseconds at which a valid mutation expires, or {@link #NEVER}. Its key
+   * starts at {@code keyOffset}, and its value, which is empty for a delete, is {@code
+   * data[valueOffset, valueEnd)}.
+   */
+  public long getExpiryMicros(
+      long version, byte[] data, int keyOffset, int valueOffset, int valueEnd) {
+    long startMicros = version;
+    if (source != Source.VERSION) {
+      int fieldOffset =
+          source == Source.KEY
+              ? keyCodec.findField(columnPosition, data, keyOffset)
+              : ValueCodec.findField(columnPosition, data, valueOffset, valueEnd);
+      startMicros = fieldOffset < 0 ? NEVER : FieldCodec.decodeLong(data, fieldOffset);
+    }
+    return startMicros > NEVER - ttlMicros ? NEVER : startMicros + ttlMicros;
+  }
+}
