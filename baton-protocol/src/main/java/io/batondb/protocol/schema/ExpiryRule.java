@@ -87,17 +87,25 @@ public final class ExpiryRule {
   /**
    * Returns the time in microseconds at which a valid mutation expires, or {@link #NEVER}. Its key
    * starts at {@code keyOffset}, and its value, which is empty for a delete, is {@code
-   * data[valueOffset, valueEnd)}.
+   * valueData[valueOffset, valueEnd)}.
    */
   public long getExpiryMicros(
-      long version, byte[] data, int keyOffset, int valueOffset, int valueEnd) {
+      long version,
+      byte[] keyData,
+      int keyOffset,
+      byte[] valueData,
+      int valueOffset,
+      int valueEnd) {
     long startMicros = version;
     if (source != Source.VERSION) {
       int fieldOffset =
           source == Source.KEY
-              ? keyCodec.findField(columnPosition, data, keyOffset)
-              : ValueCodec.findField(columnPosition, data, valueOffset, valueEnd);
-      startMicros = fieldOffset < 0 ? NEVER : FieldCodec.decodeLong(data, fieldOffset);
+              ? keyCodec.findField(columnPosition, keyData, keyOffset)
+              : ValueCodec.findField(columnPosition, valueData, valueOffset, valueEnd);
+      startMicros =
+          fieldOffset < 0
+              ? NEVER
+              : FieldCodec.decodeLong(source == Source.KEY ? keyData : valueData, fieldOffset);
     }
     return startMicros > NEVER - ttlMicros ? NEVER : startMicros + ttlMicros;
   }

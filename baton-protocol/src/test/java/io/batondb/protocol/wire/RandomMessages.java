@@ -10,6 +10,7 @@ import java.lang.reflect.AnnotatedType;
 import java.lang.reflect.RecordComponent;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -71,6 +72,8 @@ public final class RandomMessages {
       return random.nextBoolean();
     } else if (type == String.class) {
       return "a\"é📦".repeat(random.nextInt(3)) + random.nextInt(100);
+    } else if (type == Duration.class) {
+      return Duration.ofMillis(random.nextInt(Integer.MAX_VALUE));
     } else if (type == byte[].class) {
       return createBytes();
     } else if (type.isEnum()) {

@@ -88,7 +88,9 @@ public record ServerConfig(
         dataDirectory,
         roleStore,
         addressMap,
-        ioThreads, null, null,
+        ioThreads,
+        null,
+        null,
         null,
         null,
         null,
@@ -108,7 +110,8 @@ public record ServerConfig(
         diskReserveBytes,
         rebuildDelaySeconds,
         directory,
-        anonymousMonitoring);
+        anonymousMonitoring,
+        tombstoneGraceSeconds);
   }
 
   public NodeSettings createNodeSettings(long heapBytes) {

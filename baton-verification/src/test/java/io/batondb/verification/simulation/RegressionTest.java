@@ -33,7 +33,8 @@ class RegressionTest {
             1 << 20,
             Long.MAX_VALUE,
             1 << 20,
-            NodeSettings.DEFAULT.rebuildDelay());
+            NodeSettings.DEFAULT.rebuildDelay(),
+            NodeSettings.DEFAULT.tombstoneGrace());
     var simulation =
         new Simulation(
             new EventQueue(seed),

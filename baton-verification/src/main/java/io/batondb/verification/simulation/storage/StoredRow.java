@@ -4,7 +4,6 @@ import io.batondb.core.port.Retention;
 import io.batondb.core.port.RowBatch;
 import io.batondb.protocol.schema.ExpiryRule;
 import io.batondb.protocol.schema.RowBlock;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
@@ -43,8 +42,7 @@ public record StoredRow(
     long expiryMicros = ExpiryRule.NEVER;
     if (retention.rule() instanceof ExpiryRule rule) {
       byte[] payload = value == null ? new byte[0] : value;
-      byte[] data = ByteBuffer.allocate(key.length + payload.length).put(key).put(payload).array();
-      expiryMicros = rule.getExpiryMicros(version, data, 0, key.length, data.length);
+      expiryMicros = rule.getExpiryMicros(version, key, 0, payload, 0, payload.length);
     }
     return switch (retention.getVisibility(value == null, version, expiryMicros)) {
       case ROW -> this;
