@@ -26,6 +26,9 @@ final class RequestPacer {
   /** How long after the end a backlog is still sent. */
   private static final long BACKLOG_TIMEOUT_NANOS = Duration.ofSeconds(2).toNanos();
 
+  /** Keeps the due time of a very low rate from overflowing. */
+  private static final double MAX_OFFSET_NANOS = 1e18;
+
   /** Starts one request. */
   @FunctionalInterface
   interface Sender {
@@ -115,7 +118,7 @@ final class RequestPacer {
     return closedLoop
         ? nowNanos
         : timeline.startNanos()
-            + (long) Math.min((sentCount + phase) * intervalNanos, Long.MAX_VALUE >> 1);
+            + (long) Math.min((sentCount + phase) * intervalNanos, MAX_OFFSET_NANOS);
   }
 
   private boolean isRequestDue(long nowNanos) {
