@@ -28,8 +28,20 @@ class RollbackProcessTest extends ProcessTestBase {
     finishAndAudit();
   }
 
+  /** The lag is the age of the oldest missing row, so it says nothing about a sudden backlog. */
   @Test
-  void abortEndsTheCatchUpAndRollsBackTheDrain() throws Exception {
+  void switchoverRollsBackAlthoughTheLagEstimateIsSmall() throws Exception {
+    workloads.startClient(Site.EAST);
+    workloads.waitForClientWrites(100);
+    lag.build(Site.EAST, Duration.ZERO);
+
+    requireRolledBack(commands.run("switchover --to west --now --max-pause 5s"), EAST);
+    requireWritableEast(2);
+    lag.release();
+    finishAndAudit();
+  }
+
+  @Test void abortEndsTheCatchUpAndRollsBackTheDrain() throws Exception {
     workloads.startAllPaths();
     lag.build(Site.EAST, Duration.ofSeconds(6));
 
