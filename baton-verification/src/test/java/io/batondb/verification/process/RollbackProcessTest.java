@@ -41,7 +41,8 @@ class RollbackProcessTest extends ProcessTestBase {
     finishAndAudit();
   }
 
-  @Test void abortEndsTheCatchUpAndRollsBackTheDrain() throws Exception {
+  @Test
+  void abortEndsTheCatchUpAndRollsBackTheDrain() throws Exception {
     workloads.startAllPaths();
     lag.build(Site.EAST, Duration.ofSeconds(6));
 

@@ -1,0 +1,37 @@
+# Mutation checks: the tests can fail
+
+A passing fault test proves little until it has been seen to fail. Each patch in
+`baton-verification/mutations` removes one safety check. `baton-verification/mutations/run` applies it to a
+temporary copy and lists the tests that fail, so production code has no switch for it.
+
+Apply repeats the fence and sequence checks of admission, and halts the replica on a violation. A patch of
+admission alone would be "caught" by that halt and say nothing about the tests. So the patches remove both.
+
+## Results
+
+One run per patch, on commit 708a5bb. Every simulator test ran. Of the tests on real processes, only those in
+the last two columns ran, to save time on a shared machine; the script runs all of them by default.
+
+| patch | simulator tests that fail | real processes: fail | real processes: pass |
+| --- | --- | --- | --- |
+| `drop-fence`: the fence and ActiveToStandby are ignored | 15; `everyServerRefusesEveryEpochDuringThePause` and others report an acknowledgement during the pause (P2) | `everyEndpointRefuses…` (a put is acknowledged in the drain), `pausedLeaderAndLoader…` (a receipt beyond the watermark), `switchoverIsSafeWhenRoleChanges…` and `tenAlternating…` (the pair never becomes healthy again) | none |
+| `drop-log-fence`: only the server's role record refuses | `leaderWithoutTheNewRoleRecordIsStoppedByTheFenceInItsLog`, the random seeds | none | the same four |
+| `drain-wait-for-lag`: promote once the pause has lasted as long as the lag at the fence | 6; `immediateSwitchoverWaitsForTheTrueWatermark`, `lagAboveTheMaximumPauseRollsBack` and others report an early promotion (P4) | `switchoverRollsBackAlthoughTheLagEstimateIsSmall` | `tenAlternating…`, `immediateSwitchover…`, `abortEnds…`, `switchoverIsSafeWhenRoleChanges…` |
+| `drain-on-small-lag`: promote when the lag is at most 2 s | 5; `everyServerRefusesEveryEpochDuringThePause`, `abortDuringTheDrainRollsBack` and others (P4) | `switchoverRollsBackAlthoughTheLagEstimateIsSmall` | the same four |
+| `skip-sequence-check`: duplicates and gaps are accepted | 18, with history violations | `chunkAndRowThatAreResent…` (an assertion on the resent requests); `partlySavedChunk…`, `tenAlternating…` and `killedServersRecover…` (an HTTP load stops making progress) | none |
+| `skip-gap-check`: only gaps are accepted | `switchoverIsSafeWhenRoleChangesTakeSecondsToArrive`, the random seeds | `killedServersRecoverAloneAndAsAMajority` (11 violations; acknowledged inbound rows are missing) | both producer tests, `tenAlternating…` |
+
+## What the checks taught
+
+- **Both drain patches first survived the tests on real processes**, including the one with 40 s of lag. A large
+  lag is the easy case: any estimate says "wait". On a healthy link the fence arrives sooner than a status round
+  ends, so an estimate is never wrong there either. The dangerous case is a small lag in front of a large backlog,
+  because the lag is the age of the oldest missing row. `switchoverRollsBackAlthoughTheLagEstimateIsSmall` was
+  added for it, after the commit above. It passes on any machine, but detects the patches only where 24 MB can be
+  written in about a second.
+- **Only the simulator catches `drop-log-fence`.** The fence in the log matters when a leader has a quorum and an
+  old role record. Real servers pass the record to each other with every heartbeat, and SIGSTOP or a cut link cannot
+  stop those messages without stopping Raft too. The simulator can block one lane. On real processes the resumed
+  leader does answer with its old epoch, but in the run that was examined it had already learned of the new Raft term.
+- **Ten switchovers under load are a weak test by themselves**: they pass with four of the six patches. The
+  scenarios that hold a switchover in one step do the work.
