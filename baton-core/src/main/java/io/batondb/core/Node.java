@@ -2,6 +2,7 @@ package io.batondb.core;
 
 import io.batondb.core.disk.DiskCheck;
 import io.batondb.core.disk.DiskRegistration;
+import io.batondb.core.log.AppliedLog;
 import io.batondb.core.metadata.MetadataCache;
 import io.batondb.core.peer.PeerMessage;
 import io.batondb.core.peer.Responder;
@@ -21,7 +22,6 @@ import io.batondb.protocol.runtime.ConnectionListener;
 import io.batondb.protocol.security.Permission;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -101,11 +101,10 @@ public final class Node implements ConnectionListener {
   }
 
   /**
-   * Returns the row store keyspace with the rows of {@code partition}, of which this server must
-   * run a replica.
+   * Returns the applied log of this server's replica of {@code partition}, or null if it runs none.
    */
-  public int getKeyspace(int partition) {
-    return Objects.requireNonNull(running).getKeyspace(partition);
+  public @Nullable AppliedLog findLog(int partition) {
+    return running == null ? null : running.findLog(partition);
   }
 
   /** Transfers this server's leaderships, and then runs {@code onStopped}. */

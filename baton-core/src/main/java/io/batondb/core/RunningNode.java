@@ -8,6 +8,7 @@ import io.batondb.core.control.LossReporter;
 import io.batondb.core.control.StatusCollector;
 import io.batondb.core.control.TransitionRequests;
 import io.batondb.core.disk.DiskRegistration;
+import io.batondb.core.log.AppliedLog;
 import io.batondb.core.metadata.MetadataCache;
 import io.batondb.core.partition.Replica;
 import io.batondb.core.partition.ReplicaSet;
@@ -30,7 +31,7 @@ import io.batondb.protocol.message.Message;
 import io.batondb.protocol.message.PartitionRequest;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A server that knows its pair. It owns the parts of the state machine, their timers, and the
@@ -274,8 +275,9 @@ final class RunningNode implements ReplicaSet.Listener {
     }
   }
 
-  int getKeyspace(int partition) {
-    return Objects.requireNonNull(replicas.findReplica(partition)).getKeyspace();
+  @Nullable AppliedLog findLog(int partition) {
+    Replica replica = replicas.findReplica(partition);
+    return replica == null ? null : replica.getLog();
   }
 
   private void haltAfterRemoval() {

@@ -32,7 +32,9 @@ public record DiskIdentity(
     SortedMap<Integer, Member> members,
     List<Integer> retiredGroupIds,
     int createdCount) {
-  private static final int GROUP_ID = Integer.MAX_VALUE;
+  /** The log group whose state is the identity. */
+  public static final int GROUP_ID = Integer.MAX_VALUE;
+
   private static final int GROUP_IDS_PER_PARTITION = Integer.MAX_VALUE / Limits.MAX_PARTITION_COUNT;
 
   /**

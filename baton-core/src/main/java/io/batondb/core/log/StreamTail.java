@@ -217,6 +217,8 @@ public final class StreamTail {
     if (!head.isContinuedBy(records.getFirst())) {
       return false;
     }
+    // The other cluster may advance a cursor past a batch that was never acknowledged here.
+    pendingSequences.clear();
     propose(records);
     receivedPosition = position;
     return true;

@@ -12,6 +12,7 @@ import io.batondb.protocol.cluster.RoleRecord;
 import io.batondb.protocol.cluster.ServerInfo;
 import io.batondb.protocol.cluster.Transition;
 import io.batondb.protocol.routing.Router;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +26,7 @@ public final class TailRecovery {
   private final RouterPool routers;
   private @Nullable TailExport export;
   private @Nullable Rewind rewind;
+  private LossReport.@Nullable Tail emptyTail;
 
   public TailRecovery(NodeContext context, AppliedLog log, StreamTail tail, RouterPool routers) {
     this.context = context;
@@ -55,22 +57,19 @@ public final class TailRecovery {
         || role.epoch() != abandonment.epoch()) {
       return;
     }
-    if (!report.isFinal()) {
+    long cutPosition = report.partitions().get(log.getPartition()).cutPosition();
+    if (log.getHead().position() == cutPosition) {
+      // The seal itself has reached the Active before the cut. There is no tail, and the Active's
+      // stream may continue this one at any moment.
+      emptyTail = new LossReport.Tail(cutPosition, true, List.of());
+    } else if (!report.isFinal()) {
       if (export == null || export.hasFailed()) {
         export = new TailExport(context, log, getActiveRouter(roles), report);
       }
     } else if (roles.hasTransition(Transition.Kind.REJOIN)) {
-      advanceRewind(roles, report.partitions().get(log.getPartition()).cutPosition());
-    }
-  }
-
-  private void advanceRewind(RoleRecord roles, long cutPosition) {
-    // If the seal itself has reached the Active before the cut, there is no tail, and the stream
-    // simply continues.
-    if (rewind == null && log.getHead().position() != cutPosition) {
-      rewind = new Rewind(log, tail, getActiveRouter(roles), cutPosition);
-    }
-    if (rewind != null) {
+      if (rewind == null) {
+        rewind = new Rewind(log, tail, getActiveRouter(roles), cutPosition);
+      }
       rewind.advance();
     }
   }
@@ -83,7 +82,7 @@ public final class TailRecovery {
   }
 
   public LossReport.@Nullable Tail findTail() {
-    return export == null ? null : export.findResult();
+    return export == null ? emptyTail : export.findResult();
   }
 
   /** Returns whether the tail has been reported, and a snapshot must replace it. */
@@ -92,6 +91,7 @@ public final class TailRecovery {
   }
 
   public void close() {
+    emptyTail = null;
     if (export != null) {
       export.close();
       export = null;

@@ -19,7 +19,6 @@ import io.batondb.protocol.cluster.PairStatus;
 import io.batondb.protocol.cluster.Transition;
 import io.batondb.protocol.message.ProducerId;
 import io.batondb.raft.RaftNode;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -141,7 +140,7 @@ final class Leadership {
         log.getPartition(),
         cutPosition,
         state.getActivation().previousTimeMillis(),
-        Math.max(cutPosition, Objects.requireNonNullElse(remote.findPosition(), 0L)),
+        Math.max(cutPosition, remote.getPositionBefore(state.getHead().role().epoch())),
         state.getActivation().version(),
         state.getCursors().getCount(ProducerId.Kind.INBOUND) > 0,
         null);

@@ -372,8 +372,8 @@ public final class Replica {
     return log.getKeyspaces();
   }
 
-  public int getKeyspace() {
-    return log.getKeyspaces().getLive();
+  public AppliedLog getLog() {
+    return log;
   }
 
   public boolean isLeader() {

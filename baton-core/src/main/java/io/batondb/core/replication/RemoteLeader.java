@@ -39,6 +39,14 @@ public final class RemoteLeader {
     return progress == null ? null : progress.appliedPosition();
   }
 
+  /**
+   * Returns the position that the other cluster last reported as applied if its stream had not
+   * reached {@code epoch}, else 0.
+   */
+  public long getPositionBefore(long epoch) {
+    return progress == null || progress.roleEpoch() >= epoch ? 0 : progress.appliedPosition();
+  }
+
   PeerMessage.@Nullable StreamProgress findProgress() {
     return progress;
   }

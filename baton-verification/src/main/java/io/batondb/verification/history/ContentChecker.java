@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.Predicate;
 
 /** Checks every value that a read returned, or that a cluster ended with, one key at a time. */
 final class ContentChecker {
@@ -18,9 +19,14 @@ final class ContentChecker {
 
   private ContentChecker() {}
 
-  /** Returns at most one violation per key. */
+  /**
+   * Returns at most one violation per key. A read that {@code isUnranked} selects counts as stale.
+   */
   static List<Violation> findViolations(
-      List<Write> writes, Collection<Read> reads, Map<String, Map<String, String>> finalContents) {
+      List<Write> writes,
+      Collection<Read> reads,
+      Map<String, Map<String, String>> finalContents,
+      Predicate<Read> isUnranked) {
     var checkers = new LinkedHashMap<String, ContentChecker>();
     Function<String, ContentChecker> getChecker =
         key -> checkers.computeIfAbsent(key, _ -> new ContentChecker());
@@ -37,12 +43,12 @@ final class ContentChecker {
               .map(contents ->
                   Read.createFinal(contents.getKey(), key, contents.getValue().get(key)))
               .toList();
-      checker.findViolation(finalReads).ifPresent(violations::add);
+      checker.findViolation(finalReads, isUnranked).ifPresent(violations::add);
     });
     return violations;
   }
 
-  private Optional<Violation> findViolation(List<Read> finalReads) {
+  private Optional<Violation> findViolation(List<Read> finalReads, Predicate<Read> isUnranked) {
     for (Read finalRead : finalReads) {
       if (!Objects.equals(finalRead.value(), finalReads.getFirst().value())) {
         return Optional.of(
@@ -55,7 +61,7 @@ final class ContentChecker {
     writes.forEach(write -> effects.put(write.getValue(), new Effect(write)));
     var absentReads = new ArrayList<Read>();
     for (Read read : reads) {
-      boolean strong = read.consistency() == Consistency.STRONG;
+      boolean strong = read.consistency() == Consistency.STRONG && !isUnranked.test(read);
       if (read.value() == null) {
         if (strong) {
           absentReads.add(read);

@@ -1,5 +1,6 @@
 package io.batondb.verification.history;
 
+import io.batondb.protocol.cluster.LossReport;
 import io.batondb.protocol.message.Consistency;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -12,6 +13,7 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,6 +42,8 @@ public final class History {
   private final Queue<Read> reads = new ConcurrentLinkedQueue<>();
   private final Map<Long, String> epochOwners = new ConcurrentHashMap<>();
   private final Map<String, Map<String, String>> finalContents = new ConcurrentSkipListMap<>();
+  private final Map<Long, Timeline.Failover> failovers = new ConcurrentSkipListMap<>();
+  private final AtomicLong replayedAt = new AtomicLong(Write.NEVER);
   private final Queue<Violation> recordedViolations = new ConcurrentLinkedQueue<>();
 
   /** Creates a history whose times are nanoseconds since this call. */
@@ -103,7 +107,42 @@ public final class History {
     finalContents.put(cluster, new HashMap<>(valuesByKey));
   }
 
-  void recordViolation(Violation.Rule rule, String message) {
+  /**
+   * Records a forced failover, after which the writes that {@code report} covers may be missing.
+   *
+   * @param earliestAt a result of {@link #getTime} from before the promotion
+   * @param latestAt one from after it
+   */
+  public void recordFailover(LossReport report, long earliestAt, long latestAt) {
+    failovers.put(report.epoch(), new Timeline.Failover(report, earliestAt, latestAt));
+  }
+
+  /** Records that a replay of a loss report is about to begin. */
+  public void recordReplay() {
+    replayedAt.accumulateAndGet(getTime(), Math::min);
+  }
+
+  private List<Timeline> listTimelines() {
+    List<Timeline.Failover> all = List.copyOf(failovers.values());
+    return IntStream.rangeClosed(0, all.size())
+        .mapToObj(index ->
+            new Timeline(
+                all.subList(0, index),
+                index < all.size() ? all.get(index) : null,
+                replayedAt.get()))
+        .toList();
+  }
+
+  /** Like {@link #getWrites}, without the acknowledgements that a failover has revoked. */
+  public List<Write> getSurvivingWrites() {
+    return listTimelines().getLast().selectWrites(getWrites());
+  }
+
+  public List<Read> getReads() {
+    return List.copyOf(reads);
+  }
+
+  private void recordViolation(Violation.Rule rule, String message) {
     recordedViolations.add(new Violation(rule, message));
   }
 
@@ -120,8 +159,26 @@ public final class History {
   public List<Violation> findViolations() {
     List<Write> writes = getWrites();
     var violations = new ArrayList<>(recordedViolations);
-    violations.addAll(ReceiptChecker.findViolations(writes));
-    violations.addAll(ContentChecker.findViolations(writes, reads, finalContents));
+    for (Timeline timeline : listTimelines()) {
+      List<Write> selected = timeline.selectWrites(writes);
+      violations.addAll(ReceiptChecker.findViolations(selected));
+      violations.addAll(
+          ContentChecker.findViolations(
+              selected,
+              timeline.selectReads(reads),
+              timeline.next() == null ? finalContents : Map.of(),
+              timeline.selectReplayedValues(writes)));
+    }
+    if (!failovers.isEmpty()) {
+      // Whichever timeline has answered a read, it must show a value that was written and not
+      // refused.
+      violations.addAll(
+          ContentChecker.findViolations(
+              writes.stream().map(write -> write.copyWith(_ -> false)).toList(),
+              reads.stream().map(Read::toStale).toList(),
+              Map.of(),
+              _ -> false));
+    }
     return violations;
   }
 

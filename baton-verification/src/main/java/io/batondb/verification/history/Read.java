@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  * @param value null if the row was absent
  * @param finalCluster the cluster whose final contents this read stands for, else null
  */
-record Read(
+public record Read(
     String key,
     @Nullable String value,
     long invokedAt,
@@ -30,5 +30,9 @@ record Read(
         ? "final contents(cluster=%s, key=%s, value=%s)".formatted(finalCluster, key, value)
         : "%s read(key=%s, value=%s, time=%d..%d)"
             .formatted(consistency, key, value, invokedAt, returnedAt);
+  }
+
+  Read toStale() {
+    return new Read(key, value, invokedAt, returnedAt, Consistency.STALE, finalCluster);
   }
 }

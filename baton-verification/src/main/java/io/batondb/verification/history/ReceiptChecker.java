@@ -21,16 +21,22 @@ final class ReceiptChecker {
   private ReceiptChecker() {}
 
   static List<Violation> findViolations(List<Write> writes) {
+    var checker = new ReceiptChecker();
     var streams = new LinkedHashMap<StreamId, List<Entry>>();
     for (Write write : writes) {
       Receipt receipt = write.getReceipt();
+      if (write.findOtherReceipt() != null) {
+        checker.violations.add(
+            new Violation(
+                Rule.EXACTLY_ONCE,
+                write + " was acknowledged again with " + write.findOtherReceipt()));
+      }
       if (receipt != null) {
         var streamId =
             new StreamId(write.getWriter().getPath() == WritePath.INBOUND, receipt.partition());
         streams.computeIfAbsent(streamId, _ -> new ArrayList<>()).add(new Entry(write, receipt));
       }
     }
-    var checker = new ReceiptChecker();
     streams.values().forEach(checker::checkStream);
     return checker.violations;
   }

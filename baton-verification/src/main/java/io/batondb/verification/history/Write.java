@@ -1,6 +1,10 @@
 package io.batondb.verification.history;
 
 import io.batondb.protocol.Receipt;
+import io.batondb.protocol.cluster.LossReport;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +32,21 @@ public final class Write {
   private long returnedAt = NEVER;
   private @Nullable Receipt receipt;
   private long version;
+  private final List<Acknowledgement> acknowledgements = new ArrayList<>(1);
+
+  /**
+   * One answer that the write is saved.
+   *
+   * @param epoch the epoch of the answer, or 0 if unknown
+   * @param replicated whether the Standby is known to have the write too
+   */
+  record Acknowledgement(
+      long time, long epoch, @Nullable Receipt receipt, long version, boolean replicated) {
+    /** Returns whether the answer proves nothing after the failover of {@code report}. */
+    boolean isRevoked(LossReport report) {
+      return receipt != null ? report.isLost(receipt) : !replicated && epoch < report.epoch();
+    }
+  }
 
   Write(Writer writer, int index, String key, boolean delete, long invokedAt) {
     this.writer = writer;
@@ -46,23 +65,17 @@ public final class Write {
    *     been applied, because the new Active answers a duplicate with the original's epoch
    */
   public synchronized void acknowledge(Receipt rowReceipt, @Nullable String cluster) {
-    markAcknowledged();
-    if (rowReceipt.position() == 0) {
-      return;
+    boolean positioned = rowReceipt.position() > 0;
+    if (positioned && cluster != null && writer.getPath() != WritePath.INBOUND) {
+      writer.getHistory().recordEpochOwner(rowReceipt.epoch(), cluster);
     }
-    if (receipt == null) {
-      receipt = rowReceipt;
-      version = rowReceipt.version();
-      if (cluster != null && writer.getPath() != WritePath.INBOUND) {
-        writer.getHistory().recordEpochOwner(rowReceipt.epoch(), cluster);
-      }
-    } else if (!receipt.equals(rowReceipt)) {
-      writer
-          .getHistory()
-          .recordViolation(
-              Violation.Rule.EXACTLY_ONCE,
-              "%s was acknowledged again with %s".formatted(this, rowReceipt));
-    }
+    addAcknowledgement(
+        new Acknowledgement(
+            writer.getHistory().getTime(),
+            rowReceipt.epoch(),
+            positioned ? rowReceipt : null,
+            positioned ? rowReceipt.version() : 0,
+            false));
   }
 
   /**
@@ -70,16 +83,55 @@ public final class Write {
    *
    * @param rowVersion the load's row version, or 0 if unknown, which weakens the check
    */
-  public synchronized void acknowledgeLoaded(long rowVersion) {
-    markAcknowledged();
-    version = rowVersion;
+  public void acknowledgeLoaded(long rowVersion) {
+    acknowledgeLoaded(rowVersion, 0, false);
   }
 
-  private void markAcknowledged() {
-    if (outcome != Outcome.ACKNOWLEDGED) {
+  /**
+   * Like {@link #acknowledgeLoaded(long)}, with what is needed to require the row after a forced
+   * failover.
+   *
+   * @param epoch the epoch in which the chunk was saved
+   * @param replicated whether the Standby has confirmed the chunk too
+   */
+  public synchronized void acknowledgeLoaded(long rowVersion, long epoch, boolean replicated) {
+    addAcknowledgement(
+        new Acknowledgement(writer.getHistory().getTime(), epoch, null, rowVersion, replicated));
+  }
+
+  private synchronized void addAcknowledgement(Acknowledgement acknowledgement) {
+    if (acknowledgements.isEmpty()) {
       outcome = Outcome.ACKNOWLEDGED;
-      returnedAt = writer.getHistory().getTime();
+      returnedAt = acknowledgement.time();
     }
+    acknowledgements.add(acknowledgement);
+    if (receipt == null && (acknowledgement.receipt() != null || acknowledgement.version() != 0)) {
+      receipt = acknowledgement.receipt();
+      version = acknowledgement.version();
+    }
+  }
+
+  /** Returns a copy with only the acknowledgements that {@code filter} accepts. */
+  synchronized Write copyWith(Predicate<Acknowledgement> filter) {
+    var copy = new Write(writer, index, key, delete, invokedAt);
+    if (outcome == Outcome.REFUSED) {
+      copy.outcome = outcome;
+      copy.returnedAt = returnedAt;
+    }
+    acknowledgements.stream().filter(filter).forEach(copy::addAcknowledgement);
+    if (writer.getPath().isLoad() && receipt == null) {
+      copy.version = version;
+    }
+    return copy;
+  }
+
+  /** Returns a receipt of this write that differs from its first, or null. */
+  synchronized @Nullable Receipt findOtherReceipt() {
+    return acknowledgements.stream()
+        .map(Acknowledgement::receipt)
+        .filter(other -> other != null && !other.equals(receipt))
+        .findFirst()
+        .orElse(null);
   }
 
   /**

@@ -1,5 +1,6 @@
 package io.batondb.verification.simulation;
 
+import io.batondb.protocol.cluster.FailoverPolicy;
 import io.batondb.protocol.cluster.RoleChange;
 import io.batondb.verification.history.History;
 import io.batondb.verification.history.Write;
@@ -9,6 +10,7 @@ import io.batondb.verification.simulation.operator.RandomOperator;
 import io.batondb.verification.simulation.runtime.EventQueue;
 import io.batondb.verification.simulation.workload.LoadWorkload;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 
@@ -17,7 +19,7 @@ import java.util.concurrent.Future;
  * and checks.
  */
 public final class RandomScenario {
-  private static final Duration FAULT_PHASE = Duration.ofSeconds(20);
+  private static final Duration FAULT_PHASE = Duration.ofSeconds(25);
   private static final Duration SWITCHOVER_LIMIT = Duration.ofSeconds(10);
   private static final Duration SWITCHOVER_RETRY_DELAY = Duration.ofMillis(500);
 
@@ -26,7 +28,13 @@ public final class RandomScenario {
    *
    * @param traceDigest equal for two runs only if all their events and messages were
    */
-  public record Result(long traceDigest, long finalEpoch, long acknowledgedCount, long readCount) {}
+  public record Result(
+      long traceDigest,
+      long finalEpoch,
+      long acknowledgedCount,
+      long readCount,
+      long failoverCount,
+      long lostRowCount) {}
 
   private RandomScenario() {}
 
@@ -53,7 +61,7 @@ public final class RandomScenario {
             .getWorkloads()
             .startAllPaths(events.drawDuration(300, 20_000), events.drawDuration(30, 200));
     events.schedule(events.drawDuration(2000, FAULT_PHASE.toMillis()), loader::restart);
-    var operator = new RandomOperator(simulation.getOperator(), events);
+    var operator = new RandomOperator(simulation.getOperator(), simulation.getPair(), events);
     var faults = new FaultInjector(simulation.getDeployment());
     operator.start();
     faults.start();
@@ -62,7 +70,11 @@ public final class RandomScenario {
     operator.stop();
     faults.stop();
     simulation.runUntil("every command had ended", operator::isIdle);
+    simulation.awaitResult(simulation.getOperator().setFailoverPolicy(FailoverPolicy.MANUAL));
     requireSwitchover(simulation, events);
+    if (events.drawChance(0.5)) {
+      simulation.getPair().getLossReports().forEach(simulation::replayLoss);
+    }
     simulation.finishAndVerify();
 
     History history = simulation.getHistory();
@@ -72,19 +84,29 @@ public final class RandomScenario {
         history.getWrites().stream()
             .filter(write -> write.getOutcome() == Write.Outcome.ACKNOWLEDGED)
             .count(),
-        history.getReadCount());
+        history.getReadCount(),
+        simulation.getPair().getLossReports().size(),
+        simulation.getPair().getLossReports().stream()
+            .mapToLong(report -> Objects.requireNonNull(report.lostRowCount()))
+            .sum());
   }
 
   /**
-   * Requires a completed switchover. The first attempts may be refused while the servers recover.
+   * Requires a completed switchover, after a rejoin if one is needed. The first attempts may be
+   * refused while the servers recover.
    */
   private static void requireSwitchover(Simulation simulation, EventQueue events) {
     long deadlineNanos = events.getNanoTime() + Simulation.PROGRESS_TIMEOUT.toNanos();
     while (true) {
+      boolean offline = simulation.getPair().findOfflineCluster() != null;
       CompletableFuture<RoleChange> attempt =
-          simulation.getOperator().startSwitchover(false, SWITCHOVER_LIMIT, SWITCHOVER_LIMIT);
-      simulation.runUntil("the final switchover had an outcome", attempt::isDone);
-      if (attempt.state() == Future.State.SUCCESS
+          offline
+              ? simulation.getOperator().startRejoin(false)
+              : simulation.getOperator().startSwitchover(false, SWITCHOVER_LIMIT, SWITCHOVER_LIMIT);
+      simulation.runUntil(
+          "the final " + (offline ? "rejoin" : "switchover") + " had an outcome", attempt::isDone);
+      if (!offline
+          && attempt.state() == Future.State.SUCCESS
           && attempt.resultNow().outcome() == RoleChange.Outcome.COMPLETED) {
         return;
       }

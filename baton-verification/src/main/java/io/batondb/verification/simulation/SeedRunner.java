@@ -23,6 +23,8 @@ public final class SeedRunner {
       long epochCount,
       long acknowledgedCount,
       long readCount,
+      long failoverCount,
+      long lostRowCount,
       long traceDigest,
       List<String> failures,
       @Nullable AssertionError firstFailure) {}
@@ -40,12 +42,14 @@ public final class SeedRunner {
     summary.failures().forEach(System.out::println);
     System.out.printf(
         Locale.ROOT,
-        "seedCount=%d failedCount=%d epochCount=%d acknowledgedCount=%d readCount=%d traceDigest=%d seconds=%.1f%n",
+        "seedCount=%d failedCount=%d epochCount=%d acknowledgedCount=%d readCount=%d failoverCount=%d lostRowCount=%d traceDigest=%d seconds=%.1f%n",
         summary.seedCount(),
         summary.failures().size(),
         summary.epochCount(),
         summary.acknowledgedCount(),
         summary.readCount(),
+        summary.failoverCount(),
+        summary.lostRowCount(),
         summary.traceDigest(),
         (System.nanoTime() - startNanos) / 1e9);
     System.exit(summary.failures().isEmpty() ? 0 : 1);
@@ -82,6 +86,8 @@ public final class SeedRunner {
         results.stream().mapToLong(RandomScenario.Result::finalEpoch).sum(),
         results.stream().mapToLong(RandomScenario.Result::acknowledgedCount).sum(),
         results.stream().mapToLong(RandomScenario.Result::readCount).sum(),
+        results.stream().mapToLong(RandomScenario.Result::failoverCount).sum(),
+        results.stream().mapToLong(RandomScenario.Result::lostRowCount).sum(),
         results.stream().mapToLong(RandomScenario.Result::traceDigest).sum(),
         List.copyOf(failures.values()),
         firstFailure.get());

@@ -1,13 +1,18 @@
 package io.batondb.verification.simulation;
 
+import io.batondb.core.loss.MarkedRow;
+import io.batondb.protocol.cluster.LossReport;
 import io.batondb.protocol.schema.Catalog;
 import io.batondb.verification.history.History;
 import io.batondb.verification.history.Write;
 import io.batondb.verification.simulation.check.AcknowledgementCheck;
+import io.batondb.verification.simulation.check.CommittedRows;
 import io.batondb.verification.simulation.check.Convergence;
+import io.batondb.verification.simulation.check.LossCheck;
 import io.batondb.verification.simulation.check.PromotionCheck;
 import io.batondb.verification.simulation.check.RoleTransitionCheck;
 import io.batondb.verification.simulation.check.StreamCheck;
+import io.batondb.verification.simulation.check.VoteCheck;
 import io.batondb.verification.simulation.cluster.Deployment;
 import io.batondb.verification.simulation.cluster.DeploymentSettings;
 import io.batondb.verification.simulation.cluster.SimulatedPair;
@@ -42,8 +47,9 @@ public final class Simulation {
   private final Deployment deployment;
   private final SimulatedPair pair;
   private final History history;
-  private final StreamCheck pairStreams;
-  private final StreamCheck thirdStreams;
+  private final CommittedRows pairRows;
+  private final CommittedRows thirdRows;
+  private final LossCheck lossCheck;
   private final Operator operator;
   private final Workloads workloads;
 
@@ -61,17 +67,20 @@ public final class Simulation {
     history = new History(events::getNanoTime);
     pair.addRoleObserver((_, roles) ->
         events.logEvent(
-            "roles: epoch=%d %s switchover=%s"
+            "roles: epoch=%d %s transition=%s"
                 .formatted(
                     roles.epoch(),
                     roles.roles(),
-                    roles.transition() == null ? null : roles.transition().id())));
+                    roles.transition() == null ? null : roles.transition().describe())));
     RoleTransitionCheck.install(pair, history);
     PromotionCheck.install(pair);
     AcknowledgementCheck.install(pair, deployment.getNetwork());
     AcknowledgementCheck.install(thirdCluster, deployment.getNetwork());
-    pairStreams = new StreamCheck(pair);
-    thirdStreams = new StreamCheck(thirdCluster);
+    VoteCheck.install(pair, deployment.getNetwork());
+    VoteCheck.install(thirdCluster, deployment.getNetwork());
+    pairRows = new CommittedRows(pair, history);
+    thirdRows = new CommittedRows(thirdCluster, history);
+    lossCheck = new LossCheck(pair, pairRows, history);
     if (Boolean.getBoolean("batondb.simulation.trace")) {
       deployment
           .getNetwork()
@@ -80,9 +89,9 @@ public final class Simulation {
     }
 
     deployment.getServers().forEach(SimulatedServer::start);
-    operator = new Operator(pair, deployment.addClientMachine("operator", "office"));
+    operator = new Operator(pair, deployment.addClientMachine("operator", "office"), history);
     var thirdOperator =
-        new Operator(thirdCluster, deployment.addClientMachine("operator", "office"));
+        new Operator(thirdCluster, deployment.addClientMachine("operator", "office"), history);
     // The shared table gets another id in the third cluster, and the link has a table to ignore.
     awaitResult(thirdOperator.createTable("unlinked", RowKey.SCHEMA));
     workloads =
@@ -169,34 +178,54 @@ public final class Simulation {
 
   /**
    * Stops the workloads, requires progress, and checks the history and the final contents. Every
-   * fault must have been healed.
+   * fault must have been healed, and no cluster may be Offline.
    */
   public void finishAndVerify() {
     events.logEvent("finish");
     awaitReadyServers();
-    runUntil("the switchover had ended", () -> pair.getRoles().transition() == null);
+    runUntil("the role change had ended", () -> pair.getRoles().transition() == null);
     stopWorkloads();
     requireWritablePartitions();
     runUntil(
         "the third cluster's replicas were equal",
-        () -> Convergence.hasEqualReplicas(deployment.getThirdCluster()),
+        () -> Convergence.hasEqualReplicas(deployment.getThirdCluster(), thirdRows),
         PROGRESS_TIMEOUT,
         CONVERGENCE_POLL_INTERVAL);
     runUntil(
         "the inbound link had caught up",
-        () -> Convergence.hasReceivedInboundRows(thirdStreams, pairStreams),
+        () -> Convergence.hasReceivedInboundRows(thirdRows, pairRows),
         PROGRESS_TIMEOUT,
         CONVERGENCE_POLL_INTERVAL);
     runUntil(
         "the pair's replicas were equal",
-        () -> Convergence.hasEqualReplicas(pair),
+        () -> Convergence.hasEqualReplicas(pair, pairRows),
         PROGRESS_TIMEOUT,
         CONVERGENCE_POLL_INTERVAL);
     pair.getClusters()
         .forEach(cluster ->
             history.recordFinalContents(cluster, Convergence.exportValues(pair, cluster)));
     history.verify();
-    pairStreams.verify(history.getWrites());
+    StreamCheck.verify(pairRows, thirdRows, history);
+    lossCheck.verify(thirdRows);
+  }
+
+  /**
+   * Replays a final report, and requires that a second replay finds the same rows and none of them
+   * missing.
+   */
+  public List<MarkedRow> replayLoss(LossReport report) {
+    List<MarkedRow> first = awaitResult(operator.scanLoss(report, true));
+    List<MarkedRow> second = awaitResult(operator.scanLoss(report, true));
+    boolean complete = Boolean.TRUE.equals(report.exportComplete());
+    if (second.stream().anyMatch(MarkedRow::isReplayable)
+        || (complete
+            && !(first.size() == second.size()
+                && Objects.equals(report.lostRowCount(), (long) first.size())))) {
+      throw new AssertionError(
+          "P7: after a replay of rowCount=%d, %s has the rows %s"
+              .formatted(first.size(), report, second));
+    }
+    return first;
   }
 
   private void requireWritablePartitions() {

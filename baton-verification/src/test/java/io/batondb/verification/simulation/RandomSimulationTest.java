@@ -23,6 +23,9 @@ class RandomSimulationTest {
     assertThat(summary.epochCount()).isGreaterThan(summary.seedCount());
     assertThat(summary.acknowledgedCount()).isPositive();
     assertThat(summary.readCount()).isPositive();
+    assertThat(summary.seedCount() < 100 || summary.lostRowCount() > 0)
+        .as("a failover lost rows")
+        .isTrue();
   }
 
   @ParameterizedTest(name = "seed={0}")

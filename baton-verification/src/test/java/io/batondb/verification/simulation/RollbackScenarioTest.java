@@ -87,7 +87,11 @@ class RollbackScenarioTest {
     simulation.runFor(MAX_PAUSE);
 
     assertRolledBack(
-        simulation, simulation.awaitResult(simulation.getOperator().abortSwitchover()));
+        simulation,
+        simulation.awaitResult(
+            simulation
+                .getOperator()
+                .abortTransition(simulation.getOperator().getLastTransitionId())));
     assertThat(simulation.awaitResult(switchover).outcome())
         .isEqualTo(RoleChange.Outcome.ROLLED_BACK);
 

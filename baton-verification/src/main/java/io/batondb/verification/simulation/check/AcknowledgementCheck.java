@@ -1,6 +1,7 @@
 package io.batondb.verification.simulation.check;
 
 import io.batondb.protocol.Receipt;
+import io.batondb.protocol.cluster.Role;
 import io.batondb.protocol.cluster.RoleRecord;
 import io.batondb.protocol.message.Envelope;
 import io.batondb.protocol.message.WriteResponse;
@@ -11,14 +12,19 @@ import io.batondb.verification.simulation.runtime.Network;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
- * P1 and P3, at the moment that a server sends an acknowledgement on any path: its cluster owns the
- * epoch, and a majority of its replicas has the write on disk.
+ * P1, P3 and P7, at the moment that a server sends an acknowledgement on any path: its cluster owns
+ * the epoch and has not been replaced by a failover, and a majority has the write on disk.
  */
 public final class AcknowledgementCheck {
   private final SimulatedPair pair;
   private final Map<Long, String> ownersByEpoch = new HashMap<>();
+
+  /** The cluster that a failover has replaced, until it has rejoined. */
+  private @Nullable String replacedCluster;
 
   private AcknowledgementCheck(SimulatedPair pair) {
     this.pair = pair;
@@ -26,8 +32,8 @@ public final class AcknowledgementCheck {
 
   public static void install(SimulatedPair pair, Network network) {
     var check = new AcknowledgementCheck(pair);
-    check.recordOwner(pair.getRoles());
-    pair.addRoleObserver((_, next) -> check.recordOwner(next));
+    check.recordRoles(pair.getRoles(), pair.getRoles());
+    pair.addRoleObserver(check::recordRoles);
     network.addObserver((source, _, message) -> {
       if (message instanceof Envelope(_, WriteResponse response)) {
         Optional.ofNullable(pair.findServer(source))
@@ -36,8 +42,13 @@ public final class AcknowledgementCheck {
     });
   }
 
-  private void recordOwner(RoleRecord roles) {
-    ownersByEpoch.put(roles.epoch(), roles.getOwner());
+  private void recordRoles(RoleRecord previous, RoleRecord next) {
+    ownersByEpoch.put(next.epoch(), next.getOwner());
+    if (SimulatedPair.isTakeover(previous, next)) {
+      replacedCluster = previous.getOwner();
+    } else if (!next.roles().containsValue(Role.OFFLINE)) {
+      replacedCluster = null;
+    }
   }
 
   private void checkResponse(SimulatedServer server, WriteResponse response) {
@@ -48,16 +59,23 @@ public final class AcknowledgementCheck {
           "P1: server=%s sent %s, but the owners are %s"
               .formatted(server, response, ownersByEpoch));
     }
+    if (cluster.equals(replacedCluster)
+        || pair.getLossReports().stream().anyMatch(report -> report.isLost(receipt))) {
+      throw new AssertionError(
+          "P7: server=%s sent %s after the failover".formatted(server, response));
+    }
+    Predicate<DurableRange> hasWrite =
+        range ->
+            range.record() == null
+                ? range.epoch() >= receipt.epoch()
+                : range.epoch() == receipt.epoch();
     if (receipt.position() > 0
-        && !pair.hasMajority(cluster, receipt.partition(), replica -> hasWrite(replica, receipt))) {
+        && pair.getLogs()
+                .findCommittedRange(
+                    server.getGroup(receipt.partition()), receipt.position(), hasWrite)
+            == null) {
       throw new AssertionError(
           "P3: server=%s sent %s before a majority had it on disk".formatted(server, response));
     }
-  }
-
-  private static boolean hasWrite(SimulatedServer replica, Receipt receipt) {
-    DurableRange range = replica.findDurableRange(receipt.partition(), receipt.position());
-    return range != null
-        && (range.snapshot() ? range.epoch() >= receipt.epoch() : range.epoch() == receipt.epoch());
   }
 }

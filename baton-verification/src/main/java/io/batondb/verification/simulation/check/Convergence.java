@@ -1,33 +1,63 @@
 package io.batondb.verification.simulation.check;
 
+import io.batondb.core.loss.LostRow;
 import io.batondb.verification.simulation.cluster.SimulatedPair;
 import io.batondb.verification.simulation.storage.StoredRow;
 import io.batondb.verification.simulation.workload.RowKey;
+import java.nio.ByteBuffer;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** The conditions of a deployment that has caught up. Every server must be running. */
 public final class Convergence {
   private Convergence() {}
 
-  /** Returns whether every replica of every cluster has the same rows, tombstones and versions. */
-  public static boolean hasEqualReplicas(SimulatedPair pair) {
+  /**
+   * Returns whether every replica of every cluster has exactly the rows, tombstones and versions of
+   * the surviving stream.
+   */
+  public static boolean hasEqualReplicas(SimulatedPair pair, CommittedRows committed) {
+    List<StreamRow> stream = committed.getSurvivingRows();
     return IntStream.range(0, pair.getPartitionCount())
-        .allMatch(partition ->
-            pair.getClusters().stream()
-                    .flatMap(cluster -> pair.getReplicas(cluster, partition).stream())
-                    .map(server ->
-                        server.getRows(partition).stream().map(StoredRow::withoutPosition).toList())
-                    .distinct()
-                    .count()
-                == 1);
+        .allMatch(partition -> {
+          var winners = new HashMap<List<Object>, StoredRow>();
+          stream.stream()
+              .filter(row -> row.partition() == partition)
+              .map(StreamRow::row)
+              .forEach(row ->
+                  winners.merge(
+                      List.of(row.tableId(), ByteBuffer.wrap(row.key())),
+                      row,
+                      (stored, added) -> added.version() >= stored.version() ? added : stored));
+          return pair.getClusters().stream()
+              .flatMap(cluster -> pair.getReplicas(cluster, partition).stream())
+              .map(server -> server.findRows(partition))
+              .allMatch(rows ->
+                  rows != null && removePositions(rows).equals(removePositions(winners.values())));
+        });
+  }
+
+  /** A row that a snapshot or a rewind has copied has no position. */
+  private static Set<StoredRow> removePositions(Collection<StoredRow> rows) {
+    return rows.stream().map(StoredRow::withoutPosition).collect(Collectors.toSet());
+  }
+
+  private static Map<Long, Long> countRowsByVersion(CommittedRows rows) {
+    return rows.getSurvivingRows().stream()
+        .collect(Collectors.groupingBy(row -> row.row().version(), Collectors.counting()));
   }
 
   /** Returns whether {@code target} has applied as many rows of each version as {@code source}. */
-  public static boolean hasReceivedInboundRows(StreamCheck source, StreamCheck target) {
-    Map<Long, Long> receivedCounts = target.countRowsByVersion();
-    return source.countRowsByVersion().entrySet().stream()
+  public static boolean hasReceivedInboundRows(CommittedRows source, CommittedRows target) {
+    Map<Long, Long> receivedCounts = countRowsByVersion(target);
+    return countRowsByVersion(source).entrySet().stream()
         .allMatch(sent -> receivedCounts.getOrDefault(sent.getKey(), 0L) >= sent.getValue());
   }
 
@@ -35,9 +65,11 @@ public final class Convergence {
   public static Map<String, String> exportValues(SimulatedPair pair, String cluster) {
     var values = new TreeMap<String, String>();
     for (int partition = 0; partition < pair.getPartitionCount(); partition++) {
-      for (StoredRow row : pair.getReplicas(cluster, partition).getFirst().getRows(partition)) {
-        RowKey.Entry entry = RowKey.decodeEntry(row);
-        if (entry.value() != null) {
+      for (StoredRow row :
+          Objects.requireNonNull(
+              pair.getReplicas(cluster, partition).getFirst().findRows(partition))) {
+        RowKey.Entry entry = LostRow.isExportTable(row.tableId()) ? null : RowKey.decodeEntry(row);
+        if (entry != null && entry.value() != null) {
           values.put(entry.key(), entry.value());
         }
       }

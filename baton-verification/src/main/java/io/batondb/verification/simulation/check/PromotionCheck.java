@@ -5,9 +5,6 @@ import io.batondb.protocol.Json;
 import io.batondb.protocol.cluster.RoleChange;
 import io.batondb.verification.simulation.cluster.DurableRange;
 import io.batondb.verification.simulation.cluster.SimulatedPair;
-import io.batondb.verification.simulation.cluster.SimulatedServer;
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 
 /**
@@ -24,7 +21,9 @@ public final class PromotionCheck {
   public static void install(SimulatedPair pair) {
     var check = new PromotionCheck(pair);
     pair.addRoleObserver((previous, next) -> {
-      if (previous.transition() != null && !previous.getOwner().equals(next.getOwner())) {
+      if (previous.transition() != null
+          && !SimulatedPair.isTakeover(previous, next)
+          && !previous.getOwner().equals(next.getOwner())) {
         check.checkPromotion(previous.transition().id(), previous.epoch());
       }
     });
@@ -62,23 +61,20 @@ public final class PromotionCheck {
    */
   private long getCommittedFenceChecksum(
       String cluster, int partition, long fencedEpoch, long watermark) {
-    List<SimulatedServer> replicas = pair.getReplicas(cluster, partition);
-    List<Long> checksums = new ArrayList<>();
-    for (SimulatedServer server : replicas) {
-      DurableRange range = server.findDurableRange(partition, watermark);
-      if (range != null
-          && range.fence()
-          && range.epoch() == fencedEpoch
-          && range.endPosition() == watermark) {
-        checksums.add(range.checksum());
-      }
+    DurableRange fence =
+        pair.getLogs()
+            .findCommittedRange(
+                pair.getGroup(cluster, partition),
+                watermark,
+                range ->
+                    range.fence()
+                        && range.epoch() == fencedEpoch
+                        && range.endPosition() == watermark);
+    if (fence == null) {
+      throw new AssertionError(
+          "P4: promoted before cluster=%s had the fence of epoch=%d at watermark=%d of partition=%d on a majority of disks"
+              .formatted(cluster, fencedEpoch, watermark, partition));
     }
-    return checksums.stream()
-        .filter(checksum -> Collections.frequency(checksums, checksum) > replicas.size() / 2)
-        .findFirst()
-        .orElseThrow(() ->
-            new AssertionError(
-                "P4: promoted before cluster=%s had the fence of epoch=%d at watermark=%d of partition=%d on a majority of disks"
-                    .formatted(cluster, fencedEpoch, watermark, partition)));
+    return fence.checksum();
   }
 }

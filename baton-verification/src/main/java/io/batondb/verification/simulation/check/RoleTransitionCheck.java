@@ -1,12 +1,28 @@
 package io.batondb.verification.simulation.check;
 
-import io.batondb.protocol.cluster.Role;
 import io.batondb.protocol.cluster.RoleRecord;
 import io.batondb.verification.history.History;
 import io.batondb.verification.simulation.cluster.SimulatedPair;
+import java.util.Objects;
+import java.util.Set;
 
 /** P1 and P6: the role record changes only by legal transitions, and an epoch names one cluster. */
 public final class RoleTransitionCheck {
+  /**
+   * The roles of an epoch's owner and of its peer, before and after, and the increase of the epoch.
+   */
+  private static final Set<String> LEGAL_CHANGES =
+      Set.of(
+          "Active, Standby to ActiveToStandby, Standby +0",
+          "ActiveToStandby, Standby to Standby, Active +1",
+          "ActiveToStandby, Standby to Active, Standby +1",
+          "Active, Standby to Offline, StandbyToActive +0",
+          "ActiveToStandby, Standby to Offline, StandbyToActive +0",
+          "Offline, StandbyToActive to Offline, Active +1",
+          "Offline, StandbyToActive to Active, Standby +1",
+          "Active, Standby to Active, Offline +0",
+          "Active, Offline to Active, Standby +0");
+
   private RoleTransitionCheck() {}
 
   public static void install(SimulatedPair pair, History history) {
@@ -20,18 +36,24 @@ public final class RoleTransitionCheck {
   }
 
   private static boolean isLegal(RoleRecord previous, RoleRecord next) {
-    if (next.roles().values().stream().filter(role -> role != Role.STANDBY).count() != 1) {
+    if (next.getActive() == null && next.transition() == null) {
       return false;
     }
-    boolean wasActive = previous.getActive() != null;
-    if (next.epoch() == previous.epoch()) {
-      return wasActive
-          && next.getOwner().equals(previous.getOwner())
-          && (next.getActive() != null || next.transition() != null);
+    if (next.roles().equals(previous.roles())) {
+      return next.epoch() == previous.epoch() && next.getActive() != null;
     }
-    return next.epoch() == previous.epoch() + 1
-        && !wasActive
-        && next.getActive() != null
-        && next.transition() == null;
+    String owner = previous.getOwner();
+    String peer = Objects.requireNonNull(previous.getPeer(owner));
+    return (next.epoch() == previous.epoch()
+            || next.transition() == null
+            || SimulatedPair.isTakeover(previous, next))
+        && LEGAL_CHANGES.contains(
+            "%s, %s to %s, %s +%d"
+                .formatted(
+                    previous.getRole(owner),
+                    previous.getRole(peer),
+                    next.getRole(owner),
+                    next.getRole(peer),
+                    next.epoch() - previous.epoch()));
   }
 }

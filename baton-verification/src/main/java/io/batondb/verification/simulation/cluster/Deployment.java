@@ -1,5 +1,6 @@
 package io.batondb.verification.simulation.cluster;
 
+import io.batondb.core.NodeSettings;
 import io.batondb.core.PeerMessages;
 import io.batondb.core.metadata.Documents;
 import io.batondb.core.metadata.InboundLink;
@@ -42,7 +43,10 @@ public final class Deployment {
             List.of(THIRD),
             settings.thirdServerCount(),
             settings.thirdPartitionCount(),
-            settings.node());
+            settings
+                .node()
+                .withDiskLimits(Long.MAX_VALUE, settings.node().diskReserveBytes())
+                .withRebuildDelay(NodeSettings.DEFAULT.rebuildDelay()));
     thirdCluster
         .getRoleStore()
         .applyTransaction(

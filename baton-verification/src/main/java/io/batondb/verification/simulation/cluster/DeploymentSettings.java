@@ -44,10 +44,11 @@ public record DeploymentSettings(
             events.drawDuration(1, 20),
             drawByteCount(events, 7, 18),
             drawByteCount(events, 12, 23),
-            Long.MAX_VALUE,
+            events.drawChance(0.3) ? drawByteCount(events, 14, 17) : Long.MAX_VALUE,
             1 << 20,
-            NodeSettings.DEFAULT.rebuildDelay(),
-            NodeSettings.DEFAULT.tombstoneGrace());
+            events.drawChance(0.4)
+                ? events.drawDuration(2000, 8000)
+                : NodeSettings.DEFAULT.rebuildDelay(), NodeSettings.DEFAULT.tombstoneGrace());
     return new DeploymentSettings(
         events.drawElement(List.of(3, 3, 4, 5)),
         partitionCount,
@@ -60,5 +61,27 @@ public record DeploymentSettings(
 
   private static int drawByteCount(EventQueue events, int minExponent, int maxExponent) {
     return 1 << events.getRandom().nextInt(minExponent, maxExponent + 1);
+  }
+
+  public DeploymentSettings withNode(NodeSettings next) {
+    return new DeploymentSettings(
+        serverCount,
+        partitionCount,
+        thirdServerCount,
+        thirdPartitionCount,
+        siteDelay,
+        highWatermarkBytes,
+        next);
+  }
+
+  public DeploymentSettings withServerCount(int count) {
+    return new DeploymentSettings(
+        count,
+        partitionCount,
+        thirdServerCount,
+        thirdPartitionCount,
+        siteDelay,
+        highWatermarkBytes,
+        node);
   }
 }

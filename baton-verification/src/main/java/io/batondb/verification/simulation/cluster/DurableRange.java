@@ -5,47 +5,57 @@ import io.batondb.core.stream.PartitionState;
 import io.batondb.core.stream.StreamHead;
 import io.batondb.core.stream.StreamRecord;
 import io.batondb.raft.LogEntry;
-import java.util.List;
+import io.batondb.raft.LogPoint;
+import io.batondb.verification.simulation.storage.GroupLog;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The stream positions that one entry of a durable log holds: a record, or a snapshot from the
- * other cluster.
+ * The stream positions that one entry of a durable log holds: a record, or a state from the other
+ * cluster.
  *
- * @param epoch for a snapshot, the epoch at its end
+ * @param epoch for a state, the epoch at its end
  * @param fence whether the range ends with a fence
  * @param checksum the stream's running checksum at {@code endPosition}
+ * @param record null for a state, which a snapshot or a rewind has installed
  */
 public record DurableRange(
-    long previousPosition,
+    LogPoint point,
     long endPosition,
     long epoch,
     boolean fence,
     long checksum,
-    boolean snapshot) {
-  static List<DurableRange> parseEntry(LogEntry entry) {
-    if (entry.type() != LogEntry.Type.COMMAND) {
-      return List.of();
+    @Nullable StreamRecord record) {
+  /** Returns the latest part of {@code log} that holds {@code position}, or null. */
+  static @Nullable DurableRange find(GroupLog log, long position) {
+    for (LogEntry entry : log.getEntries().reversed()) {
+      DurableRange range =
+          entry.type() == LogEntry.Type.COMMAND ? findFloor(entry, position) : null;
+      if (range != null) {
+        return range.endPosition() >= position ? range : null;
+      }
     }
+    return null;
+  }
+
+  private static @Nullable DurableRange findFloor(LogEntry entry, long position) {
+    var point = new LogPoint(entry.index(), entry.term());
     if (!LocalCommand.isLocal(entry)) {
-      return StreamRecord.parseAll(entry.payload()).stream().map(DurableRange::forRecord).toList();
+      for (StreamRecord record : StreamRecord.parseAll(entry.payload()).reversed()) {
+        if (record.getPreviousPosition() < position) {
+          return new DurableRange(
+              point,
+              record.getEndPosition(),
+              record.getEpoch(),
+              record.getType() == StreamRecord.Type.FENCE,
+              record.computeChecksum(),
+              record);
+        }
+      }
+    } else if (LocalCommand.decode(entry.payload()) instanceof LocalCommand.InstallState install) {
+      StreamHead head = PartitionState.decode(install.state()).getHead();
+      return new DurableRange(
+          point, head.position(), head.role().epoch(), head.role().fence(), head.checksum(), null);
     }
-    return LocalCommand.decode(entry.payload()) instanceof LocalCommand.InstallState install
-        ? List.of(forSnapshot(PartitionState.decode(install.state()).getHead()))
-        : List.of();
-  }
-
-  private static DurableRange forRecord(StreamRecord record) {
-    return new DurableRange(
-        record.getPreviousPosition(),
-        record.getEndPosition(),
-        record.getEpoch(),
-        record.getType() == StreamRecord.Type.FENCE,
-        record.computeChecksum(),
-        false);
-  }
-
-  private static DurableRange forSnapshot(StreamHead head) {
-    return new DurableRange(
-        0, head.position(), head.role().epoch(), head.role().fence(), head.checksum(), true);
+    return null;
   }
 }

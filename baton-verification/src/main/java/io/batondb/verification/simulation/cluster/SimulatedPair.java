@@ -4,24 +4,28 @@ import io.batondb.core.NodeSettings;
 import io.batondb.core.metadata.Documents;
 import io.batondb.core.port.RoleStore;
 import io.batondb.protocol.Json;
+import io.batondb.protocol.cluster.LossReport;
+import io.batondb.protocol.cluster.Role;
 import io.batondb.protocol.cluster.RoleRecord;
 import io.batondb.protocol.cluster.ServerInfo;
 import io.batondb.protocol.cluster.Topology;
+import io.batondb.protocol.cluster.Transition;
 import io.batondb.protocol.routing.Router;
 import io.batondb.verification.simulation.runtime.Machine;
 import io.batondb.verification.simulation.runtime.Network;
 import io.batondb.verification.simulation.runtime.SimulatedProcess;
 import io.batondb.verification.simulation.storage.SimulatedDisk;
 import io.batondb.verification.simulation.storage.SimulatedRoleStore;
-import io.batondb.verification.simulation.storage.SimulatedRowStore;
 import io.batondb.verification.simulation.storage.StoredRow;
+import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.BiConsumer;
-import java.util.function.Predicate;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,12 +33,25 @@ import org.jspecify.annotations.Nullable;
  * its name.
  */
 public final class SimulatedPair {
+  /** Sees each row that a server applies, also when it replays its log. */
+  @FunctionalInterface
+  public interface RowObserver {
+    void onRowApplied(SimulatedServer server, int partition, StoredRow row);
+  }
+
+  private final Network network;
+  private final NodeSettings settings;
   private final SimulatedRoleStore roleStore;
-  private final List<SimulatedServer> servers = new ArrayList<>();
-  private final Map<Machine, SimulatedServer> serversByMachine = new HashMap<>();
-  private final List<SimulatedRowStore.Observer> rowObservers = new ArrayList<>();
+  private final DurableLogs logs = new DurableLogs();
+
+  /** In the order of their ids, removed servers included. */
+  private final Map<Machine, SimulatedServer> serversByMachine = new LinkedHashMap<>();
+
+  private final List<RowObserver> rowObservers = new ArrayList<>();
   private final List<BiConsumer<RoleRecord, RoleRecord>> roleObservers = new ArrayList<>();
-  private final Topology topology;
+  private final List<Consumer<LossReport>> lossObservers = new ArrayList<>();
+  private final SortedMap<Long, LossReport> lossReports = new TreeMap<>();
+  private Topology topology;
   private RoleRecord roles;
 
   /** Creates a pair whose first cluster is Active. Its servers are not started. */
@@ -45,59 +62,75 @@ public final class SimulatedPair {
       int serverCount,
       int partitionCount,
       NodeSettings settings) {
+    this.network = network;
+    this.settings = settings;
     roleStore =
         new SimulatedRoleStore(
             network,
             network.addMachine(
                 name + "-role-store", clusters.size() == 1 ? clusters.getFirst() : "central"));
+    var servers = new ArrayList<ServerInfo>();
     for (String cluster : clusters) {
       for (int number = 1; number <= serverCount; number++) {
-        Machine machine = network.addMachine(cluster + "-" + number, cluster);
-        var info =
-            new ServerInfo(
-                servers.size() + 1,
-                machine.getName(),
-                cluster,
-                "zone-" + number % 3,
-                machine.getAddress(),
-                "http://" + machine.getName());
-        servers.add(
-            new SimulatedServer(
-                info,
-                machine,
-                new SimulatedDisk(network.getEvents()),
-                settings,
-                roleStore,
-                this::notifyRowObservers));
-        serversByMachine.put(machine, servers.getLast());
+        servers.add(describeServer(servers.size() + 1, cluster, number));
       }
     }
     roleStore.applyTransaction(
-        Documents.createPair(
-            name + "-id",
-            name,
-            clusters.getFirst(),
-            servers.stream().map(SimulatedServer::getInfo).toList(),
-            partitionCount));
+        Documents.createPair(name + "-id", name, clusters.getFirst(), servers, partitionCount));
     topology = Json.decode(roleStore.getDocument(Documents.TOPOLOGY).data(), Topology.class);
     roles = Json.decode(roleStore.getDocument(Documents.ROLES).data(), RoleRecord.class);
-    roleStore.addObserver(this::notifyRoleObservers);
+    servers.forEach(this::createServer);
+    roleStore.addObserver(this::recordDocument);
   }
 
-  private void notifyRowObservers(int partition, StoredRow row) {
-    rowObservers.forEach(observer -> observer.onRowApplied(partition, row));
+  public static ServerInfo describeServer(int id, String cluster, int number) {
+    String name = cluster + "-" + number;
+    return new ServerInfo(
+        id, name, cluster, "zone-" + number % 3, Machine.formatAddress(name), "http://" + name);
   }
 
-  private void notifyRoleObservers(RoleStore.Document document) {
+  private SimulatedServer createServer(ServerInfo info) {
+    var server =
+        new SimulatedServer(
+            this,
+            info,
+            network.addMachine(info.name(), info.cluster()),
+            new SimulatedDisk(network.getEvents()),
+            settings);
+    serversByMachine.put(server.getMachine(), server);
+    return server;
+  }
+
+  private void recordDocument(RoleStore.Document document) {
     if (document.path().equals(Documents.ROLES)) {
       RoleRecord previous = roles;
       roles = Json.decode(document.data(), RoleRecord.class);
       roleObservers.forEach(observer -> observer.accept(previous, roles));
+    } else if (document.path().equals(Documents.TOPOLOGY)) {
+      topology = Json.decode(document.data(), Topology.class);
+      network
+          .getEvents()
+          .logEvent(
+              "topology: %s generations=%s draining=%s"
+                  .formatted(
+                      topology.placement(), topology.generations(), topology.drainingServerIds()));
+      ServerInfo added = topology.findServer(serversByMachine.size() + 1);
+      if (added != null) {
+        network.getEvents().schedule(Duration.ZERO, createServer(added)::start);
+      }
+    } else if (document.path().startsWith(Documents.LOSSES)) {
+      LossReport report = Json.decode(document.data(), LossReport.class);
+      network.getEvents().logEvent(report.toString());
+      lossReports.put(report.epoch(), report);
+      lossObservers.forEach(observer -> observer.accept(report));
     }
   }
 
-  /** Passes each row that any server applies to {@code observer}. */
-  public void addRowObserver(SimulatedRowStore.Observer observer) {
+  void notifyRowObservers(SimulatedServer server, int partition, StoredRow row) {
+    rowObservers.forEach(observer -> observer.onRowApplied(server, partition, row));
+  }
+
+  public void addRowObserver(RowObserver observer) {
     rowObservers.add(observer);
   }
 
@@ -108,8 +141,29 @@ public final class SimulatedPair {
     roleObservers.add(observer);
   }
 
+  /**
+   * Passes each loss report to {@code observer} when it is created, and again when it becomes
+   * final.
+   */
+  public void addLossObserver(Consumer<LossReport> observer) {
+    lossObservers.add(observer);
+  }
+
+  /**
+   * Returns whether the change from {@code previous} to {@code next} is the promotion of a forced
+   * failover.
+   */
+  public static boolean isTakeover(RoleRecord previous, RoleRecord next) {
+    return previous.hasTransition(Transition.Kind.FAILOVER)
+        && !previous.getOwner().equals(next.getOwner());
+  }
+
   public SimulatedRoleStore getRoleStore() {
     return roleStore;
+  }
+
+  public DurableLogs getLogs() {
+    return logs;
   }
 
   /** Returns the true role record, which no server may have seen yet. */
@@ -117,8 +171,28 @@ public final class SimulatedPair {
     return roles;
   }
 
+  /** Returns the cluster that is Offline beside an Active, or null. */
+  public @Nullable String findOfflineCluster() {
+    String peer = roles.getPeer(roles.getOwner());
+    return peer != null && roles.getRole(peer) == Role.OFFLINE ? peer : null;
+  }
+
+  /** Returns whether a forced failover has begun in {@code epoch} or later. */
+  public boolean hasFailoverSince(long epoch) {
+    return roles.abandonment() != null && roles.abandonment().epoch() >= epoch;
+  }
+
+  /** Returns the loss reports in the order of their epochs. */
+  public List<LossReport> getLossReports() {
+    return List.copyOf(lossReports.values());
+  }
+
   public Topology getTopology() {
     return topology;
+  }
+
+  public DurableLogs.Group getGroup(String cluster, int partition) {
+    return new DurableLogs.Group(cluster, topology.getGeneration(cluster), partition);
   }
 
   public int getPartitionCount() {
@@ -129,36 +203,44 @@ public final class SimulatedPair {
     return List.copyOf(topology.placement().keySet());
   }
 
+  /** Returns the servers that the topology lists. */
   public List<SimulatedServer> getServers() {
-    return Collections.unmodifiableList(servers);
+    return serversByMachine.values().stream().filter(server -> !server.isRemoved()).toList();
   }
 
   public List<SimulatedServer> getServers(String cluster) {
-    return servers.stream().filter(server -> server.getInfo().cluster().equals(cluster)).toList();
+    return getServers().stream()
+        .filter(server -> server.getInfo().cluster().equals(cluster))
+        .toList();
   }
 
   public @Nullable SimulatedServer findServer(Machine machine) {
     return serversByMachine.get(machine);
   }
 
-  /** Returns the servers that hold {@code partition} in {@code cluster}, preferred leader first. */
+  /**
+   * Returns the servers on which {@code partition} is placed in {@code cluster}, preferred leader
+   * first.
+   */
   public List<SimulatedServer> getReplicas(String cluster, int partition) {
+    List<SimulatedServer> servers = List.copyOf(serversByMachine.values());
     return topology.getReplicas(cluster, partition).stream()
         .map(id -> servers.get(id - 1))
         .toList();
   }
 
   /**
-   * Returns whether {@code condition} holds for a majority of the replicas of {@code partition} in
-   * {@code cluster}.
+   * Returns whether a server of {@code cluster} has exceeded its log budget, or has skipped entries
+   * by a snapshot.
    */
-  public boolean hasMajority(String cluster, int partition, Predicate<SimulatedServer> condition) {
-    List<SimulatedServer> replicas = getReplicas(cluster, partition);
-    return replicas.stream().filter(condition).count() > replicas.size() / 2;
+  public boolean hasDiscardedEntries(String cluster) {
+    return serversByMachine.values().stream()
+        .anyMatch(server ->
+            server.getInfo().cluster().equals(cluster) && server.getDisk().hasDiscardedEntries());
   }
 
   public List<String> getSeeds() {
-    return servers.stream().map(server -> server.getInfo().address()).toList();
+    return getServers().stream().map(server -> server.getInfo().address()).toList();
   }
 
   /**

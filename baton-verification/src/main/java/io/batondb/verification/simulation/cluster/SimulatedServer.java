@@ -2,25 +2,29 @@ package io.batondb.verification.simulation.cluster;
 
 import io.batondb.core.Node;
 import io.batondb.core.NodeSettings;
+import io.batondb.core.log.AppliedLog;
 import io.batondb.core.port.Disk;
 import io.batondb.core.port.NodeEnvironment;
+import io.batondb.core.stream.PartitionState;
+import io.batondb.protocol.BatonException;
 import io.batondb.protocol.cluster.PairView;
 import io.batondb.protocol.cluster.ServerInfo;
-import io.batondb.raft.LogEntry;
 import io.batondb.verification.simulation.runtime.Machine;
 import io.batondb.verification.simulation.runtime.SimulatedProcess;
 import io.batondb.verification.simulation.storage.DiskImage;
 import io.batondb.verification.simulation.storage.SimulatedDisk;
 import io.batondb.verification.simulation.storage.SimulatedLogStore;
-import io.batondb.verification.simulation.storage.SimulatedRoleStore;
 import io.batondb.verification.simulation.storage.SimulatedRowStore;
 import io.batondb.verification.simulation.storage.StoredRow;
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** One server: a machine, its disk, and the production {@link Node} while a process runs. */
 public final class SimulatedServer {
+  private static final Duration RESTART_DELAY = Duration.ofSeconds(1);
+
   private record Incarnation(
       SimulatedProcess process,
       Node node,
@@ -31,23 +35,20 @@ public final class SimulatedServer {
   private final Machine machine;
   private final SimulatedDisk disk;
   private final NodeSettings settings;
-  private final SimulatedRoleStore roleStore;
-  private final SimulatedRowStore.Observer rowObserver;
+  private final SimulatedPair pair;
   private @Nullable Incarnation incarnation;
 
   SimulatedServer(
+      SimulatedPair pair,
       ServerInfo info,
       Machine machine,
       SimulatedDisk disk,
-      NodeSettings settings,
-      SimulatedRoleStore roleStore,
-      SimulatedRowStore.Observer rowObserver) {
+      NodeSettings settings) {
+    this.pair = pair;
     this.info = info;
     this.machine = machine;
     this.disk = disk;
     this.settings = settings;
-    this.roleStore = roleStore;
-    this.rowObserver = rowObserver;
   }
 
   public ServerInfo getInfo() {
@@ -68,8 +69,11 @@ public final class SimulatedServer {
       return;
     }
     SimulatedProcess process = machine.startProcess();
-    var logStore = new SimulatedLogStore(process, disk);
-    var rowStore = new SimulatedRowStore(process, disk, rowObserver);
+    var logStore =
+        new SimulatedLogStore(process, disk, groupId -> pair.getLogs().recordWrite(this, groupId));
+    var rowStore =
+        new SimulatedRowStore(
+            process, disk, (partition, row) -> pair.notifyRowObservers(this, partition, row));
     var node =
         new Node(
             info.name(),
@@ -79,10 +83,11 @@ public final class SimulatedServer {
                 process,
                 logStore,
                 rowStore,
-                roleStore.openSession(process),
+                pair.getRoleStore().openSession(process),
                 createDiskPort(process),
                 () -> 0));
     incarnation = new Incarnation(process, node, logStore, rowStore);
+    process.setExitHandler(exception -> handleExit(process, exception));
     process.listen(node);
     process.execute(node::start);
   }
@@ -126,24 +131,57 @@ public final class SimulatedServer {
     return incarnation != null && incarnation.node().isReady();
   }
 
-  /** Returns the rows and tombstones that the running process has applied to {@code partition}. */
-  public List<StoredRow> getRows(int partition) {
-    Incarnation running = Objects.requireNonNull(incarnation, info.name());
-    return running.rowStore().getRows(running.node().getKeyspace(partition));
+  /**
+   * Returns the rows and tombstones that the running process has applied to {@code partition}, or
+   * null if it has no replica.
+   */
+  public @Nullable List<StoredRow> findRows(int partition) {
+    AppliedLog log = incarnation == null ? null : incarnation.node().findLog(partition);
+    return incarnation == null || log == null
+        ? null
+        : incarnation.rowStore().getRows(log.getKeyspaces().getLive());
+  }
+
+  /** Returns the epoch of {@code position} in the stream that the running process has applied. */
+  public long getEpochAt(int partition, long position) {
+    PartitionState state =
+        Objects.requireNonNull(Objects.requireNonNull(incarnation).node().findLog(partition))
+            .getState();
+    long epoch = state.getHead().role().epoch();
+    while (state.getSharedLimit(epoch - 1) >= position) {
+      epoch--;
+    }
+    return epoch;
+  }
+
+  /** Returns the Raft group of {@code partition} in the generation of this server's disk. */
+  public DurableLogs.Group getGroup(int partition) {
+    return new DurableLogs.Group(
+        info.cluster(),
+        Objects.requireNonNull(disk.getImage().findIdentity()).generation(),
+        partition);
+  }
+
+  boolean isRemoved() {
+    return pair.getTopology().findServer(info.id()) == null;
   }
 
   /**
-   * Returns the part of the durable log of {@code partition} that holds {@code position}, or null.
+   * A server exits while its topology does not list it. A new one is started again, as by a
+   * supervisor.
    */
-  public @Nullable DurableRange findDurableRange(int partition, long position) {
-    for (LogEntry entry : disk.getImage().getLog(partition).getEntries().reversed()) {
-      for (DurableRange range : DurableRange.parseEntry(entry).reversed()) {
-        if (range.previousPosition() < position) {
-          return range.endPosition() >= position ? range : null;
-        }
-      }
+  private boolean handleExit(SimulatedProcess process, RuntimeException exception) {
+    PairView view = findView();
+    if (!(exception instanceof BatonException)
+        || view == null
+        || view.topology().findServer(info.id()) != null) {
+      return false;
     }
-    return null;
+    kill();
+    if (!isRemoved()) {
+      process.getEvents().schedule(RESTART_DELAY, this::start);
+    }
+    return true;
   }
 
   @Override
@@ -156,6 +194,7 @@ public final class SimulatedServer {
       @Override
       public void setAsideAndRestart(String reason) {
         process.execute(() -> {
+          process.getEvents().logEvent(info.name() + " sets its disk aside: " + reason);
           kill();
           disk.restoreImage(new DiskImage());
           start();

@@ -19,6 +19,11 @@ public final class FaultInjector {
           MachineFaults::pauseProcesses,
           MachineFaults::offsetClocks,
           MachineFaults::slowDisks,
+          MachineFaults::loseSite,
+          DiskFaults::replaceDisk,
+          DiskFaults::fillDisks,
+          NetworkFaults::isolateActiveSite,
+          NetworkFaults::blockStream,
           NetworkFaults::blockPath,
           NetworkFaults::delayPath,
           NetworkFaults::limitBandwidth,
@@ -29,7 +34,7 @@ public final class FaultInjector {
           RoleStoreFaults::freezeRoleRecords,
           RoleStoreFaults::freezeBeforeFence,
           RoleStoreFaults::freezeAfterFence);
-  private static final long MAX_FAULT_MILLIS = 8000;
+  private static final long MAX_FAULT_MILLIS = 14_000;
   private static final double LONG_FAULT_PROBABILITY = 0.25;
   private static final double ROLE_CHANGE_FAULT_PROBABILITY = 0.3;
 
@@ -50,6 +55,11 @@ public final class FaultInjector {
   }
 
   public void start() {
+    deployment
+        .getPair()
+        .getServers()
+        .forEach(server ->
+            events.schedule(events.drawDuration(10, 20_000), server.getDisk()::createBackup));
     scheduleFault();
     deployment
         .getPair()

@@ -1,7 +1,7 @@
 package io.batondb.verification.simulation.fault;
 
-import io.batondb.protocol.runtime.Scheduler;
 import io.batondb.verification.simulation.cluster.Deployment;
+import io.batondb.verification.simulation.cluster.SimulatedPair;
 import io.batondb.verification.simulation.cluster.SimulatedServer;
 import io.batondb.verification.simulation.runtime.EventQueue;
 import io.batondb.verification.simulation.runtime.Machine;
@@ -19,20 +19,21 @@ final class MachineFaults {
   private MachineFaults() {}
 
   static Fault.Injection killServers(Deployment deployment) {
-    return stopServers(deployment, "kill", SimulatedServer::kill);
+    return stopServers(Targets.drawServers(deployment), "kill", SimulatedServer::kill);
   }
 
   static Fault.Injection cutPower(Deployment deployment) {
-    return stopServers(deployment, "cut the power of", SimulatedServer::cutPower);
+    return stopServers(
+        Targets.drawServers(deployment), "cut the power of", SimulatedServer::cutPower);
   }
 
   static Fault.Injection stopGracefully(Deployment deployment) {
-    return stopServers(deployment, "gracefully stop", SimulatedServer::stopGracefully);
+    return stopServers(
+        Targets.drawServers(deployment), "gracefully stop", SimulatedServer::stopGracefully);
   }
 
   private static Fault.Injection stopServers(
-      Deployment deployment, String verb, Consumer<SimulatedServer> stop) {
-    List<SimulatedServer> servers = Targets.drawServers(deployment);
+      List<SimulatedServer> servers, String verb, Consumer<SimulatedServer> stop) {
     servers.forEach(stop);
     return new Fault.Injection(
         verb + " " + servers,
@@ -44,7 +45,7 @@ final class MachineFaults {
 
   static Fault.Injection pauseProcesses(Deployment deployment) {
     Targets.Group group = Targets.drawGroup(deployment);
-    return combineInjections(
+    return Fault.Injection.combine(
         "pause " + group.name(),
         deployment.getNetwork().getMachines().stream()
             .filter(group.members())
@@ -71,13 +72,17 @@ final class MachineFaults {
   static Fault.Injection slowDisks(Deployment deployment) {
     List<SimulatedServer> servers = Targets.drawServers(deployment);
     Duration latency = deployment.getEvents().drawDuration(10, 3000);
-    return combineInjections(
+    return Fault.Injection.combine(
         "delay the disks of " + servers + " by " + latency,
         servers.stream().map(server -> server.getDisk().addLatency(latency)).toList());
   }
 
-  private static Fault.Injection combineInjections(
-      String description, List<Scheduler.Cancellable> healings) {
-    return new Fault.Injection(description, () -> healings.forEach(Scheduler.Cancellable::cancel));
+  /** Cuts the power of every server in one of the pair's sites. */
+  static Fault.Injection loseSite(Deployment deployment) {
+    SimulatedPair pair = deployment.getPair();
+    return stopServers(
+        pair.getServers(deployment.getEvents().drawElement(pair.getClusters())),
+        "cut the power of",
+        SimulatedServer::cutPower);
   }
 }

@@ -1,7 +1,9 @@
 package io.batondb.verification.simulation.fault;
 
+import io.batondb.protocol.runtime.Lane;
 import io.batondb.verification.simulation.cluster.Deployment;
 import io.batondb.verification.simulation.runtime.Machine;
+import io.batondb.verification.simulation.runtime.PathFilter;
 import io.batondb.verification.simulation.runtime.SimulatedConnection;
 import java.time.Duration;
 import java.util.Objects;
@@ -42,5 +44,27 @@ final class NetworkFaults {
         .filter(_ -> deployment.getEvents().drawChance(0.5))
         .forEach(SimulatedConnection::reset);
     return new Fault.Injection("reset connections of " + group.name(), () -> {});
+  }
+
+  /**
+   * Silently cuts the Active's site off, clients included, so that it builds a tail until its
+   * leases expire.
+   */
+  static Fault.Injection isolateActiveSite(Deployment deployment) {
+    String site = deployment.getPair().getRoles().getOwner();
+    return new Fault.Injection(
+        "isolate site " + site,
+        deployment.getNetwork().block(PathFilter.around(Deployment.selectSite(site))));
+  }
+
+  /**
+   * Holds the stream back while everything else works, so that a failover loses rows of every path.
+   */
+  static Fault.Injection blockStream(Deployment deployment) {
+    return new Fault.Injection(
+        "block the stream lane",
+        deployment
+            .getNetwork()
+            .block(deployment.selectReplicationLink().restrictToLane(Lane.STREAM)));
   }
 }

@@ -1,8 +1,13 @@
 package io.batondb.verification.simulation.operator;
 
+import io.batondb.core.loss.LossScan;
+import io.batondb.core.loss.MarkedRow;
+import io.batondb.protocol.BatonException;
+import io.batondb.protocol.cluster.FailoverPolicy;
+import io.batondb.protocol.cluster.LossReport;
 import io.batondb.protocol.cluster.PairStatus;
 import io.batondb.protocol.cluster.RoleChange;
-import io.batondb.protocol.cluster.RoleRecord;
+import io.batondb.protocol.cluster.Topology;
 import io.batondb.protocol.cluster.Transition;
 import io.batondb.protocol.message.AdminRequest;
 import io.batondb.protocol.message.Message;
@@ -10,85 +15,183 @@ import io.batondb.protocol.routing.Destination;
 import io.batondb.protocol.routing.Router;
 import io.batondb.protocol.schema.Catalog;
 import io.batondb.protocol.schema.TableSchema;
+import io.batondb.verification.history.History;
 import io.batondb.verification.simulation.cluster.SimulatedPair;
 import io.batondb.verification.simulation.runtime.Machine;
 import io.batondb.verification.simulation.runtime.SimulatedProcess;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 
-/** Sends the requests of the operator's commands to a pair. */
+/**
+ * Sends the requests of the operator's commands to a pair. A role change's result is its outcome.
+ */
 public final class Operator {
   private static final Duration REQUEST_TIMEOUT = Duration.ofMinutes(1);
+  private static final String NAME = "simulator";
 
   private final SimulatedPair pair;
   private final SimulatedProcess process;
   private final Router router;
-  private int switchoverCount;
+  private final History history;
+  private int transitionCount;
+  private int addedServerCount;
 
-  public Operator(SimulatedPair pair, Machine machine) {
+  public Operator(SimulatedPair pair, Machine machine, History history) {
     this.pair = pair;
+    this.history = history;
     process = machine.startProcess();
     router = pair.startRouter(process, null);
   }
 
   public CompletableFuture<Catalog> createTable(String name, TableSchema schema) {
-    return callServer(new AdminRequest.CreateTable(name, schema), Catalog.class);
+    return callServer(
+        Destination.ANY_SERVER, new AdminRequest.CreateTable(name, schema), Catalog.class);
   }
 
   public CompletableFuture<PairStatus> getStatus() {
-    return callServer(new AdminRequest.GetStatus(), AdminRequest.StatusResponse.class)
+    return callServer(
+            Destination.ANY_SERVER, new AdminRequest.GetStatus(), AdminRequest.StatusResponse.class)
         .thenApply(AdminRequest.StatusResponse::status);
   }
 
   /**
-   * Starts a switchover to the Standby, and waits for its outcome.
+   * Starts a switchover to the Standby.
    *
    * @param immediate whether to fence at once, as with {@code --now}
    * @param timeout how long the catch-up may take
    */
   public CompletableFuture<RoleChange> startSwitchover(
       boolean immediate, Duration maxPause, Duration timeout) {
-    RoleRecord roles = pair.getRoles();
-    var switchover =
+    transitionCount++;
+    return startTransition(
         Transition.forSwitchover(
-            getSwitchoverId(++switchoverCount),
-            Objects.requireNonNull(roles.getPeer(roles.getOwner())),
+            getLastTransitionId(),
+            getPeerCluster(),
             maxPause.toMillis(),
             timeout.toMillis(),
             immediate,
-            "simulator",
-            process.getWallMillis());
-    process.getEvents().logEvent("operator: start " + switchover);
+            NAME,
+            process.getWallMillis()));
+  }
+
+  public CompletableFuture<RoleChange> startFailover(boolean forced) {
+    return startTransition(Transition.Kind.FAILOVER, forced);
+  }
+
+  public CompletableFuture<RoleChange> startOffline() {
+    return startTransition(Transition.Kind.OFFLINE, false);
+  }
+
+  public CompletableFuture<RoleChange> startRejoin(boolean discard) {
+    return startTransition(Transition.Kind.REJOIN, discard);
+  }
+
+  private CompletableFuture<RoleChange> startTransition(Transition.Kind kind, boolean forced) {
+    transitionCount++;
+    return startTransition(
+        new Transition(
+            getLastTransitionId(), kind, getPeerCluster(), forced, NAME, process.getWallMillis()));
+  }
+
+  private String getPeerCluster() {
+    return Objects.requireNonNull(pair.getRoles().getPeer(pair.getRoles().getOwner()));
+  }
+
+  /** Like the command, a failover talks only to its target, since the Active may be silent. */
+  private CompletableFuture<RoleChange> startTransition(Transition transition) {
     return awaitOutcome(
-        switchover.id(), new AdminRequest.StartTransition(switchover, roles.epoch()));
+        transition.kind() == Transition.Kind.FAILOVER
+            ? new Destination.AnyServer(transition.target())
+            : Destination.ANY_SERVER,
+        transition.id(),
+        new AdminRequest.StartTransition(transition, pair.getRoles().epoch()));
   }
 
-  /** Aborts the switchover that was started last, and waits for its outcome. */
-  public CompletableFuture<RoleChange> abortSwitchover() {
-    String switchoverId = getSwitchoverId(switchoverCount);
-    process.getEvents().logEvent("operator: abort " + switchoverId);
-    return awaitOutcome(switchoverId, new AdminRequest.AbortTransition(switchoverId));
+  public String getLastTransitionId() {
+    return "transition-" + transitionCount;
   }
 
-  private static String getSwitchoverId(int number) {
-    return "switchover-" + number;
+  public CompletableFuture<RoleChange> abortTransition(String id) {
+    return awaitOutcome(Destination.ANY_SERVER, id, new AdminRequest.AbortTransition(id));
   }
 
-  private CompletableFuture<RoleChange> awaitOutcome(String switchoverId, AdminRequest request) {
-    return callServer(request, AdminRequest.TransitionResponse.class)
+  private CompletableFuture<RoleChange> awaitOutcome(
+      Destination destination, String id, AdminRequest request) {
+    return callServer(destination, request, AdminRequest.TransitionResponse.class)
         .thenCompose(response ->
             response.result() != null
                 ? CompletableFuture.completedFuture(response.result())
-                : awaitOutcome(switchoverId, new AdminRequest.AwaitTransition(switchoverId)));
+                : awaitOutcome(destination, id, new AdminRequest.AwaitTransition(id)));
+  }
+
+  public CompletableFuture<FailoverPolicy> setFailoverPolicy(FailoverPolicy policy) {
+    return callServer(
+        Destination.ANY_SERVER, new AdminRequest.SetFailoverPolicy(policy), FailoverPolicy.class);
+  }
+
+  /** Adds a server to {@code cluster}. The pair starts it once the topology lists it. */
+  public CompletableFuture<Topology> addServer(String cluster) {
+    int number = 100 + ++addedServerCount;
+    return callServer(
+        Destination.ANY_SERVER,
+        new AdminRequest.AddServer(SimulatedPair.describeServer(0, cluster, number)),
+        Topology.class);
+  }
+
+  public CompletableFuture<Topology> drainServer(String name) {
+    return callServer(Destination.ANY_SERVER, new AdminRequest.DrainServer(name), Topology.class);
+  }
+
+  public CompletableFuture<Topology> removeServer(String name) {
+    return callServer(Destination.ANY_SERVER, new AdminRequest.RemoveServer(name), Topology.class);
+  }
+
+  /**
+   * Reads the export of the final {@code report}, and with {@code replay}, writes its missing rows.
+   */
+  public CompletableFuture<List<MarkedRow>> scanLoss(LossReport report, boolean replay) {
+    process
+        .getEvents()
+        .logEvent(
+            "operator: scan the loss of epoch=%d, replay=%s".formatted(report.epoch(), replay));
+    if (replay) {
+      history.recordReplay();
+    }
+    var result = new CompletableFuture<List<MarkedRow>>();
+    var markedRows = new ArrayList<MarkedRow>();
+    var listener =
+        new LossScan.Listener() {
+          @Override
+          public void onRows(List<MarkedRow> rows) {
+            markedRows.addAll(rows);
+          }
+
+          @Override
+          public void onCompleted() {
+            result.complete(markedRows);
+          }
+
+          @Override
+          public void onFailure(BatonException exception) {
+            result.completeExceptionally(exception);
+          }
+        };
+    process.execute(new LossScan(router, report, replay, REQUEST_TIMEOUT, listener)::start);
+    return result;
   }
 
   private <T extends Message> CompletableFuture<T> callServer(
-      AdminRequest request, Class<T> responseType) {
+      Destination destination, AdminRequest request, Class<T> responseType) {
+    if (!(request instanceof AdminRequest.AwaitTransition)) {
+      process.getEvents().logEvent("operator: " + request);
+    }
     var response = new CompletableFuture<T>();
     process.execute(() ->
         router.call(
-            Destination.ANY_SERVER,
+            destination,
             request,
             responseType,
             router.computeDeadline(REQUEST_TIMEOUT),

@@ -1,41 +1,48 @@
 package io.batondb.verification.simulation.operator;
 
+import io.batondb.protocol.cluster.FailoverPolicy;
+import io.batondb.protocol.cluster.LossReport;
+import io.batondb.protocol.cluster.Topology;
+import io.batondb.verification.simulation.cluster.SimulatedPair;
 import io.batondb.verification.simulation.runtime.EventQueue;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 
 /** Runs operator actions at random times, whether or not the previous one has ended. */
 public final class RandomOperator {
   /** One kind of command, with random arguments. Its failure is acceptable, since commands race. */
   @FunctionalInterface
-  interface Action {
-    CompletableFuture<?> run(Operator operator, EventQueue events);
+  private interface Action {
+    CompletableFuture<?> run();
   }
 
-  private static final Action SWITCHOVER =
-      (operator, events) ->
-          operator.startSwitchover(
-              events.drawChance(0.5),
-              events.drawDuration(100, 10_000),
-              events.drawDuration(1000, 20_000));
-  private static final Action ABORTED_SWITCHOVER =
-      (operator, events) -> {
-        events.schedule(events.drawDuration(5, 1000), operator::abortSwitchover);
-        return SWITCHOVER.run(operator, events);
-      };
-  private static final Action STATUS = (operator, _) -> operator.getStatus();
-  private static final List<Action> ACTIONS =
-      List.of(SWITCHOVER, SWITCHOVER, SWITCHOVER, ABORTED_SWITCHOVER, STATUS);
-
   private final Operator operator;
+  private final SimulatedPair pair;
   private final EventQueue events;
+  private final List<Action> actions = new ArrayList<>();
   private final List<CompletableFuture<?>> results = new ArrayList<>();
   private boolean stopped;
 
-  public RandomOperator(Operator operator, EventQueue events) {
+  /** Each run uses a random subset of the commands. */
+  public RandomOperator(Operator operator, SimulatedPair pair, EventQueue events) {
     this.operator = operator;
+    this.pair = pair;
     this.events = events;
+    addActions(1, this::switchOver, this::switchOver, operator::getStatus);
+    addActions(0.7, this::failOver, this::failOver, this::failOver, this::failOver);
+    addActions(0.3, operator::startOffline);
+    addActions(0.5, this::replayLoss);
+    addActions(0.2, this::enableAutomaticFailover);
+    addActions(0.35, this::addServer, this::drainServer, this::removeServer);
+  }
+
+  private void addActions(double probability, Action... added) {
+    if (events.drawChance(probability)) {
+      actions.addAll(List.of(added));
+    }
   }
 
   public void start() {
@@ -43,10 +50,71 @@ public final class RandomOperator {
         events.drawDuration(200, 5000),
         () -> {
           if (!stopped) {
-            results.add(events.drawElement(ACTIONS).run(operator, events));
+            results.add(
+                pair.findOfflineCluster() != null && events.drawChance(0.6)
+                    ? rejoin()
+                    : events.drawElement(actions).run());
             start();
           }
         });
+  }
+
+  private CompletableFuture<?> switchOver() {
+    return abortSometimes(
+        operator.startSwitchover(
+            events.drawChance(0.5),
+            events.drawDuration(100, 10_000),
+            events.drawDuration(1000, 20_000)),
+        1000);
+  }
+
+  private CompletableFuture<?> failOver() {
+    return abortSometimes(operator.startFailover(events.drawChance(0.7)), 8000);
+  }
+
+  private CompletableFuture<?> rejoin() {
+    return abortSometimes(operator.startRejoin(events.drawChance(0.15)), 3000);
+  }
+
+  private CompletableFuture<?> abortSometimes(CompletableFuture<?> result, long maxDelayMillis) {
+    if (events.drawChance(0.2)) {
+      String id = operator.getLastTransitionId();
+      events.schedule(
+          events.drawDuration(maxDelayMillis / 100, maxDelayMillis),
+          () -> operator.abortTransition(id));
+    }
+    return result;
+  }
+
+  private CompletableFuture<?> replayLoss() {
+    List<LossReport> reports = pair.getLossReports().stream().filter(LossReport::isFinal).toList();
+    return reports.isEmpty()
+        ? operator.getStatus()
+        : operator.scanLoss(events.drawElement(reports), true);
+  }
+
+  private CompletableFuture<?> enableAutomaticFailover() {
+    return operator.setFailoverPolicy(
+        new FailoverPolicy(
+            true, events.drawDuration(2000, 5000).toMillis(), Duration.ofHours(1).toMillis()));
+  }
+
+  private CompletableFuture<?> addServer() {
+    return operator.addServer(events.drawElement(pair.getClusters()));
+  }
+
+  private CompletableFuture<?> drainServer() {
+    return operator.drainServer(events.drawElement(pair.getServers()).toString());
+  }
+
+  private CompletableFuture<?> removeServer() {
+    Topology topology = pair.getTopology();
+    return topology.drainingServerIds().isEmpty()
+        ? drainServer()
+        : operator.removeServer(
+            Objects.requireNonNull(
+                    topology.findServer(events.drawElement(topology.drainingServerIds())))
+                .name());
   }
 
   public void stop() {

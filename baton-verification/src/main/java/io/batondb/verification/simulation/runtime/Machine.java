@@ -31,7 +31,11 @@ public final class Machine {
   }
 
   public String getAddress() {
-    return name + ":7000";
+    return formatAddress(name);
+  }
+
+  public static String formatAddress(String machineName) {
+    return machineName + ":7000";
   }
 
   /** Makes the wall clock jump to {@code offset} from the true time. */

@@ -11,6 +11,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Queue;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -22,13 +23,18 @@ public final class SimulatedProcess implements Scheduler, Transport {
   private static final long MAX_ITERATION_DELAY_NANOS = 100_000;
   private static final long MAX_NANO_ORIGIN = 1L << 50;
 
+  /** Two monotonic clocks differ by just under the 5% that leases allow. */
+  private static final List<Double> CLOCK_RATES = List.of(0.976, 1.0, 1.024);
+
   private final Network network;
   private final EventQueue events;
   private final Machine machine;
   private final long nanoOrigin;
+  private final double clockRate;
   private final Queue<Runnable> readyTasks = new ArrayDeque<>();
   private final Set<SimulatedConnection> connections = new LinkedHashSet<>();
   private @Nullable ConnectionListener acceptor;
+  private Predicate<RuntimeException> exitHandler = _ -> false;
   private boolean alive = true;
   private boolean iterationScheduled;
   private int pauseCount;
@@ -38,6 +44,7 @@ public final class SimulatedProcess implements Scheduler, Transport {
     this.machine = machine;
     events = network.getEvents();
     nanoOrigin = events.drawChance(0.5) ? 0 : events.getRandom().nextLong(MAX_NANO_ORIGIN);
+    clockRate = events.drawElement(CLOCK_RATES);
   }
 
   public Machine getMachine() {
@@ -54,7 +61,7 @@ public final class SimulatedProcess implements Scheduler, Transport {
 
   @Override
   public long getNanoTime() {
-    return nanoOrigin + events.getNanoTime();
+    return nanoOrigin + (long) (events.getNanoTime() * clockRate);
   }
 
   @Override
@@ -78,7 +85,7 @@ public final class SimulatedProcess implements Scheduler, Transport {
   @Override
   public Cancellable schedule(Duration delay, Runnable task) {
     var timer = new DelayedTask(task);
-    events.schedule(delay, () -> execute(timer));
+    events.scheduleNanos((long) Math.ceil(delay.toNanos() / clockRate), () -> execute(timer));
     return timer;
   }
 
@@ -104,10 +111,20 @@ public final class SimulatedProcess implements Scheduler, Transport {
         readyTasks.remove().run();
       }
     } catch (RuntimeException e) {
-      throw new AssertionError("the process on machine=%s halted: %s".formatted(machine, e), e);
+      if (!exitHandler.test(e)) {
+        throw new AssertionError("the process on machine=%s halted: %s".formatted(machine, e), e);
+      }
     }
     iterationScheduled = false;
     scheduleIteration();
+  }
+
+  /**
+   * Passes an uncaught exception to {@code handler}, which returns whether it is an expected end of
+   * the process.
+   */
+  public void setExitHandler(Predicate<RuntimeException> handler) {
+    exitHandler = handler;
   }
 
   /** Accepts connections to the machine's address. */

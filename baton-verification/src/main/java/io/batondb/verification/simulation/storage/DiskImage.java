@@ -1,7 +1,11 @@
 package io.batondb.verification.simulation.storage;
 
+import io.batondb.core.disk.DiskIdentity;
+import io.batondb.protocol.Json;
+import io.batondb.raft.LogWrite;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** Everything that one server has made durable. A new image is an empty disk. */
 public final class DiskImage {
@@ -10,10 +14,12 @@ public final class DiskImage {
   private final Map<Integer, byte[]> states = new TreeMap<>();
 
   private long logSequence;
+  private @Nullable DiskIdentity identity;
 
   public DiskImage copy() {
     var copy = new DiskImage();
     copy.logSequence = logSequence;
+    copy.identity = identity;
     logs.forEach((groupId, log) -> copy.logs.put(groupId, log.copy()));
     rows.forEach((partition, partitionRows) -> copy.rows.put(partition, partitionRows.copy()));
     copy.states.putAll(states);
@@ -32,12 +38,24 @@ public final class DiskImage {
     return states;
   }
 
-  long getLogSequence() {
+  public @Nullable DiskIdentity findIdentity() {
+    return identity;
+  }
+
+  public long getLogSequence() {
     return logSequence;
   }
 
-  void advanceLogSequence() {
+  void applyWrite(LogWrite write) {
     logSequence++;
+    byte[] state = write.state();
+    if (state != null && state.length == 0) {
+      // The checks keep the log of a deleted replica.
+      logs.remove(write.groupId());
+    } else if (state != null && write.groupId() == DiskIdentity.GROUP_ID) {
+      identity = Json.decode(state, DiskIdentity.class);
+    }
+    getLog(write.groupId()).applyWrite(write);
   }
 
   Map<Integer, GroupLog> getLogs() {

@@ -3,10 +3,15 @@ package io.batondb.verification.simulation.storage;
 import io.batondb.raft.LogEntry;
 import io.batondb.raft.LogPoint;
 import io.batondb.raft.LogWrite;
+import io.batondb.raft.Membership;
 import io.batondb.raft.RecoveredLog;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,12 +20,14 @@ import org.jspecify.annotations.Nullable;
  */
 public final class GroupLog {
   private final List<LogEntry> entries = new ArrayList<>();
+  private final NavigableMap<Long, Membership> memberships = new TreeMap<>();
   private LogPoint base = LogPoint.ORIGIN;
   private byte @Nullable [] state;
 
   GroupLog copy() {
     var copy = new GroupLog();
     copy.entries.addAll(entries);
+    copy.memberships.putAll(memberships);
     copy.base = base;
     copy.state = state;
     return copy;
@@ -31,6 +38,7 @@ public final class GroupLog {
     if (nextBase != null) {
       if (!contains(nextBase)) {
         entries.clear();
+        memberships.clear();
       }
       base = nextBase;
     }
@@ -41,19 +49,65 @@ public final class GroupLog {
                 .formatted(entry.index(), write.groupId(), base, getLastIndex()));
       }
       while (!entries.isEmpty() && entries.getLast().index() >= entry.index()) {
-        entries.removeLast();
+        memberships.remove(entries.removeLast().index());
       }
-      entries.add(entry);
+      addEntry(entry);
     }
     if (write.state() != null) {
       state = write.state();
     }
   }
 
-  private boolean contains(LogPoint point) {
-    return point.index() > base.index()
+  private void addEntry(LogEntry entry) {
+    entries.add(entry);
+    if (entry.type() == LogEntry.Type.MEMBERSHIP) {
+      memberships.put(entry.index(), Membership.readFrom(ByteBuffer.wrap(entry.payload())));
+    }
+  }
+
+  boolean contains(LogPoint point) {
+    return point.index() > base.index() && hasEntry(point);
+  }
+
+  /** Returns whether the log has or has had the entry at {@code point}. */
+  public boolean hasEntry(LogPoint point) {
+    return !entries.isEmpty()
+        && point.index() > 0
         && point.index() <= getLastIndex()
         && getEntry(point.index()).term() == point.term();
+  }
+
+  /**
+   * Takes the entries that a snapshot has skipped from {@code source}, and returns whether it has
+   * them.
+   */
+  public boolean copyEntriesUpToBase(GroupLog source) {
+    boolean found = source.hasEntry(base);
+    if (found) {
+      source.entries.subList(0, (int) base.index()).forEach(this::addEntry);
+    }
+    return found;
+  }
+
+  /** Returns the membership as of {@code index}, and all later ones. */
+  public Collection<Membership> getMembershipsFrom(long index) {
+    return memberships.tailMap(memberships.floorKey(index)).values();
+  }
+
+  public Membership getLastMembership() {
+    return memberships.isEmpty() ? Membership.EMPTY : memberships.lastEntry().getValue();
+  }
+
+  public LogPoint getLastPoint() {
+    return entries.isEmpty() ? base : new LogPoint(getLastIndex(), entries.getLast().term());
+  }
+
+  /** Returns whether the durable Raft state has a vote for {@code memberId} in {@code term}. */
+  public boolean hasVote(long term, long memberId) {
+    // The state begins with a format byte, the term and the vote.
+    return state != null
+        && ByteBuffer.wrap(state).getLong(1) == term
+        && ByteBuffer.wrap(state).getLong(1 + Long.BYTES) == memberId;
   }
 
   private LogEntry getEntry(long index) {
@@ -102,9 +156,10 @@ public final class GroupLog {
   }
 
   long getSizeBytes() {
-    return entries.stream()
-        .filter(entry -> entry.index() > base.index())
-        .mapToLong(entry -> entry.payload().length)
-        .sum();
+    long sizeBytes = 0;
+    for (long index = base.index() + 1; index <= getLastIndex(); index++) {
+      sizeBytes += getEntry(index).payload().length;
+    }
+    return sizeBytes;
   }
 }

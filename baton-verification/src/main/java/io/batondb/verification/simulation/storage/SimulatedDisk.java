@@ -4,6 +4,10 @@ import io.batondb.protocol.runtime.Scheduler;
 import io.batondb.verification.simulation.runtime.EventQueue;
 import io.batondb.verification.simulation.runtime.SimulatedProcess;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** One server's disk: its contents and its latency. */
 public final class SimulatedDisk {
@@ -13,7 +17,9 @@ public final class SimulatedDisk {
   private final EventQueue events;
   private DiskImage image = new DiskImage();
   private long extraLatencyNanos;
-  private long usableBytes = 1L << 40;
+  private final List<Long> usableByteLimits = new ArrayList<>(List.of(1L << 40));
+  private @Nullable DiskImage backup;
+  private boolean discardedEntries;
 
   public SimulatedDisk(EventQueue events) {
     this.events = events;
@@ -55,10 +61,33 @@ public final class SimulatedDisk {
   }
 
   long getUsableBytes() {
-    return usableBytes;
+    return Collections.min(usableByteLimits);
   }
 
-  public void setUsableBytes(long byteCount) {
-    usableBytes = byteCount;
+  /** Reports at most {@code byteCount} of free space until the result is cancelled. */
+  public Scheduler.Cancellable limitUsableBytes(long byteCount) {
+    usableByteLimits.add(byteCount);
+    return () -> usableByteLimits.remove(Long.valueOf(byteCount));
+  }
+
+  /** Keeps a copy of the current contents for {@link #findBackup}. */
+  public void createBackup() {
+    backup = image.copy();
+  }
+
+  public @Nullable DiskImage findBackup() {
+    return backup;
+  }
+
+  void recordDiscardedEntries() {
+    discardedEntries = true;
+  }
+
+  /**
+   * Returns whether a log on this disk has ever exceeded its budget, or skipped entries by a
+   * snapshot.
+   */
+  public boolean hasDiscardedEntries() {
+    return discardedEntries;
   }
 }

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 
 /** One process's write-ahead log, with group commit. */
 public final class SimulatedLogStore implements ServerLog {
@@ -18,11 +19,14 @@ public final class SimulatedLogStore implements ServerLog {
 
   private final SimulatedProcess process;
   private final SimulatedDisk disk;
+  private final IntConsumer onPersisted;
   private final DiskImage imageAtStart;
   private final Queue<UnsyncedWrite> unsyncedWrites = new ArrayDeque<>();
   private long pendingBytes;
 
-  public SimulatedLogStore(SimulatedProcess process, SimulatedDisk disk) {
+  /** {@code onPersisted} gets the group of each write that reaches the disk. */
+  public SimulatedLogStore(SimulatedProcess process, SimulatedDisk disk, IntConsumer onPersisted) {
+    this.onPersisted = onPersisted;
     this.process = process;
     this.disk = disk;
     imageAtStart = disk.getImage().copy();
@@ -58,8 +62,14 @@ public final class SimulatedLogStore implements ServerLog {
   private void persistWrites(int writeCount) {
     for (int count = 0; count < writeCount; count++) {
       UnsyncedWrite unsynced = unsyncedWrites.remove();
-      disk.getImage().getLog(unsynced.write().groupId()).applyWrite(unsynced.write());
-      disk.getImage().advanceLogSequence();
+      LogWrite write = unsynced.write();
+      if (write.base() != null
+          && write.base().index() > 0
+          && !disk.getImage().getLog(write.groupId()).contains(write.base())) {
+        disk.recordDiscardedEntries();
+      }
+      disk.getImage().applyWrite(write);
+      onPersisted.accept(write.groupId());
       pendingBytes -= unsynced.byteCount();
       process.execute(unsynced.onDurable());
     }
@@ -117,6 +127,7 @@ public final class SimulatedLogStore implements ServerLog {
   /** Every group gives up the same share of its entries. */
   @Override
   public Map<Integer, Long> findCompactionTargets(long budgetBytes) {
+    disk.recordDiscardedEntries();
     long sizeBytes = Math.max(1, getSizeBytes());
     var targets = new TreeMap<Integer, Long>();
     disk.getImage()

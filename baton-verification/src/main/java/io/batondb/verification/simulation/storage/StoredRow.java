@@ -67,7 +67,7 @@ public record StoredRow(
 
   @Override
   public int hashCode() {
-    return Long.hashCode(position);
+    return Long.hashCode(position + version);
   }
 
   @Override

@@ -2,6 +2,8 @@ package io.batondb.verification.simulation.workload;
 
 import io.batondb.protocol.Limits;
 import io.batondb.protocol.Receipt;
+import io.batondb.protocol.cluster.Role;
+import io.batondb.protocol.cluster.RoleRecord;
 import io.batondb.protocol.message.CheckpointPage;
 import io.batondb.protocol.message.CheckpointRead;
 import io.batondb.protocol.message.CheckpointRequest;
@@ -32,6 +34,7 @@ final class CheckpointWorkload extends Workload {
   void startRequest() {
     int partition = events.getRandom().nextInt(context.target().getPartitionCount());
     pendingCount++;
+    RoleRecord roles = context.target().getRoles();
     router.callWithView(
         Destination.OWNER_LEADER,
         view -> new CheckpointRequest(partition, view.roles().epoch()),
@@ -39,7 +42,7 @@ final class CheckpointWorkload extends Workload {
         router.computeDeadline(TIMEOUT),
         response -> {
           pendingCount--;
-          compareReplicas(response.receipt());
+          compareReplicas(response.receipt(), roles);
         },
         failure -> {
           pendingCount--;
@@ -47,7 +50,10 @@ final class CheckpointWorkload extends Workload {
         });
   }
 
-  private void compareReplicas(Receipt checkpoint) {
+  /**
+   * An Offline cluster is not consistent, and after a failover a position may name two checkpoints.
+   */
+  private void compareReplicas(Receipt checkpoint, RoleRecord roles) {
     var request =
         new CheckpointRead(
             checkpoint.partition(),
@@ -66,7 +72,10 @@ final class CheckpointWorkload extends Workload {
             CheckpointPage.class,
             router.computeDeadline(TIMEOUT),
             page -> {
-              digestsByServer.put(server.toString(), page.digest());
+              if (roles.getRole(cluster) != Role.OFFLINE
+                  && !context.target().hasFailoverSince(roles.epoch())) {
+                digestsByServer.put(server.toString(), page.digest());
+              }
               if (digestsByServer.values().stream().distinct().count() > 1) {
                 throw new AssertionError(
                     "P9: the replicas differ at checkpoint=%s: %s"

@@ -20,6 +20,7 @@ import io.batondb.verification.simulation.runtime.Machine;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -103,6 +104,9 @@ public final class LoadWorkload extends Workload {
     long rowVersion;
     long savedChunkCount;
 
+    /** The epoch in which the first chunk was saved. */
+    long savedEpoch;
+
     Load(String loadId, int chunkCount) {
       this.chunkCount = chunkCount;
       target = new LoadTarget(context.tableId(), context.catalogVersion(), loadId, null);
@@ -141,7 +145,8 @@ public final class LoadWorkload extends Workload {
 
     @Override
     public void onOpened(LoadRecord load, long nextChunk) {
-      if (nextChunk <= savedChunkCount || (rowVersion != 0 && rowVersion != load.rowVersion())) {
+      if ((nextChunk <= savedChunkCount && !context.target().hasFailoverSince(savedEpoch))
+          || (rowVersion != 0 && rowVersion != load.rowVersion())) {
         throw new AssertionError(
             "%s resumed at nextChunk=%d after savedChunkCount=%d with rowVersion=%d"
                 .formatted(load, nextChunk, savedChunkCount, rowVersion));
@@ -152,7 +157,14 @@ public final class LoadWorkload extends Workload {
     @Override
     public void onChunkSaved(long chunkNumber, LoadChunk chunk) {
       savedChunkCount = Math.max(savedChunkCount, chunkNumber);
-      getChunk(chunkNumber).writes().forEach(write -> write.acknowledgeLoaded(rowVersion));
+      savedEpoch = savedEpoch == 0 ? getEpoch() : savedEpoch;
+      getChunk(chunkNumber)
+          .writes()
+          .forEach(write -> write.acknowledgeLoaded(rowVersion, getEpoch(), false));
+    }
+
+    private long getEpoch() {
+      return Objects.requireNonNull(router.getView()).roles().epoch();
     }
 
     @Override
@@ -162,6 +174,10 @@ public final class LoadWorkload extends Workload {
             "%s completed with savedChunkCount=%d of chunkCount=%d"
                 .formatted(target, savedChunkCount, chunkCount));
       }
+      writer
+          .getWrites()
+          .forEach(write ->
+              write.acknowledgeLoaded(rowVersion, getEpoch(), progress.hasStandbyCaughtUp()));
       pendingCount--;
     }
 

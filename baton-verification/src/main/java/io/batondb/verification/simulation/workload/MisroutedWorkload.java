@@ -4,6 +4,7 @@ import io.batondb.protocol.ErrorCode;
 import io.batondb.protocol.Limits;
 import io.batondb.protocol.cluster.PairView;
 import io.batondb.protocol.cluster.Role;
+import io.batondb.protocol.cluster.RoleRecord;
 import io.batondb.protocol.message.Batch;
 import io.batondb.protocol.message.Consistency;
 import io.batondb.protocol.message.Failure;
@@ -106,6 +107,7 @@ public final class MisroutedWorkload extends Workload {
    */
   public void readParcel(SimulatedServer server, RowKey key, Consumer<Message> onResponse) {
     long invokedAt = context.history().getTime();
+    RoleRecord roles = context.target().getRoles();
     var request =
         new ReadRequest(
             key.getPartition(context.target().getPartitionCount()),
@@ -119,6 +121,11 @@ public final class MisroutedWorkload extends Workload {
         request,
         response -> {
           if (response instanceof ReadResponse read) {
+            if (!roles.getOwner().equals(server.getInfo().cluster())
+                && roles.epoch() == context.target().getRoles().epoch()) {
+              throw new AssertionError(
+                  "P7: server=%s answered a strong read under %s".formatted(server, roles));
+            }
             recordParcelRead(
                 invokedAt, key, RowKey.decodeEntries(read.page().rows()), Consistency.STRONG);
           }

@@ -1,5 +1,7 @@
 package io.batondb.verification.simulation.workload;
 
+import io.batondb.protocol.Receipt;
+import io.batondb.protocol.cluster.Transition;
 import io.batondb.protocol.message.Batch;
 import io.batondb.protocol.message.ProducerId;
 import io.batondb.protocol.routing.PartitionWrite;
@@ -44,8 +46,12 @@ public final class NamedProducerWorkload extends Workload {
       return;
     }
     pendingCount++;
-    if (!requests.isEmpty() && events.drawChance(RESEND_PROBABILITY)) {
-      sendAttempt(events.drawElement(requests));
+    Request earlier =
+        requests.isEmpty() || !events.drawChance(RESEND_PROBABILITY)
+            ? null
+            : events.drawElement(requests);
+    if (earlier != null && !mayBeLost(earlier)) {
+      sendAttempt(earlier);
     } else {
       RowKey key = RowKey.drawKey(events.getRandom());
       requests.add(new Request(requests.size() + 1, key, beginRandomWrite(writer, key)));
@@ -82,5 +88,15 @@ public final class NamedProducerWorkload extends Workload {
           gatewayIndex = (gatewayIndex + 1) % gateways.size();
           getProcess().schedule(events.drawDuration(10, 100), () -> sendAttempt(request));
         });
+  }
+
+  /** A lost write needs a new sequence, because later writes have passed its own. */
+  private boolean mayBeLost(Request request) {
+    Receipt receipt = request.write().getReceipt();
+    return receipt == null
+        || (context.target().hasFailoverSince(receipt.epoch())
+            && (context.target().getRoles().hasTransition(Transition.Kind.FAILOVER)
+                || context.target().getLossReports().stream()
+                    .anyMatch(report -> report.isLost(receipt))));
   }
 }

@@ -1,0 +1,106 @@
+package io.batondb.verification.simulation.check;
+
+import io.batondb.protocol.cluster.LossReport;
+import io.batondb.protocol.message.ProducerId;
+import io.batondb.verification.history.History;
+import io.batondb.verification.simulation.cluster.DurableRange;
+import io.batondb.verification.simulation.cluster.SimulatedPair;
+import io.batondb.verification.simulation.cluster.SimulatedServer;
+import io.batondb.verification.simulation.storage.StoredRow;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+
+/**
+ * Every row that any server of a pair has applied, lost tails included. It checks P3 and P9 as they
+ * arrive: a row is applied only once a majority has it on disk, and a position of an epoch holds
+ * the same row on every replica of both clusters, across restarts.
+ */
+public final class CommittedRows {
+  private record Slot(int partition, long epoch, long position) {}
+
+  private final SimulatedPair pair;
+  private final History history;
+  private final Map<Slot, StreamRow> rows = new LinkedHashMap<>();
+  private final Map<String, Set<Slot>> slotsByCluster = new HashMap<>();
+
+  /** Starts to observe {@code pair}. */
+  public CommittedRows(SimulatedPair pair, History history) {
+    this.pair = pair;
+    this.history = history;
+    pair.addRowObserver(this::recordRow);
+  }
+
+  private void recordRow(SimulatedServer server, int partition, StoredRow row) {
+    var slot = new Slot(partition, server.getEpochAt(partition, row.position()), row.position());
+    slotsByCluster.computeIfAbsent(server.getInfo().cluster(), _ -> new HashSet<>()).add(slot);
+    StreamRow known =
+        rows.computeIfAbsent(
+            slot,
+            _ ->
+                new StreamRow(
+                    partition, slot.epoch(), getKind(server, slot), row, history.getTime()));
+    if (!known.row().equals(row)) {
+      throw new AssertionError(
+          "P9: partition=%d has applied both %s and %s".formatted(partition, known.row(), row));
+    }
+  }
+
+  private ProducerId.Kind getKind(SimulatedServer server, Slot slot) {
+    DurableRange range =
+        pair.getLogs()
+            .findCommittedRange(
+                server.getGroup(slot.partition()),
+                slot.position(),
+                candidate -> candidate.epoch() == slot.epoch());
+    if (range == null || range.record() == null) {
+      throw new AssertionError(
+          "P3: server=%s applied %s before a majority had it on disk".formatted(server, slot));
+    }
+    var kinds = new TreeMap<Long, ProducerId.Kind>();
+    range.record().forEachBatch((batch, position) -> kinds.put(position, batch.producer().kind()));
+    return kinds.floorEntry(slot.position()).getValue();
+  }
+
+  /**
+   * Returns the rows of the stream that led to {@code epoch} or began with it, each partition's in
+   * order.
+   */
+  List<StreamRow> getTimeline(long epoch) {
+    List<LossReport> reports = pair.getLossReports();
+    long endEpoch =
+        reports.stream()
+            .mapToLong(LossReport::epoch)
+            .filter(next -> next > epoch)
+            .min()
+            .orElse(Long.MAX_VALUE);
+    return rows.values().stream()
+        .filter(row ->
+            row.epoch() < endEpoch
+                && reports.stream()
+                    .noneMatch(
+                        report -> report.epoch() <= epoch && report.isLost(row.getReceipt())))
+        .toList();
+  }
+
+  /** Returns the rows that no failover has lost. */
+  List<StreamRow> getSurvivingRows() {
+    return getTimeline(Long.MAX_VALUE);
+  }
+
+  List<StreamRow> getLostRows(LossReport report) {
+    return getTimeline(report.epoch() - 1).stream()
+        .filter(row -> report.isLost(row.getReceipt()))
+        .toList();
+  }
+
+  boolean hasApplied(String cluster, StreamRow row) {
+    return slotsByCluster
+        .getOrDefault(cluster, Set.of())
+        .contains(new Slot(row.partition(), row.epoch(), row.row().position()));
+  }
+}

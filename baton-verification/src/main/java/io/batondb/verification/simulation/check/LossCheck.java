@@ -1,0 +1,221 @@
+package io.batondb.verification.simulation.check;
+
+import io.batondb.core.loss.LostRow;
+import io.batondb.core.stream.StreamRecord;
+import io.batondb.protocol.Receipt;
+import io.batondb.protocol.cluster.LossReport;
+import io.batondb.protocol.message.ProducerId;
+import io.batondb.protocol.schema.RowBlock;
+import io.batondb.verification.history.History;
+import io.batondb.verification.history.Write;
+import io.batondb.verification.history.WritePath;
+import io.batondb.verification.simulation.cluster.DurableRange;
+import io.batondb.verification.simulation.cluster.SimulatedPair;
+import io.batondb.verification.simulation.storage.StoredRow;
+import io.batondb.verification.simulation.workload.RowKey;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+
+/**
+ * P7: a loss report covers exactly the committed rows that the new Active lacked at its promotion,
+ * its counts and its export hold exactly those rows, and a replay overwrites nothing newer.
+ */
+public final class LossCheck {
+  private final SimulatedPair pair;
+  private final CommittedRows rows;
+  private final History history;
+  private final NavigableMap<Long, Long> takeoverTimes = new TreeMap<>();
+
+  /**
+   * The epochs of the reports whose rows were discarded, or may have left the log for a good
+   * reason.
+   */
+  private final Set<Long> truncatedEpochs = new HashSet<>();
+
+  /** Starts to observe {@code pair}. */
+  public LossCheck(SimulatedPair pair, CommittedRows rows, History history) {
+    this.pair = pair;
+    this.rows = rows;
+    this.history = history;
+    pair.addRoleObserver((previous, next) -> {
+      if (SimulatedPair.isTakeover(previous, next)) {
+        takeoverTimes.put(next.epoch(), history.getTime());
+      }
+    });
+    pair.addLossObserver(this::recordReport);
+  }
+
+  private void recordReport(LossReport report) {
+    long promotedAt = Objects.requireNonNull(takeoverTimes.get(report.epoch()));
+    history.recordFailover(report, promotedAt, promotedAt);
+    if (!report.isFinal()) {
+      report.partitions().forEach(range -> checkCut(report, range));
+    } else if (pair.getTopology().getGeneration(report.cluster())
+            != Objects.requireNonNull(pair.getRoles().abandonment()).generation()
+        || pair.hasDiscardedEntries(report.cluster())) {
+      truncatedEpochs.add(report.epoch());
+    }
+  }
+
+  private void checkCut(LossReport report, LossReport.Range range) {
+    DurableRange activation =
+        pair.getLogs()
+            .findCommittedRange(
+                pair.getGroup(pair.getRoles().getOwner(), range.partition()),
+                range.cutPosition() + 1,
+                candidate -> candidate.epoch() == report.epoch());
+    if (activation == null
+        || activation.record() == null
+        || activation.record().getType() != StreamRecord.Type.ACTIVATE) {
+      throw new AssertionError(
+          "P7: the activation of epoch=%d does not follow %s".formatted(report.epoch(), range));
+    }
+  }
+
+  /**
+   * Selects the rows that a replay has written: those of an inbound producer that the third cluster
+   * does not have.
+   */
+  static Predicate<StreamRow> selectReplayedRows(CommittedRows thirdRows) {
+    Set<List<Object>> linkedRows =
+        thirdRows.getSurvivingRows().stream()
+            .map(row -> describeContent(row.row()))
+            .collect(Collectors.toSet());
+    return row ->
+        row.kind() == ProducerId.Kind.INBOUND
+            && !row.isExported()
+            && !linkedRows.contains(describeContent(row.row()));
+  }
+
+  private static List<Object> describeContent(StoredRow row) {
+    return List.of(RowKey.decodeEntry(row), row.version());
+  }
+
+  /** Call it once every report is final and everything has caught up. */
+  public void verify(CommittedRows thirdRows) {
+    for (LossReport report : pair.getLossReports()) {
+      List<StreamRow> lostRows = rows.getLostRows(report);
+      checkReceipts(report, lostRows);
+      checkExport(report, lostRows);
+    }
+    checkReplayedRows(selectReplayedRows(thirdRows));
+    ReadCheck.verify(rows, takeoverTimes, history.getReads());
+  }
+
+  /** {@link StreamCheck} shows that every receipt that is not reported as lost has its row. */
+  private void checkReceipts(LossReport report, List<StreamRow> lostRows) {
+    String newActive = Objects.requireNonNull(pair.getRoles().getPeer(report.cluster()));
+    var rowsByReceipt = new HashMap<Receipt, StoredRow>();
+    for (StreamRow row : lostRows) {
+      if (rows.hasApplied(newActive, row)) {
+        throw new AssertionError(
+            "P7: cluster=%s has applied %s, which is reported as lost".formatted(newActive, row));
+      }
+      rowsByReceipt.put(row.getReceipt(), row.row());
+    }
+    for (Write write : history.getWrites()) {
+      Receipt receipt = write.getReceipt();
+      if (receipt != null
+          && write.getWriter().getPath() != WritePath.INBOUND
+          && pair.getLossReports().stream()
+              .filter(other -> other.isLost(receipt))
+              .findFirst()
+              .equals(Optional.of(report))) {
+        StreamCheck.requireRow(write, rowsByReceipt.get(receipt));
+      }
+    }
+  }
+
+  private void checkExport(LossReport report, List<StreamRow> lostRows) {
+    Set<List<Object>> expected =
+        lostRows.stream()
+            .map(row -> List.<Object>of(row.partition(), row.kind(), row.row()))
+            .collect(Collectors.toSet());
+    Set<List<Object>> exported =
+        rows.getSurvivingRows().stream()
+            .filter(row -> row.row().tableId() == LostRow.getExportTableId(report.epoch()))
+            .map(LossCheck::decodeExportedRow)
+            .collect(Collectors.toSet());
+    boolean complete = Boolean.TRUE.equals(report.exportComplete());
+    if (complete
+        ? !exported.equals(expected)
+        : !expected.containsAll(exported) || !truncatedEpochs.contains(report.epoch())) {
+      throw new AssertionError(
+          "P7: the export has rowCount=%d and the tail has rowCount=%d: %s"
+              .formatted(exported.size(), expected.size(), report));
+    }
+    List<LossReport.Count> counts =
+        LossReport.sumCounts(
+            lostRows.stream()
+                .map(row ->
+                    new LossReport.Count(row.row().tableId(), LostRow.getPathName(row.kind()), 1)));
+    if (complete
+        && !(counts.equals(report.counts())
+            && Objects.equals(report.lostRowCount(), (long) lostRows.size()))) {
+      throw new AssertionError("P7: the tail has counts=%s: %s".formatted(counts, report));
+    }
+    // The old cluster's seal follows the last position.
+    if (report.partitions().stream()
+        .anyMatch(range ->
+            range.lastPosition() != null && range.knownPosition() > range.lastPosition() + 1)) {
+      throw new AssertionError("P7: a known position is beyond the end of " + report);
+    }
+    for (StreamRow row : lostRows) {
+      Long lastPosition = report.partitions().get(row.partition()).lastPosition();
+      if (lastPosition == null ? complete : row.row().position() > lastPosition) {
+        throw new AssertionError("P7: %s is beyond the end of %s".formatted(row, report));
+      }
+    }
+  }
+
+  private static List<Object> decodeExportedRow(StreamRow row) {
+    var block = new RowBlock.Builder();
+    block.add(row.row().key(), row.row().value(), row.row().version());
+    RowBlock.Reader reader = block.build().createReader();
+    reader.advance();
+    LostRow lost = LostRow.decode(reader);
+    return List.of(
+        row.partition(),
+        lost.kind(),
+        new StoredRow(lost.tableId(), lost.key(), lost.value(), lost.version(), lost.position()));
+  }
+
+  /**
+   * A replayed row ranks below its lost original, and below every client write that followed that
+   * failover.
+   */
+  private void checkReplayedRows(Predicate<StreamRow> isReplayed) {
+    List<StreamRow> surviving = rows.getSurvivingRows();
+    var originals = new HashMap<RowKey.Entry, Long>();
+    for (LossReport report : pair.getLossReports()) {
+      var firstVersions = new HashMap<Integer, Long>();
+      surviving.stream()
+          .filter(row -> row.epoch() >= report.epoch() && !row.kind().isBulk())
+          .forEach(row -> firstVersions.merge(row.partition(), row.row().version(), Math::min));
+      rows.getLostRows(report).stream()
+          .filter(row -> !row.isExported())
+          .forEach(row ->
+              originals.merge(
+                  RowKey.decodeEntry(row.row()),
+                  Math.min(
+                      row.row().version(),
+                      firstVersions.getOrDefault(row.partition(), Long.MAX_VALUE)),
+                  Math::max));
+    }
+    for (StreamRow row : surviving) {
+      if (isReplayed.test(row)
+          && row.row().version() >= originals.getOrDefault(RowKey.decodeEntry(row.row()), 0L)) {
+        throw new AssertionError(
+            "P7: the replayed %s was not lost, or can overwrite a newer row".formatted(row));
+      }
+    }
+  }
+}

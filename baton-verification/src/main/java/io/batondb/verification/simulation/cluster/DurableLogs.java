@@ -1,0 +1,116 @@
+package io.batondb.verification.simulation.cluster;
+
+import io.batondb.core.disk.DiskIdentity;
+import io.batondb.raft.LogPoint;
+import io.batondb.raft.Membership;
+import io.batondb.verification.simulation.storage.DiskImage;
+import io.batondb.verification.simulation.storage.GroupLog;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The durable log of every Raft member that a pair has ever had. A log stays here after its disk is
+ * lost or its replica is deleted, since what it held has counted toward a majority.
+ */
+public final class DurableLogs {
+  /** The Raft group of one partition, in one generation of one cluster. */
+  public record Group(String cluster, long generation, int partition) {}
+
+  private record Member(SimulatedServer server, int groupId, GroupLog log) {
+    boolean isOnDisk() {
+      return server.getDisk().getImage().getLog(groupId).equals(log);
+    }
+  }
+
+  private final Map<Group, Map<Long, Member>> membersByGroup = new HashMap<>();
+
+  /** Records that {@code server} has made a write to {@code groupId} durable. */
+  void recordWrite(SimulatedServer server, int groupId) {
+    DiskImage image = server.getDisk().getImage();
+    DiskIdentity identity = Objects.requireNonNull(image.findIdentity());
+    int partition = DiskIdentity.getPartition(groupId);
+    DiskIdentity.Member member = identity.members().get(partition);
+    if (member == null || member.groupId() != groupId) {
+      return;
+    }
+    GroupLog log = image.getLog(groupId);
+    Map<Long, Member> members = getMembers(server.getGroup(partition));
+    members.put(member.id(), new Member(server, groupId, log));
+    if (log.getEntries().isEmpty()
+        && log.getBaseIndex() > 0
+        && members.values().stream().noneMatch(other -> log.copyEntriesUpToBase(other.log()))) {
+      throw new AssertionError(
+          "P9: server=%s has installed a snapshot of partition=%d at index=%d, which no log holds"
+              .formatted(server, partition, log.getBaseIndex()));
+    }
+  }
+
+  private Map<Long, Member> getMembers(Group group) {
+    return membersByGroup.computeIfAbsent(group, _ -> new TreeMap<>());
+  }
+
+  public @Nullable GroupLog findLog(Group group, long memberId) {
+    Member member = getMembers(group).get(memberId);
+    return member == null ? null : member.log();
+  }
+
+  /**
+   * Returns a range with {@code position} that meets {@code condition}, and that a majority of the
+   * voters has on disk, in the membership of its entry or in a later one. Returns null if there is
+   * none.
+   */
+  public @Nullable DurableRange findCommittedRange(
+      Group group, long position, Predicate<DurableRange> condition) {
+    for (Member member : getMembers(group).values()) {
+      DurableRange range = DurableRange.find(member.log(), position);
+      if (range != null
+          && condition.test(range)
+          && member.log().getMembershipsFrom(range.point().index()).stream()
+              .anyMatch(membership -> hasMajority(group, membership, range.point()))) {
+        return range;
+      }
+    }
+    return null;
+  }
+
+  /**
+   * Half of an even number of voters suffices: every quorum then has the entry, and the leader may
+   * have just removed one.
+   */
+  private boolean hasMajority(Group group, Membership membership, LogPoint point) {
+    return membership.voters().stream()
+            .map(memberId -> findLog(group, memberId))
+            .filter(log -> log != null && log.hasEntry(point))
+            .count()
+        >= (membership.voters().size() + 1) / 2;
+  }
+
+  /**
+   * Returns whether the voters of {@code group} agree on their membership, and all still have their
+   * logs.
+   */
+  public boolean isIntact(Group group) {
+    Map<Long, Member> members = getMembers(group);
+    return members.values().stream()
+        .map(Member::log)
+        .max(
+            Comparator.comparing(
+                GroupLog::getLastPoint,
+                Comparator.comparingLong(LogPoint::term).thenComparingLong(LogPoint::index)))
+        .map(GroupLog::getLastMembership)
+        .filter(latest ->
+            !latest.voters().isEmpty()
+                && latest.voters().stream()
+                    .map(members::get)
+                    .allMatch(member ->
+                        member != null
+                            && member.isOnDisk()
+                            && member.log().getLastMembership().equals(latest)))
+        .isPresent();
+  }
+}
