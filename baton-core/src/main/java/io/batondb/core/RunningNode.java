@@ -73,11 +73,7 @@ final class RunningNode implements ReplicaSet.Listener {
     this.subscriptions = subscriptions;
     var peers =
         new PeerNetwork(
-            self,
-            registration.getIdentity().diskId(),
-            environment,
-            metadata,
-            this::reportUnreachable);
+            self, registration.getIdentity(), environment, metadata, this::reportUnreachable);
     context =
         new NodeContext(
             self,
@@ -180,6 +176,11 @@ final class RunningNode implements ReplicaSet.Listener {
   }
 
   void handlePeerMessage(PeerMessage.Hello sender, Message message) {
+    // After a discard, a partition has two Raft groups until every server has learned of it.
+    if ((message instanceof PeerMessage.ForPartition || message instanceof PeerMessage.Report)
+        && (isDiscarded() || !context.peers().hasCurrentGeneration(sender))) {
+      return;
+    }
     int serverId = sender.serverId();
     switch (message) {
       case PeerMessage.ForPartition forPartition -> {

@@ -1,6 +1,8 @@
 package io.batondb.core.control;
 
+import io.batondb.core.metadata.Documents;
 import io.batondb.core.peer.NodeContext;
+import io.batondb.core.port.RoleStore;
 import io.batondb.protocol.cluster.LossReport;
 import io.batondb.protocol.cluster.PairStatus;
 import io.batondb.protocol.cluster.Role;
@@ -33,11 +35,16 @@ final class RejoinSteps implements TransitionSteps {
   @Override
   public void advance(RoleRecord roles) {
     if (context.getRole() == Role.ACTIVE) {
-      controller.withStatus(roles, status -> checkProgress(roles, status));
+      long topologyVersion = context.metadata().getTopology().version();
+      controller.withStatus(roles, status -> checkProgress(roles, topologyVersion, status));
     }
   }
 
-  private void checkProgress(RoleRecord roles, PairStatus status) {
+  /**
+   * {@code status} may describe discarded data unless {@code topologyVersion}, which it was
+   * gathered under, is current.
+   */
+  private void checkProgress(RoleRecord roles, long topologyVersion, PairStatus status) {
     int partitionCount = context.metadata().getTopology().partitionCount();
     List<PairStatus.PartitionStatus> sources = status.getCluster(context.getCluster()).partitions();
     List<PairStatus.PartitionStatus> targets = status.getCluster(target).partitions();
@@ -58,7 +65,11 @@ final class RejoinSteps implements TransitionSteps {
                 partition.position() >= positions.get(partition.partition()).position())
         && (roles.lossEpochs().isEmpty() || (report != null && report.isFinal()))
         && context.peers().haveGrantorsConfirmed(context.getCluster(), roles.version())) {
-      controller.complete(roles, RoleTransitions.rejoin(roles, target), List.of(), List.of());
+      controller.complete(
+          roles,
+          RoleTransitions.rejoin(roles, target),
+          List.of(),
+          List.of(new RoleStore.Check(Documents.TOPOLOGY, topologyVersion)));
     }
   }
 }

@@ -18,8 +18,8 @@ public sealed interface PeerMessage extends Message {
     int partition();
   }
 
-  /** The first message of a connection. */
-  record Hello(String pairId, int serverId, long diskId) implements PeerMessage {}
+  /** The first message of a connection. {@code generation} is that of the sender's disk. */
+  record Hello(String pairId, int serverId, long diskId, long generation) implements PeerMessage {}
 
   /**
    * Shows that the sender is alive, and which documents it has.

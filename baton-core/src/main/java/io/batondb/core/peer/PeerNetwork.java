@@ -1,5 +1,6 @@
 package io.batondb.core.peer;
 
+import io.batondb.core.disk.DiskIdentity;
 import io.batondb.core.metadata.MetadataCache;
 import io.batondb.core.port.NodeEnvironment;
 import io.batondb.protocol.cluster.PairView;
@@ -36,7 +37,7 @@ public final class PeerNetwork {
   /** {@code onDisconnect} gets the id of a server to which Raft messages may have been lost. */
   public PeerNetwork(
       ServerInfo self,
-      long diskId,
+      DiskIdentity disk,
       NodeEnvironment environment,
       MetadataCache metadata,
       IntConsumer onDisconnect) {
@@ -44,7 +45,9 @@ public final class PeerNetwork {
     this.environment = environment;
     this.metadata = metadata;
     this.onDisconnect = onDisconnect;
-    hello = new PeerMessage.Hello(metadata.getTopology().pairId(), self.id(), diskId);
+    hello =
+        new PeerMessage.Hello(
+            metadata.getTopology().pairId(), self.id(), disk.diskId(), disk.generation());
     runId = environment.scheduler().getRandom().nextLong(1, Long.MAX_VALUE);
     updatePeers();
   }
@@ -76,6 +79,15 @@ public final class PeerNetwork {
   public boolean isKnown(PeerMessage.Hello hello) {
     return hello.pairId().equals(metadata.getTopology().pairId())
         && peers.containsKey(hello.serverId());
+  }
+
+  /**
+   * Returns whether the known peer that sent {@code hello} has the current generation of its
+   * cluster's data.
+   */
+  public boolean hasCurrentGeneration(PeerMessage.Hello hello) {
+    return hello.generation()
+        == metadata.getTopology().getGeneration(getPeer(hello.serverId()).getServer().cluster());
   }
 
   /**

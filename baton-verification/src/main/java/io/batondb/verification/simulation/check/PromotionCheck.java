@@ -2,10 +2,14 @@ package io.batondb.verification.simulation.check;
 
 import io.batondb.core.metadata.Documents;
 import io.batondb.protocol.Json;
+import io.batondb.protocol.cluster.Role;
 import io.batondb.protocol.cluster.RoleChange;
+import io.batondb.protocol.cluster.RoleRecord;
+import io.batondb.protocol.cluster.Transition;
 import io.batondb.verification.simulation.cluster.DurableRange;
 import io.batondb.verification.simulation.cluster.SimulatedPair;
 import java.util.List;
+import java.util.Objects;
 
 /**
  * P4: when a switchover promotes, a majority in both clusters has the same fence on disk in every
@@ -25,6 +29,9 @@ public final class PromotionCheck {
           && !SimulatedPair.isTakeover(previous, next)
           && !previous.getOwner().equals(next.getOwner())) {
         check.checkPromotion(previous.transition().id(), previous.epoch());
+      } else if (previous.hasTransition(Transition.Kind.REJOIN)
+          && !next.roles().containsValue(Role.OFFLINE)) {
+        check.checkRejoin(previous);
       }
     });
   }
@@ -76,5 +83,20 @@ public final class PromotionCheck {
               .formatted(cluster, fencedEpoch, watermark, partition));
     }
     return fence.checksum();
+  }
+
+  /**
+   * A cluster becomes the Standby only with the Active's epoch on disk in every partition of its
+   * current generation.
+   */
+  private void checkRejoin(RoleRecord roles) {
+    String cluster = Objects.requireNonNull(roles.transition()).target();
+    for (int partition = 0; partition < pair.getPartitionCount(); partition++) {
+      if (pair.getLogs().getLastEpoch(pair.getGroup(cluster, partition)) != roles.epoch()) {
+        throw new AssertionError(
+            "P9: cluster=%s has rejoined without epoch=%d in partition=%d"
+                .formatted(cluster, roles.epoch(), partition));
+      }
+    }
   }
 }

@@ -48,7 +48,8 @@ public record DeploymentSettings(
             1 << 20,
             events.drawChance(0.4)
                 ? events.drawDuration(2000, 8000)
-                : NodeSettings.DEFAULT.rebuildDelay(), NodeSettings.DEFAULT.tombstoneGrace());
+                : NodeSettings.DEFAULT.rebuildDelay(),
+            NodeSettings.DEFAULT.tombstoneGrace());
     return new DeploymentSettings(
         events.drawElement(List.of(3, 3, 4, 5)),
         partitionCount,

@@ -113,4 +113,14 @@ public final class DurableLogs {
                             && member.log().getLastMembership().equals(latest)))
         .isPresent();
   }
+
+  /** Returns the highest epoch that a log of {@code group} has reached, or 0. */
+  public long getLastEpoch(Group group) {
+    return getMembers(group).values().stream()
+        .map(member -> DurableRange.findFloor(member.log(), Long.MAX_VALUE))
+        .filter(Objects::nonNull)
+        .mapToLong(DurableRange::epoch)
+        .max()
+        .orElse(0);
+  }
 }

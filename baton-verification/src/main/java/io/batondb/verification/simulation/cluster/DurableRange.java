@@ -27,11 +27,17 @@ public record DurableRange(
     @Nullable StreamRecord record) {
   /** Returns the latest part of {@code log} that holds {@code position}, or null. */
   static @Nullable DurableRange find(GroupLog log, long position) {
+    DurableRange range = findFloor(log, position);
+    return range != null && range.endPosition() >= position ? range : null;
+  }
+
+  /** Returns the latest part of {@code log} that begins at or before {@code position}, or null. */
+  static @Nullable DurableRange findFloor(GroupLog log, long position) {
     for (LogEntry entry : log.getEntries().reversed()) {
       DurableRange range =
           entry.type() == LogEntry.Type.COMMAND ? findFloor(entry, position) : null;
       if (range != null) {
-        return range.endPosition() >= position ? range : null;
+        return range;
       }
     }
     return null;
