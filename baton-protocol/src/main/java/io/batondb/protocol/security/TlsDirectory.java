@@ -137,7 +137,8 @@ public final class TlsDirectory {
         TimeUnit.SECONDS);
   }
 
-  synchronized void reloadIfChanged() {
+  /** Does now what otherwise happens within a second. */
+  public synchronized void reloadIfChanged() {
     List<String> contents = readFiles(path);
     if (contents.equals(fileContents)) {
       return;

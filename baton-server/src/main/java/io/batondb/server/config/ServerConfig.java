@@ -45,6 +45,7 @@ public record ServerConfig(
     @Nullable Integer tombstoneGraceSeconds) {
   private static final int MAX_IO_THREADS = 256;
   private static final int CORES_PER_IO_THREAD = 4;
+  private static final int CORES_PER_TLS_IO_THREAD = 3;
 
   public ServerConfig {
     ConfigChecks.requireName("name", "server", name);
@@ -132,9 +133,13 @@ public record ServerConfig(
 
   /** Returns {@link #ioThreads}, or its default on a machine with {@code coreCount} cores. */
   public int getIoThreadCount(int coreCount) {
-    // The handshakes of thousands of clients must not run on the thread that sends the heartbeats.
-    return ioThreads != null
-        ? ioThreads
-        : Math.max(coreCount / CORES_PER_IO_THREAD, tlsDirectory == null ? 0 : 1);
+    if (ioThreads != null) {
+      return ioThreads;
+    }
+    // TLS makes a socket half as expensive again, and its handshakes must never run on the owner
+    // thread.
+    return tlsDirectory == null
+        ? coreCount / CORES_PER_IO_THREAD
+        : Math.ceilDiv(coreCount, CORES_PER_TLS_IO_THREAD);
   }
 }

@@ -158,6 +158,23 @@ class ZooKeeperRoleStoreTest {
   }
 
   @Test
+  void newSessionSkipsFinalDocuments() {
+    startEnsemble(1);
+    var store = openStore(Map.of(), 1);
+    assertThat(commit(store, put("loads/1-complete", 0), put("loads/2-open", 0)))
+        .isEqualTo(Outcome.COMMITTED);
+    List<String> versions = watch(store, "loads");
+    waitUntil("both loads are delivered", () -> versions.contains("loads/2-open@1"));
+    read(store, "roles");
+    runtime.getScheduler().execute(() -> store.markFinal("loads/1-complete"));
+    versions.clear();
+    ensemble.stopMember(1);
+    ensemble.startMember(1);
+    waitUntil("the open load is delivered again", () -> versions.contains("loads/2-open@1"));
+    assertThat(versions).doesNotContain("loads/1-complete@1");
+  }
+
+  @Test
   void lostReplyIsUnknownAndTheStoreReturnsToItsPreferredMember() {
     startEnsemble(3);
     try (var proxy = new DroppingProxy(ensemble.getClientAddress(1))) {

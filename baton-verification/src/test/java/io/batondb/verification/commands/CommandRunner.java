@@ -39,9 +39,13 @@ record CommandRunner(Path directory) {
    * rarely meet.
    */
   static int findBasePort() {
-    int offset = ThreadLocalRandom.current().nextInt(BASE_PORT_COUNT);
-    return IntStream.range(offset, offset + BASE_PORT_COUNT)
-        .map(index -> FIRST_BASE_PORT + index % BASE_PORT_COUNT * PORTS_PER_DEPLOYMENT)
+    return findBasePort(FIRST_BASE_PORT, BASE_PORT_COUNT);
+  }
+
+  static int findBasePort(int firstPort, int rangeCount) {
+    int offset = ThreadLocalRandom.current().nextInt(rangeCount);
+    return IntStream.range(offset, offset + rangeCount)
+        .map(index -> firstPort + index % rangeCount * PORTS_PER_DEPLOYMENT)
         .filter(base ->
             IntStream.range(base, base + PORTS_PER_DEPLOYMENT).allMatch(CommandRunner::isFree))
         .findFirst()
@@ -64,7 +68,7 @@ record CommandRunner(Path directory) {
     var arguments = new ArrayList<>(List.of(commandLine.split(" ")));
     if (commandLine.startsWith("local")) {
       arguments.add("--dir=" + directory);
-    } else if (!commandLine.contains("--config")) {
+    } else if (!commandLine.startsWith("certs") && !commandLine.contains("--config")) {
       arguments.add("--config=" + directory.resolve("client.yaml"));
     }
     var out = new StringWriter();

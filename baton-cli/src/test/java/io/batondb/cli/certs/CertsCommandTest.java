@@ -1,0 +1,154 @@
+package io.batondb.cli.certs;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import io.batondb.cli.ExitStatus;
+import io.batondb.cli.Main;
+import io.batondb.cli.Polling;
+import io.batondb.client.BatonClient;
+import io.batondb.protocol.net.TransportSecurity;
+import io.batondb.protocol.security.Caller;
+import io.batondb.protocol.security.Credential;
+import io.batondb.protocol.security.Grant;
+import io.batondb.protocol.security.Identity;
+import io.batondb.protocol.security.Permission;
+import io.batondb.protocol.security.TlsDirectory;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+final class CertsCommandTest {
+  private final StringWriter output = new StringWriter();
+
+  @TempDir Path temporaryDirectory;
+  private Path directory;
+
+  @BeforeEach
+  void createAuthority() {
+    directory = temporaryDirectory.resolve("certs");
+    assertThat(runCerts("init")).isEqualTo(ExitStatus.OK);
+  }
+
+  private int runCerts(String commandLine) {
+    return runCommand("certs " + commandLine + " --dir " + directory);
+  }
+
+  private int runCommand(String commandLine) {
+    var writer = new PrintWriter(output, true);
+    return Main.execute(writer, writer, commandLine.split(" "));
+  }
+
+  @Test
+  void certificateHoldsItsGrantsAndHostsAndKeysArePrivate() throws IOException {
+    assertThat(
+            runCerts(
+                "issue a --grant third:server --grant orders:load,read --host db.example,::1,10.0.0.1"))
+        .isEqualTo(ExitStatus.OK);
+    Identity identity = Credential.read(directory.resolve("a")).getIdentity();
+    assertThat(identity.hosts()).containsExactly("db.example", "0:0:0:0:0:0:0:1", "10.0.0.1");
+    assertThat(identity.toCaller("orders"))
+        .isEqualTo(new Caller("a", Set.of(Permission.LOAD, Permission.READ)));
+    assertThat(identity.toCaller("other").hasPermission(Permission.MONITOR)).isFalse();
+    for (String path : List.of("", "ca.key", "a", "a/tls.key")) {
+      assertThat(
+              PosixFilePermissions.toString(Files.getPosixFilePermissions(directory.resolve(path))))
+          .as(path)
+          .endsWith("------");
+    }
+  }
+
+  @Test
+  void authorityIsNeverReplaced() throws IOException {
+    String key = Files.readString(directory.resolve("ca.key"));
+    assertThat(runCerts("init")).isEqualTo(ExitStatus.FAILED);
+    assertThat(directory.resolve("ca.key")).hasContent(key);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          a --grant read                                    | grant=read must be PAIR:PERMISSION
+          a --grant orders:root                             | grant=orders:root must be
+          a --grant orders:server                           | --host is required
+          a --grant orders:read --host localhost            | and only for those
+          a --grant orders:server --host localhost:7000     | without a port
+          a --grant b:server --grant c:server --host localhost | at most one pair
+          ../a --grant orders:read                          | invalid certificate name
+          """)
+  void wrongUsageNamesTheCause(String arguments, String expectedMessage) {
+    assertThat(runCerts("issue " + arguments)).isEqualTo(ExitStatus.WRONG_USAGE);
+    assertThat(output.toString()).contains(expectedMessage);
+  }
+
+  @Test
+  void unusableDirectoryNamesTheCause() throws IOException {
+    var identity = new Identity("a", List.of(new Grant("orders", Permission.READ)), List.of());
+    Path expired =
+        CertificateAuthority.open(directory)
+            .issueCertificate(identity, Instant.now().minusSeconds(60));
+    assertThatThrownBy(() -> TlsDirectory.open(expired)).hasMessageContaining("expired at");
+    Files.copy(
+        directory.resolve("ca.key"),
+        expired.resolve("tls.key"),
+        StandardCopyOption.REPLACE_EXISTING);
+    assertThatThrownBy(() -> TlsDirectory.open(expired)).hasMessageContaining("is not the key of");
+    Files.writeString(expired.resolve("tls.key"), "text");
+    assertThatThrownBy(() -> TlsDirectory.open(expired)).hasMessageContaining("PKCS #8");
+    assertThatThrownBy(() -> TlsDirectory.open(directory.resolve("missing")))
+        .hasMessageContaining("missing/tls.crt");
+  }
+
+  @Test
+  void reloadTakesOnlyACompleteCredentialOfTheSamePair() throws IOException {
+    runCerts("issue a --grant orders:server --host localhost --valid-for 1d");
+    var security = TransportSecurity.create(directory.resolve("a"), false);
+    Instant firstExpiry = security.getCertificateExpiry();
+
+    Files.writeString(directory.resolve("a/tls.crt"), "incomplete");
+    security.getTlsDirectory().reloadIfChanged();
+    runCerts("issue a --grant other:server --host localhost --valid-for 5d");
+    security.getTlsDirectory().reloadIfChanged();
+    assertThat(security.getCertificateExpiry()).isEqualTo(firstExpiry);
+
+    runCerts("issue a --grant orders:server --host localhost --valid-for 5d");
+    security.getTlsDirectory().reloadIfChanged();
+    assertThat(security.getCertificateExpiry()).isAfter(firstExpiry.plus(Duration.ofDays(3)));
+  }
+
+  /** The wildcard address is not a loopback address, and would still reach only this machine. */
+  @Test
+  void plaintextIsNotDialedOffLoopback() throws IOException, InterruptedException {
+    Path config = Files.writeString(directory.resolve("client.yaml"), "seeds: ['0.0.0.0:20999']");
+    assertThat(runCommand("status --config " + config)).isEqualTo(ExitStatus.FAILED);
+    assertThat(output.toString())
+        .contains("seed=0.0.0.0:20999 is not a loopback address", "--insecure");
+    try (BatonClient client =
+        BatonClient.builder().seeds("0.0.0.0:20999").timeout(Duration.ofMillis(200)).build()) {
+      assertThat(
+              Polling.waitUntil(
+                  Duration.ofMinutes(1),
+                  () ->
+                      catchThrowable(client::getStatus)
+                          .getMessage()
+                          .contains("is not a loopback address")))
+          .isTrue();
+    }
+  }
+}
