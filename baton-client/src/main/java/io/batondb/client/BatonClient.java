@@ -7,7 +7,6 @@ import io.batondb.protocol.Receipt;
 import io.batondb.protocol.cluster.LossReport;
 import io.batondb.protocol.cluster.PairStatus;
 import io.batondb.protocol.cluster.RoleRecord;
-import io.batondb.protocol.net.Address;
 import io.batondb.protocol.net.NettyRuntime;
 import io.batondb.protocol.net.TransportSecurity;
 import io.batondb.protocol.routing.Router;
@@ -17,7 +16,6 @@ import io.batondb.protocol.schema.ColumnType;
 import io.batondb.protocol.schema.Table;
 import io.batondb.protocol.schema.TableSchema;
 import io.batondb.protocol.wire.MessageCodec;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -62,7 +60,7 @@ public final class BatonClient implements AutoCloseable {
   private final OperationDispatcher dispatcher;
   private final AtomicBoolean closed = new AtomicBoolean();
 
-  private BatonClient(Builder builder) {
+  BatonClient(BatonClientBuilder builder) {
     ownsRuntime = builder.runtime == null;
     runtime =
         builder.runtime != null
@@ -79,8 +77,8 @@ public final class BatonClient implements AutoCloseable {
     dispatcher.runOnLoop(router::start);
   }
 
-  public static Builder builder() {
-    return new Builder();
+  public static BatonClientBuilder builder() {
+    return new BatonClientBuilder();
   }
 
   /**
@@ -317,112 +315,5 @@ public final class BatonClient implements AutoCloseable {
                     ? null
                     : readPage.apply(options.withPageToken(page.nextPageToken())))
         .flatMap(page -> page.rows().stream());
-  }
-
-  /** The settings of a client. Only {@link #seeds} is required. */
-  public static final class Builder {
-    private List<String> seeds = List.of();
-    private Map<String, String> addressMap = Map.of();
-    private Duration timeout = DEFAULT_TIMEOUT;
-    private long maxBufferBytes = DEFAULT_MAX_BUFFER_BYTES;
-    private @Nullable Path tlsDirectory;
-    private boolean insecure;
-    private @Nullable NettyRuntime runtime;
-
-    private Builder() {}
-
-    /**
-     * Sets the {@code host:port} of some servers. With servers of both clusters, the client can
-     * start while either is down.
-     */
-    public Builder seeds(List<String> addresses) {
-      addresses.forEach(address -> Address.parse("seed", address));
-      seeds = List.copyOf(addresses);
-      return this;
-    }
-
-    public Builder seeds(String... addresses) {
-      return seeds(List.of(addresses));
-    }
-
-    /**
-     * Replaces each key of {@code addresses} with its value before it is dialed, for tunnels and
-     * address translation.
-     */
-    public Builder addressMap(Map<String, String> addresses) {
-      addresses.forEach((key, value) -> Address.parse("addressMap[" + key + "]", value));
-      addressMap = Map.copyOf(addresses);
-      return this;
-    }
-
-    /**
-     * Uses TLS with {@code tls.key}, {@code tls.crt} and {@code ca.crt} in {@code directory}.
-     * Renewed files take effect by themselves.
-     */
-    public Builder tlsDirectory(Path directory) {
-      tlsDirectory = directory;
-      return this;
-    }
-
-    /**
-     * Allows a client without {@link #tlsDirectory} to dial addresses other than loopback, in
-     * plaintext.
-     */
-    public Builder insecure(boolean allowed) {
-      insecure = allowed;
-      return this;
-    }
-
-    /** Sets the time from the start of an operation to its deadline. */
-    public Builder timeout(Duration duration) {
-      if (duration.isNegative() || duration.isZero()) {
-        throw BatonException.invalid("timeout=%s must be positive", duration);
-      }
-      timeout = duration;
-      return this;
-    }
-
-    /**
-     * Sets the estimated memory of unfinished operations at which an asynchronous call fails with
-     * OVERLOADED.
-     */
-    public Builder maxBufferBytes(long byteCount) {
-      if (byteCount < 1) {
-        throw BatonException.invalid("maxBufferBytes=%d must be positive", byteCount);
-      }
-      maxBufferBytes = byteCount;
-      return this;
-    }
-
-    /**
-     * Runs the client on the event loop of {@code sharedRuntime} instead of a thread of its own. It
-     * still has its own connections and producers. The runtime's address map and security apply.
-     * Close the runtime after its clients.
-     */
-    public Builder runtime(NettyRuntime sharedRuntime) {
-      runtime = sharedRuntime;
-      return this;
-    }
-
-    /**
-     * Returns a client that connects in the background. An operation waits for the connection until
-     * its deadline.
-     */
-    public BatonClient build() {
-      if (seeds.isEmpty()) {
-        throw BatonException.invalid("seeds is empty; expected at least one host:port");
-      }
-      if (runtime != null && !addressMap.isEmpty()) {
-        throw BatonException.invalid(
-            "addressMap=%s has no effect with a shared runtime; pass it to NettyRuntime.create",
-            addressMap);
-      }
-      if (runtime != null && (tlsDirectory != null || insecure)) {
-        throw BatonException.invalid(
-            "tlsDirectory=%s and insecure=%s have no effect with a shared runtime; pass a TransportSecurity to NettyRuntime.create",
-            tlsDirectory, insecure);
-      }
-      return new BatonClient(this);
-    }
   }
 }

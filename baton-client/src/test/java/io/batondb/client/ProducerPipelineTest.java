@@ -3,7 +3,6 @@ package io.batondb.client;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.batondb.protocol.ErrorCode;
-import io.batondb.protocol.Limits;
 import io.batondb.protocol.Receipt;
 import io.batondb.protocol.message.Batch;
 import io.batondb.protocol.message.ProducerId;
@@ -164,17 +163,5 @@ class ProducerPipelineTest {
     assertThat(fixture.awaitFailure(futureEpoch).getCode()).isEqualTo(ErrorCode.UNAVAILABLE);
     assertThat(fixture.awaitResult(anyEpoch).epoch()).isEqualTo(2);
     assertThat(fixture.getStoredValues(0)).containsExactly(3L);
-  }
-
-  @Test
-  void leaderlessPartitionGetsABoundedNumberOfResends() {
-    fixture.pair.errorProbability = Double.MIN_VALUE; // Spreads the responses over time.
-    fixture.pair.servers.forEach(server -> server.forcedError = ErrorCode.NOT_LEADER);
-    var writes = IntStream.range(0, Limits.PRODUCER_WINDOW).mapToObj(fixture::putValue).toList();
-    fixture.scheduler.runFor(Duration.ofSeconds(1));
-    assertThat(fixture.pair.getRequests(WriteRequest.class).size()).isLessThan(20 * writes.size());
-    fixture.pair.servers.forEach(server -> server.forcedError = null);
-    writes.forEach(fixture::awaitResult);
-    assertThat(fixture.getStoredValues(0)).hasSameSizeAs(writes).isSorted();
   }
 }

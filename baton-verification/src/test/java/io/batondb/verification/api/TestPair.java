@@ -1,5 +1,7 @@
 package io.batondb.verification.api;
 
+import io.batondb.client.BatonClientBuilder;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.batondb.cli.ClientConfig;
@@ -61,7 +63,7 @@ final class TestPair implements AutoCloseable {
     client = createBuilder().build();
   }
 
-  BatonClient.Builder createBuilder() {
+  BatonClientBuilder createBuilder() {
     return BatonClient.builder().seeds(config.seeds()).addressMap(config.addressMap());
   }
 
