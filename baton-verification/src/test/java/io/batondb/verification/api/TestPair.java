@@ -1,7 +1,5 @@
 package io.batondb.verification.api;
 
-import io.batondb.client.BatonClientBuilder;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.batondb.cli.ClientConfig;
@@ -12,6 +10,7 @@ import io.batondb.cli.local.LocalDeployment;
 import io.batondb.cli.local.LocalSettings;
 import io.batondb.cli.local.Site;
 import io.batondb.client.BatonClient;
+import io.batondb.client.BatonClientBuilder;
 import io.batondb.protocol.cluster.RoleChange;
 import io.batondb.protocol.schema.Column;
 import io.batondb.protocol.schema.ColumnType;
