@@ -190,7 +190,7 @@ abstract class TlsPermissionCases {
 
     Path thirdServer = deployment.getTlsDirectory("third-1");
     for (Lane lane : Lane.values()) {
-      assertThat(sendMessage(thirdServer, lane, new PeerMessage.Hello("any", 2, 1)))
+      assertThat(sendMessage(thirdServer, lane, new PeerMessage.Hello("any", 2, 1, 1)))
           .as("lane=%s", lane)
           .matches(TlsPermissionCases::isForbidden);
     }
