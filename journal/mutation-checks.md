@@ -15,9 +15,9 @@ the last two columns ran, to save time on a shared machine; the script runs all 
 | patch | simulator tests that fail | real processes: fail | real processes: pass |
 | --- | --- | --- | --- |
 | `drop-fence`: the fence and ActiveToStandby are ignored | 15; `everyServerRefusesEveryEpochDuringThePause` and others report an acknowledgement during the pause (P2) | `everyEndpointRefuses…` (a put is acknowledged in the drain), `pausedLeaderAndLoader…` (a receipt beyond the watermark), `switchoverIsSafeWhenRoleChanges…` and `tenAlternating…` (the pair never becomes healthy again) | none |
-| `drop-log-fence`: only the server's role record refuses | `leaderWithoutTheNewRoleRecordIsStoppedByTheFenceInItsLog`, the random seeds | none | the same four |
+| `drop-log-fence`: only the server's role record refuses | `leaderWithoutTheNewRoleRecordIsStoppedByTheFenceInItsLog`, the random seeds | none | the four that fail with `drop-fence` |
 | `drain-wait-for-lag`: promote once the pause has lasted as long as the lag at the fence | 6; `immediateSwitchoverWaitsForTheTrueWatermark`, `lagAboveTheMaximumPauseRollsBack` and others report an early promotion (P4) | `switchoverRollsBackAlthoughTheLagEstimateIsSmall` | `tenAlternating…`, `immediateSwitchover…`, `abortEnds…`, `switchoverIsSafeWhenRoleChanges…` |
-| `drain-on-small-lag`: promote when the lag is at most 2 s | 5; `everyServerRefusesEveryEpochDuringThePause`, `abortDuringTheDrainRollsBack` and others (P4) | `switchoverRollsBackAlthoughTheLagEstimateIsSmall` | the same four |
+| `drain-on-small-lag`: promote when the lag is at most 2 s | 5; `everyServerRefusesEveryEpochDuringThePause`, `abortDuringTheDrainRollsBack` and others (P4) | `switchoverRollsBackAlthoughTheLagEstimateIsSmall` | as in the row above |
 | `skip-sequence-check`: duplicates and gaps are accepted | 18, with history violations | `chunkAndRowThatAreResent…` (an assertion on the resent requests); `partlySavedChunk…`, `tenAlternating…` and `killedServersRecover…` (an HTTP load stops making progress) | none |
 | `skip-gap-check`: only gaps are accepted | `switchoverIsSafeWhenRoleChangesTakeSecondsToArrive`, the random seeds | `killedServersRecoverAloneAndAsAMajority` (11 violations; acknowledged inbound rows are missing) | both producer tests, `tenAlternating…` |
 

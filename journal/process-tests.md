@@ -41,6 +41,7 @@ under a light load, not a benchmark.
 | --- | --- | --- |
 | ten switchovers, run 1 | 32 | 360, 246, 257, 233, 206, 202, 206, 154, 190, 161 |
 | ten switchovers, run 2 | 32 | 481, 374, 304, 243, 236, 209, 207, 281, 262, 192 |
+| ten switchovers, run 3 | 32 | 631, 565, 249, 351, 366, 331, 488, 575, 360, 335 |
 | ten switchovers | 2 | 981, 1023, 410, 416, 407, 281, 287, 267, 315, 291 |
-| catch-up from 46 s of lag, two runs | 32 | 235, 237 |
+| catch-up from 46 s of lag, three runs | 32 | 235, 237, 246 |
 | catch-up from 48 s of lag | 2 | 418 |
