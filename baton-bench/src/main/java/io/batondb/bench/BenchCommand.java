@@ -34,6 +34,7 @@ import tools.jackson.core.JacksonException;
     description =
         "Offers load on every write path, measures it, and checks every read and every acknowledged write.")
 public final class BenchCommand implements Subcommand {
+  private static final int MAX_LINKED_CLIENT_COUNT = 500;
   private static final Duration MAX_PHASE_DURATION = Duration.ofHours(12);
 
   @Mixin ConfigOptions config = new ConfigOptions();
@@ -71,6 +72,13 @@ public final class BenchCommand implements Subcommand {
       paramLabel = "SITE",
       description = "The clients' site in a local deployment: east, west or third. Default: east.")
   @Nullable Site clientSite;
+
+  @Option(
+      names = "--emulate-links",
+      negatable = true,
+      description =
+          "In a local deployment, clients add the delay between sites themselves, and link cuts and caps do not affect them. Default: above 500 clients.")
+  @Nullable Boolean emulateLinks;
 
   @Option(
       names = "--third-config",
@@ -160,7 +168,7 @@ public final class BenchCommand implements Subcommand {
         configFile.endsWith("client.yaml") && Files.exists(eastFile)
             ? ClientConfig.read(eastFile)
             : config.readConfig();
-    warnAboutLinkCapacity(configFile, clientConfig, workload);
+
     if (clientSite != null) {
       clientConfig =
           LocalDeployment.open(Objects.requireNonNull(configFile.getParent()))
@@ -176,24 +184,28 @@ public final class BenchCommand implements Subcommand {
         duration,
         workload,
         0,
-        0);
+        0,
+        findEmulatedRoundTripTime(configFile, clientConfig, workload));
   }
 
-  /**
-   * A link of a local deployment is one process, with two sockets for each connection between its
-   * sites.
-   */
-  private void warnAboutLinkCapacity(
-      Path configFile, ClientConfig clientConfig, Workload workload) {
-    long remoteServerCount =
-        clientConfig.seeds().stream().filter(clientConfig.addressMap()::containsKey).count();
-    long fileCount = 2 * remoteServerCount * workload.clientCount();
-    if (Files.exists(configFile.resolveSibling("deployment.json"))
-        && fileCount > Distribution.getMaxFileCount()) {
-      output.printProgress(
-          "Warning: --clients %d needs %d open files in the link between the sites, but the limit is %d; some clients will not reach the other site"
-              .formatted(workload.clientCount(), fileCount, Distribution.getMaxFileCount()));
+  /** Returns null if the clients use the links of a local deployment, or if there are none. */
+  private @Nullable Duration findEmulatedRoundTripTime(
+      Path configFile, ClientConfig clientConfig, Workload workload) throws IOException {
+    if (!Files.exists(configFile.resolveSibling("deployment.json"))
+        || clientConfig.addressMap().isEmpty()
+        || !Objects.requireNonNullElse(
+            emulateLinks, workload.clientCount() > MAX_LINKED_CLIENT_COUNT)) {
+      return null;
     }
+    Duration roundTripTime =
+        LocalDeployment.open(Objects.requireNonNull(configFile.getParent()))
+            .getLink(Site.EAST, Site.WEST)
+            .roundTripTime();
+    output.printProgress(
+        "The clients bypass the link processes, and add a round trip of "
+            + Durations.format(roundTripTime)
+            + " to other sites themselves");
+    return roundTripTime;
   }
 
   private Distribution createDistribution(Workload workload) {

@@ -89,7 +89,8 @@ public final class DemoCommand implements Subcommand {
             DURATION,
             WORKLOAD,
             0,
-            0);
+            0,
+            null);
     try (var run = new BenchRun(plan, Distribution.AUTOMATIC, output::printProgress)) {
       return BenchReport.create(run.runBenchmark(DURATION));
     }

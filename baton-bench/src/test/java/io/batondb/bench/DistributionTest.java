@@ -37,7 +37,8 @@ class DistributionTest {
             Duration.ofSeconds(1),
             workload,
             0,
-            0);
+            0,
+            null);
     List<WorkerPlan> plans =
         IntStream.range(0, 3)
             .boxed()

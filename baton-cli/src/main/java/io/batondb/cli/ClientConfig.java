@@ -77,4 +77,8 @@ public record ClientConfig(
     seeds.forEach(seed -> security.requireAllowed("seed", Address.translate(seed, addressMap)));
     return NettyRuntime.create(threadName, MessageCodec.CLIENT, 0, addressMap, security);
   }
+
+  public ClientConfig withAddressMap(Map<String, String> addresses) {
+    return new ClientConfig(seeds, addresses, tlsDirectory, insecure);
+  }
 }

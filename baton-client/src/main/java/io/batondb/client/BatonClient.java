@@ -11,6 +11,7 @@ import io.batondb.protocol.net.NettyRuntime;
 import io.batondb.protocol.net.TransportSecurity;
 import io.batondb.protocol.routing.Router;
 import io.batondb.protocol.runtime.Scheduler;
+import io.batondb.protocol.runtime.Transport;
 import io.batondb.protocol.schema.Column;
 import io.batondb.protocol.schema.ColumnType;
 import io.batondb.protocol.schema.Table;
@@ -71,7 +72,11 @@ public final class BatonClient implements AutoCloseable {
                 0,
                 builder.addressMap,
                 TransportSecurity.create(builder.tlsDirectory, builder.insecure));
-    router = new Router(builder.seeds, runtime.getScheduler(), runtime.getTransport());
+    router =
+        new Router(
+            builder.seeds,
+            runtime.getScheduler(),
+            builder.transport != null ? builder.transport : runtime.getTransport());
     core = new ClientCore(router, builder.timeout);
     dispatcher = new OperationDispatcher(runtime.getOwnerLoop(), builder.maxBufferBytes);
     dispatcher.runOnLoop(router::start);

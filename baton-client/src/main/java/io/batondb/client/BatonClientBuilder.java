@@ -1,5 +1,7 @@
 package io.batondb.client;
 
+import io.batondb.protocol.runtime.Transport;
+
 import io.batondb.protocol.BatonException;
 import io.batondb.protocol.net.Address;
 import io.batondb.protocol.net.NettyRuntime;
@@ -18,6 +20,7 @@ public final class BatonClientBuilder {
   @Nullable Path tlsDirectory;
   boolean insecure;
   @Nullable NettyRuntime runtime;
+@Nullable Transport transport;
 
   BatonClientBuilder() {}
 
@@ -90,9 +93,10 @@ public final class BatonClientBuilder {
    * Close the runtime after its clients.
    */
   public BatonClientBuilder runtime(NettyRuntime sharedRuntime) {
-    runtime = sharedRuntime;
-    return this;
-  }
+    runtime = sharedRuntime; return this; }
+
+/** Like {@link #runtime(NettyRuntime)}, with a wrapper around the runtime's transport, for example one that injects delay. */
+public BatonClientBuilder runtime(NettyRuntime sharedRuntime, Transport wrapper) { transport = wrapper; return runtime(sharedRuntime); }
 
   /**
    * Returns a client that connects in the background. An operation waits for the connection until

@@ -2,6 +2,7 @@ package io.batondb.bench.load;
 
 import io.batondb.bench.check.Findings;
 import io.batondb.bench.check.Series;
+import io.batondb.cli.ClientConfig;
 import io.batondb.cli.Failures;
 import io.batondb.client.BatonClient;
 import io.batondb.client.KeyRange;
@@ -10,9 +11,12 @@ import io.batondb.client.ReadOptions;
 import io.batondb.client.WriteResult;
 import io.batondb.protocol.Receipt;
 import io.batondb.protocol.net.NettyRuntime;
+import io.batondb.protocol.runtime.Transport;
 import io.batondb.protocol.schema.RowKeys;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntConsumer;
@@ -32,16 +36,25 @@ final class ClientGroup implements AutoCloseable {
   private final Workload workload;
   private final String table;
   private final NettyRuntime runtime;
+  private final Transport transport;
   private final List<BatonClient> clients = new ArrayList<>();
   private final Series ordinaryParcels;
   private final Series hotParcels;
   private final Series sharedKeys;
   private final RandomGenerator random;
 
-  ClientGroup(WorkerContext context, Workload workload, NettyRuntime runtime) {
+  ClientGroup(WorkerContext context, Workload workload, String threadName) {
     this.context = context;
     this.workload = workload;
-    this.runtime = runtime;
+    ClientConfig config = context.getPlan().config();
+    Duration roundTripTime = context.getPlan().emulatedRoundTripTime();
+    runtime =
+        context.createRuntime(
+            threadName, roundTripTime == null ? config : config.withAddressMap(Map.of()));
+    transport =
+        roundTripTime == null
+            ? runtime.getTransport()
+            : new DelayedTransport(runtime, config.addressMap().keySet(), roundTripTime);
     table = context.getPlan().table();
     ordinaryParcels = context.createOrdinarySeries();
     hotParcels = context.createHotSeries();
@@ -54,7 +67,8 @@ final class ClientGroup implements AutoCloseable {
   void prepareClients() {
     var firstReads = new ArrayList<CompletableFuture<Page>>();
     while (clients.size() < workload.clientCount()) {
-      BatonClient client = WorkerContext.createClient(context.getPlan().config(), runtime);
+      BatonClient client =
+          WorkerContext.createClient(context.getPlan().config(), runtime, transport);
       clients.add(client);
       firstReads.add(
           client.queryAsync(table, KeyRange.of("connect-" + clients.size()), ReadOptions.STRONG));

@@ -43,9 +43,7 @@ public final class LocalWorker implements Worker {
     for (int index = 0; index < plan.threadCount(); index++) {
       var group =
           new ClientGroup(
-              context,
-              workload.getShare(index, plan.threadCount()),
-              context.createRuntime("bench-clients-" + index, plan.config()));
+              context, workload.getShare(index, plan.threadCount()), "bench-clients-" + index);
       groups.add(group);
       closeActions.add(group::close);
     }

@@ -13,6 +13,7 @@ import io.batondb.protocol.BatonException;
 import io.batondb.protocol.OutcomeUnknownException;
 import io.batondb.protocol.Receipt;
 import io.batondb.protocol.net.NettyRuntime;
+import io.batondb.protocol.runtime.Transport;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -118,10 +119,10 @@ final class WorkerContext {
    * Returns a client on {@code runtime}. The pacer bounds the requests in flight, so the client's
    * buffer has no limit.
    */
-  static BatonClient createClient(ClientConfig config, NettyRuntime runtime) {
+  static BatonClient createClient(ClientConfig config, NettyRuntime runtime, Transport transport) {
     return BatonClient.builder()
         .seeds(config.seeds())
-        .runtime(runtime)
+        .runtime(runtime, transport)
         .maxBufferBytes(Long.MAX_VALUE)
         .build();
   }

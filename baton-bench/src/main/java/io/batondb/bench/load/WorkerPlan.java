@@ -10,6 +10,8 @@ import org.jspecify.annotations.Nullable;
  * @param thirdConfig the source of the inbound link; null if the workload has no inbound rows
  * @param processId unique among all processes of the run, on all machines
  * @param threadCount the event loops that the clients share
+ * @param emulatedRoundTripTime if not null, clients dial the addresses of the address map directly,
+ *     and add this delay themselves
  */
 public record WorkerPlan(
     ClientConfig config,
@@ -20,7 +22,8 @@ public record WorkerPlan(
     Duration duration,
     Workload workload,
     int processId,
-    int threadCount) {
+    int threadCount,
+    @Nullable Duration emulatedRoundTripTime) {
   public static final int MAX_THREAD_COUNT = 32;
 
   /** Three series for each thread, and one each for the bulk, inbound and HTTP paths. */
@@ -28,6 +31,15 @@ public record WorkerPlan(
 
   public WorkerPlan withShare(Workload share, int newProcessId, int newThreadCount) {
     return new WorkerPlan(
-        config, thirdConfig, table, seed, warmup, duration, share, newProcessId, newThreadCount);
+        config,
+        thirdConfig,
+        table,
+        seed,
+        warmup,
+        duration,
+        share,
+        newProcessId,
+        newThreadCount,
+        emulatedRoundTripTime);
   }
 }

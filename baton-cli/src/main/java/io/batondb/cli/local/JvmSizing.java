@@ -36,7 +36,8 @@ record JvmSizing(int coreCount, long memoryBytes) {
                 "--enable-native-access=ALL-UNNAMED",
                 "--sun-misc-unsafe-memory-access=allow",
                 "-XX:+ExitOnOutOfMemoryError",
-                "-XX:-UsePerfData"));
+                "-XX:-UsePerfData",
+                "-Dio.netty.leakDetection.level=disabled"));
     if (kind == ProcessKind.ROLE_STORE || coreCount < MIN_CORES_FOR_BACKGROUND_WORK) {
       options.add("-XX:TieredStopAtLevel=1");
     }

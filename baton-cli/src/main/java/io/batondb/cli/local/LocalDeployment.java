@@ -154,6 +154,10 @@ public final class LocalDeployment implements AutoCloseable {
     selectProcesses(names).sendSignal("CONT");
   }
 
+  public LinkSettings getLink(Site first, Site second) throws IOException {
+    return findProcess(Layout.getLinkName(first, second)).readLink();
+  }
+
   /**
    * Changes the link between two sites, as in {@code link -> link.withCut(true)}, and returns the
    * settings once they apply.

@@ -180,8 +180,12 @@ final class LocalProcess {
   }
 
   /** Changes a link's settings. A link that is not running applies them when it starts. */
+  LinkSettings readLink() throws IOException {
+    return LocalFiles.readJson(linkSettingsFile, LinkSettings.class);
+  }
+
   LinkSettings updateLink(UnaryOperator<LinkSettings> change) throws IOException {
-    LinkSettings settings = change.apply(LocalFiles.readJson(linkSettingsFile, LinkSettings.class));
+    LinkSettings settings = change.apply(readLink());
     LocalFiles.writeJson(linkSettingsFile, settings);
     if (isRunning()) {
       LinkProcess.reloadSettings(plan.ports().getFirst());

@@ -4,9 +4,9 @@ import io.batondb.protocol.Receipt;
 import io.batondb.protocol.message.Batch;
 import io.batondb.protocol.message.ProducerId;
 import io.netty.buffer.ByteBuf;
-import java.util.Arrays;
-import java.util.LinkedHashMap;
+import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -17,10 +17,8 @@ import org.jspecify.annotations.Nullable;
  * clusters agree on it, whenever each of them frees the memory.
  */
 public final class CursorTable {
-  private static final ProducerId.Kind[] KINDS = ProducerId.Kind.values();
-
-  private final Map<ProducerId, Cursor> cursors = new LinkedHashMap<>();
-  private final int[] countsByKind = new int[KINDS.length];
+  private final CursorSlots slots = new CursorSlots();
+  private final Map<ProducerId, CursorHistory> histories = new HashMap<>();
 
   /** Returns how long the cursor of an idle producer is kept. */
   public static long getRetentionMillis(ProducerId.Kind kind) {
@@ -41,12 +39,17 @@ public final class CursorTable {
    * Returns the last saved sequence of {@code producer} at stream time {@code timeMillis}, or 0.
    */
   public long getSequence(ProducerId producer, long timeMillis) {
-    Cursor cursor = cursors.get(producer);
-    return cursor == null || isExpired(producer, cursor, timeMillis) ? 0 : cursor.getSequence();
+    return getSequence(slots.findSlot(producer), producer, timeMillis);
+  }
+
+  private long getSequence(int slot, ProducerId producer, long timeMillis) {
+    return slot == CursorSlots.NONE || isExpired(slot, producer, timeMillis)
+        ? 0
+        : slots.getSequence(slot);
   }
 
   public int getCount(ProducerId.Kind kind) {
-    return countsByKind[kind.ordinal()];
+    return slots.getCount(kind);
   }
 
   /**
@@ -54,26 +57,31 @@ public final class CursorTable {
    * Long#MAX_VALUE} if it has none.
    */
   public long getOldestInboundVersion(int tableId, long timeMillis) {
-    return cursors.entrySet().stream()
-        .filter(entry ->
-            entry.getKey().kind() == ProducerId.Kind.INBOUND
-                && entry.getValue().getTableId() == tableId
-                && !isExpired(entry.getKey(), entry.getValue(), timeMillis))
-        .mapToLong(entry -> entry.getValue().getVersion())
+    return slots
+        .streamSlots()
+        .filter(slot ->
+            slots.getKind(slot) == ProducerId.Kind.INBOUND
+                && slots.getTableId(slot) == tableId
+                && !isExpired(slot, slots.getProducer(slot), timeMillis))
+        .mapToLong(slot -> slots.getReceipt(slot, 0).version())
         .min()
         .orElse(Long.MAX_VALUE);
   }
 
   /** Returns the receipt that {@code batch} was saved with, if it is still kept. */
   public @Nullable Receipt findReceipt(int partition, Batch batch) {
-    Cursor cursor = cursors.get(batch.producer());
-    return cursor == null ? null : cursor.findReceipt(partition, batch.sequence());
+    int slot = slots.findSlot(batch.producer());
+    if (slot != CursorSlots.NONE && slots.getSequence(slot) == batch.sequence()) {
+      return slots.getReceipt(slot, partition);
+    }
+    CursorHistory history = histories.get(batch.producer());
+    return history == null ? null : history.findReceipt(partition, batch.sequence());
   }
 
   /** Returns whether the sequence of {@code batch} was saved with another content hash. */
   public boolean hasOtherContent(Batch batch) {
-    Cursor cursor = cursors.get(batch.producer());
-    long savedHash = cursor == null ? 0 : cursor.getContentHash(batch.sequence());
+    CursorHistory history = histories.get(batch.producer());
+    long savedHash = history == null ? 0 : history.getContentHash(batch.sequence());
     return savedHash != 0 && batch.contentHash() != 0 && savedHash != batch.contentHash();
   }
 
@@ -84,57 +92,65 @@ public final class CursorTable {
    */
   void advance(Batch batch, long epoch, long position, long timeMillis) {
     ProducerId producer = batch.producer();
-    Cursor cursor = cursors.get(producer);
-    if (cursor == null || isExpired(producer, cursor, timeMillis)) {
-      cursor = new Cursor();
-      putCursor(producer, cursor);
-    }
-    if (!isNextBatch(batch, cursor.getSequence())) {
+    int slot = slots.findSlot(producer);
+    long cursor = getSequence(slot, producer, timeMillis);
+    if (!isNextBatch(batch, cursor)) {
       throw new IllegalStateException(
           "previous=%d, sequence=%d at position=%d does not continue cursor=%d of %s"
-              .formatted(
-                  batch.previous(), batch.sequence(), position, cursor.getSequence(), producer));
+              .formatted(batch.previous(), batch.sequence(), position, cursor, producer));
     }
-    cursor.advance(batch, epoch, position, timeMillis);
+    if (slot == CursorSlots.NONE) {
+      slot = slots.addSlot(producer);
+    } else if (cursor == 0) {
+      histories.remove(producer);
+    }
+    boolean hasHistory =
+        (slots.hasHistory(slot) || cursor > batch.confirmed() || batch.contentHash() != 0)
+            && updateHistory(slot, cursor, batch);
+    slots.setBatch(slot, batch, epoch, position, timeMillis, hasHistory);
   }
 
-  private void putCursor(ProducerId producer, Cursor cursor) {
-    if (cursors.put(producer, cursor) == null) {
-      countsByKind[producer.kind().ordinal()]++;
+  /**
+   * Moves the receipt of {@code cursor} to the history unless {@code batch} confirms it, and
+   * returns whether a history remains.
+   */
+  private boolean updateHistory(int slot, long cursor, Batch batch) {
+    CursorHistory history = histories.computeIfAbsent(batch.producer(), _ -> new CursorHistory());
+    history.discardReceipts(batch.confirmed());
+    if (cursor > Math.max(0, batch.confirmed())) {
+      history.addReceipt(cursor, slots.getReceipt(slot, 0));
     }
+    if (batch.contentHash() != 0) {
+      history.setContentHash(batch.sequence(), batch.contentHash());
+    }
+    if (history.isEmpty()) {
+      histories.remove(batch.producer());
+    }
+    return !history.isEmpty();
   }
 
   /** Frees the cursors that have expired at {@code timeMillis}. */
   void removeExpired(long timeMillis) {
-    cursors.entrySet().removeIf(entry -> isExpired(entry.getKey(), entry.getValue(), timeMillis));
-    Arrays.fill(countsByKind, 0);
-    cursors.keySet().forEach(producer -> countsByKind[producer.kind().ordinal()]++);
+    slots.retainSlots(slot -> !isExpired(slot, slots.getProducer(slot), timeMillis));
+    histories.keySet().removeIf(producer -> slots.findSlot(producer) == CursorSlots.NONE);
   }
 
-  private static boolean isExpired(ProducerId producer, Cursor cursor, long timeMillis) {
+  private boolean isExpired(int slot, ProducerId producer, long timeMillis) {
     // A client's cursor outlives its id's creation time, so that the id is refused once the cursor
     // is gone.
     long createdAtMillis = producer.kind() == ProducerId.Kind.CLIENT ? producer.high() : 0;
-    return timeMillis - Math.max(cursor.getUsedAtMillis(), createdAtMillis)
+    return timeMillis - Math.max(slots.getUsedAtMillis(slot), createdAtMillis)
         > getRetentionMillis(producer.kind());
   }
 
   void writeTo(ByteBuf output) {
-    output.writeInt(cursors.size());
-    cursors.forEach((producer, cursor) -> {
-      output
-          .writeByte(producer.kind().ordinal())
-          .writeLong(producer.high())
-          .writeLong(producer.low());
-      cursor.writeTo(output);
-    });
+    slots.writeTo(
+        output,
+        slot -> Objects.requireNonNull(histories.get(slots.getProducer(slot))).writeTo(output));
   }
 
   void readFrom(ByteBuf input) {
-    for (int count = input.readInt(); count > 0; count--) {
-      putCursor(
-          new ProducerId(KINDS[input.readByte()], input.readLong(), input.readLong()),
-          Cursor.readFrom(input));
-    }
+    slots.readFrom(
+        input, slot -> histories.put(slots.getProducer(slot), CursorHistory.readFrom(input)));
   }
 }

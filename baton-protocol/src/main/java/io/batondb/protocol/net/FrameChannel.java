@@ -186,8 +186,16 @@ final class FrameChannel extends ByteToMessageDecoder {
     deliverMessage(new Failure(failure.getCode(), failure.getMessage(), 0, 0), 0);
   }
 
+  /**
+   * Responses that the owner reads itself do not wait in the inbox: a client that falls behind must
+   * not keep sending instead.
+   */
+  private boolean bypassesInbox() {
+    return isOwnerLane(lane) || (!accepted && lane == Lane.CLIENT && worker.isOwnerLoop());
+  }
+
   private void reportClose() {
-    if (isOwnerLane(lane)) {
+    if (bypassesInbox()) {
       worker.getOwner().execute(connection::close);
     } else {
       worker.addEvent(new Inbox.Event(connection, null), 0);
@@ -208,7 +216,7 @@ final class FrameChannel extends ByteToMessageDecoder {
   }
 
   private void deliverMessage(Message message, int frameBytes) {
-    if (isOwnerLane(lane)) {
+    if (bypassesInbox()) {
       connection.deliverEvent(message);
       return;
     }

@@ -61,6 +61,9 @@ final class IoWorker {
       loop.runAfterIteration(this::handOverEvents);
     }
     events.add(event);
+    if (!isOwnerLoop()) {
+      loop.countMessage();
+    }
     eventBytes += frameBytes + Inbox.MESSAGE_OVERHEAD_BYTES;
   }
 

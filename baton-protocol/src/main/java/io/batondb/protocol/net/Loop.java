@@ -9,11 +9,14 @@ import io.netty.util.concurrent.RejectedExecutionHandlers;
 import io.netty.util.concurrent.ThreadPerTaskExecutor;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.locks.LockSupport;
 
 /** An event loop on a daemon thread, whose tasks cannot keep it from its sockets and timers. */
 final class Loop extends SingleThreadIoEventLoop {
   // Netty's default is 1 s, longer than an election timeout.
   private static final long TASK_QUANTUM_MILLIS = 2;
+
+  private final LoopPacer pacer = new LoopPacer(System.nanoTime());
 
   Loop(String threadName) {
     // The task queue is bounded by its producers: the inbox, the send queues and the stores.
@@ -34,6 +37,17 @@ final class Loop extends SingleThreadIoEventLoop {
         return new Loop((String) arguments[0]);
       }
     };
+  }
+
+  @Override
+  protected int runIo() {
+    LockSupport.parkNanos(pacer.startIteration(System.nanoTime()));
+    return super.runIo();
+  }
+
+  /** Counts a message that this loop has received. */
+  void countMessage() {
+    pacer.countEvent();
   }
 
   /** Queues {@code task}, or drops it if the loop has shut down. */

@@ -141,6 +141,7 @@ final class NettyConnection implements Connection {
     if (message == null) {
       close();
     } else if (!closed) {
+      worker.getOwner().getLoop().countMessage();
       try {
         listener.onMessage(this, message);
       } catch (Throwable e) {

@@ -1,5 +1,6 @@
 package io.batondb.protocol.routing;
 
+import io.batondb.protocol.message.Batch;
 import io.batondb.protocol.schema.RowBlock;
 
 /**
@@ -23,5 +24,9 @@ public record PartitionWrite(
   /** Creates a write for any epoch, with no batch version and no content hash. */
   public PartitionWrite(int tableId, long catalogVersion, RowBlock rows) {
     this(tableId, catalogVersion, rows, 0, 0, ANY_EPOCH);
+  }
+
+  boolean allowsEpoch(long epoch) {
+    return requiredEpoch == ANY_EPOCH || requiredEpoch == epoch;
   }
 }

@@ -48,10 +48,17 @@ public final class ProducerPipeline {
   private long knownCursor;
   private long attemptCount;
 
+  /**
+   * Whether a role change can make a write fail. Otherwise no role needs to be checked per write.
+   */
+  private boolean mayBeRefused;
+
   /** How many writes may be in flight. OVERLOADED sets it to 1, and each acknowledgement adds 1. */
   private int sendLimit = Limits.PRODUCER_WINDOW;
 
   private @Nullable Route route;
+  private @Nullable Route cachedRoute;
+  private long cachedRouteVersion = -1;
   private @Nullable Failure lastFailure;
 
   private ProducerPipeline(
@@ -154,6 +161,7 @@ public final class ProducerPipeline {
           "the window of partition=%d is full: writeCount=%d, byteCount=%d"
               .formatted(partition, window.size(), windowBytes));
     }
+    mayBeRefused |= router.isPinned() || pending.write.requiredEpoch() != PartitionWrite.ANY_EPOCH;
     lastSequence = pending.sequence;
     window.add(pending);
     windowBytes += pending.write.rows().length();
@@ -178,16 +186,18 @@ public final class ProducerPipeline {
   }
 
   private @Nullable BatonException findRefusal(PendingWrite pending) {
-    return router.findWriteRefusal(pending.write.requiredEpoch());
+    return mayBeRefused ? router.findWriteRefusal(pending.write.requiredEpoch()) : null;
   }
 
   private void advanceWindow() {
     deliverAcknowledgements();
-    // A pinned cluster that has just been fenced still answers the writes that it was sent.
-    failWrites(pending ->
-        pending.unansweredCount > 0 && router.findWriteRoute(partition) == null
-            ? null
-            : findRefusal(pending));
+    if (mayBeRefused) {
+      // A pinned cluster that has just been fenced still answers the writes that it was sent.
+      failWrites(pending ->
+          pending.unansweredCount > 0 && router.findWriteRoute(partition) == null
+              ? null
+              : findRefusal(pending));
+    }
     sendWrites();
   }
 
@@ -220,15 +230,14 @@ public final class ProducerPipeline {
   }
 
   private void sendWrites() {
-    Route next = window.isEmpty() || backoff.isWaiting() ? null : router.findWriteRoute(partition);
+    Route next = window.isEmpty() || backoff.isWaiting() ? null : findRoute();
     if (next == null) {
       return;
     }
     if (route != null && !next.hasSameServer(route) && isAwaitingAnswer(route, next)) {
       next = route;
     }
-    if (route != null
-        && (!next.hasSameServer(route) || next.roles().epoch() != route.roles().epoch())) {
+    if (route != null && (!next.hasSameServer(route) || next.writeEpoch() != route.writeEpoch())) {
       supersedeAttempts(0);
       sendLimit = Limits.PRODUCER_WINDOW;
     }
@@ -237,6 +246,7 @@ public final class ProducerPipeline {
       PendingWrite pending = window.get(index);
       if (pending.currentAttemptId == 0 && pending.response == null) {
         if (findRefusal(pending) != null
+            || !pending.write.allowsEpoch(next.writeEpoch())
             || pending.deadlineNanos <= router.getScheduler().getNanoTime()) {
           return; // It is about to fail, and the writes behind it must not be linked to it.
         }
@@ -256,6 +266,14 @@ public final class ProducerPipeline {
         && current.connection().isResponsive()
         && window.stream()
             .anyMatch(pending -> pending.currentAttemptId != 0 && pending.response == null);
+  }
+
+  private @Nullable Route findRoute() {
+    if (cachedRouteVersion != router.getRouteVersion()) {
+      cachedRouteVersion = router.getRouteVersion();
+      cachedRoute = router.findWriteRoute(partition);
+    }
+    return cachedRoute;
   }
 
   private void supersedeAttempts(int fromIndex) {
@@ -286,7 +304,7 @@ public final class ProducerPipeline {
     pending.unansweredCount++;
     router.sendAttempt(
         attemptRoute,
-        new WriteRequest(partition, attemptRoute.roles().epoch(), write.catalogVersion(), batch),
+        new WriteRequest(partition, attemptRoute.writeEpoch(), write.catalogVersion(), batch),
         response -> receiveResponse(attempt, response));
   }
 

@@ -8,6 +8,7 @@ import io.batondb.protocol.cluster.Role;
 import io.batondb.protocol.cluster.RoleRecord;
 import io.batondb.protocol.cluster.ServerInfo;
 import io.batondb.protocol.cluster.Topology;
+import io.batondb.protocol.cluster.Transition;
 import io.batondb.protocol.message.AdminRequest;
 import io.batondb.protocol.message.Failure;
 import io.batondb.protocol.message.LeaderUpdate;
@@ -47,6 +48,7 @@ public final class Router {
   private final List<Consumer<PairView>> viewListeners = new CopyOnWriteArrayList<>();
   private final List<Runnable> routeListeners = new CopyOnWriteArrayList<>();
   private Scheduler.@Nullable Cancellable tickTimer;
+  private long routeVersion;
   private boolean closed;
 
   /** Creates a router that follows the Active. {@code seeds} are {@code host:port} addresses. */
@@ -93,6 +95,7 @@ public final class Router {
    */
   public void close() {
     closed = true;
+    routeVersion++;
     if (tickTimer != null) {
       tickTimer.cancel();
     }
@@ -243,6 +246,15 @@ public final class Router {
     return null;
   }
 
+  boolean isPinned() {
+    return pinnedCluster != null;
+  }
+
+  /** Returns a number that changes whenever {@link #findWriteRoute} may give another result. */
+  long getRouteVersion() {
+    return routeVersion;
+  }
+
   OperationSet getOperations() {
     return operations;
   }
@@ -276,17 +288,31 @@ public final class Router {
     return closed ? null : routingTable.findRoute(view, destination, partition, avoided);
   }
 
-  /** Returns the route to the Active's leader, or null if a write has nowhere to go at present. */
+  /**
+   * Returns the route to the Active's leader, or null if a write has nowhere to go at present.
+   * During the drain of a switchover, it is the route to the target's leader, which holds the write
+   * until it is promoted. That saves a remote client a round trip, and spreads the resends over the
+   * pause.
+   */
   @Nullable Route findWriteRoute(int partition) {
     PairView view = getView();
-    String active = view == null ? null : view.roles().getActive();
-    if (closed
-        || view == null
-        || active == null
-        || (pinnedCluster != null && !pinnedCluster.equals(active))) {
+    if (closed || view == null) {
       return null;
     }
-    return routingTable.findRoute(view, Destination.OWNER_LEADER, partition, List.of());
+    RoleRecord roles = view.roles();
+    String active = roles.getActive();
+    if (active != null) {
+      return pinnedCluster != null && !pinnedCluster.equals(active)
+          ? null
+          : routingTable.findRoute(view, Destination.OWNER_LEADER, partition, List.of());
+    }
+    Transition transition = roles.transition();
+    return pinnedCluster != null
+            || transition == null
+            || transition.kind() != Transition.Kind.SWITCHOVER
+        ? null
+        : routingTable.findRoute(
+            view, new Destination.Leader(transition.target()), partition, List.of());
   }
 
   void sendAttempt(Route route, Message request, Consumer<Message> onResponse) {
@@ -297,6 +323,7 @@ public final class Router {
             request,
             response -> {
               if (response instanceof Failure failure && failure.code() == ErrorCode.NOT_LEADER) {
+                routeVersion++;
                 routingTable.applyHint(
                     Objects.requireNonNull(getView()).topology(),
                     partition,
@@ -375,13 +402,20 @@ public final class Router {
         } else if (message instanceof RoleRecord) {
           routingTable.getConnections().forEach(ServerConnection::expediteReconnect);
         }
+        routeVersion++;
         viewListeners.forEach(listener -> listener.accept(view));
         onStateChange();
       }
     }
 
     @Override
+    public void onDisconnect() {
+      routeVersion++;
+    }
+
+    @Override
     public void onStateChange() {
+      routeVersion++;
       if (!closed) {
         operations.notifyRouteChange();
         routeListeners.forEach(Runnable::run);

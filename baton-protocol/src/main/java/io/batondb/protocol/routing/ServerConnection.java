@@ -59,6 +59,9 @@ final class ServerConnection implements ConnectionListener {
 
     /** Called when the connection is established or lost, or its responsiveness changes. */
     void onStateChange();
+
+    /** Called when the connection is lost, before its requests fail. */
+    void onDisconnect();
   }
 
   private record Attempt(int transferBytes, Consumer<Message> onResponse) {}
@@ -165,7 +168,7 @@ final class ServerConnection implements ConnectionListener {
       if (silentTicks >= (attempts.isEmpty() ? IDLE_PING_TICKS : BUSY_PING_TICKS)) {
         sendPing();
       }
-    } else if (++pingSilentTicks >= getCloseTicks()) {
+    } else if (++pingSilentTicks >= CLOSE_TICKS && pingSilentTicks >= getCloseTicks()) {
       // If the link is slower than assumed, the resent requests get more time.
       if (attempts.size() > 1 && timeoutDoublingCount < MAX_TIMEOUT_DOUBLING_COUNT) {
         timeoutDoublingCount++;
@@ -269,6 +272,7 @@ final class ServerConnection implements ConnectionListener {
     if (!closed) {
       reconnectBackoff.scheduleRetry(this::connect);
     }
+    host.onDisconnect();
     List<Attempt> lostAttempts = List.copyOf(attempts.values());
     attempts.clear();
     var failure = new Failure(ErrorCode.OUTCOME_UNKNOWN, describeProblem(), 0, 0);
