@@ -11,7 +11,6 @@ import io.batondb.protocol.net.NettyRuntime;
 import io.batondb.protocol.net.TransportSecurity;
 import io.batondb.protocol.routing.Router;
 import io.batondb.protocol.runtime.Scheduler;
-import io.batondb.protocol.runtime.Transport;
 import io.batondb.protocol.schema.Column;
 import io.batondb.protocol.schema.ColumnType;
 import io.batondb.protocol.schema.Table;

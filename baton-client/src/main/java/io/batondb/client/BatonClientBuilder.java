@@ -1,10 +1,9 @@
 package io.batondb.client;
 
-import io.batondb.protocol.runtime.Transport;
-
 import io.batondb.protocol.BatonException;
 import io.batondb.protocol.net.Address;
 import io.batondb.protocol.net.NettyRuntime;
+import io.batondb.protocol.runtime.Transport;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -20,7 +19,7 @@ public final class BatonClientBuilder {
   @Nullable Path tlsDirectory;
   boolean insecure;
   @Nullable NettyRuntime runtime;
-@Nullable Transport transport;
+  @Nullable Transport transport;
 
   BatonClientBuilder() {}
 
@@ -93,10 +92,18 @@ public final class BatonClientBuilder {
    * Close the runtime after its clients.
    */
   public BatonClientBuilder runtime(NettyRuntime sharedRuntime) {
-    runtime = sharedRuntime; return this; }
+    runtime = sharedRuntime;
+    return this;
+  }
 
-/** Like {@link #runtime(NettyRuntime)}, with a wrapper around the runtime's transport, for example one that injects delay. */
-public BatonClientBuilder runtime(NettyRuntime sharedRuntime, Transport wrapper) { transport = wrapper; return runtime(sharedRuntime); }
+  /**
+   * Like {@link #runtime(NettyRuntime)}, with a wrapper around the runtime's transport, for example
+   * one that injects delay.
+   */
+  public BatonClientBuilder runtime(NettyRuntime sharedRuntime, Transport wrapper) {
+    transport = wrapper;
+    return runtime(sharedRuntime);
+  }
 
   /**
    * Returns a client that connects in the background. An operation waits for the connection until
