@@ -68,7 +68,7 @@ public final class RandomMessages {
       return random.nextInt();
     } else if (type == long.class || type == Long.class) {
       return random.nextLong();
-    } else if (type == boolean.class) {
+    } else if (type == boolean.class || type == Boolean.class) {
       return random.nextBoolean();
     } else if (type == String.class) {
       return "a\"é📦".repeat(random.nextInt(3)) + random.nextInt(100);

@@ -1,56 +1,67 @@
 package io.batondb.storage.rows;
 
-import java.util.Deque;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksIterator;
 
-/**
- * The contents of RocksDB at one moment. Thread-safe; it must not be closed while an iterator is
- * acquired.
- */
+/** The contents of RocksDB at one moment. Thread-safe; it must not be closed while an iterator is acquired. */
 final class FileView implements AutoCloseable {
   private final RocksDB database;
+  private final Map<Long, List<Family>> familiesBySegment;
   private final org.rocksdb.Snapshot snapshot;
   private final ReadOptions lookupOptions = new ReadOptions();
   private final ReadOptions scanOptions = new ReadOptions();
 
-  /** At most one per reader thread. Creating an iterator costs more than a look-up. */
-  private final Deque<RocksIterator> idleIterators = new ConcurrentLinkedDeque<>();
+  /** At most one per family and reader thread. Creating an iterator costs more than a look-up. */
+  private final Map<Family, Deque<RocksIterator>> idleIterators = new ConcurrentHashMap<>();
 
-  FileView(RocksDB database) {
+  FileView(RocksDB database, Map<Long, List<Family>> familiesBySegment) {
     this.database = database;
+    this.familiesBySegment = familiesBySegment;
     snapshot = database.getSnapshot();
-    lookupOptions.setSnapshot(snapshot).setPrefixSameAsStart(true);
+    lookupOptions.setSnapshot(snapshot).setPrefixSameAsStart(true).setFillCache(!Boolean.getBoolean("nofill"));
     scanOptions.setSnapshot(snapshot).setTotalOrderSeek(true).setFillCache(false);
   }
 
-  RocksIterator acquireIterator(KeyInterval interval) {
-    if (!interval.singlePartitionKey()) {
-      return database.newIterator(scanOptions);
-    }
-    RocksIterator iterator = idleIterators.pollFirst();
-    return iterator != null ? iterator : database.newIterator(lookupOptions);
+  /** Returns the families in which {@code segmentId} has rows. */
+  List<Family> getFamilies(long segmentId) {
+    return familiesBySegment.getOrDefault(segmentId, List.of());
   }
 
-  void releaseIterator(KeyInterval interval, RocksIterator iterator) {
+  RocksIterator acquireIterator(Family family, KeyInterval interval) {
+    if (!interval.singlePartitionKey()) {
+      return database.newIterator(family.getHandle(), scanOptions);
+    }
+    RocksIterator iterator = getIdleIterators(family).pollFirst();
+    return iterator != null ? iterator : database.newIterator(family.getHandle(), lookupOptions);
+  }
+
+  private Deque<RocksIterator> getIdleIterators(Family family) {
+    return idleIterators.computeIfAbsent(family, _ -> new ConcurrentLinkedDeque<>());
+  }
+
+  void releaseIterator(Family family, KeyInterval interval, RocksIterator iterator) {
     if (interval.singlePartitionKey()) {
-      idleIterators.addFirst(iterator);
+      getIdleIterators(family).addFirst(iterator);
     } else {
       iterator.close();
     }
   }
 
-  /**
-   * Closes the pooled iterators, which keep the files that compaction has replaced on disk and in
-   * use.
-   */
+  /** Closes the pooled iterators, which keep the files that compaction has replaced on disk and in use. */
   void closeIdleIterators() {
-    for (int count = idleIterators.size(); count > 0; count--) {
-      RocksIterator iterator = idleIterators.pollLast();
-      if (iterator != null) {
-        iterator.close();
+    for (Deque<RocksIterator> iterators : idleIterators.values()) {
+      for (int count = iterators.size(); count > 0; count--) {
+        RocksIterator iterator = iterators.pollLast();
+        if (iterator != null) {
+          iterator.close();
+        }
       }
     }
   }

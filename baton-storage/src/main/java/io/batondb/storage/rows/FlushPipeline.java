@@ -1,5 +1,9 @@
 package io.batondb.storage.rows;
 
+import java.util.LinkedHashMap;
+import java.util.Map;
+import io.batondb.core.port.Retention;
+
 import io.batondb.core.port.RowBatch;
 import io.batondb.protocol.schema.RowBlock;
 import java.io.IOException;
@@ -18,7 +22,7 @@ import org.rocksdb.RocksDBException;
  * Moves write buffers into the files, and keeps the current view of those files. Only the owner
  * thread calls it.
  *
- * <p>Flushes are numbered, and each writes one file. Normally one is open. A segment that has been
+ * <p>Flushes are numbered, and each writes one file per column family. Normally one is open. A segment that has been
  * sealed for a snapshot continues in the next, so that the view after a flush has exactly the
  * snapshot's rows, and no snapshot retains heap.
  */
@@ -28,11 +32,12 @@ final class FlushPipeline {
   private static final int OVERLOAD_BUFFER_COUNT = 3;
   private static final Duration COMPACTION_POLL_INTERVAL = Duration.ofMillis(20);
   private static final long IDLE_ITERATOR_TIMEOUT_MILLIS = 1000;
+private static final long RECLAIM_DELAY_MILLIS = 100;
 
   private final RowFiles files;
   private final Workers workers;
   private final ScheduledExecutorService flushThread;
-  private final Executor reclaimThread;
+  private final SpaceReclaimer reclaimer;
   private final long bufferBytes;
 
   /**
@@ -50,8 +55,7 @@ final class FlushPipeline {
   private Shared<FileView> view;
 
   private static final class Flush {
-    final SortedMap<Long, SegmentBuffer> buffersBySegmentId = new TreeMap<>();
-    final List<Segment> segments = new ArrayList<>();
+    final Map<Segment, SegmentBuffer> buffersBySegment = new LinkedHashMap<>();
     final List<Runnable> callbacks = new ArrayList<>();
     @Nullable StoreMetadata metadata;
     long memoryBytes;
@@ -62,13 +66,13 @@ final class FlushPipeline {
     this.workers = workers;
     this.bufferBytes = bufferBytes;
     flushThread = workers.createPool("rows-flush", 1);
-    reclaimThread = workers.createPool("rows-reclaim", 1);
+    reclaimer = new SpaceReclaimer(files, workers, () -> publishView(() -> {}));
     view = shareView(files.openView());
     flushThread.scheduleWithFixedDelay(
         workers.guardTask(files::closeIdleIterators),
         IDLE_ITERATOR_TIMEOUT_MILLIS,
-        IDLE_ITERATOR_TIMEOUT_MILLIS,
-        TimeUnit.MILLISECONDS);
+        IDLE_ITERATOR_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
+flushThread.scheduleWithFixedDelay(workers.guardTask(reclaimer::runStep), RECLAIM_DELAY_MILLIS, RECLAIM_DELAY_MILLIS, TimeUnit.MILLISECONDS);
   }
 
   /** Returns the view that has exactly the rows that have left the segments' buffers. */
@@ -102,7 +106,7 @@ final class FlushPipeline {
     openBytes += addedBytes;
     pendingBytes += addedBytes;
     unsavedBytes += addedBytes;
-    // The margin lets the save that is due at bufferBytes share its file with the rows.
+    // The margin lets the save that is due at bufferBytes share its flush with the rows.
     if (openBytes >= bufferBytes + bufferBytes / 4
         || getEndNumber() - firstOpenNumber > MAX_OPEN_FLUSHES) {
       startOpenFlushes();
@@ -112,8 +116,7 @@ final class FlushPipeline {
   private SegmentBuffer openBuffer(Segment segment) {
     var buffer = new SegmentBuffer(Math.max(firstOpenNumber, segment.getLastFlushNumber() + 1));
     Flush flush = getFlush(buffer.getFlushNumber());
-    flush.buffersBySegmentId.put(segment.getId(), buffer);
-    flush.segments.add(segment);
+    flush.buffersBySegment.put(segment, buffer);
     segment.addBuffer(buffer);
     return buffer;
   }
@@ -150,20 +153,21 @@ final class FlushPipeline {
   private void startOpenFlushes() {
     for (; firstOpenNumber < getEndNumber(); firstOpenNumber++) {
       Flush flush = getFlush(firstOpenNumber);
-      flush.segments.forEach(Segment::sealBuffer);
-      flushThread.execute(workers.guardTask(() -> writeFile(flush)));
+      List<FlushWriter.Input> inputs = new ArrayList<>();
+flush.buffersBySegment.forEach((segment, buffer) -> { segment.sealBuffer(); inputs.add(new FlushWriter.Input(segment.getId(), buffer, segment.getRetention())); });
+flushThread.execute(workers.guardTask(() -> writeFiles(inputs, flush.metadata)));
     }
     openBytes = 0;
   }
 
-  private void writeFile(Flush flush) throws IOException, RocksDBException, InterruptedException {
+  private void writeFiles(List<FlushWriter.Input> inputs, @Nullable StoreMetadata metadata) throws IOException, RocksDBException, InterruptedException {
     while (files.isCompactionBehind()) {
       if (workers.isStopped()) {
         return;
       }
       Thread.sleep(COMPACTION_POLL_INTERVAL);
     }
-    files.ingestFile(flush.metadata, flush.buffersBySegmentId);
+    FlushWriter.writeBuffers(files, inputs); if (metadata != null) { files.writeMetadata(metadata); }
     publishView(this::completeFlush);
   }
 
@@ -171,7 +175,7 @@ final class FlushPipeline {
     Flush flush = pendingFlushes.removeFirst();
     firstPendingNumber++;
     pendingBytes -= flush.memoryBytes;
-    flush.segments.forEach(Segment::removeOldestBuffer);
+    flush.buffersBySegment.keySet().forEach(Segment::removeOldestBuffer);
     flush.callbacks.forEach(Runnable::run);
   }
 
@@ -209,16 +213,13 @@ final class FlushPipeline {
   }
 
   /** Frees the space of {@code segmentIds}. Any thread may call this. */
-  void deleteSegments(List<Long> segmentIds) {
-    Runnable reclaim = workers.guardTask(() -> files.reclaimSpace(segmentIds));
-    flushThread.execute(
-        workers.guardTask(() -> {
-          files.deleteSegments(segmentIds);
-          // Compaction keeps the rows that any view can see.
-          files.runAfterOpenViews(() -> reclaimThread.execute(reclaim));
-          publishView(() -> {});
-        }));
-  }
+  void deleteSegments(List<Long> segmentIds) { flushThread.execute(workers.guardTask(() -> reclaimer.deleteSegments(segmentIds))); }
+
+/** Lets the flush thread reclaim what the current retention of {@code segment} hides. */
+void updateRetention(Segment segment) {
+Retention retention = segment.getRetention();
+flushThread.execute(() -> reclaimer.setRetention(segment.getId(), retention));
+}
 
   boolean isSaveDue() {
     return unsavedBytes >= bufferBytes;

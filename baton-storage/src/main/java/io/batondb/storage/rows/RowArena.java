@@ -32,6 +32,7 @@ final class RowArena {
   private int chunkCount;
   private int chunkOffset;
   private long chunkBytes;
+private long maxVersion;
 
   /** Arrays by row number. Each bucket is a list from its newest row to its oldest. */
   private record Index(
@@ -80,8 +81,11 @@ final class RowArena {
         chunk,
         valueOffset + RowFormat.VALUE_HEADER_BYTES,
         payloadLength);
-    publishRow(hash, address);
-  }
+    maxVersion = Math.max(maxVersion, version);
+publishRow(hash, address); }
+
+/** Returns the highest version. Another thread may call this once the owner thread has handed the arena over. */
+long getMaxVersion() { return maxVersion; }
 
   /**
    * Returns the chunk number and offset of new space. A row above the maximum chunk size gets its

@@ -1,27 +1,6 @@
 package io.batondb.storage.rows;
-
-import java.io.IOException;
-import java.lang.foreign.Arena;
-import java.nio.channels.FileChannel;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.HashSet;
-import java.util.LinkedHashSet;
-import java.util.List;
-import java.util.Map;
-import java.util.Objects;
-import java.util.SequencedSet;
-import java.util.Set;
-import java.util.SortedMap;
-import java.util.TreeMap;
-import java.util.function.Predicate;
-import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
+import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.CompactRangeOptions;
-import org.rocksdb.EnvOptions;
-import org.rocksdb.FlushOptions;
 import org.rocksdb.IngestExternalFileOptions;
 import org.rocksdb.Range;
 import org.rocksdb.ReadOptions;
@@ -30,230 +9,229 @@ import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
 import org.rocksdb.SizeApproximationFlag;
 import org.rocksdb.Slice;
-import org.rocksdb.SstFileWriter;
-import org.rocksdb.WriteOptions;
+
+import java.util.ArrayList;
+import java.util.concurrent.ConcurrentHashMap;
+import java.nio.file.Files;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.io.IOException;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.nio.file.Path;
+import java.util.SequencedMap;
+import java.util.Set;
+
 
 /**
- * The RocksDB database. Its methods block, so the owner thread calls none of them once the store is
- * open.
+ * The RocksDB database and its column families. Its methods block. Once the store is open, only the flush thread calls
+ * them, except where one says otherwise.
  */
 final class RowFiles implements AutoCloseable {
   private static final int MAX_LEVEL0_FILES = 3 * RocksOptions.SORTED_RUN_TARGET;
 
-  /** A full compaction is worth its cost once deleted segments occupy this share of the files. */
-  private static final double FULL_COMPACTION_GARBAGE_SHARE = 0.25;
-
   private final StoreDirectory directory;
   private final RocksOptions options;
   private final RocksDB database;
-  private final CompactRangeOptions fullCompaction =
-      new CompactRangeOptions().setExclusiveManualCompaction(false).setAllowWriteStall(true);
+  private final Map<FamilyName, Family> families = new LinkedHashMap<>();
+  private final CompactRangeOptions fullCompaction = new CompactRangeOptions().setExclusiveManualCompaction(false).setAllowWriteStall(true);
 
-  /** The oldest first. Only the flush thread uses it while the store is open. */
-  private final SequencedSet<FileView> openViews = new LinkedHashSet<>();
+  /** Handles that must be closed before the database. */
+  private final Set<Family> droppedFamilies = ConcurrentHashMap.newKeySet();
 
-  /** Actions that wait until a view, and every older one, is closed. */
-  private final Map<FileView, List<Runnable>> actionsByView = new HashMap<>();
-
-  /** Segments that are hidden by a range tombstone, and may still occupy space. */
-  private final Set<Long> deletedSegmentIds = new HashSet<>();
+  /** The oldest first, each with the actions that wait until it and every older view is closed. */
+  private final SequencedMap<FileView, List<Runnable>> actionsByView = new LinkedHashMap<>();
 
   RowFiles(StoreDirectory directory, RowStoreSettings settings) throws RocksDBException {
     this.directory = directory;
     options = new RocksOptions(settings);
+    List<ColumnFamilyHandle> handles = new ArrayList<>();
     try {
-      database = RocksDB.open(options.get(), directory.path().toString());
+      database = options.openDatabase(directory.path(), handles);
     } catch (RocksDBException failure) {
       options.close();
       throw failure;
     }
+    for (ColumnFamilyHandle handle : handles) {
+      if (FamilyName.parse(handle.getName()) instanceof FamilyName name) {
+        families.put(name, new Family(name, handle));
+      }
+    }
   }
 
-  /** Loads the metadata, and durably increments its open count. */
+  RocksDB getDatabase() {
+    return database;
+  }
+
+  /** Loads the metadata, durably increments its open count, and finds the segments of each family. */
   StoreMetadata recoverMetadata() throws IOException, RocksDBException {
     StoreMetadata saved;
     try (var readOptions = new ReadOptions().setTotalOrderSeek(true);
         RocksIterator iterator = database.newIterator(readOptions)) {
       saved = StoreMetadata.load(iterator, directory.path());
+      for (Family family : families.values()) {
+        findSegments(family, readOptions);
+      }
     }
     int openCount = saved.openCount() + 1;
-    ingestFile(new StoreMetadata(openCount, saved.segments(), Map.of()), new TreeMap<>());
+    writeMetadata(new StoreMetadata(openCount, saved.segments(), Map.of()));
     return new StoreMetadata(openCount, saved.segments(), saved.states());
   }
 
-  /**
-   * Returns the segments of earlier runs that have rows but are not in {@code metadata}: dropped,
-   * or never saved.
-   */
-  List<Long> findOrphanSegments(StoreMetadata metadata) throws RocksDBException {
-    Set<Long> liveIds =
-        metadata.segments().stream()
-            .map(StoreMetadata.SegmentEntry::segmentId)
-            .collect(Collectors.toSet());
-    List<Long> orphanIds = new ArrayList<>();
-    try (var readOptions = new ReadOptions().setTotalOrderSeek(true);
-        RocksIterator iterator = database.newIterator(readOptions)) {
-      iterator.seek(RowFormat.createSegmentStart(1));
+  /** It takes one seek per segment, whatever the size of the data. */
+  private void findSegments(Family family, ReadOptions readOptions) throws RocksDBException {
+    try (RocksIterator iterator = database.newIterator(family.getHandle(), readOptions)) {
+      iterator.seekToFirst();
       while (iterator.isValid()) {
         long segmentId = RowFormat.getLong(iterator.key(), 0);
-        if (segmentId < metadata.getFirstSegmentId() && !liveIds.contains(segmentId)) {
-          orphanIds.add(segmentId);
-        }
+        family.getSegmentIds().add(segmentId);
         iterator.seek(RowFormat.createSegmentStart(segmentId + 1));
       }
       iterator.status();
     }
-    return orphanIds;
   }
 
-  /** Makes {@code metadata} and {@code buffersBySegmentId} durable, atomically. */
-  void ingestFile(
-      @Nullable StoreMetadata metadata, SortedMap<Long, SegmentBuffer> buffersBySegmentId)
-      throws IOException, RocksDBException {
-    Path file = directory.getStagingFile();
-    // After a crash the staging file may be a hard link to an ingested file, so it must not be
-    // truncated.
-    Files.deleteIfExists(file);
-    try (var environment = new EnvOptions();
-        var writer = new SstFileWriter(environment, options.get())) {
-      writer.open(file.toString());
-      if (metadata != null) {
-        metadata.writeTo(writer);
-      }
-      for (var entry : buffersBySegmentId.entrySet()) {
-        writeRows(
-            writer, entry.getKey(), entry.getValue().sortAllRows().openCursor(KeyInterval.ALL));
-      }
-      writer.finish();
+  /** Returns the segments that have rows but are not in {@code metadata}: dropped, or never saved. */
+  List<Long> findOrphanSegments(StoreMetadata metadata) {
+    Set<Long> segmentIds = new HashSet<>();
+    families.values().forEach(family -> segmentIds.addAll(family.getSegmentIds()));
+    metadata.segments().forEach(entry -> segmentIds.remove(entry.segmentId()));
+    return List.copyOf(segmentIds);
+  }
+
+  List<Family> listFamilies() {
+    return List.copyOf(families.values());
+  }
+
+  List<Family> findFamilies(long segmentId) {
+    return families.values().stream().filter(family -> family.getSegmentIds().contains(segmentId)).toList();
+  }
+
+  Family getOrCreateFamily(FamilyName name) throws RocksDBException {
+    Family family = families.get(name);
+    if (family == null) {
+      family = new Family(name, database.createColumnFamily(options.describeFamily(name.encode())));
+      families.put(name, family);
     }
-    loadIntoPageCache(file);
+    return family;
+  }
+
+  /** Drops {@code family} durably. The open views can read it until {@link #closeFamily}, which frees its space. */
+  void dropFamily(Family family) throws RocksDBException {
+    family.dropped = true;
+    families.remove(family.getName());
+    droppedFamilies.add(family);
+    database.dropColumnFamily(family.getHandle());
+  }
+
+  /** Any thread may call this. */
+  void closeFamily(Family family) {
+    droppedFamilies.remove(family);
+    family.getHandle().close();
+  }
+
+  /** Starts a file. Files that are open together need different values of {@code fileIndex}. */
+  FamilyFile createFile(int fileIndex) throws IOException, RocksDBException {
+    return new FamilyFile(directory.getStagingFile(fileIndex), options.get());
+  }
+
+  /** Makes {@code file} a durable part of {@code family}, atomically. */
+  void ingestFile(Family family, FamilyFile file) throws IOException, RocksDBException {
+    Path path = file.finish();
+    family.ingestedBytes += Files.size(path);
+    ingestFile(family.getHandle(), path);
+  }
+
+  private void ingestFile(ColumnFamilyHandle handle, Path path) throws RocksDBException {
     try (var ingestion = new IngestExternalFileOptions()) {
-      database.ingestExternalFile(
-          List.of(file.toString()), ingestion.setMoveFiles(true).setWriteGlobalSeqno(false));
+      database.ingestExternalFile(handle, List.of(path.toString()), ingestion.setMoveFiles(true).setWriteGlobalSeqno(false));
     }
   }
 
-  private static void writeRows(SstFileWriter writer, long segmentId, RowCursor cursor)
-      throws RocksDBException {
-    while (cursor.advance()) {
-      StoredRow row = cursor.getRow();
-      byte[] key = row.copyFileKey(segmentId);
-      if (row.getKind() == RowFormat.KIND_REMOVAL) {
-        writer.delete(key);
-      } else if (cursor.hidesOlderRows()) {
-        writer.put(key, row.copyFileValue());
-      } else {
-        writer.merge(key, row.copyFileValue());
-      }
+  /** Makes {@code metadata} durable, atomically. */
+  void writeMetadata(StoreMetadata metadata) throws IOException, RocksDBException {
+    try (FamilyFile file = createFile(0)) {
+      metadata.writeTo(file.getWriter());
+      ingestFile(database.getDefaultColumnFamily(), file.finish());
     }
   }
 
-  /**
-   * SstFileWriter evicts its file from the page cache, although the newest rows are the most likely
-   * to be read.
-   */
-  private static void loadIntoPageCache(Path file) throws IOException {
-    try (FileChannel channel = FileChannel.open(file);
-        Arena arena = Arena.ofConfined()) {
-      channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), arena).load();
-    }
-  }
-
-  /**
-   * Returns whether flushes must wait for compaction. After a compaction has failed, the next flush
-   * reports that.
-   */
+  /** Returns whether flushes must wait for compaction. After a compaction has failed, the next flush reports that. */
   boolean isCompactionBehind() throws RocksDBException {
-    return Integer.parseInt(database.getProperty("rocksdb.num-files-at-level0")) >= MAX_LEVEL0_FILES
-        && database.getLongProperty("rocksdb.background-errors") == 0;
-  }
-
-  /**
-   * Deletes the files that hold only rows of {@code segmentIds}, even under open views, and hides
-   * their other rows.
-   */
-  void deleteSegments(List<Long> segmentIds) throws RocksDBException {
-    try (var writeOptions = new WriteOptions().setDisableWAL(true);
-        var flushOptions = new FlushOptions()) {
-      for (long segmentId : segmentIds) {
-        byte[] start = RowFormat.createSegmentStart(segmentId);
-        byte[] end = RowFormat.createSegmentStart(segmentId + 1);
-        database.deleteFilesInRanges(database.getDefaultColumnFamily(), List.of(start, end), false);
-        database.deleteRange(writeOptions, start, end);
-      }
-      database.flush(flushOptions.setAllowWriteStall(true));
-    }
-  }
-
-  /**
-   * Compacts all files if {@code segmentIds} and the segments of earlier calls occupy much of them.
-   * Not thread-safe.
-   */
-  void reclaimSpace(List<Long> segmentIds) throws RocksDBException {
-    deletedSegmentIds.addAll(segmentIds);
-    long garbageBytes = 0;
-    for (long segmentId : List.copyOf(deletedSegmentIds)) {
-      long segmentBytes = estimateSegmentBytes(segmentId);
-      garbageBytes += segmentBytes;
-      if (segmentBytes == 0) {
-        deletedSegmentIds.remove(segmentId);
+    for (Family family : families.values()) {
+      if (Integer.parseInt(database.getProperty(family.getHandle(), "rocksdb.num-files-at-level0")) >= MAX_LEVEL0_FILES) {
+        return database.getAggregatedLongProperty("rocksdb.background-errors") == 0;
       }
     }
-    if (garbageBytes
-        > FULL_COMPACTION_GARBAGE_SHARE * database.getLongProperty("rocksdb.live-sst-files-size")) {
-      deletedSegmentIds.clear();
-      database.compactRange(database.getDefaultColumnFamily(), null, null, fullCompaction);
+    return false;
+  }
+
+  long getSizeBytes(Family family) throws RocksDBException {
+    return database.getLongProperty(family.getHandle(), "rocksdb.live-sst-files-size");
+  }
+
+  /** Estimates the size of the keys from {@code start} to before {@code end} in the files of {@code family}. */
+  long estimateBytes(Family family, byte[] start, byte[] end) {
+    try (var startSlice = new Slice(start);
+        var endSlice = new Slice(end)) {
+      return database.getApproximateSizes(family.getHandle(), List.of(new Range(startSlice, endSlice)), SizeApproximationFlag.INCLUDE_FILES)[0];
     }
   }
 
-  private long estimateSegmentBytes(long segmentId) {
-    try (var start = new Slice(RowFormat.createSegmentStart(segmentId));
-        var end = new Slice(RowFormat.createSegmentStart(segmentId + 1))) {
-      return database
-          .getApproximateSizes(List.of(new Range(start, end)), SizeApproximationFlag.INCLUDE_FILES)[
-          0];
+  /** Merges {@code family} into one sorted run, unless it is dropped. Any thread may call this. */
+  void compactFamily(Family family) throws RocksDBException {
+    try {
+      if (!family.dropped) {
+        database.compactRange(family.getHandle(), null, null, fullCompaction);
+      }
+    } catch (RocksDBException failure) {
+      if (!family.dropped) {
+        throw failure;
+      }
     }
+  }
+
+  /** Makes a running {@link #compactFamily} fail soon. Any thread may call this. */
+  void cancelFullCompaction() {
+    fullCompaction.setCanceled(true);
   }
 
   FileView openView() {
-    var view = new FileView(database);
-    openViews.add(view);
+    Map<Long, List<Family>> familiesBySegment = new HashMap<>();
+    families.values().forEach(family ->
+        family.getSegmentIds().forEach(segmentId -> familiesBySegment.computeIfAbsent(segmentId, _ -> new ArrayList<>()).add(family)));
+    var view = new FileView(database, familiesBySegment);
+    actionsByView.put(view, new ArrayList<>());
     return view;
   }
 
   /** Runs {@code action} once all views that are open now have been closed. */
   void runAfterOpenViews(Runnable action) {
-    actionsByView.computeIfAbsent(openViews.getLast(), _ -> new ArrayList<>()).add(action);
+    actionsByView.lastEntry().getValue().add(action);
   }
 
   void closeView(FileView view) {
-    FileView olderView =
-        openViews.stream()
-            .takeWhile(Predicate.isEqual(view).negate())
-            .reduce((_, newer) -> newer)
-            .orElse(null);
-    openViews.remove(view);
+    List<Runnable> olderActions =
+        actionsByView.entrySet().stream().takeWhile(entry -> !entry.getKey().equals(view)).map(Map.Entry::getValue).reduce((_, newer) -> newer).orElse(null);
+    List<Runnable> actions = Objects.requireNonNull(actionsByView.remove(view));
     view.close();
-    List<Runnable> actions = Objects.requireNonNullElse(actionsByView.remove(view), List.of());
-    if (olderView == null) {
+    if (olderActions == null) {
       actions.forEach(Runnable::run);
     } else {
-      actionsByView.computeIfAbsent(olderView, _ -> new ArrayList<>()).addAll(actions);
+      olderActions.addAll(actions);
     }
   }
 
   void closeIdleIterators() {
-    openViews.forEach(FileView::closeIdleIterators);
-  }
-
-  /** Makes a running {@link #reclaimSpace} fail soon. */
-  void cancelFullCompaction() {
-    fullCompaction.setCanceled(true);
+    actionsByView.keySet().forEach(FileView::closeIdleIterators);
   }
 
   @Override
   public void close() {
-    openViews.forEach(FileView::close);
+    actionsByView.keySet().forEach(FileView::close);
+    droppedFamilies.forEach(this::closeFamily);
     database.close();
     fullCompaction.close();
     options.close();

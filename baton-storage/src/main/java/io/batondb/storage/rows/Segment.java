@@ -1,5 +1,7 @@
 package io.batondb.storage.rows;
 
+import io.batondb.core.port.Retention;
+
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -10,12 +12,15 @@ import org.jspecify.annotations.Nullable;
  */
 final class Segment {
   private final long id;
+private Retention retention;
   private List<SegmentBuffer> buffers = List.of();
   private @Nullable SegmentBuffer writableBuffer;
 
-  Segment(long id) {
-    this.id = id;
-  }
+  Segment(long id, Retention retention) { this.id = id; this.retention = retention; }
+
+Retention getRetention() { return retention; }
+
+void setRetention(Retention nextRetention) { retention = nextRetention; }
 
   long getId() {
     return id;

@@ -1,5 +1,11 @@
 package io.batondb.storage.rows;
 
+import java.util.Arrays;
+import io.batondb.protocol.schema.ExpiryRule;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import io.batondb.core.port.Retention;
+
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -14,7 +20,11 @@ import java.util.function.Consumer;
  */
 final class SegmentCatalog {
   private final Map<Integer, Map<Integer, Shared<Segment>>> segmentsByKeyspace = new HashMap<>();
-  private final Consumer<Segment> deleter;
+  
+/** Lets a new segment, such as a snapshot's, use expiry windows before it has a retention of its own. */
+private final Map<Integer, ExpiryRule> rulesByTable = new HashMap<>();
+
+private final Consumer<Segment> deleter;
   private List<Shared<Segment>> droppedSegments = new ArrayList<>();
   private long nextSegmentId;
 
@@ -31,7 +41,7 @@ final class SegmentCatalog {
   }
 
   private Shared<Segment> addSegment(int keyspace, int tableId, long segmentId) {
-    var segment = new Shared<>(new Segment(segmentId), deleter);
+    var segment = new Shared<>(new Segment(segmentId, new Retention(rulesByTable.get(tableId), 0, 0)), deleter);
     segmentsByKeyspace.computeIfAbsent(keyspace, _ -> new HashMap<>()).put(tableId, segment);
     return segment;
   }
@@ -43,8 +53,25 @@ final class SegmentCatalog {
 
   Segment getOrCreateSegment(int keyspace, int tableId) {
     Shared<Segment> segment = getSegments(keyspace).get(tableId);
-    return (segment != null ? segment : addSegment(keyspace, tableId, nextSegmentId++)).get();
-  }
+    return (segment != null ? segment : addSegment(keyspace, tableId, createSegmentId(tableId))).get(); }
+
+/** Returns an unused id in the shard that has the fewest segments of {@code tableId}. */
+private long createSegmentId(int tableId) {
+int[] segmentCounts = new int[FamilyName.SHARD_COUNT];
+segmentsByKeyspace.values().stream().map(tables -> tables.get(tableId)).filter(Objects::nonNull).forEach(segment -> segmentCounts[FamilyName.getShard(segment.get().getId())]++);
+int minCount = Arrays.stream(segmentCounts).min().orElseThrow();
+while (segmentCounts[FamilyName.getShard(nextSegmentId)] > minCount) { nextSegmentId++; }
+return nextSegmentId++;
+}
+
+/** Returns the segment if it exists and {@code retention} is new to it, else null. */
+@Nullable Segment setRetention(int keyspace, int tableId, Retention retention) {
+Shared<Segment> segment = getSegments(keyspace).get(tableId);
+if (segment == null || segment.get().getRetention().equals(retention)) { return null; }
+rulesByTable.compute(tableId, (_, _) -> retention.rule());
+segment.get().setRetention(retention);
+return segment.get();
+}
 
   void dropKeyspace(int keyspace) {
     droppedSegments.addAll(getSegments(keyspace).values());
@@ -53,7 +80,7 @@ final class SegmentCatalog {
 
   void dropTable(int keyspace, int tableId) {
     if (getSegments(keyspace).containsKey(tableId)) {
-      droppedSegments.add(getSegments(keyspace).remove(tableId));
+      droppedSegments.add(getSegments(keyspace).remove(tableId)); rulesByTable.remove(tableId);
     }
   }
 

@@ -12,10 +12,8 @@ import org.rocksdb.Status;
 record StoreDirectory(Path path) {
   private static final String CORRUPTION_MARKER = "CORRUPT";
 
-  /** Returns the file that a flush writes before RocksDB ingests it. */
-  Path getStagingFile() {
-    return path.resolve("flush.tmp");
-  }
+  /** Returns a file that a flush writes before RocksDB ingests it. */
+  Path getStagingFile(int fileIndex) { return path.resolve("flush-" + fileIndex + ".tmp"); }
 
   /**
    * Creates the directory if necessary, and refuses one that RocksDB would take for new although it

@@ -13,14 +13,14 @@ import org.rocksdb.RocksIterator;
 import org.rocksdb.SstFileWriter;
 
 /**
- * The records under segment id 0, which sort before all rows.
+ * The records of the default column family.
  *
  * @param openCount how often the store has been opened; the upper half of new segment ids
  * @param states all states when loaded; the changed states when written, with an empty array for a
  *     deletion
  */
 record StoreMetadata(int openCount, List<SegmentEntry> segments, Map<Integer, byte[]> states) {
-  static final int FORMAT_VERSION = 1;
+  static final int FORMAT_VERSION = 2;
 
   private static final int HEADER_RECORD = 0;
   private static final int STATE_RECORD = 1;

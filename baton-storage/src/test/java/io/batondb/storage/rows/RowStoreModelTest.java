@@ -92,7 +92,7 @@ final class RowStoreModelTest {
       openSnapshot(keyspace, model);
     } else if (choice < 800 && !snapshots.isEmpty()) {
       var snapshot = List.copyOf(snapshots.entrySet()).get(random.nextInt(snapshots.size()));
-      checkQuery(snapshot.getKey(), snapshot.getValue(), createQuery(tableId));
+      snapshot.getValue().checkPages(driver, snapshot.getKey()::read, createQuery(tableId));
     } else {
       checkCurrentRows(keyspace, createQuery(tableId));
     }
@@ -172,37 +172,11 @@ final class RowStoreModelTest {
   }
 
   private void checkCurrentRows(int keyspace, RowQuery query) {
-    checkPages(
-        (pageQuery, callback) -> driver.getStore().read(keyspace, pageQuery, callback),
-        models.get(keyspace),
-        query);
+    models.get(keyspace).checkPages(driver, (pageQuery, callback) -> driver.getStore().read(keyspace, pageQuery, callback), query);
   }
 
-  private void checkQuery(RowStore.Snapshot snapshot, RowModel model, RowQuery query) {
-    checkPages(snapshot::read, model, query);
-  }
+  
 
-  private void checkPages(
-      BiConsumer<RowQuery, Consumer<RowPage>> source, RowModel model, RowQuery query) {
-    List<String> expected = model.selectRows(query);
-    List<String> actual = new ArrayList<>();
-    RowRange range = query.range();
-    while (range != null) {
-      var pageQuery =
-          new RowQuery(query.tableId(), range, query.limit(), query.includeTombstones());
-      RowPage page = driver.awaitResult(callback -> source.accept(pageQuery, callback));
-      assertThat(page.rows().rowCount())
-          .isEqualTo(Math.min(query.limit(), expected.size() - actual.size()));
-      actual.addAll(RowModel.formatRows(page.rows()));
-      if (query.includeTombstones()) {
-        assertThat(page.lastKey() == null)
-            .as("is the last page")
-            .isEqualTo(actual.size() == expected.size());
-      }
-      range = page.lastKey() == null ? null : range.resumeAfter(page.lastKey());
-    }
-    assertThat(actual).isEqualTo(expected);
-  }
 
   private void startSave() {
     driver.runUntil(() -> !saveInProgress);

@@ -1,5 +1,7 @@
 package io.batondb.storage.rows;
 
+import java.util.ArrayList;
+
 import static io.batondb.storage.rows.TestRows.SCAN;
 import static io.batondb.storage.rows.TestRows.createLookup;
 import static io.batondb.storage.rows.TestRows.createRows;
@@ -164,11 +166,11 @@ final class RowStoreRecoveryTest {
   void unknownFormatVersionIsRefusedButIsNotCorruption() throws Exception {
     createStoreWithRows();
     try (var options = new RocksOptions(RowStoreSettings.forHeap(64 << 20));
-        var database = RocksDB.open(options.get(), directory.toString())) {
-      database.put(new byte[RowFormat.BLOOM_PREFIX_BYTES], new byte[] {0, 0, 0, 2});
+        var database = options.openDatabase(directory, new ArrayList<>())) {
+      database.put(new byte[RowFormat.BLOOM_PREFIX_BYTES], new byte[] {0, 0, 0, 99});
     }
     assertThatThrownBy(this::openAndClose)
         .isExactlyInstanceOf(IOException.class)
-        .hasMessageContaining("formatVersion=2");
+        .hasMessageContaining("formatVersion=99");
   }
 }

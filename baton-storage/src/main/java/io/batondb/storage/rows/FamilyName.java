@@ -1,0 +1,63 @@
+package io.batondb.storage.rows;
+
+import io.batondb.protocol.schema.ExpiryRule;
+import java.util.regex.Matcher;
+import org.jspecify.annotations.Nullable;
+import java.util.regex.Pattern;
+import java.nio.charset.StandardCharsets;
+
+/**
+ * Identifies a column family of rows: the permanent one of a shard, or one of its expiry windows.
+ *
+ * @param windowMicros the length of the window, or 0 for a permanent family
+ * @param endMicros every row of the family has expired at this time
+ */
+record FamilyName(int shard, long windowMicros, long endMicros) {
+  /** A compaction rewrites at most one shard. The low bits of a segment id are its shard. */
+  static final int SHARD_COUNT = Integer.getInteger("shards", 8);
+
+  /** Expired rows occupy at most one window, and a look-up visits one more than this many. */
+  static final int WINDOWS_PER_TTL = 8;
+
+  private static final Pattern SYNTAX = Pattern.compile("rows-(\\d+)(?:-(\\d+)-(\\d+))?");
+
+  static int getShard(long segmentId) {
+    return (int) (segmentId % SHARD_COUNT);
+  }
+
+  static FamilyName forPermanentRows(long segmentId) {
+    return new FamilyName(getShard(segmentId), 0, ExpiryRule.NEVER);
+  }
+
+  /**
+   * Returns the family of a row that expires at {@code expiryMicros} under a monotonic {@code rule}. Any later window is
+   * correct too, so {@code nowMicros} only bounds the number of windows.
+   */
+  static FamilyName forExpiry(long segmentId, ExpiryRule rule, long expiryMicros, long nowMicros) {
+    long windowMicros = rule.getTtl().toNanos() / 1000 / WINDOWS_PER_TTL;
+    long window = Math.max(expiryMicros, nowMicros) / windowMicros;
+    return window > nowMicros / windowMicros + 2 * WINDOWS_PER_TTL
+        ? forPermanentRows(segmentId)
+        : new FamilyName(getShard(segmentId), windowMicros, (window + 1) * windowMicros);
+  }
+
+  /** Returns null for the default family, which holds the metadata. */
+  static @Nullable FamilyName parse(byte[] name) {
+    Matcher matcher = SYNTAX.matcher(new String(name, StandardCharsets.UTF_8));
+    if (!matcher.matches()) {
+      return null;
+    }
+    int shard = Integer.parseInt(matcher.group(1));
+    return matcher.group(2) == null
+        ? forPermanentRows(shard)
+        : new FamilyName(shard, Long.parseLong(matcher.group(2)), Long.parseLong(matcher.group(3)));
+  }
+
+  boolean isWindow() {
+    return windowMicros > 0;
+  }
+
+  byte[] encode() {
+    return ("rows-" + shard + (isWindow() ? "-" + windowMicros + "-" + endMicros : "")).getBytes(StandardCharsets.UTF_8);
+  }
+}

@@ -1,0 +1,110 @@
+package io.batondb.storage.rows;
+
+import java.util.stream.Collectors;
+import java.util.Comparator;
+import io.batondb.protocol.schema.ExpiryRule;
+import java.io.IOException;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import io.batondb.core.port.Retention;
+
+import org.rocksdb.RocksDBException;
+import org.rocksdb.SstFileWriter;
+
+/** Writes the buffers of one shard, with one file for each column family that their rows belong to. */
+final class FlushWriter implements AutoCloseable {
+  private final RowFiles files;
+  private final Map<FamilyName, Output> outputs = new LinkedHashMap<>();
+
+  private record Output(Family family, FamilyFile file) {}
+
+  /** The buffered mutations of one segment, and its retention when they were sealed. */
+  record Input(long segmentId, SegmentBuffer buffer, Retention retention) {}
+
+  private FlushWriter(RowFiles files) {
+    this.files = files;
+  }
+
+  /** Makes {@code inputs} durable, one file at a time. Readers see none of it before the next view. */
+  static void writeBuffers(RowFiles files, List<Input> inputs) throws IOException, RocksDBException {
+    Map<Integer, List<Input>> inputsByShard =
+        inputs.stream().sorted(Comparator.comparingLong(Input::segmentId)).collect(Collectors.groupingBy(input -> FamilyName.getShard(input.segmentId())));
+    for (List<Input> shardInputs : inputsByShard.values()) {
+      try (var writer = new FlushWriter(files)) {
+        for (Input input : shardInputs) {
+          writer.writeSegment(input);
+        }
+        for (Output output : writer.outputs.values()) {
+          files.ingestFile(output.family(), output.file());
+        }
+      }
+    }
+  }
+
+  private void writeSegment(Input input) throws IOException, RocksDBException {
+    long segmentId = input.segmentId();
+    List<Family> olderFamilies = files.findFamilies(segmentId);
+    long nowMicros = Math.max(input.retention().timeMicros(), input.buffer().getArena().getMaxVersion());
+    RowCursor cursor = input.buffer().sortAllRows().openCursor(KeyInterval.ALL);
+    FamilyName openName = null;
+    SstFileWriter writer = null;
+    while (cursor.advance()) {
+      StoredRow row = cursor.getRow();
+      byte[] key = row.copyFileKey(segmentId);
+      FamilyName name = chooseFamily(input, row, nowMicros);
+      if (cursor.hidesOlderRows()) {
+        deleteKey(key, segmentId, olderFamilies, name);
+      }
+      if (name == null) {
+        continue;
+      }
+      if (writer == null || !name.equals(openName)) {
+        writer = openWriter(name, segmentId);
+        openName = name;
+      }
+      if (cursor.hidesOlderRows()) {
+        writer.put(key, row.copyFileValue());
+      } else {
+        writer.merge(key, row.copyFileValue());
+      }
+    }
+  }
+
+  /** Returns null if {@code row} need not be stored. */
+  private static @Nullable FamilyName chooseFamily(Input input, StoredRow row, long nowMicros) {
+    ExpiryRule rule = input.retention().rule();
+    if (row.getKind() == RowFormat.KIND_REMOVAL) {
+      return null;
+    }
+    if (rule == null || !rule.isMonotonic()) {
+      return FamilyName.forPermanentRows(input.segmentId());
+    }
+    long expiryMicros = row.getExpiryMicros(rule);
+    return input.retention().isForgotten(expiryMicros) ? null : FamilyName.forExpiry(input.segmentId(), rule, expiryMicros, nowMicros);
+  }
+
+  private void deleteKey(byte[] key, long segmentId, List<Family> families, @Nullable FamilyName exception) throws IOException, RocksDBException {
+    for (Family family : families) {
+      if (!family.getName().equals(exception)) {
+        openWriter(family.getName(), segmentId).delete(key);
+      }
+    }
+  }
+
+  private SstFileWriter openWriter(FamilyName name, long segmentId) throws IOException, RocksDBException {
+    Output output = outputs.get(name);
+    if (output == null) {
+      output = new Output(files.getOrCreateFamily(name), files.createFile(outputs.size()));
+      outputs.put(name, output);
+    }
+    output.family().getSegmentIds().add(segmentId);
+    return output.file().getWriter();
+  }
+
+  @Override
+  public void close() {
+    outputs.values().forEach(output -> output.file().close());
+  }
+}

@@ -1,0 +1,187 @@
+package io.batondb.storage.rows;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.nio.ByteBuffer;
+import java.util.function.Consumer;
+import java.util.Deque;
+import java.time.Duration;
+import io.batondb.protocol.schema.ExpiryRule;
+import java.io.IOException;
+import java.util.stream.IntStream;
+import io.batondb.protocol.Limits;
+import java.util.List;
+import java.util.stream.LongStream;
+import java.util.Map;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.nio.file.Path;
+import io.batondb.core.port.Retention;
+import io.batondb.core.port.RowBatch;
+import io.batondb.protocol.schema.RowBlock;
+import io.batondb.core.port.RowQuery;
+import io.batondb.protocol.schema.RowRange;
+import io.batondb.core.port.RowStore;
+import java.util.SplittableRandom;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.io.TempDir;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/**
+ * Compares a store that reclaims with a {@link RowModel} that keeps every mutation, so a version that reappears is a
+ * difference. Like a replica, it sets the retention only after a save, and replays the unsaved writes after a restart.
+ */
+final class RetentionModelTest {
+  private static final int SEED_COUNT = Integer.getInteger("baton.rows.seedCount", 2);
+  private static final int STEP_COUNT = 500;
+  private static final int KEYSPACE_COUNT = 2;
+  private static final int TABLE_ID = TestRows.TABLE_ID;
+  private static final int BUFFER_BYTES = 64 << 10;
+  private static final long TTL_MICROS = 1_000_000;
+  private static final long GRACE_MICROS = 400_000;
+  private static final long MAX_STEP_MICROS = 20_000;
+
+  /** What the time to live counts from. */
+  enum TtlKind { NONE, WRITE_TIME, KEY_COLUMN, VALUE_COLUMN }
+
+  private record OpenSnapshot(RowStore.Snapshot rows, RowModel model, Retention retention) {}
+
+  @TempDir Path directory;
+  private final List<RowModel> models = Stream.generate(RowModel::new).limit(KEYSPACE_COUNT).toList();
+  private final List<Consumer<RocksRowStore>> unsavedOperations = new ArrayList<>();
+  private final Deque<OpenSnapshot> snapshots = new ArrayDeque<>();
+  private SplittableRandom random;
+  private StoreDriver driver;
+  private ExpiryRule rule;
+  private long nowMicros = 10 * TTL_MICROS;
+  private long nextPosition;
+
+  static Stream<Object[]> generateCases() {
+    return Stream.of(TtlKind.values()).flatMap(kind -> LongStream.range(0, SEED_COUNT).mapToObj(seed -> new Object[] {kind, seed}));
+  }
+
+  @ParameterizedTest(name = "{0}, seed={1}")
+  @MethodSource("generateCases")
+  void reclamationNeverChangesAnAnswer(TtlKind kind, long seed) throws IOException {
+    random = new SplittableRandom(seed);
+    Duration ttl = Duration.ofNanos(TTL_MICROS * 1000);
+    rule = switch (kind) {
+      case NONE -> null;
+      case WRITE_TIME -> TestRows.createRule(ttl, null);
+      case KEY_COLUMN -> TestRows.createRule(ttl, TestRows.KEY_COLUMN);
+      case VALUE_COLUMN -> TestRows.createRule(ttl, TestRows.VALUE_COLUMN);
+    };
+    driver = new StoreDriver(directory, BUFFER_BYTES);
+    try {
+      for (int step = 0; step < STEP_COUNT; step++) {
+        nowMicros += random.nextLong(MAX_STEP_MICROS);
+        runRandomStep(random.nextInt(KEYSPACE_COUNT));
+      }
+      deleteAndReclaimAllRows();
+    } finally {
+      driver.close();
+    }
+  }
+
+  private Retention getRetention() {
+    return new Retention(rule, nowMicros, nowMicros - GRACE_MICROS);
+  }
+
+  private void runRandomStep(int keyspace) throws IOException {
+    int choice = random.nextInt(100);
+    if (choice < 55) {
+      writeRows(keyspace, createRows());
+    } else if (choice < 58) {
+      RowBlock keys = createRows();
+      models.get(keyspace).removeKeys(TABLE_ID, keys);
+      applyOperation(store -> store.removeKeys(keyspace, TABLE_ID, keys));
+    } else if (choice < 65) {
+      saveAndSetRetention();
+    } else if (choice < 66) {
+      restartStore();
+    } else if (choice < 70) {
+      snapshots.add(new OpenSnapshot(driver.getStore().openSnapshot(keyspace), models.get(keyspace).createCopy(), getRetention()));
+    } else if (choice < 75 && !snapshots.isEmpty()) {
+      OpenSnapshot snapshot = snapshots.remove();
+      snapshot.model().checkPages(driver, snapshot.rows()::read, createQuery(snapshot.retention()));
+      snapshot.rows().release();
+    } else {
+      checkRows(keyspace, createQuery(getRetention()));
+    }
+  }
+
+  private void writeRows(int keyspace, RowBlock rows) {
+    var batch = new RowBatch(TABLE_ID, nextPosition, nowMicros, rows);
+    nextPosition += rows.rowCount();
+    models.get(keyspace).writeBatch(batch);
+    applyOperation(store -> store.write(keyspace, List.of(batch)));
+  }
+
+  private void applyOperation(Consumer<RocksRowStore> operation) {
+    driver.runUntil(() -> !driver.getStore().isOverloaded());
+    unsavedOperations.add(operation);
+    operation.accept(driver.getStore());
+  }
+
+  /** Returns puts and deletes of few keys, with any version that the horizon admits, and times in any order. */
+  private RowBlock createRows() {
+    var rows = new RowBlock.Builder();
+    for (int count = random.nextInt(1, 40); count > 0; count--) {
+      long keyTimeMicros = chooseTime() / (TTL_MICROS / 2) * (TTL_MICROS / 2);
+      byte[] key = ByteBuffer.allocate(14).put(StoreDriver.createPrefix(random.nextInt(20))).putLong(keyTimeMicros ^ Long.MIN_VALUE).array();
+      byte[] value = random.nextInt(20) == 0 ? new byte[0] : TestRows.createValue(chooseTime(), random.nextInt(9, 99));
+      rows.add(key, random.nextInt(4) == 0 ? null : value, nowMicros - random.nextLong(GRACE_MICROS + 1));
+    }
+    return rows.build();
+  }
+
+  private long chooseTime() {
+    return nowMicros + (random.nextInt(20) == 0 ? random.nextLong(5 * TTL_MICROS) : -random.nextLong(2 * TTL_MICROS));
+  }
+
+  private RowQuery createQuery(Retention retention) {
+    RowRange range = random.nextBoolean() ? RowRange.ALL : new RowRange(StoreDriver.createPrefix(random.nextInt(20)), null, null, random.nextBoolean());
+    return new RowQuery(TABLE_ID, range, random.nextInt(1, 100), random.nextBoolean(), retention);
+  }
+
+  private void checkRows(int keyspace, RowQuery query) {
+    models.get(keyspace).checkPages(driver, (pageQuery, onRead) -> driver.getStore().read(keyspace, pageQuery, onRead), query);
+  }
+
+  private void saveAndSetRetention() {
+    driver.saveStates(Map.of());
+    unsavedOperations.clear();
+    IntStream.range(0, KEYSPACE_COUNT).forEach(keyspace -> driver.getStore().setRetention(keyspace, TABLE_ID, getRetention()));
+  }
+
+  private void restartStore() throws IOException {
+    driver.close();
+    snapshots.clear();
+    driver = new StoreDriver(directory, BUFFER_BYTES);
+    for (Consumer<RocksRowStore> operation : unsavedOperations) {
+      operation.accept(driver.getStore());
+    }
+  }
+
+  /** Once everything has ended, even a query that hides nothing must come back empty. */
+  private void deleteAndReclaimAllRows() {
+    snapshots.forEach(snapshot -> snapshot.rows().release());
+    var allRows = new RowQuery(TABLE_ID, RowRange.ALL, Limits.MAX_PAGE_ROWS, true);
+    for (int keyspace = 0; keyspace < KEYSPACE_COUNT; keyspace++) {
+      checkRows(keyspace, allRows.withRetention(getRetention()));
+      var deletes = new RowBlock.Builder();
+      for (RowBlock.Reader row = driver.readPage(keyspace, allRows).rows().createReader(); row.advance(); ) {
+        deletes.add(row.copyKey(), null, RowBlock.NO_VERSION);
+      }
+      writeRows(keyspace, deletes.build());
+    }
+    nowMicros += 10 * TTL_MICROS;
+    saveAndSetRetention();
+    driver.runUntil(() -> {
+      driver.saveStates(Map.of());
+      return IntStream.range(0, KEYSPACE_COUNT).allMatch(keyspace -> driver.readPage(keyspace, allRows).rows().rowCount() == 0);
+    });
+  }
+}

@@ -1,0 +1,155 @@
+package io.batondb.storage.rows;
+
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import io.batondb.protocol.schema.ExpiryRule;
+import java.io.IOException;
+import java.util.stream.IntStream;
+import java.util.List;
+import java.lang.management.ManagementFactory;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import java.nio.file.Path;
+import io.batondb.core.port.Retention;
+import io.batondb.core.port.RowBatch;
+import io.batondb.protocol.schema.RowBlock;
+import java.util.SplittableRandom;
+import java.util.concurrent.TimeUnit;
+
+import com.sun.management.OperatingSystemMXBean;
+
+/**
+ * Prints the process CPU time of writes, look-ups and a restart. {@code docs/retention.md} has the command.
+ *
+ * <p>Each parcel has 8 rows of 200 half-compressible bytes. Arguments: an empty directory, the parcel count, the number
+ * of parcels whose rows interleave, and {@code none}, {@code write} or {@code column} for the time to live. With one,
+ * half of the rows have expired by the end.
+ */
+public final class RowStoreBenchmark {
+  private static final int KEYSPACE_COUNT = 64;
+  private static final int ROWS_PER_PARCEL = 8;
+  private static final int BATCH_ROWS = 64;
+  private static final int LOOKUP_COUNT = 100_000;
+  private static final int CONCURRENT_LOOKUPS = 128;
+  private static final int TABLE_ID = 1;
+  private static final int VALUE_BYTES = 190;
+
+  /** Stream time advances by this much with each row. */
+  private static final long MICROS_PER_ROW = 4;
+
+  private final SplittableRandom random = new SplittableRandom(1);
+  private final StoreDriver driver;
+  private final int parcelCount;
+  private final int interleavedCount;
+  private final @Nullable ExpiryRule rule;
+  private long rowCount;
+  private int pendingCount;
+
+  private RowStoreBenchmark(StoreDriver driver, int parcelCount, int interleavedCount, String ttlKind) {
+    this.driver = driver;
+    this.parcelCount = parcelCount;
+    this.interleavedCount = interleavedCount;
+    Duration ttl = Duration.ofNanos(parcelCount * MICROS_PER_ROW * ROWS_PER_PARCEL * 500);
+    rule = ttlKind.equals("none") ? null : TestRows.createRule(ttl, ttlKind.equals("column") ? TestRows.VALUE_COLUMN : null);
+  }
+
+  public static void main(String[] arguments) throws IOException {
+    Path directory = Path.of(arguments[0]);
+    RowStoreSettings settings = RowStoreSettings.forHeap(1L << 30);
+    try (var driver = new StoreDriver(directory, settings)) {
+      var benchmark = new RowStoreBenchmark(driver, Integer.parseInt(arguments[1]), Integer.parseInt(arguments[2]), arguments[3]);
+      long startNanos = getCpuNanos();
+      benchmark.writeRows();
+      benchmark.waitUntilIdle();
+      System.out.printf("writeMicros=%.2f diskMiB=%d ", (getCpuNanos() - startNanos) / 1e3 / benchmark.rowCount, TestRows.sumTableFileBytes(directory) >> 20);
+      benchmark.measureLookups(true);
+      System.out.printf("lookupMicros=%.1f absentMicros=%.1f ", benchmark.measureLookups(true), benchmark.measureLookups(false));
+    }
+    long startNanos = System.nanoTime();
+    try (var _ = new StoreDriver(directory, settings)) {
+      System.out.printf("openMillis=%d%n", (System.nanoTime() - startNanos) / 1_000_000);
+    }
+  }
+
+  private static long getCpuNanos() {
+    return ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getProcessCpuTime();
+  }
+
+  private void writeRows() {
+    int groupParcels = KEYSPACE_COUNT * BATCH_ROWS;
+    for (int first = 0; first < parcelCount; first += interleavedCount) {
+      for (int hop = 0; hop < ROWS_PER_PARCEL; hop++) {
+        for (int group = first; group < first + interleavedCount; group += groupParcels) {
+          for (int keyspace = 0; keyspace < KEYSPACE_COUNT; keyspace++) {
+            writeBatch(keyspace, group, hop);
+          }
+        }
+      }
+    }
+    driver.runUntil(() -> pendingCount == 0);
+    saveStates();
+  }
+
+  private void writeBatch(int keyspace, int firstParcel, int hop) {
+    long timeMicros = 1 + rowCount * MICROS_PER_ROW;
+    var rows = new RowBlock.Builder();
+    ByteBuffer value = ByteBuffer.wrap(TestRows.createValue(timeMicros, VALUE_BYTES));
+    for (int index = 0; index < BATCH_ROWS; index++) {
+      for (int offset = VALUE_BYTES / 2; offset + Long.BYTES <= VALUE_BYTES; offset += Long.BYTES) {
+        value.putLong(offset, random.nextLong());
+      }
+      rows.add(StoreDriver.createKey(firstParcel + index * KEYSPACE_COUNT + keyspace, hop), value.array(), RowBlock.NO_VERSION);
+    }
+    driver.runQueuedTasks();
+    driver.runUntil(() -> !driver.getStore().isOverloaded());
+    driver.getStore().write(keyspace, List.of(new RowBatch(TABLE_ID, rowCount, timeMicros, rows.build())));
+    rowCount += BATCH_ROWS;
+    if (rowCount <= KEYSPACE_COUNT * BATCH_ROWS) {
+      driver.getStore().setRetention(keyspace, TABLE_ID, new Retention(rule, 0, 0));
+    }
+    if (driver.getStore().isSaveDue()) {
+      saveStates();
+    }
+  }
+
+  private Retention getRetention() {
+    return rule == null ? Retention.NONE : new Retention(rule, rowCount * MICROS_PER_ROW, rule.isMonotonic() ? 0 : rowCount * MICROS_PER_ROW);
+  }
+
+  private void saveStates() {
+    Retention retention = getRetention();
+    pendingCount++;
+    driver.getStore().saveStates(Map.of(), () -> {
+      pendingCount--;
+      IntStream.range(0, KEYSPACE_COUNT).forEach(keyspace -> driver.getStore().setRetention(keyspace, TABLE_ID, retention));
+    });
+  }
+
+  /** Waits until background work takes less than a tenth of a core. */
+  private void waitUntilIdle() {
+    long cpuNanos;
+    do {
+      cpuNanos = getCpuNanos();
+      long endNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(1);
+      driver.runUntil(() -> pendingCount == 0 && System.nanoTime() >= endNanos);
+    } while (getCpuNanos() - cpuNanos > TimeUnit.MILLISECONDS.toNanos(100));
+  }
+
+  /** Reads parcels of the newer half, none of whose rows have expired, or parcels that do not exist. */
+  private double measureLookups(boolean present) {
+    long startNanos = getCpuNanos();
+    for (int count = 0; count < LOOKUP_COUNT; count++) {
+      int parcel = present ? random.nextInt(parcelCount / 2, parcelCount) : random.nextInt(parcelCount, Integer.MAX_VALUE);
+      pendingCount++;
+      driver.getStore().read(parcel % KEYSPACE_COUNT, TestRows.createLookup(parcel, 100, false).withRetention(getRetention()), page -> {
+        pendingCount--;
+        if (page.rows().rowCount() != (present ? ROWS_PER_PARCEL : 0)) {
+          throw new AssertionError("parcel=%d has rowCount=%d".formatted(parcel, page.rows().rowCount()));
+        }
+      });
+      driver.runUntil(() -> pendingCount < CONCURRENT_LOOKUPS);
+    }
+    driver.runUntil(() -> pendingCount == 0);
+    return (getCpuNanos() - startNanos) / 1e3 / LOOKUP_COUNT;
+  }
+}
