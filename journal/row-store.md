@@ -76,7 +76,7 @@ indexes and filters outside the cache 4.7 and 64. The last is refused anyway, be
   reads of one growing key took 24 s, which we attribute to that. A rate-limited caller does not get that far behind.
 - RocksJava extracts its library to a new temporary file per process, which a kill leaves behind, so we unlink it.
 
-## Room for retention (not built)
+## Room for retention (the plan at the time; `retention.md` has what was built, and the move to 8 KiB blocks)
 
 RocksJava cannot run a Java compaction filter. `TtlDB` has one time-to-live per column family and needs a time suffix on
 each value, and `CassandraCompactionFilter` needs a 30-byte envelope; neither knows a per-partition horizon. The format

@@ -54,7 +54,9 @@ public interface RowStore {
 
   /**
    * Lets the store reclaim, at any later time, what {@code retention} hides in an existing table.
-   * It must date from before a {@link #saveStates} that has completed. No write since that call may be below its horizon, and reads and snapshots since then must hide at least as much. It is not durable.
+   * It must date from before a {@link #saveStates} that has completed. No write since that call may
+   * be below its horizon, and reads and snapshots since then must hide at least as much. It is not
+   * durable.
    */
   void setRetention(int keyspace, int tableId, Retention retention);
 

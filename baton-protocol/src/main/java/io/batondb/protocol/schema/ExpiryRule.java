@@ -51,7 +51,7 @@ public final class ExpiryRule {
     }
     if (ttl.compareTo(MIN_TTL) < 0
         || ttl.compareTo(DurationFormat.MAX_DURATION) > 0
-        || ttl.getNano() % 1000 != 0) {
+        || ttl.toNanos() % 1000 != 0) {
       throw BatonException.invalid(
           "ttl=%s must be a whole number of microseconds from 1s to %s",
           ttl, DurationFormat.format(DurationFormat.MAX_DURATION));

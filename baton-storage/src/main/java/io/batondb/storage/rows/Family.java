@@ -2,7 +2,6 @@ package io.batondb.storage.rows;
 
 import java.util.HashSet;
 import java.util.Set;
-
 import org.rocksdb.ColumnFamilyHandle;
 
 /** One column family of rows. Its handle stays readable after a drop, until it is closed. */
@@ -13,7 +12,10 @@ final class Family {
   /** The segments that may have rows here. Only the flush thread uses it. */
   private final Set<Long> segmentIds = new HashSet<>();
 
-  /** An estimate of the bytes that deletes hide, and that only a compaction frees. Only the flush thread uses it. */
+  /**
+   * An estimate of the bytes that deletes hide, and that only a compaction frees. Only the flush
+   * thread uses it.
+   */
   long garbageBytes;
 
   /** Since a window was last checked for its final compaction. Only the flush thread uses them. */

@@ -1,17 +1,19 @@
 package io.batondb.storage.rows;
 
+import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
-import java.io.IOException;
 import java.nio.file.Path;
-
 import org.rocksdb.EnvOptions;
 import org.rocksdb.Options;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.SstFileWriter;
 
-/** A sorted file on its way into one column family. Keys must be added in ascending order, and at least one. */
+/**
+ * A sorted file on its way into one column family. Keys must be added in ascending order, and at
+ * least one.
+ */
 final class FamilyFile implements AutoCloseable {
   private final Path path;
   private final EnvOptions environment = new EnvOptions();
@@ -29,7 +31,10 @@ final class FamilyFile implements AutoCloseable {
     return writer;
   }
 
-  /** Syncs the file, and returns its path. SstFileWriter evicts it from the page cache, although new rows are read most. */
+  /**
+   * Syncs the file, and returns its path. SstFileWriter evicts it from the page cache, although new
+   * rows are read most.
+   */
   Path finish() throws IOException, RocksDBException {
     writer.finish();
     try (FileChannel channel = FileChannel.open(path);

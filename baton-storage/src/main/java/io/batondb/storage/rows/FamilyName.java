@@ -1,10 +1,10 @@
 package io.batondb.storage.rows;
 
 import io.batondb.protocol.schema.ExpiryRule;
-import java.util.regex.Matcher;
-import org.jspecify.annotations.Nullable;
-import java.util.regex.Pattern;
 import java.nio.charset.StandardCharsets;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Identifies a column family of rows: the permanent one of a shard, or one of its expiry windows.
@@ -14,7 +14,7 @@ import java.nio.charset.StandardCharsets;
  */
 record FamilyName(int shard, long windowMicros, long endMicros) {
   /** A compaction rewrites at most one shard. The low bits of a segment id are its shard. */
-  static final int SHARD_COUNT = Integer.getInteger("shards", 8);
+  static final int SHARD_COUNT = 8;
 
   /** Expired rows occupy at most one window, and a look-up visits one more than this many. */
   static final int WINDOWS_PER_TTL = 8;
@@ -30,8 +30,8 @@ record FamilyName(int shard, long windowMicros, long endMicros) {
   }
 
   /**
-   * Returns the family of a row that expires at {@code expiryMicros} under a monotonic {@code rule}. Any later window is
-   * correct too, so {@code nowMicros} only bounds the number of windows.
+   * Returns the family of a row that expires at {@code expiryMicros} under a monotonic {@code
+   * rule}. Any later window is correct too, so {@code nowMicros} only bounds the number of windows.
    */
   static FamilyName forExpiry(long segmentId, ExpiryRule rule, long expiryMicros, long nowMicros) {
     long windowMicros = rule.getTtl().toNanos() / 1000 / WINDOWS_PER_TTL;
@@ -58,6 +58,7 @@ record FamilyName(int shard, long windowMicros, long endMicros) {
   }
 
   byte[] encode() {
-    return ("rows-" + shard + (isWindow() ? "-" + windowMicros + "-" + endMicros : "")).getBytes(StandardCharsets.UTF_8);
+    return ("rows-" + shard + (isWindow() ? "-" + windowMicros + "-" + endMicros : ""))
+        .getBytes(StandardCharsets.UTF_8);
   }
 }

@@ -1,16 +1,18 @@
 package io.batondb.storage.rows;
 
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
-
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedDeque;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksIterator;
 
-/** The contents of RocksDB at one moment. Thread-safe; it must not be closed while an iterator is acquired. */
+/**
+ * The contents of RocksDB at one moment. Thread-safe; it must not be closed while an iterator is
+ * acquired.
+ */
 final class FileView implements AutoCloseable {
   private final RocksDB database;
   private final Map<Long, List<Family>> familiesBySegment;
@@ -25,7 +27,7 @@ final class FileView implements AutoCloseable {
     this.database = database;
     this.familiesBySegment = familiesBySegment;
     snapshot = database.getSnapshot();
-    lookupOptions.setSnapshot(snapshot).setPrefixSameAsStart(true).setFillCache(!Boolean.getBoolean("nofill"));
+    lookupOptions.setSnapshot(snapshot).setPrefixSameAsStart(true);
     scanOptions.setSnapshot(snapshot).setTotalOrderSeek(true).setFillCache(false);
   }
 
@@ -54,7 +56,10 @@ final class FileView implements AutoCloseable {
     }
   }
 
-  /** Closes the pooled iterators, which keep the files that compaction has replaced on disk and in use. */
+  /**
+   * Closes the pooled iterators, which keep the files that compaction has replaced on disk and in
+   * use.
+   */
   void closeIdleIterators() {
     for (Deque<RocksIterator> iterators : idleIterators.values()) {
       for (int count = iterators.size(); count > 0; count--) {

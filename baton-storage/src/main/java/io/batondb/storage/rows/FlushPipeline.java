@@ -1,18 +1,14 @@
 package io.batondb.storage.rows;
 
-import java.util.LinkedHashMap;
-import java.util.Map;
 import io.batondb.core.port.Retention;
-
 import io.batondb.core.port.RowBatch;
 import io.batondb.protocol.schema.RowBlock;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.SortedMap;
-import java.util.TreeMap;
-import java.util.concurrent.Executor;
+import java.util.Map;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -22,9 +18,9 @@ import org.rocksdb.RocksDBException;
  * Moves write buffers into the files, and keeps the current view of those files. Only the owner
  * thread calls it.
  *
- * <p>Flushes are numbered, and each writes one file per column family. Normally one is open. A segment that has been
- * sealed for a snapshot continues in the next, so that the view after a flush has exactly the
- * snapshot's rows, and no snapshot retains heap.
+ * <p>Flushes are numbered, and each writes one file per column family. Normally one is open. A
+ * segment that has been sealed for a snapshot continues in the next, so that the view after a flush
+ * has exactly the snapshot's rows, and no snapshot retains heap.
  */
 final class FlushPipeline {
   private static final int MAX_OPEN_FLUSHES = 4;
@@ -32,7 +28,7 @@ final class FlushPipeline {
   private static final int OVERLOAD_BUFFER_COUNT = 3;
   private static final Duration COMPACTION_POLL_INTERVAL = Duration.ofMillis(20);
   private static final long IDLE_ITERATOR_TIMEOUT_MILLIS = 1000;
-private static final long RECLAIM_DELAY_MILLIS = 100;
+  private static final long RECLAIM_DELAY_MILLIS = 100;
 
   private final RowFiles files;
   private final Workers workers;
@@ -71,8 +67,13 @@ private static final long RECLAIM_DELAY_MILLIS = 100;
     flushThread.scheduleWithFixedDelay(
         workers.guardTask(files::closeIdleIterators),
         IDLE_ITERATOR_TIMEOUT_MILLIS,
-        IDLE_ITERATOR_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
-flushThread.scheduleWithFixedDelay(workers.guardTask(reclaimer::runStep), RECLAIM_DELAY_MILLIS, RECLAIM_DELAY_MILLIS, TimeUnit.MILLISECONDS);
+        IDLE_ITERATOR_TIMEOUT_MILLIS,
+        TimeUnit.MILLISECONDS);
+    flushThread.scheduleWithFixedDelay(
+        workers.guardTask(reclaimer::runStep),
+        RECLAIM_DELAY_MILLIS,
+        RECLAIM_DELAY_MILLIS,
+        TimeUnit.MILLISECONDS);
   }
 
   /** Returns the view that has exactly the rows that have left the segments' buffers. */
@@ -154,20 +155,27 @@ flushThread.scheduleWithFixedDelay(workers.guardTask(reclaimer::runStep), RECLAI
     for (; firstOpenNumber < getEndNumber(); firstOpenNumber++) {
       Flush flush = getFlush(firstOpenNumber);
       List<FlushWriter.Input> inputs = new ArrayList<>();
-flush.buffersBySegment.forEach((segment, buffer) -> { segment.sealBuffer(); inputs.add(new FlushWriter.Input(segment.getId(), buffer, segment.getRetention())); });
-flushThread.execute(workers.guardTask(() -> writeFiles(inputs, flush.metadata)));
+      flush.buffersBySegment.forEach((segment, buffer) -> {
+        segment.sealBuffer();
+        inputs.add(new FlushWriter.Input(segment.getId(), buffer, segment.getRetention()));
+      });
+      flushThread.execute(workers.guardTask(() -> writeFiles(inputs, flush.metadata)));
     }
     openBytes = 0;
   }
 
-  private void writeFiles(List<FlushWriter.Input> inputs, @Nullable StoreMetadata metadata) throws IOException, RocksDBException, InterruptedException {
+  private void writeFiles(List<FlushWriter.Input> inputs, @Nullable StoreMetadata metadata)
+      throws IOException, RocksDBException, InterruptedException {
     while (files.isCompactionBehind()) {
       if (workers.isStopped()) {
         return;
       }
       Thread.sleep(COMPACTION_POLL_INTERVAL);
     }
-    FlushWriter.writeBuffers(files, inputs); if (metadata != null) { files.writeMetadata(metadata); }
+    FlushWriter.writeBuffers(files, inputs);
+    if (metadata != null) {
+      files.writeMetadata(metadata);
+    }
     publishView(this::completeFlush);
   }
 
@@ -213,13 +221,15 @@ flushThread.execute(workers.guardTask(() -> writeFiles(inputs, flush.metadata)))
   }
 
   /** Frees the space of {@code segmentIds}. Any thread may call this. */
-  void deleteSegments(List<Long> segmentIds) { flushThread.execute(workers.guardTask(() -> reclaimer.deleteSegments(segmentIds))); }
+  void deleteSegments(List<Long> segmentIds) {
+    flushThread.execute(workers.guardTask(() -> reclaimer.deleteSegments(segmentIds)));
+  }
 
-/** Lets the flush thread reclaim what the current retention of {@code segment} hides. */
-void updateRetention(Segment segment) {
-Retention retention = segment.getRetention();
-flushThread.execute(() -> reclaimer.setRetention(segment.getId(), retention));
-}
+  /** Lets the flush thread reclaim what the current retention of {@code segment} hides. */
+  void updateRetention(Segment segment) {
+    Retention retention = segment.getRetention();
+    flushThread.execute(() -> reclaimer.setRetention(segment.getId(), retention));
+  }
 
   boolean isSaveDue() {
     return unsavedBytes >= bufferBytes;

@@ -1,19 +1,20 @@
 package io.batondb.storage.rows;
 
-import java.util.stream.Collectors;
-import java.util.Comparator;
+import io.batondb.core.port.Retention;
 import io.batondb.protocol.schema.ExpiryRule;
 import java.io.IOException;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
-import io.batondb.core.port.Retention;
-
 import org.rocksdb.RocksDBException;
 import org.rocksdb.SstFileWriter;
 
-/** Writes the buffers of one shard, with one file for each column family that their rows belong to. */
+/**
+ * Writes the buffers of one shard, with one file for each column family that their rows belong to.
+ */
 final class FlushWriter implements AutoCloseable {
   private final RowFiles files;
   private final Map<FamilyName, Output> outputs = new LinkedHashMap<>();
@@ -27,10 +28,15 @@ final class FlushWriter implements AutoCloseable {
     this.files = files;
   }
 
-  /** Makes {@code inputs} durable, one file at a time. Readers see none of it before the next view. */
-  static void writeBuffers(RowFiles files, List<Input> inputs) throws IOException, RocksDBException {
+  /**
+   * Makes {@code inputs} durable, one file at a time. Readers see none of it before the next view.
+   */
+  static void writeBuffers(RowFiles files, List<Input> inputs)
+      throws IOException, RocksDBException {
     Map<Integer, List<Input>> inputsByShard =
-        inputs.stream().sorted(Comparator.comparingLong(Input::segmentId)).collect(Collectors.groupingBy(input -> FamilyName.getShard(input.segmentId())));
+        inputs.stream()
+            .sorted(Comparator.comparingLong(Input::segmentId))
+            .collect(Collectors.groupingBy(input -> FamilyName.getShard(input.segmentId())));
     for (List<Input> shardInputs : inputsByShard.values()) {
       try (var writer = new FlushWriter(files)) {
         for (Input input : shardInputs) {
@@ -46,7 +52,8 @@ final class FlushWriter implements AutoCloseable {
   private void writeSegment(Input input) throws IOException, RocksDBException {
     long segmentId = input.segmentId();
     List<Family> olderFamilies = files.findFamilies(segmentId);
-    long nowMicros = Math.max(input.retention().timeMicros(), input.buffer().getArena().getMaxVersion());
+    long nowMicros =
+        Math.max(input.retention().timeMicros(), input.buffer().getArena().getMaxVersion());
     RowCursor cursor = input.buffer().sortAllRows().openCursor(KeyInterval.ALL);
     FamilyName openName = null;
     SstFileWriter writer = null;
@@ -82,10 +89,14 @@ final class FlushWriter implements AutoCloseable {
       return FamilyName.forPermanentRows(input.segmentId());
     }
     long expiryMicros = row.getExpiryMicros(rule);
-    return input.retention().isForgotten(expiryMicros) ? null : FamilyName.forExpiry(input.segmentId(), rule, expiryMicros, nowMicros);
+    return input.retention().isForgotten(expiryMicros)
+        ? null
+        : FamilyName.forExpiry(input.segmentId(), rule, expiryMicros, nowMicros);
   }
 
-  private void deleteKey(byte[] key, long segmentId, List<Family> families, @Nullable FamilyName exception) throws IOException, RocksDBException {
+  private void deleteKey(
+      byte[] key, long segmentId, List<Family> families, @Nullable FamilyName exception)
+      throws IOException, RocksDBException {
     for (Family family : families) {
       if (!family.getName().equals(exception)) {
         openWriter(family.getName(), segmentId).delete(key);
@@ -93,7 +104,8 @@ final class FlushWriter implements AutoCloseable {
     }
   }
 
-  private SstFileWriter openWriter(FamilyName name, long segmentId) throws IOException, RocksDBException {
+  private SstFileWriter openWriter(FamilyName name, long segmentId)
+      throws IOException, RocksDBException {
     Output output = outputs.get(name);
     if (output == null) {
       output = new Output(files.getOrCreateFamily(name), files.createFile(outputs.size()));

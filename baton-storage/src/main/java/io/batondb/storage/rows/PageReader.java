@@ -1,7 +1,6 @@
 package io.batondb.storage.rows;
 
 import io.batondb.core.port.Retention;
-
 import io.batondb.core.port.RowQuery;
 import io.batondb.protocol.Limits;
 import io.batondb.protocol.schema.RowBlock;
@@ -15,7 +14,7 @@ import org.rocksdb.RocksIterator;
 /** Merges a segment's files and buffers into one page. It runs on a reader thread. */
 final class PageReader {
   /** Bounds the work for a page of a range that is mostly tombstones or expired rows. */
-private static final int MAX_SKIPPED_ROWS = Limits.MAX_PAGE_ROWS;
+  private static final int MAX_SKIPPED_ROWS = Limits.MAX_PAGE_ROWS;
 
   /** The cursors that have a current row, the oldest source first. */
   private final List<RowCursor> cursors = new ArrayList<>();
@@ -43,37 +42,54 @@ private static final int MAX_SKIPPED_ROWS = Limits.MAX_PAGE_ROWS;
       throws RocksDBException {
     KeyInterval interval = KeyInterval.from(query.range());
     List<Family> families = new ArrayList<>(files.getFamilies(segmentId));
-families.removeIf(family -> query.retention().isForgotten(family.getName().endMicros()));
-List<RocksIterator> iterators = new ArrayList<>();
-try {
-List<RowCursor> sources = new ArrayList<>();
-for (Family family : families) {
-iterators.add(files.acquireIterator(family, interval));
-sources.add(new FileCursor(iterators.getLast(), segmentId, interval));
-}
-for (SegmentBuffer buffer : buffers) {
+    families.removeIf(family -> query.retention().isForgotten(family.getName().endMicros()));
+    List<RocksIterator> iterators = new ArrayList<>();
+    try {
+      List<RowCursor> sources = new ArrayList<>();
+      for (Family family : families) {
+        iterators.add(files.acquireIterator(family, interval));
+        sources.add(new FileCursor(iterators.getLast(), segmentId, interval));
+      }
+      for (SegmentBuffer buffer : buffers) {
         buffer.addCursors(interval, sources);
       }
       return new PageReader(sources, interval.reverse()).collectRows(query);
     } finally {
-      for (int index = 0; index < iterators.size(); index++) { files.releaseIterator(families.get(index), interval, iterators.get(index)); }
+      for (int index = 0; index < iterators.size(); index++) {
+        files.releaseIterator(families.get(index), interval, iterators.get(index));
+      }
     }
   }
 
-  /** With tombstones, absent rows never end a page: how many are still stored differs between replicas. */
-private RowPage collectRows(RowQuery query) throws RocksDBException {
-var page = new RowBlock.Builder();
-int skippedCount = 0;
-byte[] lastKey = null;
-for (StoredRow row = findNextRow(); row != null; row = findNextRow()) {
-Retention.Visibility visibility = row.getVisibility(query.retention());
-if (query.includeTombstones() && visibility == Retention.Visibility.ABSENT) { continue; }
-if (lastKey != null) { return new RowPage(page.build(), lastKey); }
-if (visibility == Retention.Visibility.ROW || query.includeTombstones()) { row.appendTo(page, visibility == Retention.Visibility.TOMBSTONE); } else { skippedCount++; }
-if (page.getRowCount() >= query.limit() || page.getByteCount() >= Limits.MAX_PAGE_BYTES || skippedCount >= MAX_SKIPPED_ROWS) { lastKey = row.copyRowKey(); }
-}
-return new RowPage(page.build(), null);
-}
+  /**
+   * With tombstones, absent rows never end a page: how many are still stored differs between
+   * replicas.
+   */
+  private RowPage collectRows(RowQuery query) throws RocksDBException {
+    var page = new RowBlock.Builder();
+    int skippedCount = 0;
+    byte[] lastKey = null;
+    for (StoredRow row = findNextRow(); row != null; row = findNextRow()) {
+      Retention.Visibility visibility = row.getVisibility(query.retention());
+      if (query.includeTombstones() && visibility == Retention.Visibility.ABSENT) {
+        continue;
+      }
+      if (lastKey != null) {
+        return new RowPage(page.build(), lastKey);
+      }
+      if (visibility == Retention.Visibility.ROW || query.includeTombstones()) {
+        row.appendTo(page, visibility == Retention.Visibility.TOMBSTONE);
+      } else {
+        skippedCount++;
+      }
+      if (page.getRowCount() >= query.limit()
+          || page.getByteCount() >= Limits.MAX_PAGE_BYTES
+          || skippedCount >= MAX_SKIPPED_ROWS) {
+        lastKey = row.copyRowKey();
+      }
+    }
+    return new RowPage(page.build(), null);
+  }
 
   /** Returns the winning mutation of the next key that has one. It is valid until the next call. */
   private @Nullable StoredRow findNextRow() throws RocksDBException {

@@ -1,28 +1,27 @@
 package io.batondb.storage.rows;
 
 import java.nio.file.Files;
-import java.util.List;
 import java.nio.file.Path;
-import org.rocksdb.ColumnFamilyDescriptor;
-import org.rocksdb.ColumnFamilyHandle;
-import org.rocksdb.ColumnFamilyOptions;
-import org.rocksdb.DBOptions;
-import org.rocksdb.Env;
-import org.rocksdb.Priority;
-import org.rocksdb.RocksDB;
-import org.rocksdb.RocksDBException;
-
+import java.util.List;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.Cache;
 import org.rocksdb.ChecksumType;
+import org.rocksdb.ColumnFamilyDescriptor;
+import org.rocksdb.ColumnFamilyHandle;
+import org.rocksdb.ColumnFamilyOptions;
 import org.rocksdb.CompactionOptionsUniversal;
 import org.rocksdb.CompactionStyle;
 import org.rocksdb.CompressionType;
+import org.rocksdb.DBOptions;
+import org.rocksdb.Env;
 import org.rocksdb.HyperClockCache;
 import org.rocksdb.IndexType;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.Options;
+import org.rocksdb.Priority;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
 
 /**
  * The RocksDB configuration and its native objects. {@code journal/row-store.md} has the
@@ -30,10 +29,10 @@ import org.rocksdb.Options;
  */
 final class RocksOptions implements AutoCloseable {
   /** Compaction keeps the number of sorted runs near this. */
-  static final int SORTED_RUN_TARGET = Integer.getInteger("runs", 16);
+  static final int SORTED_RUN_TARGET = 16;
 
   private static final int BLOOM_BITS_PER_KEY = 10;
-  private static final int BLOCK_BYTES = Integer.getInteger("bb", 16) << 10;
+  private static final int BLOCK_BYTES = 8 << 10;
   private static final int MAX_OPEN_FILES = 4096;
 
   /**
@@ -44,38 +43,54 @@ final class RocksOptions implements AutoCloseable {
   private final Cache blockCache;
   private final BloomFilter bloomFilter = new BloomFilter(BLOOM_BITS_PER_KEY);
   private final Options options = new Options();
-private final ColumnFamilyOptions familyOptions;
+  private final ColumnFamilyOptions familyOptions;
 
   RocksOptions(RowStoreSettings settings) {
-    blockCache = new HyperClockCache(settings.cacheBytes(), Integer.getInteger("charge", 0), -1, false);
+    blockCache = new HyperClockCache(settings.cacheBytes(), 0, -1, false);
     options
         .setCreateIfMissing(true)
         .setMaxOpenFiles(MAX_OPEN_FILES)
-        .setMaxFileOpeningThreads(4).setSkipStatsUpdateOnDbOpen(true).setMaxManifestFileSize(16 << 20)
+        .setMaxFileOpeningThreads(4)
+        .setSkipStatsUpdateOnDbOpen(true)
+        .setMaxManifestFileSize(16 << 20)
         .setStatsDumpPeriodSec(0)
         .setStatsPersistPeriodSec(0)
         .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
         .setMaxLogFileSize(16 << 20)
         .setKeepLogFileNum(4)
-        .setAllowFAllocate(false).setAllowMmapReads(Boolean.getBoolean("mmap"))
+        .setAllowFAllocate(false)
         .setBytesPerSync(1 << 20)
         .setMergeOperatorName("max")
         .useFixedLengthPrefixExtractor(RowFormat.BLOOM_PREFIX_BYTES)
-        .setCompressionType(Boolean.getBoolean("nc") ? CompressionType.NO_COMPRESSION : CompressionType.LZ4_COMPRESSION)
+        .setCompressionType(CompressionType.LZ4_COMPRESSION)
         .setTableFormatConfig(createTableConfig());
     configureCompaction(settings.compactionThreadCount());
-familyOptions = new ColumnFamilyOptions(options); }
+    familyOptions = new ColumnFamilyOptions(options);
+  }
 
-ColumnFamilyDescriptor describeFamily(byte[] name) { return new ColumnFamilyDescriptor(name, familyOptions); }
+  ColumnFamilyDescriptor describeFamily(byte[] name) {
+    return new ColumnFamilyDescriptor(name, familyOptions);
+  }
 
-/** Opens or creates the database, and adds the handles of all its column families to {@code handles}. */
-RocksDB openDatabase(Path directory, List<ColumnFamilyHandle> handles) throws RocksDBException {
-List<byte[]> names = Files.exists(directory.resolve("CURRENT")) ? RocksDB.listColumnFamilies(options, directory.toString()) : List.of();
-try (var databaseOptions = new DBOptions(options)) {
-// A damaged manifest lists no family, and the open then reports the damage.
-return RocksDB.open(databaseOptions, directory.toString(), (names.isEmpty() ? List.of(RocksDB.DEFAULT_COLUMN_FAMILY) : names).stream().map(this::describeFamily).toList(), handles);
-}
-}
+  /**
+   * Opens or creates the database, and adds the handles of all its column families to {@code
+   * handles}.
+   */
+  RocksDB openDatabase(Path directory, List<ColumnFamilyHandle> handles) throws RocksDBException {
+    List<byte[]> names =
+        Files.exists(directory.resolve("CURRENT"))
+            ? RocksDB.listColumnFamilies(options, directory.toString())
+            : List.of();
+    try (var databaseOptions = new DBOptions(options)) {
+      // A damaged manifest lists no family, and the open then reports the damage.
+      return RocksDB.open(
+          databaseOptions,
+          directory.toString(),
+          (names.isEmpty() ? List.of(RocksDB.DEFAULT_COLUMN_FAMILY) : names)
+              .stream().map(this::describeFamily).toList(),
+          handles);
+    }
+  }
 
   /**
    * Indexes and filters are partitioned and live in the block cache, so that memory does not grow
@@ -91,7 +106,7 @@ return RocksDB.open(databaseOptions, directory.toString(), (names.isEmpty() ? Li
         .setIndexType(IndexType.kTwoLevelIndexSearch)
         .setPartitionFilters(true)
         .setCacheIndexAndFilterBlocks(true)
-        .setPinTopLevelIndexAndFilter(!Boolean.getBoolean("unpin")).setMetadataBlockSize(Integer.getInteger("mb", 4)<<10).setBlockRestartInterval(Integer.getInteger("ri", 16)).setEnableIndexCompression(!Boolean.getBoolean("nic"));
+        .setPinTopLevelIndexAndFilter(false);
   }
 
   private void configureCompaction(int threadCount) {
@@ -100,9 +115,10 @@ return RocksDB.open(databaseOptions, directory.toString(), (names.isEmpty() ? Li
           .setCompactionStyle(CompactionStyle.UNIVERSAL)
           .setCompactionOptionsUniversal(universal.setMinMergeWidth(8).setSizeRatio(20));
     }
-    // Compactions into the last level use this pool, so only one family is rewritten whole at a time.
-Env.getDefault().setBackgroundThreads(1, Priority.BOTTOM);
-// RocksDB gives a quarter of the jobs, and at least one, to memtable flushes.
+    // Compactions into the last level use this pool, so only one family is rewritten whole at a
+    // time.
+    Env.getDefault().setBackgroundThreads(1, Priority.BOTTOM);
+    // RocksDB gives a quarter of the jobs, and at least one, to memtable flushes.
     options
         .setMaxBackgroundJobs(threadCount + 1)
         .setTargetFileSizeBase(1 << 30)
@@ -119,7 +135,9 @@ Env.getDefault().setBackgroundThreads(1, Priority.BOTTOM);
 
   @Override
   public void close() {
-    familyOptions.close(); options.close(); bloomFilter.close();
+    familyOptions.close();
+    options.close();
+    bloomFilter.close();
     blockCache.close();
   }
 }

@@ -158,7 +158,11 @@ public final class RocksRowStore implements RowStore, AutoCloseable {
   }
 
   @Override
-  public void setRetention(int keyspace, int tableId, Retention retention) { if (catalog.setRetention(keyspace, tableId, retention) instanceof Segment segment) { pipeline.updateRetention(segment); } }
+  public void setRetention(int keyspace, int tableId, Retention retention) {
+    if (catalog.setRetention(keyspace, tableId, retention) instanceof Segment segment) {
+      pipeline.updateRetention(segment);
+    }
+  }
 
   @Override
   public void read(int partition, RowQuery query, Consumer<RowPage> onRead) {

@@ -32,7 +32,7 @@ final class RowArena {
   private int chunkCount;
   private int chunkOffset;
   private long chunkBytes;
-private long maxVersion;
+  private long maxVersion;
 
   /** Arrays by row number. Each bucket is a list from its newest row to its oldest. */
   private record Index(
@@ -82,10 +82,16 @@ private long maxVersion;
         valueOffset + RowFormat.VALUE_HEADER_BYTES,
         payloadLength);
     maxVersion = Math.max(maxVersion, version);
-publishRow(hash, address); }
+    publishRow(hash, address);
+  }
 
-/** Returns the highest version. Another thread may call this once the owner thread has handed the arena over. */
-long getMaxVersion() { return maxVersion; }
+  /**
+   * Returns the highest version. Another thread may call this once the owner thread has handed the
+   * arena over.
+   */
+  long getMaxVersion() {
+    return maxVersion;
+  }
 
   /**
    * Returns the chunk number and offset of new space. A row above the maximum chunk size gets its

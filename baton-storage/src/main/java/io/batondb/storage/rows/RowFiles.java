@@ -1,4 +1,18 @@
 package io.batondb.storage.rows;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SequencedMap;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.CompactRangeOptions;
 import org.rocksdb.IngestExternalFileOptions;
@@ -10,24 +24,9 @@ import org.rocksdb.RocksIterator;
 import org.rocksdb.SizeApproximationFlag;
 import org.rocksdb.Slice;
 
-import java.util.ArrayList;
-import java.util.concurrent.ConcurrentHashMap;
-import java.nio.file.Files;
-import java.util.HashMap;
-import java.util.HashSet;
-import java.io.IOException;
-import java.util.LinkedHashMap;
-import java.util.List;
-import java.util.Map;
-import java.util.Objects;
-import java.nio.file.Path;
-import java.util.SequencedMap;
-import java.util.Set;
-
-
 /**
- * The RocksDB database and its column families. Its methods block. Once the store is open, only the flush thread calls
- * them, except where one says otherwise.
+ * The RocksDB database and its column families. Its methods block. Once the store is open, only the
+ * flush thread calls them, except where one says otherwise.
  */
 final class RowFiles implements AutoCloseable {
   private static final int MAX_LEVEL0_FILES = 3 * RocksOptions.SORTED_RUN_TARGET;
@@ -36,7 +35,8 @@ final class RowFiles implements AutoCloseable {
   private final RocksOptions options;
   private final RocksDB database;
   private final Map<FamilyName, Family> families = new LinkedHashMap<>();
-  private final CompactRangeOptions fullCompaction = new CompactRangeOptions().setExclusiveManualCompaction(false).setAllowWriteStall(true);
+  private final CompactRangeOptions fullCompaction =
+      new CompactRangeOptions().setExclusiveManualCompaction(false).setAllowWriteStall(true);
 
   /** Handles that must be closed before the database. */
   private final Set<Family> droppedFamilies = ConcurrentHashMap.newKeySet();
@@ -65,7 +65,9 @@ final class RowFiles implements AutoCloseable {
     return database;
   }
 
-  /** Loads the metadata, durably increments its open count, and finds the segments of each family. */
+  /**
+   * Loads the metadata, durably increments its open count, and finds the segments of each family.
+   */
   StoreMetadata recoverMetadata() throws IOException, RocksDBException {
     StoreMetadata saved;
     try (var readOptions = new ReadOptions().setTotalOrderSeek(true);
@@ -93,7 +95,9 @@ final class RowFiles implements AutoCloseable {
     }
   }
 
-  /** Returns the segments that have rows but are not in {@code metadata}: dropped, or never saved. */
+  /**
+   * Returns the segments that have rows but are not in {@code metadata}: dropped, or never saved.
+   */
   List<Long> findOrphanSegments(StoreMetadata metadata) {
     Set<Long> segmentIds = new HashSet<>();
     families.values().forEach(family -> segmentIds.addAll(family.getSegmentIds()));
@@ -106,7 +110,9 @@ final class RowFiles implements AutoCloseable {
   }
 
   List<Family> findFamilies(long segmentId) {
-    return families.values().stream().filter(family -> family.getSegmentIds().contains(segmentId)).toList();
+    return families.values().stream()
+        .filter(family -> family.getSegmentIds().contains(segmentId))
+        .toList();
   }
 
   Family getOrCreateFamily(FamilyName name) throws RocksDBException {
@@ -118,7 +124,10 @@ final class RowFiles implements AutoCloseable {
     return family;
   }
 
-  /** Drops {@code family} durably. The open views can read it until {@link #closeFamily}, which frees its space. */
+  /**
+   * Drops {@code family} durably. The open views can read it until {@link #closeFamily}, which
+   * frees its space.
+   */
   void dropFamily(Family family) throws RocksDBException {
     family.dropped = true;
     families.remove(family.getName());
@@ -146,7 +155,10 @@ final class RowFiles implements AutoCloseable {
 
   private void ingestFile(ColumnFamilyHandle handle, Path path) throws RocksDBException {
     try (var ingestion = new IngestExternalFileOptions()) {
-      database.ingestExternalFile(handle, List.of(path.toString()), ingestion.setMoveFiles(true).setWriteGlobalSeqno(false));
+      database.ingestExternalFile(
+          handle,
+          List.of(path.toString()),
+          ingestion.setMoveFiles(true).setWriteGlobalSeqno(false));
     }
   }
 
@@ -158,10 +170,14 @@ final class RowFiles implements AutoCloseable {
     }
   }
 
-  /** Returns whether flushes must wait for compaction. After a compaction has failed, the next flush reports that. */
+  /**
+   * Returns whether flushes must wait for compaction. After a compaction has failed, the next flush
+   * reports that.
+   */
   boolean isCompactionBehind() throws RocksDBException {
     for (Family family : families.values()) {
-      if (Integer.parseInt(database.getProperty(family.getHandle(), "rocksdb.num-files-at-level0")) >= MAX_LEVEL0_FILES) {
+      if (Integer.parseInt(database.getProperty(family.getHandle(), "rocksdb.num-files-at-level0"))
+          >= MAX_LEVEL0_FILES) {
         return database.getAggregatedLongProperty("rocksdb.background-errors") == 0;
       }
     }
@@ -172,11 +188,18 @@ final class RowFiles implements AutoCloseable {
     return database.getLongProperty(family.getHandle(), "rocksdb.live-sst-files-size");
   }
 
-  /** Estimates the size of the keys from {@code start} to before {@code end} in the files of {@code family}. */
+  /**
+   * Estimates the size of the keys from {@code start} to before {@code end} in the files of {@code
+   * family}.
+   */
   long estimateBytes(Family family, byte[] start, byte[] end) {
     try (var startSlice = new Slice(start);
         var endSlice = new Slice(end)) {
-      return database.getApproximateSizes(family.getHandle(), List.of(new Range(startSlice, endSlice)), SizeApproximationFlag.INCLUDE_FILES)[0];
+      return database
+          .getApproximateSizes(
+              family.getHandle(),
+              List.of(new Range(startSlice, endSlice)),
+              SizeApproximationFlag.INCLUDE_FILES)[0];
     }
   }
 
@@ -200,8 +223,15 @@ final class RowFiles implements AutoCloseable {
 
   FileView openView() {
     Map<Long, List<Family>> familiesBySegment = new HashMap<>();
-    families.values().forEach(family ->
-        family.getSegmentIds().forEach(segmentId -> familiesBySegment.computeIfAbsent(segmentId, _ -> new ArrayList<>()).add(family)));
+    families
+        .values()
+        .forEach(family ->
+            family
+                .getSegmentIds()
+                .forEach(segmentId ->
+                    familiesBySegment
+                        .computeIfAbsent(segmentId, _ -> new ArrayList<>())
+                        .add(family)));
     var view = new FileView(database, familiesBySegment);
     actionsByView.put(view, new ArrayList<>());
     return view;
@@ -214,7 +244,11 @@ final class RowFiles implements AutoCloseable {
 
   void closeView(FileView view) {
     List<Runnable> olderActions =
-        actionsByView.entrySet().stream().takeWhile(entry -> !entry.getKey().equals(view)).map(Map.Entry::getValue).reduce((_, newer) -> newer).orElse(null);
+        actionsByView.entrySet().stream()
+            .takeWhile(entry -> !entry.getKey().equals(view))
+            .map(Map.Entry::getValue)
+            .reduce((_, newer) -> newer)
+            .orElse(null);
     List<Runnable> actions = Objects.requireNonNull(actionsByView.remove(view));
     view.close();
     if (olderActions == null) {

@@ -1,7 +1,6 @@
 package io.batondb.storage.rows;
 
 import io.batondb.core.port.Retention;
-
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -12,15 +11,22 @@ import org.jspecify.annotations.Nullable;
  */
 final class Segment {
   private final long id;
-private Retention retention;
+  private Retention retention;
   private List<SegmentBuffer> buffers = List.of();
   private @Nullable SegmentBuffer writableBuffer;
 
-  Segment(long id, Retention retention) { this.id = id; this.retention = retention; }
+  Segment(long id, Retention retention) {
+    this.id = id;
+    this.retention = retention;
+  }
 
-Retention getRetention() { return retention; }
+  Retention getRetention() {
+    return retention;
+  }
 
-void setRetention(Retention nextRetention) { retention = nextRetention; }
+  void setRetention(Retention nextRetention) {
+    retention = nextRetention;
+  }
 
   long getId() {
     return id;

@@ -1,16 +1,15 @@
 package io.batondb.storage.rows;
 
-import java.util.Arrays;
-import io.batondb.protocol.schema.ExpiryRule;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
 import io.batondb.core.port.Retention;
-
+import io.batondb.protocol.schema.ExpiryRule;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Maps (keyspace, table) to segments. Only the owner thread uses it.
@@ -20,11 +19,14 @@ import java.util.function.Consumer;
  */
 final class SegmentCatalog {
   private final Map<Integer, Map<Integer, Shared<Segment>>> segmentsByKeyspace = new HashMap<>();
-  
-/** Lets a new segment, such as a snapshot's, use expiry windows before it has a retention of its own. */
-private final Map<Integer, ExpiryRule> rulesByTable = new HashMap<>();
 
-private final Consumer<Segment> deleter;
+  /**
+   * Lets a new segment, such as a snapshot's, use expiry windows before it has a retention of its
+   * own.
+   */
+  private final Map<Integer, ExpiryRule> rulesByTable = new HashMap<>();
+
+  private final Consumer<Segment> deleter;
   private List<Shared<Segment>> droppedSegments = new ArrayList<>();
   private long nextSegmentId;
 
@@ -41,7 +43,9 @@ private final Consumer<Segment> deleter;
   }
 
   private Shared<Segment> addSegment(int keyspace, int tableId, long segmentId) {
-    var segment = new Shared<>(new Segment(segmentId, new Retention(rulesByTable.get(tableId), 0, 0)), deleter);
+    var segment =
+        new Shared<>(
+            new Segment(segmentId, new Retention(rulesByTable.get(tableId), 0, 0)), deleter);
     segmentsByKeyspace.computeIfAbsent(keyspace, _ -> new HashMap<>()).put(tableId, segment);
     return segment;
   }
@@ -53,25 +57,34 @@ private final Consumer<Segment> deleter;
 
   Segment getOrCreateSegment(int keyspace, int tableId) {
     Shared<Segment> segment = getSegments(keyspace).get(tableId);
-    return (segment != null ? segment : addSegment(keyspace, tableId, createSegmentId(tableId))).get(); }
+    return (segment != null ? segment : addSegment(keyspace, tableId, createSegmentId(tableId)))
+        .get();
+  }
 
-/** Returns an unused id in the shard that has the fewest segments of {@code tableId}. */
-private long createSegmentId(int tableId) {
-int[] segmentCounts = new int[FamilyName.SHARD_COUNT];
-segmentsByKeyspace.values().stream().map(tables -> tables.get(tableId)).filter(Objects::nonNull).forEach(segment -> segmentCounts[FamilyName.getShard(segment.get().getId())]++);
-int minCount = Arrays.stream(segmentCounts).min().orElseThrow();
-while (segmentCounts[FamilyName.getShard(nextSegmentId)] > minCount) { nextSegmentId++; }
-return nextSegmentId++;
-}
+  /** Returns an unused id in the shard that has the fewest segments of {@code tableId}. */
+  private long createSegmentId(int tableId) {
+    int[] segmentCounts = new int[FamilyName.SHARD_COUNT];
+    segmentsByKeyspace.values().stream()
+        .map(tables -> tables.get(tableId))
+        .filter(Objects::nonNull)
+        .forEach(segment -> segmentCounts[FamilyName.getShard(segment.get().getId())]++);
+    int minCount = Arrays.stream(segmentCounts).min().orElseThrow();
+    while (segmentCounts[FamilyName.getShard(nextSegmentId)] > minCount) {
+      nextSegmentId++;
+    }
+    return nextSegmentId++;
+  }
 
-/** Returns the segment if it exists and {@code retention} is new to it, else null. */
-@Nullable Segment setRetention(int keyspace, int tableId, Retention retention) {
-Shared<Segment> segment = getSegments(keyspace).get(tableId);
-if (segment == null || segment.get().getRetention().equals(retention)) { return null; }
-rulesByTable.compute(tableId, (_, _) -> retention.rule());
-segment.get().setRetention(retention);
-return segment.get();
-}
+  /** Returns the segment if it exists and {@code retention} is new to it, else null. */
+  @Nullable Segment setRetention(int keyspace, int tableId, Retention retention) {
+    Shared<Segment> segment = getSegments(keyspace).get(tableId);
+    if (segment == null || segment.get().getRetention().equals(retention)) {
+      return null;
+    }
+    rulesByTable.compute(tableId, (_, _) -> retention.rule());
+    segment.get().setRetention(retention);
+    return segment.get();
+  }
 
   void dropKeyspace(int keyspace) {
     droppedSegments.addAll(getSegments(keyspace).values());
@@ -80,7 +93,8 @@ return segment.get();
 
   void dropTable(int keyspace, int tableId) {
     if (getSegments(keyspace).containsKey(tableId)) {
-      droppedSegments.add(getSegments(keyspace).remove(tableId)); rulesByTable.remove(tableId);
+      droppedSegments.add(getSegments(keyspace).remove(tableId));
+      rulesByTable.remove(tableId);
     }
   }
 

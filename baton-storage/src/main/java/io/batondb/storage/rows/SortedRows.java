@@ -54,10 +54,10 @@ final class SortedRows {
   private static int appendGroup(
       EntryComparer comparer, long[] sortKeys, int start, int end, int[] entries, int entryCount) {
     if (end - start == 1) {
-entries[entryCount] = comparer.createEntry((int) (sortKeys[start] & ROW_MASK));
-return entryCount + 1;
-}
-Integer[] group = new Integer[end - start];
+      entries[entryCount] = comparer.createEntry((int) (sortKeys[start] & ROW_MASK));
+      return entryCount + 1;
+    }
+    Integer[] group = new Integer[end - start];
     Arrays.setAll(group, index -> comparer.createEntry((int) (sortKeys[start + index] & ROW_MASK)));
     // The sort is stable, so the mutations of one key stay in arrival order.
     Arrays.sort(group, comparer::compareKeys);

@@ -1,12 +1,11 @@
 package io.batondb.storage.rows;
 
-import java.util.concurrent.Executor;
-import java.util.HashMap;
+import io.batondb.core.port.Retention;
 import java.io.IOException;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import io.batondb.core.port.Retention;
-
+import java.util.concurrent.Executor;
 import org.rocksdb.FlushOptions;
 import org.rocksdb.LevelMetaData;
 import org.rocksdb.RocksDB;
@@ -14,8 +13,8 @@ import org.rocksdb.RocksDBException;
 import org.rocksdb.WriteOptions;
 
 /**
- * Frees the space of dropped segments, expired windows and tombstones. It runs on the flush thread, between flushes,
- * and leaves full compactions to a thread of its own, one family at a time.
+ * Frees the space of dropped segments, expired windows and tombstones. It runs on the flush thread,
+ * between flushes, and leaves full compactions to a thread of its own, one family at a time.
  */
 final class SpaceReclaimer {
   /** A full compaction is worth its cost once this share of a family is garbage. */
@@ -98,7 +97,8 @@ final class SpaceReclaimer {
     for (Family family : files.listFamilies()) {
       if (isExpired(family)) {
         dropFamily(family);
-      } else if (!family.compacting && (hasMuchGarbage(family) || isUnmergedCompleteWindow(family))) {
+      } else if (!family.compacting
+          && (hasMuchGarbage(family) || isUnmergedCompleteWindow(family))) {
         compactFamily(family);
       }
     }
@@ -110,14 +110,21 @@ final class SpaceReclaimer {
 
   private boolean isExpired(Family family) {
     return family.getSegmentIds().stream()
-        .allMatch(segmentId -> retentionsBySegment.getOrDefault(segmentId, Retention.NONE).isForgotten(family.getName().endMicros()));
+        .allMatch(segmentId ->
+            retentionsBySegment
+                .getOrDefault(segmentId, Retention.NONE)
+                .isForgotten(family.getName().endMicros()));
   }
 
   private boolean hasMuchGarbage(Family family) throws RocksDBException {
-    return family.garbageBytes > 0 && family.garbageBytes > FULL_COMPACTION_GARBAGE_SHARE * files.getSizeBytes(family);
+    return family.garbageBytes > 0
+        && family.garbageBytes > FULL_COMPACTION_GARBAGE_SHARE * files.getSizeBytes(family);
   }
 
-  /** A look-up probes every run of every window, so a window that no longer grows is merged into one run. */
+  /**
+   * A look-up probes every run of every window, so a window that no longer grows is merged into one
+   * run.
+   */
   private boolean isUnmergedCompleteWindow(Family family) throws RocksDBException {
     long intervalNanos = family.getName().windowMicros() * 1000 / CHECKS_PER_WINDOW;
     if (!family.getName().isWindow() || System.nanoTime() - family.checkedAtNanos < intervalNanos) {
@@ -130,9 +137,13 @@ final class SpaceReclaimer {
     if (!complete) {
       return false;
     }
-    List<LevelMetaData> levels = files.getDatabase().getColumnFamilyMetaData(family.getHandle()).levels();
-    long runCount = levels.getFirst().files().size() + levels.stream().skip(1).filter(level -> level.size() > 0).count();
-    return runCount > MAX_UNMERGED_RUN_COUNT && levels.getLast().size() < MERGED_WINDOW_SHARE * sizeBytes;
+    List<LevelMetaData> levels =
+        files.getDatabase().getColumnFamilyMetaData(family.getHandle()).levels();
+    long runCount =
+        levels.getFirst().files().size()
+            + levels.stream().skip(1).filter(level -> level.size() > 0).count();
+    return runCount > MAX_UNMERGED_RUN_COUNT
+        && levels.getLast().size() < MERGED_WINDOW_SHARE * sizeBytes;
   }
 
   private void dropFamily(Family family) throws RocksDBException {

@@ -13,7 +13,9 @@ record StoreDirectory(Path path) {
   private static final String CORRUPTION_MARKER = "CORRUPT";
 
   /** Returns a file that a flush writes before RocksDB ingests it. */
-  Path getStagingFile(int fileIndex) { return path.resolve("flush-" + fileIndex + ".tmp"); }
+  Path getStagingFile(int fileIndex) {
+    return path.resolve("flush-" + fileIndex + ".tmp");
+  }
 
   /**
    * Creates the directory if necessary, and refuses one that RocksDB would take for new although it

@@ -1,11 +1,10 @@
 package io.batondb.storage.rows;
 
-import io.batondb.protocol.schema.ExpiryRule;
-import org.jspecify.annotations.Nullable;
 import io.batondb.core.port.Retention;
-
+import io.batondb.protocol.schema.ExpiryRule;
 import io.batondb.protocol.schema.RowBlock;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /** A flyweight over one ordered key and its value, in the layout of {@link RowFormat}. */
 final class StoredRow {
@@ -69,29 +68,46 @@ final class StoredRow {
     return Arrays.copyOfRange(valueData, valueOffset, valueEnd);
   }
 
-  void appendTo(RowBlock.Builder page, boolean tombstone) { byte[] value = tombstone
+  void appendTo(RowBlock.Builder page, boolean tombstone) {
+    byte[] value =
+        tombstone
             ? null
             : Arrays.copyOfRange(valueData, valueOffset + RowFormat.VALUE_HEADER_BYTES, valueEnd);
     page.add(copyRowKey(), value, getVersion());
   }
 
+  long getExpiryMicros(@Nullable ExpiryRule rule) {
+    return rule == null
+        ? ExpiryRule.NEVER
+        : rule.getExpiryMicros(
+            getVersion(),
+            keyData,
+            keyOffset + RowFormat.HASH_BYTES,
+            valueData,
+            valueOffset + RowFormat.VALUE_HEADER_BYTES,
+            valueEnd);
+  }
 
-long getExpiryMicros(@Nullable ExpiryRule rule) {
-return rule == null ? ExpiryRule.NEVER : rule.getExpiryMicros(getVersion(), keyData, keyOffset + RowFormat.HASH_BYTES, valueData, valueOffset + RowFormat.VALUE_HEADER_BYTES, valueEnd);
-}
+  Retention.Visibility getVisibility(Retention retention) {
+    return getKind() == RowFormat.KIND_REMOVAL
+        ? Retention.Visibility.ABSENT
+        : retention.getVisibility(
+            getKind() == RowFormat.KIND_TOMBSTONE, getVersion(), getExpiryMicros(retention.rule()));
+  }
 
-Retention.Visibility getVisibility(Retention retention) {
-return getKind() == RowFormat.KIND_REMOVAL ? Retention.Visibility.ABSENT : retention.getVisibility(getKind() == RowFormat.KIND_TOMBSTONE, getVersion(), getExpiryMicros(retention.rule()));
-}
+  private long getVersion() {
+    return RowFormat.getVersion(valueData, valueOffset);
+  }
 
-private long getVersion() { return RowFormat.getVersion(valueData, valueOffset); }
+  int getByteCount() {
+    return keyEnd - keyOffset + valueEnd - valueOffset;
+  }
 
-int getByteCount() { return keyEnd - keyOffset + valueEnd - valueOffset; }
-
-/** Returns the value of a tombstone with this row's version and position. */
-byte[] copyAsTombstone() {
-byte[] value = Arrays.copyOfRange(valueData, valueOffset, valueOffset + RowFormat.VALUE_HEADER_BYTES);
-value[RowFormat.KIND_OFFSET] = RowFormat.KIND_TOMBSTONE;
-return value;
-}
+  /** Returns the value of a tombstone with this row's version and position. */
+  byte[] copyAsTombstone() {
+    byte[] value =
+        Arrays.copyOfRange(valueData, valueOffset, valueOffset + RowFormat.VALUE_HEADER_BYTES);
+    value[RowFormat.KIND_OFFSET] = RowFormat.KIND_TOMBSTONE;
+    return value;
+  }
 }

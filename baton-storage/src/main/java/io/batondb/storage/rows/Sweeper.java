@@ -1,29 +1,28 @@
 package io.batondb.storage.rows;
 
+import io.batondb.core.port.Retention;
+import io.batondb.protocol.schema.RowRange;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
-import java.io.IOException;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import io.batondb.core.port.Retention;
-import io.batondb.protocol.schema.RowRange;
 import java.util.SequencedMap;
 import java.util.concurrent.TimeUnit;
-
+import org.jspecify.annotations.Nullable;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
 
 /**
- * Deletes the tombstones and expired rows of permanent families one by one, because RocksJava cannot run a compaction
- * filter.
+ * Deletes the tombstones and expired rows of permanent families one by one, because RocksJava
+ * cannot run a compaction filter.
  *
- * <p>Each change of a segment's retention examines the next chunk of its rows, which hash order makes a fair sample.
- * The sweep continues while the chunks have enough garbage. It runs on the flush thread, so no newer row can be
- * ingested between the read of a key and its delete.
+ * <p>Each change of a segment's retention examines the next chunk of its rows, which hash order
+ * makes a fair sample. The sweep continues while the chunks have enough garbage. It runs on the
+ * flush thread, so no newer row can be ingested between the read of a key and its delete.
  */
 final class Sweeper {
   private static final double MIN_GARBAGE_SHARE = 0.2;
@@ -57,7 +56,10 @@ final class Sweeper {
 
   void requestSweep(long segmentId, Retention retention) {
     if (retention.horizon() > 0 || retention.timeMicros() > 0) {
-      requests.merge(segmentId, new Request(retention, SAMPLE_BYTES), (pending, _) -> new Request(retention, pending.chunkBytes()));
+      requests.merge(
+          segmentId,
+          new Request(retention, SAMPLE_BYTES),
+          (pending, _) -> new Request(retention, pending.chunkBytes()));
     }
   }
 
@@ -84,19 +86,30 @@ final class Sweeper {
   /** Returns whether the sweep should continue. */
   private boolean sweepChunk(long segmentId, Request request) throws IOException, RocksDBException {
     List<Family> families = files.findFamilies(segmentId);
-    Family family = families.stream().filter(candidate -> !candidate.getName().isWindow()).findAny().orElse(null);
+    Family family =
+        families.stream()
+            .filter(candidate -> !candidate.getName().isWindow())
+            .findAny()
+            .orElse(null);
     if (family == null) {
       return false;
     }
     // A tombstone may hide a lower version in a window. It then stays until it has expired.
-    Retention retention = families.size() == 1 ? request.retention() : new Retention(request.retention().rule(), request.retention().timeMicros(), 0);
+    Retention retention =
+        families.size() == 1
+            ? request.retention()
+            : new Retention(request.retention().rule(), request.retention().timeMicros(), 0);
     byte[] previousKey = lastKeysBySegment.remove(segmentId);
-    KeyInterval interval = KeyInterval.from(previousKey == null ? RowRange.ALL : RowRange.ALL.resumeAfter(previousKey));
+    KeyInterval interval =
+        KeyInterval.from(
+            previousKey == null ? RowRange.ALL : RowRange.ALL.resumeAfter(previousKey));
     Chunk chunk = readChunk(family, segmentId, interval, retention, request.chunkBytes());
     if (chunk.lastKey != null) {
       lastKeysBySegment.put(segmentId, chunk.lastKey);
     }
-    boolean worthwhile = chunk.changes.size() > MIN_GARBAGE_SHARE * chunk.rowCount || chunk.garbageBytes > MIN_GARBAGE_SHARE * chunk.byteCount;
+    boolean worthwhile =
+        chunk.changes.size() > MIN_GARBAGE_SHARE * chunk.rowCount
+            || chunk.garbageBytes > MIN_GARBAGE_SHARE * chunk.byteCount;
     if (worthwhile) {
       applyChanges(family, chunk);
     }
@@ -104,7 +117,9 @@ final class Sweeper {
     return chunk.lastKey == null ? previousKey != null : worthwhile;
   }
 
-  private Chunk readChunk(Family family, long segmentId, KeyInterval interval, Retention retention, int chunkBytes) throws RocksDBException {
+  private Chunk readChunk(
+      Family family, long segmentId, KeyInterval interval, Retention retention, int chunkBytes)
+      throws RocksDBException {
     var chunk = new Chunk();
     try (var options = new ReadOptions().setTotalOrderSeek(true).setFillCache(false);
         RocksIterator iterator = files.getDatabase().newIterator(family.getHandle(), options)) {
@@ -113,8 +128,11 @@ final class Sweeper {
         StoredRow row = cursor.getRow();
         Retention.Visibility visibility = row.getVisibility(retention);
         boolean absent = visibility == Retention.Visibility.ABSENT;
-        if (absent || (visibility == Retention.Visibility.TOMBSTONE && row.getKind() == RowFormat.KIND_PUT)) {
-          chunk.changes.add(new Change(row.copyFileKey(segmentId), absent ? null : row.copyAsTombstone()));
+        if (absent
+            || (visibility == Retention.Visibility.TOMBSTONE
+                && row.getKind() == RowFormat.KIND_PUT)) {
+          chunk.changes.add(
+              new Change(row.copyFileKey(segmentId), absent ? null : row.copyAsTombstone()));
           chunk.garbageBytes += row.getByteCount();
         }
         chunk.rowCount++;
@@ -128,8 +146,13 @@ final class Sweeper {
   /** A tombstone is small but may hide a large row, so the share of rows counts too. */
   private void applyChanges(Family family, Chunk chunk) throws IOException, RocksDBException {
     byte[] lastKey = chunk.changes.getLast().fileKey();
-    long rangeBytes = files.estimateBytes(family, chunk.changes.getFirst().fileKey(), Arrays.copyOf(lastKey, lastKey.length + 1));
-    double share = Math.max((double) chunk.garbageBytes / chunk.byteCount, (double) chunk.changes.size() / chunk.rowCount);
+    long rangeBytes =
+        files.estimateBytes(
+            family, chunk.changes.getFirst().fileKey(), Arrays.copyOf(lastKey, lastKey.length + 1));
+    double share =
+        Math.max(
+            (double) chunk.garbageBytes / chunk.byteCount,
+            (double) chunk.changes.size() / chunk.rowCount);
     family.garbageBytes += (long) (share * rangeBytes);
     try (FamilyFile file = files.createFile(0)) {
       for (Change change : chunk.changes) {

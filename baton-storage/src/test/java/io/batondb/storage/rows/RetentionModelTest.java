@@ -1,37 +1,35 @@
 package io.batondb.storage.rows;
 
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.nio.ByteBuffer;
-import java.util.function.Consumer;
-import java.util.Deque;
-import java.time.Duration;
-import io.batondb.protocol.schema.ExpiryRule;
-import java.io.IOException;
-import java.util.stream.IntStream;
-import io.batondb.protocol.Limits;
-import java.util.List;
-import java.util.stream.LongStream;
-import java.util.Map;
-import org.junit.jupiter.params.provider.MethodSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.nio.file.Path;
 import io.batondb.core.port.Retention;
 import io.batondb.core.port.RowBatch;
-import io.batondb.protocol.schema.RowBlock;
 import io.batondb.core.port.RowQuery;
-import io.batondb.protocol.schema.RowRange;
 import io.batondb.core.port.RowStore;
+import io.batondb.protocol.Limits;
+import io.batondb.protocol.schema.ExpiryRule;
+import io.batondb.protocol.schema.RowBlock;
+import io.batondb.protocol.schema.RowRange;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.io.TempDir;
-
-import static org.assertj.core.api.Assertions.assertThat;
-import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /**
- * Compares a store that reclaims with a {@link RowModel} that keeps every mutation, so a version that reappears is a
- * difference. Like a replica, it sets the retention only after a save, and replays the unsaved writes after a restart.
+ * Compares a store that reclaims with a {@link RowModel} that keeps every mutation, so a version
+ * that reappears is a difference. Like a replica, it sets the retention only after a save, and
+ * replays the unsaved writes after a restart.
  */
 final class RetentionModelTest {
   private static final int SEED_COUNT = Integer.getInteger("baton.rows.seedCount", 2);
@@ -44,12 +42,18 @@ final class RetentionModelTest {
   private static final long MAX_STEP_MICROS = 20_000;
 
   /** What the time to live counts from. */
-  enum TtlKind { NONE, WRITE_TIME, KEY_COLUMN, VALUE_COLUMN }
+  enum TtlKind {
+    NONE,
+    WRITE_TIME,
+    KEY_COLUMN,
+    VALUE_COLUMN
+  }
 
   private record OpenSnapshot(RowStore.Snapshot rows, RowModel model, Retention retention) {}
 
   @TempDir Path directory;
-  private final List<RowModel> models = Stream.generate(RowModel::new).limit(KEYSPACE_COUNT).toList();
+  private final List<RowModel> models =
+      Stream.generate(RowModel::new).limit(KEYSPACE_COUNT).toList();
   private final List<Consumer<RocksRowStore>> unsavedOperations = new ArrayList<>();
   private final Deque<OpenSnapshot> snapshots = new ArrayDeque<>();
   private SplittableRandom random;
@@ -59,7 +63,9 @@ final class RetentionModelTest {
   private long nextPosition;
 
   static Stream<Object[]> generateCases() {
-    return Stream.of(TtlKind.values()).flatMap(kind -> LongStream.range(0, SEED_COUNT).mapToObj(seed -> new Object[] {kind, seed}));
+    return Stream.of(TtlKind.values())
+        .flatMap(
+            kind -> LongStream.range(0, SEED_COUNT).mapToObj(seed -> new Object[] {kind, seed}));
   }
 
   @ParameterizedTest(name = "{0}, seed={1}")
@@ -67,12 +73,13 @@ final class RetentionModelTest {
   void reclamationNeverChangesAnAnswer(TtlKind kind, long seed) throws IOException {
     random = new SplittableRandom(seed);
     Duration ttl = Duration.ofNanos(TTL_MICROS * 1000);
-    rule = switch (kind) {
-      case NONE -> null;
-      case WRITE_TIME -> TestRows.createRule(ttl, null);
-      case KEY_COLUMN -> TestRows.createRule(ttl, TestRows.KEY_COLUMN);
-      case VALUE_COLUMN -> TestRows.createRule(ttl, TestRows.VALUE_COLUMN);
-    };
+    rule =
+        switch (kind) {
+          case NONE -> null;
+          case WRITE_TIME -> TestRows.createRule(ttl, null);
+          case KEY_COLUMN -> TestRows.createRule(ttl, TestRows.KEY_COLUMN);
+          case VALUE_COLUMN -> TestRows.createRule(ttl, TestRows.VALUE_COLUMN);
+        };
     driver = new StoreDriver(directory, BUFFER_BYTES);
     try {
       for (int step = 0; step < STEP_COUNT; step++) {
@@ -102,7 +109,11 @@ final class RetentionModelTest {
     } else if (choice < 66) {
       restartStore();
     } else if (choice < 70) {
-      snapshots.add(new OpenSnapshot(driver.getStore().openSnapshot(keyspace), models.get(keyspace).createCopy(), getRetention()));
+      snapshots.add(
+          new OpenSnapshot(
+              driver.getStore().openSnapshot(keyspace),
+              models.get(keyspace).createCopy(),
+              getRetention()));
     } else if (choice < 75 && !snapshots.isEmpty()) {
       OpenSnapshot snapshot = snapshots.remove();
       snapshot.model().checkPages(driver, snapshot.rows()::read, createQuery(snapshot.retention()));
@@ -125,35 +136,61 @@ final class RetentionModelTest {
     operation.accept(driver.getStore());
   }
 
-  /** Returns puts and deletes of few keys, with any version that the horizon admits, and times in any order. */
+  /**
+   * Returns puts and deletes of few keys, with any version that the horizon admits, and times in
+   * any order.
+   */
   private RowBlock createRows() {
     var rows = new RowBlock.Builder();
     for (int count = random.nextInt(1, 40); count > 0; count--) {
       long keyTimeMicros = chooseTime() / (TTL_MICROS / 2) * (TTL_MICROS / 2);
-      byte[] key = ByteBuffer.allocate(14).put(StoreDriver.createPrefix(random.nextInt(20))).putLong(keyTimeMicros ^ Long.MIN_VALUE).array();
-      byte[] value = random.nextInt(20) == 0 ? new byte[0] : TestRows.createValue(chooseTime(), random.nextInt(9, 99));
-      rows.add(key, random.nextInt(4) == 0 ? null : value, nowMicros - random.nextLong(GRACE_MICROS + 1));
+      byte[] key =
+          ByteBuffer.allocate(14)
+              .put(StoreDriver.createPrefix(random.nextInt(20)))
+              .putLong(keyTimeMicros ^ Long.MIN_VALUE)
+              .array();
+      byte[] value =
+          random.nextInt(20) == 0
+              ? new byte[0]
+              : TestRows.createValue(chooseTime(), random.nextInt(9, 99));
+      rows.add(
+          key,
+          random.nextInt(4) == 0 ? null : value,
+          nowMicros - random.nextLong(GRACE_MICROS + 1));
     }
     return rows.build();
   }
 
   private long chooseTime() {
-    return nowMicros + (random.nextInt(20) == 0 ? random.nextLong(5 * TTL_MICROS) : -random.nextLong(2 * TTL_MICROS));
+    return nowMicros
+        + (random.nextInt(20) == 0
+            ? random.nextLong(5 * TTL_MICROS)
+            : -random.nextLong(2 * TTL_MICROS));
   }
 
   private RowQuery createQuery(Retention retention) {
-    RowRange range = random.nextBoolean() ? RowRange.ALL : new RowRange(StoreDriver.createPrefix(random.nextInt(20)), null, null, random.nextBoolean());
+    RowRange range =
+        random.nextBoolean()
+            ? RowRange.ALL
+            : new RowRange(
+                StoreDriver.createPrefix(random.nextInt(20)), null, null, random.nextBoolean());
     return new RowQuery(TABLE_ID, range, random.nextInt(1, 100), random.nextBoolean(), retention);
   }
 
   private void checkRows(int keyspace, RowQuery query) {
-    models.get(keyspace).checkPages(driver, (pageQuery, onRead) -> driver.getStore().read(keyspace, pageQuery, onRead), query);
+    models
+        .get(keyspace)
+        .checkPages(
+            driver,
+            (pageQuery, onRead) -> driver.getStore().read(keyspace, pageQuery, onRead),
+            query);
   }
 
   private void saveAndSetRetention() {
     driver.saveStates(Map.of());
     unsavedOperations.clear();
-    IntStream.range(0, KEYSPACE_COUNT).forEach(keyspace -> driver.getStore().setRetention(keyspace, TABLE_ID, getRetention()));
+    IntStream.range(0, KEYSPACE_COUNT)
+        .forEach(keyspace -> driver.getStore().setRetention(keyspace, TABLE_ID, getRetention()));
   }
 
   private void restartStore() throws IOException {
@@ -172,7 +209,8 @@ final class RetentionModelTest {
     for (int keyspace = 0; keyspace < KEYSPACE_COUNT; keyspace++) {
       checkRows(keyspace, allRows.withRetention(getRetention()));
       var deletes = new RowBlock.Builder();
-      for (RowBlock.Reader row = driver.readPage(keyspace, allRows).rows().createReader(); row.advance(); ) {
+      for (RowBlock.Reader row = driver.readPage(keyspace, allRows).rows().createReader();
+          row.advance(); ) {
         deletes.add(row.copyKey(), null, RowBlock.NO_VERSION);
       }
       writeRows(keyspace, deletes.build());
@@ -181,7 +219,8 @@ final class RetentionModelTest {
     saveAndSetRetention();
     driver.runUntil(() -> {
       driver.saveStates(Map.of());
-      return IntStream.range(0, KEYSPACE_COUNT).allMatch(keyspace -> driver.readPage(keyspace, allRows).rows().rowCount() == 0);
+      return IntStream.range(0, KEYSPACE_COUNT)
+          .allMatch(keyspace -> driver.readPage(keyspace, allRows).rows().rowCount() == 0);
     });
   }
 }

@@ -1,7 +1,5 @@
 package io.batondb.storage.rows;
 
-import io.batondb.core.port.Retention;
-
 import static io.batondb.storage.rows.TestRows.SCAN;
 import static io.batondb.storage.rows.TestRows.TABLE_ID;
 import static io.batondb.storage.rows.TestRows.createLookup;
@@ -9,6 +7,7 @@ import static io.batondb.storage.rows.TestRows.createRows;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.batondb.core.port.Retention;
 import io.batondb.core.port.RowBatch;
 import io.batondb.core.port.RowQuery;
 import io.batondb.core.port.RowStore;
@@ -171,31 +170,34 @@ final class RocksRowStoreTest {
   }
 
   @Test
-void droppedSegmentFreesItsSpaceInASharedFamily() {
-for (int keyspace = 0; keyspace < FamilyName.SHARD_COUNT; keyspace++) { store.write(keyspace, createRows(1, 0, 10, 10)); }
-store.write(FamilyName.SHARD_COUNT, createRows(1, 0, 900, 1000));
-driver.saveStates(Map.of());
-store.dropKeyspace(FamilyName.SHARD_COUNT);
-driver.saveStates(Map.of());
+  void droppedSegmentFreesItsSpaceInASharedFamily() {
+    for (int keyspace = 0; keyspace < FamilyName.SHARD_COUNT; keyspace++) {
+      store.write(keyspace, createRows(1, 0, 10, 10));
+    }
+    store.write(FamilyName.SHARD_COUNT, createRows(1, 0, 900, 1000));
+    driver.saveStates(Map.of());
+    store.dropKeyspace(FamilyName.SHARD_COUNT);
+    driver.saveStates(Map.of());
 
-driver.runUntil(() -> TestRows.sumTableFileBytes(directory) < 100_000);
-assertThat(driver.readPage(0, SCAN).rows().rowCount()).isEqualTo(10);
-}
+    driver.runUntil(() -> TestRows.sumTableFileBytes(directory) < 100_000);
+    assertThat(driver.readPage(0, SCAN).rows().rowCount()).isEqualTo(10);
+  }
 
-@Test
-void collectedTombstonesFreeTheSpaceOfTheirRows() {
-store.write(0, createRows(1, 0, 900, 1000));
-driver.saveStates(Map.of());
-var deletes = new RowBatch(TABLE_ID, 1000, 2, createRows(1, 0, 890, -1).getFirst().rows());
-store.write(0, List.of(deletes));
-driver.saveStates(Map.of());
-store.setRetention(0, TABLE_ID, new Retention(null, 0, 3));
+  @Test
+  void collectedTombstonesFreeTheSpaceOfTheirRows() {
+    store.write(0, createRows(1, 0, 900, 1000));
+    driver.saveStates(Map.of());
+    var deletes = new RowBatch(TABLE_ID, 1000, 2, createRows(1, 0, 890, -1).getFirst().rows());
+    store.write(0, List.of(deletes));
+    driver.saveStates(Map.of());
+    store.setRetention(0, TABLE_ID, new Retention(null, 0, 3));
 
-driver.runUntil(() -> TestRows.sumTableFileBytes(directory) < 100_000);
-assertThat(driver.readPage(0, SCAN).rows().rowCount()).isEqualTo(10);
-}
+    driver.runUntil(() -> TestRows.sumTableFileBytes(directory) < 100_000);
+    assertThat(driver.readPage(0, SCAN).rows().rowCount()).isEqualTo(10);
+  }
 
-@Test void compactionKeepsTheHighestVersionAndBoundsTheFileCount() {
+  @Test
+  void compactionKeepsTheHighestVersionAndBoundsTheFileCount() {
     byte[] key = StoreDriver.createKey(1, 0);
     for (int version = 100; version > 0; version--) {
       var rows = new RowBlock.Builder();
@@ -204,7 +206,8 @@ assertThat(driver.readPage(0, SCAN).rows().rowCount()).isEqualTo(10);
       driver.saveStates(Map.of(0, new byte[1]));
     }
     // The rows and the metadata each have a column family.
-driver.runUntil(() -> TestRows.listTableFiles(directory).size() <= 2 * 2 * RocksOptions.SORTED_RUN_TARGET);
+    driver.runUntil(
+        () -> TestRows.listTableFiles(directory).size() <= 2 * 2 * RocksOptions.SORTED_RUN_TARGET);
     assertThat(RowModel.formatRows(driver.readPage(0, SCAN).rows()))
         .singleElement()
         .asString()

@@ -1,16 +1,13 @@
 package io.batondb.storage.rows;
 
-import java.util.function.BiConsumer;
-import java.util.function.Consumer;
-import io.batondb.protocol.schema.ExpiryRule;
-import io.batondb.protocol.schema.RowPage;
-import java.util.stream.Stream;
-
 import static org.assertj.core.api.Assertions.assertThat;
+
 import io.batondb.core.port.RowBatch;
 import io.batondb.core.port.RowQuery;
+import io.batondb.protocol.schema.ExpiryRule;
 import io.batondb.protocol.schema.RowBlock;
 import io.batondb.protocol.schema.RowKeys;
+import io.batondb.protocol.schema.RowPage;
 import io.batondb.protocol.schema.RowRange;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -21,6 +18,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /** The expected contents of one keyspace. */
 final class RowModel {
@@ -98,16 +98,27 @@ final class RowModel {
     NavigableMap<byte[], Mutation> table = getTable(query.tableId());
     return (query.range().reverse() ? table.descendingMap() : table)
         .entrySet().stream()
-            .filter(row -> isInRange(row.getKey(), query.range())).flatMap(row -> formatVisibleRow(row.getKey(), row.getValue(), query)).toList(); }
+            .filter(row -> isInRange(row.getKey(), query.range()))
+            .flatMap(row -> formatVisibleRow(row.getKey(), row.getValue(), query))
+            .toList();
+  }
 
-private static Stream<String> formatVisibleRow(byte[] key, Mutation row, RowQuery query) {
-ExpiryRule rule = query.retention().rule();
-byte[] value = row.value() == null ? new byte[0] : row.value();
-boolean expired = rule != null && rule.getExpiryMicros(row.version(), key, 0, value, 0, value.length) <= query.retention().timeMicros();
-if (row.value() != null && !expired) { return Stream.of(formatRow(key, row.version(), value)); }
-boolean tombstone = row.version() >= query.retention().horizon() && !(expired && rule.isMonotonic());
-return tombstone && query.includeTombstones() ? Stream.of(formatRow(key, row.version(), null)) : Stream.empty();
-}
+  private static Stream<String> formatVisibleRow(byte[] key, Mutation row, RowQuery query) {
+    ExpiryRule rule = query.retention().rule();
+    byte[] value = row.value() == null ? new byte[0] : row.value();
+    boolean expired =
+        rule != null
+            && rule.getExpiryMicros(row.version(), key, 0, value, 0, value.length)
+                <= query.retention().timeMicros();
+    if (row.value() != null && !expired) {
+      return Stream.of(formatRow(key, row.version(), value));
+    }
+    boolean tombstone =
+        row.version() >= query.retention().horizon() && !(expired && rule.isMonotonic());
+    return tombstone && query.includeTombstones()
+        ? Stream.of(formatRow(key, row.version(), null))
+        : Stream.empty();
+  }
 
   private static boolean isInRange(byte[] key, RowRange range) {
     byte[] prefix = range.prefix();
@@ -117,16 +128,16 @@ return tombstone && query.includeTombstones() ? Stream.of(formatRow(key, row.ver
         && (range.upperKey() == null || KEY_ORDER.compare(key, range.upperKey()) < 0);
   }
 
-
   /** Reads every page of {@code query} from {@code source}, and compares them with this model. */
-void checkPages(StoreDriver driver,
-      BiConsumer<RowQuery, Consumer<RowPage>> source, RowQuery query) {
+  void checkPages(
+      StoreDriver driver, BiConsumer<RowQuery, Consumer<RowPage>> source, RowQuery query) {
     List<String> expected = selectRows(query);
     List<String> actual = new ArrayList<>();
     RowRange range = query.range();
     while (range != null) {
       var pageQuery =
-          new RowQuery(query.tableId(), range, query.limit(), query.includeTombstones(), query.retention());
+          new RowQuery(
+              query.tableId(), range, query.limit(), query.includeTombstones(), query.retention());
       RowPage page = driver.awaitResult(callback -> source.accept(pageQuery, callback));
       assertThat(page.rows().rowCount())
           .isEqualTo(Math.min(query.limit(), expected.size() - actual.size()));
@@ -140,5 +151,4 @@ void checkPages(StoreDriver driver,
     }
     assertThat(actual).isEqualTo(expected);
   }
-
 }

@@ -1,29 +1,30 @@
 package io.batondb.storage.rows;
 
-import java.nio.ByteBuffer;
-import java.time.Duration;
-import io.batondb.protocol.schema.ExpiryRule;
-import java.io.IOException;
-import java.util.stream.IntStream;
-import java.util.List;
-import java.lang.management.ManagementFactory;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import java.nio.file.Path;
+import com.sun.management.OperatingSystemMXBean;
 import io.batondb.core.port.Retention;
 import io.batondb.core.port.RowBatch;
+import io.batondb.protocol.schema.ExpiryRule;
 import io.batondb.protocol.schema.RowBlock;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
-
-import com.sun.management.OperatingSystemMXBean;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Prints the process CPU time of writes, look-ups and a restart. {@code docs/retention.md} has the command.
+ * Prints the process CPU time of writes, look-ups and a restart. {@code docs/retention.md} has the
+ * command.
  *
- * <p>Each parcel has 8 rows of 200 half-compressible bytes. Arguments: an empty directory, the parcel count, the number
- * of parcels whose rows interleave, and {@code none}, {@code write} or {@code column} for the time to live. With one,
- * half of the rows have expired by the end.
+ * <p>Each parcel has 8 rows of 200 half-compressible bytes. Arguments: an empty directory, the
+ * parcel count, the number of parcels whose rows interleave, and {@code none}, {@code write} or
+ * {@code column} for the time to live. With one, half of the rows have expired by the end.
  */
 public final class RowStoreBenchmark {
   private static final int KEYSPACE_COUNT = 64;
@@ -45,30 +46,49 @@ public final class RowStoreBenchmark {
   private long rowCount;
   private int pendingCount;
 
-  private RowStoreBenchmark(StoreDriver driver, int parcelCount, int interleavedCount, String ttlKind) {
+  private RowStoreBenchmark(
+      StoreDriver driver, int parcelCount, int interleavedCount, String ttlKind) {
     this.driver = driver;
     this.parcelCount = parcelCount;
     this.interleavedCount = interleavedCount;
     Duration ttl = Duration.ofNanos(parcelCount * MICROS_PER_ROW * ROWS_PER_PARCEL * 500);
-    rule = ttlKind.equals("none") ? null : TestRows.createRule(ttl, ttlKind.equals("column") ? TestRows.VALUE_COLUMN : null);
+    rule =
+        ttlKind.equals("none")
+            ? null
+            : TestRows.createRule(ttl, ttlKind.equals("column") ? TestRows.VALUE_COLUMN : null);
   }
 
   public static void main(String[] arguments) throws IOException {
     Path directory = Path.of(arguments[0]);
     RowStoreSettings settings = RowStoreSettings.forHeap(1L << 30);
     try (var driver = new StoreDriver(directory, settings)) {
-      var benchmark = new RowStoreBenchmark(driver, Integer.parseInt(arguments[1]), Integer.parseInt(arguments[2]), arguments[3]);
+      var benchmark =
+          new RowStoreBenchmark(
+              driver, Integer.parseInt(arguments[1]), Integer.parseInt(arguments[2]), arguments[3]);
       long startNanos = getCpuNanos();
       benchmark.writeRows();
       benchmark.waitUntilIdle();
-      System.out.printf("writeMicros=%.2f diskMiB=%d ", (getCpuNanos() - startNanos) / 1e3 / benchmark.rowCount, TestRows.sumTableFileBytes(directory) >> 20);
+      System.out.printf(
+          "writeMicros=%.2f diskMiB=%d writtenMiB=%d ",
+          (getCpuNanos() - startNanos) / 1e3 / benchmark.rowCount,
+          TestRows.sumTableFileBytes(directory) >> 20,
+          getWrittenBytes() >> 20);
       benchmark.measureLookups(true);
-      System.out.printf("lookupMicros=%.1f absentMicros=%.1f ", benchmark.measureLookups(true), benchmark.measureLookups(false));
+      System.out.printf(
+          "lookupMicros=%.1f absentMicros=%.1f ",
+          benchmark.measureLookups(true), benchmark.measureLookups(false));
     }
     long startNanos = System.nanoTime();
     try (var _ = new StoreDriver(directory, settings)) {
       System.out.printf("openMillis=%d%n", (System.nanoTime() - startNanos) / 1_000_000);
     }
+  }
+
+  private static long getWrittenBytes() throws IOException {
+    return Files.readAllLines(Path.of("/proc/self/io")).stream()
+        .filter(line -> line.startsWith("wchar: "))
+        .mapToLong(line -> Long.parseLong(line.substring("wchar: ".length())))
+        .sum();
   }
 
   private static long getCpuNanos() {
@@ -98,11 +118,16 @@ public final class RowStoreBenchmark {
       for (int offset = VALUE_BYTES / 2; offset + Long.BYTES <= VALUE_BYTES; offset += Long.BYTES) {
         value.putLong(offset, random.nextLong());
       }
-      rows.add(StoreDriver.createKey(firstParcel + index * KEYSPACE_COUNT + keyspace, hop), value.array(), RowBlock.NO_VERSION);
+      rows.add(
+          StoreDriver.createKey(firstParcel + index * KEYSPACE_COUNT + keyspace, hop),
+          value.array(),
+          RowBlock.NO_VERSION);
     }
     driver.runQueuedTasks();
     driver.runUntil(() -> !driver.getStore().isOverloaded());
-    driver.getStore().write(keyspace, List.of(new RowBatch(TABLE_ID, rowCount, timeMicros, rows.build())));
+    driver
+        .getStore()
+        .write(keyspace, List.of(new RowBatch(TABLE_ID, rowCount, timeMicros, rows.build())));
     rowCount += BATCH_ROWS;
     if (rowCount <= KEYSPACE_COUNT * BATCH_ROWS) {
       driver.getStore().setRetention(keyspace, TABLE_ID, new Retention(rule, 0, 0));
@@ -113,16 +138,25 @@ public final class RowStoreBenchmark {
   }
 
   private Retention getRetention() {
-    return rule == null ? Retention.NONE : new Retention(rule, rowCount * MICROS_PER_ROW, rule.isMonotonic() ? 0 : rowCount * MICROS_PER_ROW);
+    return rule == null
+        ? Retention.NONE
+        : new Retention(
+            rule, rowCount * MICROS_PER_ROW, rule.isMonotonic() ? 0 : rowCount * MICROS_PER_ROW);
   }
 
   private void saveStates() {
     Retention retention = getRetention();
     pendingCount++;
-    driver.getStore().saveStates(Map.of(), () -> {
-      pendingCount--;
-      IntStream.range(0, KEYSPACE_COUNT).forEach(keyspace -> driver.getStore().setRetention(keyspace, TABLE_ID, retention));
-    });
+    driver
+        .getStore()
+        .saveStates(
+            Map.of(),
+            () -> {
+              pendingCount--;
+              IntStream.range(0, KEYSPACE_COUNT)
+                  .forEach(
+                      keyspace -> driver.getStore().setRetention(keyspace, TABLE_ID, retention));
+            });
   }
 
   /** Waits until background work takes less than a tenth of a core. */
@@ -135,18 +169,29 @@ public final class RowStoreBenchmark {
     } while (getCpuNanos() - cpuNanos > TimeUnit.MILLISECONDS.toNanos(100));
   }
 
-  /** Reads parcels of the newer half, none of whose rows have expired, or parcels that do not exist. */
+  /**
+   * Reads parcels of the newer half, none of whose rows have expired, or parcels that do not exist.
+   */
   private double measureLookups(boolean present) {
     long startNanos = getCpuNanos();
     for (int count = 0; count < LOOKUP_COUNT; count++) {
-      int parcel = present ? random.nextInt(parcelCount / 2, parcelCount) : random.nextInt(parcelCount, Integer.MAX_VALUE);
+      int parcel =
+          present
+              ? random.nextInt(parcelCount / 2, parcelCount)
+              : random.nextInt(parcelCount, Integer.MAX_VALUE);
       pendingCount++;
-      driver.getStore().read(parcel % KEYSPACE_COUNT, TestRows.createLookup(parcel, 100, false).withRetention(getRetention()), page -> {
-        pendingCount--;
-        if (page.rows().rowCount() != (present ? ROWS_PER_PARCEL : 0)) {
-          throw new AssertionError("parcel=%d has rowCount=%d".formatted(parcel, page.rows().rowCount()));
-        }
-      });
+      driver
+          .getStore()
+          .read(
+              parcel % KEYSPACE_COUNT,
+              TestRows.createLookup(parcel, 100, false).withRetention(getRetention()),
+              page -> {
+                pendingCount--;
+                if (page.rows().rowCount() != (present ? ROWS_PER_PARCEL : 0)) {
+                  throw new AssertionError(
+                      "parcel=%d has rowCount=%d".formatted(parcel, page.rows().rowCount()));
+                }
+              });
       driver.runUntil(() -> pendingCount < CONCURRENT_LOOKUPS);
     }
     driver.runUntil(() -> pendingCount == 0);

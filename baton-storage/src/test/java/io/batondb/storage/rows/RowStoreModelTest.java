@@ -6,7 +6,6 @@ import io.batondb.core.port.RowBatch;
 import io.batondb.core.port.RowQuery;
 import io.batondb.core.port.RowStore;
 import io.batondb.protocol.schema.RowBlock;
-import io.batondb.protocol.schema.RowPage;
 import io.batondb.protocol.schema.RowRange;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -17,7 +16,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
@@ -172,11 +170,13 @@ final class RowStoreModelTest {
   }
 
   private void checkCurrentRows(int keyspace, RowQuery query) {
-    models.get(keyspace).checkPages(driver, (pageQuery, callback) -> driver.getStore().read(keyspace, pageQuery, callback), query);
+    models
+        .get(keyspace)
+        .checkPages(
+            driver,
+            (pageQuery, callback) -> driver.getStore().read(keyspace, pageQuery, callback),
+            query);
   }
-
-  
-
 
   private void startSave() {
     driver.runUntil(() -> !saveInProgress);

@@ -1,7 +1,5 @@
 package io.batondb.storage.rows;
 
-import java.util.ArrayList;
-
 import static io.batondb.storage.rows.TestRows.SCAN;
 import static io.batondb.storage.rows.TestRows.createLookup;
 import static io.batondb.storage.rows.TestRows.createRows;
@@ -12,6 +10,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -19,7 +18,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.rocksdb.RocksDB;
 
 final class RowStoreRecoveryTest {
   private static final int BUFFER_BYTES = 64 << 10;

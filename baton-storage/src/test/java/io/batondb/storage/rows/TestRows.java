@@ -1,25 +1,24 @@
 package io.batondb.storage.rows;
 
-import java.nio.ByteBuffer;
-import io.batondb.protocol.schema.Column;
-import io.batondb.protocol.schema.ColumnType;
-import java.time.Duration;
-import io.batondb.protocol.schema.ExpiryRule;
-import org.jspecify.annotations.Nullable;
-import io.batondb.protocol.schema.RowCodec;
-import io.batondb.protocol.schema.TableSchema;
-
 import io.batondb.core.port.RowBatch;
 import io.batondb.core.port.RowQuery;
 import io.batondb.protocol.Limits;
+import io.batondb.protocol.schema.Column;
+import io.batondb.protocol.schema.ColumnType;
+import io.batondb.protocol.schema.ExpiryRule;
 import io.batondb.protocol.schema.RowBlock;
+import io.batondb.protocol.schema.RowCodec;
 import io.batondb.protocol.schema.RowRange;
+import io.batondb.protocol.schema.TableSchema;
 import java.io.File;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import org.jspecify.annotations.Nullable;
 
 /** Batches and queries of table 1 for the scenario tests. */
 final class TestRows {
@@ -27,20 +26,34 @@ final class TestRows {
   static final RowQuery SCAN = new RowQuery(TABLE_ID, RowRange.ALL, Limits.MAX_PAGE_ROWS, false);
 
   static final String KEY_COLUMN = "scanned_at";
-static final String VALUE_COLUMN = "updated_at";
+  static final String VALUE_COLUMN = "updated_at";
 
-private TestRows() {}
+  private TestRows() {}
 
-/** Returns the rule of a table whose partition key is a blob, followed by two timestamps: the sort key and the first other column. */
-static ExpiryRule createRule(Duration ttl, @Nullable String ttlColumn) {
-var columns = List.of(new Column("parcel", ColumnType.BLOB), new Column(KEY_COLUMN, ColumnType.TIMESTAMP), new Column(VALUE_COLUMN, ColumnType.TIMESTAMP));
-return new RowCodec(new TableSchema(columns, "parcel", List.of(KEY_COLUMN), ttl, ttlColumn)).findExpiryRule();
-}
+  /**
+   * Returns the rule of a table whose partition key is a blob, followed by two timestamps: the sort
+   * key and the first other column.
+   */
+  static ExpiryRule createRule(Duration ttl, @Nullable String ttlColumn) {
+    var columns =
+        List.of(
+            new Column("parcel", ColumnType.BLOB),
+            new Column(KEY_COLUMN, ColumnType.TIMESTAMP),
+            new Column(VALUE_COLUMN, ColumnType.TIMESTAMP));
+    return new RowCodec(new TableSchema(columns, "parcel", List.of(KEY_COLUMN), ttl, ttlColumn))
+        .findExpiryRule();
+  }
 
-/** Returns a value of {@code byteCount} bytes, at least 9, whose {@link #VALUE_COLUMN} is {@code timeMicros}. */
-static byte[] createValue(long timeMicros, int byteCount) {
-return ByteBuffer.allocate(byteCount).put((byte) (Long.BYTES + 1)).putLong(timeMicros ^ Long.MIN_VALUE).array();
-}
+  /**
+   * Returns a value of {@code byteCount} bytes, at least 9, whose {@link #VALUE_COLUMN} is {@code
+   * timeMicros}.
+   */
+  static byte[] createValue(long timeMicros, int byteCount) {
+    return ByteBuffer.allocate(byteCount)
+        .put((byte) (Long.BYTES + 1))
+        .putLong(timeMicros ^ Long.MIN_VALUE)
+        .array();
+  }
 
   /**
    * Returns rows with consecutive sort keys and incompressible values, or deletes if {@code

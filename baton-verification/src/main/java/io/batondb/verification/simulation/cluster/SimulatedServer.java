@@ -19,6 +19,7 @@ import io.batondb.verification.simulation.storage.StoredRow;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** One server: a machine, its disk, and the production {@link Node} while a process runs. */
@@ -204,5 +205,12 @@ public final class SimulatedServer {
       @Override
       public void deleteSetAside() {}
     };
+  }
+
+  /** Returns the tables in the applied state of {@code partition}. */
+  public Set<Integer> getTableIds(int partition) {
+    return Objects.requireNonNull(Objects.requireNonNull(incarnation).node().findLog(partition))
+        .getState()
+        .getTableIds();
   }
 }
