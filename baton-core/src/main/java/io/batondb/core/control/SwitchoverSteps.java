@@ -65,11 +65,12 @@ final class SwitchoverSteps implements TransitionSteps {
       bestLagMillis = lagMillis;
       improvedAtMillis = nowMillis;
     }
-    // A lag that has stopped falling is as good as it gets, and is accepted if the pause can afford
+    // A lag that has stopped falling, and is not growing, is as good as it gets, and is accepted if
+    // the pause can afford
     // it.
     return lagMillis <= context.peers().getRemoteRoundTripMillis() + LAG_MARGIN_MILLIS
         || (nowMillis - improvedAtMillis >= STALL_MILLIS
-            && lagMillis <= request.maxPauseMillis() / 4);
+            && lagMillis <= Math.min(2 * bestLagMillis, request.maxPauseMillis() / 4));
   }
 
   private void advanceDrain(RoleRecord roles) {

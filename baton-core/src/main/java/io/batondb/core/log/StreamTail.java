@@ -181,7 +181,8 @@ public final class StreamTail {
   public long getHorizon(int tableId) {
     if (hasPendingHorizon()) {
       for (HorizonChange change : horizonChanges) {
-        if (change.tableId() == tableId && change.horizon() instanceof TableHorizon horizon) {
+        TableHorizon horizon = change.horizon();
+        if (change.tableId() == tableId && horizon != null) {
           return horizon.version();
         }
       }

@@ -64,7 +64,7 @@ final class ReplicaDirectory {
 
   /** Returns whether every partition that is placed on this server has a replica. */
   boolean isComplete() {
-    return placedPartitions.stream().allMatch(identity.members()::containsKey);
+    return placedPartitions.stream().allMatch(partition -> findReplica(partition) != null);
   }
 
   void reconcile() {

@@ -103,7 +103,7 @@ public final class MovePlanner {
               .filter(target -> vacated || !isZoneShared(partition, source, target))
               .min(
                   Comparator.comparing((Integer target) -> isZoneShared(partition, source, target))
-                      .thenComparing(target -> getPartitions(target).size()))
+                      .thenComparingInt(target -> getPartitions(target).size()))
               .filter(this::hasCapacity)
               .ifPresent(target -> moveReplica(partition, source, target));
         }

@@ -4,6 +4,7 @@ import io.batondb.protocol.BatonException;
 import io.batondb.protocol.Diagnostics;
 import io.batondb.protocol.DurationFormat;
 import java.time.Duration;
+import java.time.temporal.ChronoUnit;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -51,7 +52,7 @@ public final class ExpiryRule {
     }
     if (ttl.compareTo(MIN_TTL) < 0
         || ttl.compareTo(DurationFormat.MAX_DURATION) > 0
-        || ttl.toNanos() % 1000 != 0) {
+        || !ttl.truncatedTo(ChronoUnit.MICROS).equals(ttl)) {
       throw BatonException.invalid(
           "ttl=%s must be a whole number of microseconds from 1s to %s",
           ttl, DurationFormat.format(DurationFormat.MAX_DURATION));

@@ -11,6 +11,7 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -44,7 +45,7 @@ public final class ZooKeeperRoleStore implements RoleStore, AutoCloseable {
     }
   }
 
-  private final class Request<T extends @Nullable Object> {
+  private final class Request<T> {
     private final BiConsumer<MemberSession, Consumer<T>> sender;
     private final Consumer<T> callback;
     private final T failureResult;
@@ -142,8 +143,11 @@ public final class ZooKeeperRoleStore implements RoleStore, AutoCloseable {
   @Override
   public void read(String path, Consumer<@Nullable Document> onRead) {
     submitRequest(
-        new Request<@Nullable Document>(
-            (session, onResult) -> session.readDocument(path, onResult::accept), onRead, null));
+        new Request<Optional<Document>>(
+            (session, onResult) ->
+                session.readDocument(path, document -> onResult.accept(Optional.of(document))),
+            document -> onRead.accept(document.orElse(null)),
+            Optional.empty()));
   }
 
   @Override

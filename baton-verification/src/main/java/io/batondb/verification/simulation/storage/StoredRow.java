@@ -40,7 +40,8 @@ public record StoredRow(
   /** Returns what {@code retention} leaves of this mutation, or null. */
   @Nullable StoredRow applyRetention(Retention retention) {
     long expiryMicros = ExpiryRule.NEVER;
-    if (retention.rule() instanceof ExpiryRule rule) {
+    ExpiryRule rule = retention.rule();
+    if (rule != null) {
       byte[] payload = value == null ? new byte[0] : value;
       expiryMicros = rule.getExpiryMicros(version, key, 0, payload, 0, payload.length);
     }
