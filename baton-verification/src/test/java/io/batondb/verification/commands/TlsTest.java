@@ -20,6 +20,7 @@ import io.batondb.server.config.ServerConfig;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.time.Instant;
@@ -183,6 +184,22 @@ final class TlsTest {
         "ready", () -> anonymous.sendHttp(server.httpAddress(), "GET /v1/health/ready", "") == 200);
     assertThat(anonymous.sendHttp(server.httpAddress(), "GET /v1/health/ready", "{}"))
         .isEqualTo(401);
+  }
+
+  @Test
+  void anonymousMonitoringOpensTheStatusButNoRows() throws Exception {
+    Files.writeString(
+        deployment.local.getDirectory().resolve("west-2/config.yaml"),
+        "anonymousMonitoring: true\n",
+        StandardOpenOption.APPEND);
+    deployment.local.stop("west-2");
+    deployment.local.start("west-2");
+    String address = deployment.readServerConfig("west-2").httpAddress();
+    TlsProbe anonymous = deployment.createProbe(null);
+    waitUntil(
+        "the status is served", () -> anonymous.sendHttp(address, "GET /v1/status", "") == 200);
+    assertThat(anonymous.sendHttp(address, "GET /v1/tables/items/rows", "")).isEqualTo(401);
+    commands.waitUntilHealthy();
   }
 
   @Test
