@@ -26,6 +26,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -232,8 +233,16 @@ public final class ClientCore {
   }
 
   public CompletableFuture<List<Table>> listTables() {
-    return callAdmin(new AdminRequest.GetCatalog(), Catalog.class, router.computeDeadline(timeout))
-        .thenApply(Catalog::tables);
+    return fetchCatalog(router.computeDeadline(timeout)).thenApply(Catalog::tables);
+  }
+
+  /**
+   * A server without the role store answers with its own copy, which may be older than this
+   * client's.
+   */
+  private CompletableFuture<Catalog> fetchCatalog(long deadlineNanos) {
+    return callAdmin(new AdminRequest.GetCatalog(), Catalog.class, deadlineNanos)
+        .thenApply(response -> Objects.requireNonNull(router.getView()).catalog());
   }
 
   public CompletableFuture<PairStatus> getStatus() {
@@ -286,15 +295,18 @@ public final class ClientCore {
    * name.
    */
   private CompletableFuture<Table> fetchTable(String name, long deadlineNanos) {
-    return callForTable(name, new AdminRequest.GetCatalog(), deadlineNanos);
+    return fetchCatalog(deadlineNanos).thenApply(catalog -> requireTable(catalog, name));
   }
 
   private CompletableFuture<Table> callForTable(
       String name, AdminRequest request, long deadlineNanos) {
     return callAdmin(request, Catalog.class, deadlineNanos)
-        .thenApply(catalog ->
-            Optional.ofNullable(catalog.findTable(name))
-                .orElseThrow(() -> TableResolver.createNotFound(name)));
+        .thenApply(catalog -> requireTable(catalog, name));
+  }
+
+  private static Table requireTable(Catalog catalog, String name) {
+    return Optional.ofNullable(catalog.findTable(name))
+        .orElseThrow(() -> TableResolver.createNotFound(name));
   }
 
   private <T extends Message> CompletableFuture<T> callAdmin(

@@ -38,6 +38,7 @@ public final class PeerMessages {
           .addJson(106, ReportRequest.class)
           .addJson(107, Report.class)
           .addJson(114, PeerMessage.Dismissal.class)
+          .addJson(120, PeerMessage.TailOffer.class)
           .addJson(108, JoinRequest.class)
           .addJson(109, DiskQuery.class)
           .addJson(110, DiskAnswer.class)

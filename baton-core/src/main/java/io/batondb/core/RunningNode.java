@@ -123,8 +123,10 @@ final class RunningNode implements ReplicaSet.Listener {
         setAsideDeleted = true;
         context.environment().disk().deleteSetAside();
       }
-      if (!context.metadata().getRoles().hasTransition(Transition.Kind.SWITCHOVER)) {
-        replicas.getReplicas().forEach(replica -> replica.balanceLeadership(stopping));
+      // A leader without a lease answers nothing, and another replica may have one.
+      boolean resigning = stopping || !context.lease().isValid();
+      if (resigning || !context.metadata().getRoles().hasTransition(Transition.Kind.SWITCHOVER)) {
+        replicas.getReplicas().forEach(replica -> replica.balanceLeadership(resigning));
       }
     }
     tickCount++;
@@ -251,6 +253,7 @@ final class RunningNode implements ReplicaSet.Listener {
   /** A replica that is still being filled does not keep the others from leading. */
   private boolean acceptsLeadership() {
     return !stopping
+        && context.lease().isValid()
         && replicas.getReplicas().stream().filter(Replica::isVoter).allMatch(Replica::isCaughtUp);
   }
 

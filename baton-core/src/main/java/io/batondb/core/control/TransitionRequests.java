@@ -79,6 +79,14 @@ public final class TransitionRequests {
             throw new BatonException(
                 ErrorCode.UNAVAILABLE, "the role record has changed to version=" + roles.version());
           }
+          if (!roles.lossEpochs().isEmpty()
+              && update.getVersion(Documents.getLossPath(roles.lossEpochs().getLast())) == 0) {
+            throw new BatonException(
+                ErrorCode.UNAVAILABLE,
+                "the read of the loss report of epoch="
+                    + roles.lossEpochs().getLast()
+                    + " was stale");
+          }
           TransitionRules.requireStartable(roles, transition, request.expectedEpoch());
           if (status != null) {
             TransitionRules.requireFailoverPossible(transition, status, roles.epoch());

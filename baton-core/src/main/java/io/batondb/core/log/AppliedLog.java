@@ -42,11 +42,11 @@ public final class AppliedLog {
   private final PositionIndex positionIndex = new PositionIndex();
 
   /**
-   * The end of the log at start-up. The row store may have rows from beyond any checkpoint up to
-   * here, so those get no snapshot. A checkpoint is applied only once it is durable, so it cannot
-   * have rows from beyond a later one.
+   * The end of the log at start-up, here or on the sender of a snapshot. The row store may have
+   * rows from beyond any checkpoint up to here, so those get no snapshot. A checkpoint is applied
+   * only once it is durable, so it cannot have rows from beyond a later one.
    */
-  private final long recoveredIndex;
+  private long recoveredIndex;
 
   private PartitionState state = new PartitionState();
   private long appliedIndex;
@@ -105,6 +105,11 @@ public final class AppliedLog {
       keyspaces.readFrom(input);
     }
     return keyspaces;
+  }
+
+  /** Returns the index up to which the row store may be ahead of the applied entries. */
+  public long getRecoveredIndex() {
+    return recoveredIndex;
   }
 
   /** Returns whether no entries are being read or applied. */
@@ -241,7 +246,12 @@ public final class AppliedLog {
    * Continues at {@code point} with the state of the group's leader, whose rows {@link
    * Keyspaces#restoreRows} has received.
    */
-  public void restore(LogPoint point, byte[] encodedState, @Nullable List<Integer> stagedTables) {
+  public void restore(
+      LogPoint point,
+      long senderRecoveredIndex,
+      byte[] encodedState,
+      @Nullable List<Integer> stagedTables) {
+    recoveredIndex = Math.max(recoveredIndex, senderRecoveredIndex);
     appliedIndex = point.index();
     appliedTerm = point.term();
     keyspaces.finishRestore(stagedTables);
@@ -285,7 +295,9 @@ public final class AppliedLog {
    * calls this.
    */
   public void releaseUpTo(long position) {
-    raft.setRetentionLimit(positionIndex.findFloor(position).index());
+    PositionIndex.Sample sample = positionIndex.findFloor(position);
+    // If this log begins after position, another replica's may still reach back to it.
+    raft.setRetentionLimit(sample.position() > position ? 0 : sample.index());
   }
 
   /**
@@ -334,6 +346,7 @@ public final class AppliedLog {
       keyspaces.writeTo(output);
       positionIndex.writeTo(output);
       WireFields.writeBytes(state.encode(), output);
+      output.writeLong(recoveredIndex);
       states.put(groupId, ByteBufUtil.getBytes(output));
     }
     Runnable reclaim = reclaimer.prepareSave(keyspaces.getLive(), state);
@@ -367,5 +380,6 @@ public final class AppliedLog {
     keyspaces.readFrom(input);
     positionIndex.readFrom(input, raft.getBaseIndex());
     state = PartitionState.decode(WireFields.readBytes(input));
+    recoveredIndex = Math.max(recoveredIndex, input.readLong());
   }
 }

@@ -47,9 +47,13 @@ final class TailExport {
     cutPosition = report.partitions().get(log.getPartition()).cutPosition();
     complete = log.getFirstPosition() <= cutPosition && cutPosition <= log.getHead().position();
     reader = Objects.requireNonNull(log.openReader(Math.max(cutPosition, log.getFirstPosition())));
+    // The cursor of an export that began later than this one would hide the rows before its start.
     ProducerId producer =
         ProducerId.forInboundLink(
-            context.metadata().getRoles().pairId(), log.getPartition(), tableId, tableId);
+            context.metadata().getRoles().pairId(),
+            log.getPartition(),
+            Long.hashCode(reader.getPosition()),
+            tableId);
     cursorCall =
         router.call(
             Destination.OWNER_LEADER,

@@ -20,6 +20,9 @@ import org.jspecify.annotations.Nullable;
  * and rewind.
  */
 public final class TailRecovery {
+  /** How long a leader whose log lacks the tail waits for a follower that has it. */
+  private static final long OFFER_TIMEOUT_MILLIS = 2000;
+
   private final NodeContext context;
   private final AppliedLog log;
   private final StreamTail tail;
@@ -27,12 +30,44 @@ public final class TailRecovery {
   private @Nullable TailExport export;
   private @Nullable Rewind rewind;
   private LossReport.@Nullable Tail emptyTail;
+  private long offeredAtNanos;
 
   public TailRecovery(NodeContext context, AppliedLog log, StreamTail tail, RouterPool routers) {
     this.context = context;
     this.log = log;
     this.tail = tail;
     this.routers = routers;
+    offeredAtNanos = context.getNanoTime();
+  }
+
+  /**
+   * Returns the cut of a stream that has not been rewound since a failover, or null if there is
+   * none or it is not reported yet.
+   */
+  private static @Nullable Long findCutPosition(NodeContext context, AppliedLog log) {
+    RoleRecord roles = context.metadata().getRoles();
+    LossReport report = context.metadata().findLossReport();
+    return report != null
+            && context.getRole() == Role.OFFLINE
+            && roles.isAbandoned(context.getCluster(), log.getHead().role().epoch())
+            && report.epoch() == roles.epoch()
+        ? report.partitions().get(log.getPartition()).cutPosition()
+        : null;
+  }
+
+  /**
+   * Returns whether {@code log} has the whole of a lost tail. One that was filled from a snapshot
+   * does not.
+   */
+  public static boolean hasTail(NodeContext context, AppliedLog log) {
+    Long cutPosition = findCutPosition(context, log);
+    return cutPosition != null && log.getFirstPosition() <= cutPosition;
+  }
+
+  /** Returns whether a follower that has the tail should lead instead. */
+  public boolean acceptOffer() {
+    offeredAtNanos = context.getNanoTime();
+    return findCutPosition(context, log) != null && !hasTail(context, log);
   }
 
   /** Runs on every tick. */
@@ -62,6 +97,9 @@ public final class TailRecovery {
       // The seal itself has reached the Active before the cut. There is no tail, and the Active's
       // stream may continue this one at any moment.
       emptyTail = new LossReport.Tail(cutPosition, true, List.of());
+    } else if (log.getFirstPosition() > cutPosition
+        && context.getElapsedMillis(offeredAtNanos) < OFFER_TIMEOUT_MILLIS) {
+      close();
     } else if (!report.isFinal()) {
       if (export == null || export.hasFailed()) {
         export = new TailExport(context, log, getActiveRouter(roles), report);

@@ -1,6 +1,8 @@
 package io.batondb.core.partition;
 
 import io.batondb.core.disk.MemberIds;
+import io.batondb.core.log.AppliedLog;
+import io.batondb.core.loss.TailRecovery;
 import io.batondb.core.peer.NodeContext;
 import io.batondb.core.peer.PeerMessage;
 import io.batondb.protocol.runtime.Lane;
@@ -64,6 +66,18 @@ final class GroupMembers {
                   .send(serverId, Lane.CONTROL, new PeerMessage.JoinRequest(partition, selfId)));
     } else if (raft.canPropose() && !raft.hasPendingMembershipChange()) {
       findNextMembership().ifPresent(this::changeMembership);
+    }
+  }
+
+  /** Tells the leader if this follower could export a lost tail. */
+  void offerTail(AppliedLog log) {
+    if (isVoter() && TailRecovery.hasTail(context, log)) {
+      context
+          .peers()
+          .send(
+              MemberIds.getServerId(raft.getLeaderId()),
+              Lane.CONTROL,
+              new PeerMessage.TailOffer(partition, selfId));
     }
   }
 

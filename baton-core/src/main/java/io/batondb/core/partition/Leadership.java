@@ -65,6 +65,10 @@ final class Leadership {
     return snapshotFetcher;
   }
 
+  TailRecovery getRecovery() {
+    return recovery;
+  }
+
   void tick() {
     links.forwardRows();
     recovery.advance();

@@ -5,6 +5,7 @@ import io.batondb.core.disk.MemberIds;
 import io.batondb.core.link.RouterPool;
 import io.batondb.core.log.AppliedLog;
 import io.batondb.core.log.Keyspaces;
+import io.batondb.core.loss.TailRecovery;
 import io.batondb.core.peer.NodeContext;
 import io.batondb.core.peer.PeerMessage;
 import io.batondb.core.peer.Responder;
@@ -145,6 +146,13 @@ public final class Replica {
       }
       case PeerMessage.StreamProgress progress -> receiveProgress(serverId, progress);
       case PeerMessage.JoinRequest join -> members.handleJoin(join.memberId());
+      case PeerMessage.TailOffer offer -> {
+        if (leadership != null
+            && leadership.getRecovery().acceptOffer()
+            && raft.isCaughtUp(offer.memberId())) {
+          transferLeadership(leadership, offer.memberId());
+        }
+      }
       case PeerMessage.Dismissal dismissal -> members.handleDismissal(dismissal);
       case PeerMessage.SnapshotOffer offer -> receiveOffer(serverId, offer);
       case PeerMessage.SnapshotRequest request -> snapshotSender.handleRequest(serverId, request);
@@ -297,6 +305,7 @@ public final class Replica {
           leadership == null ? 0 : leadership.getSender().getSnapshotReceiverId());
     } else {
       snapshotSender.close();
+      members.offerTail(log);
     }
     log.releaseMemory(cacheBytes);
     if (log.releaseDisk(budgetIndex)) {
@@ -317,20 +326,27 @@ public final class Replica {
     log.reclaimSpace();
   }
 
-  /** Passes the leadership to the preferred replica, or to any other one if {@code stopping}. */
+  /**
+   * Passes the leadership to the preferred replica, or to any other one if {@code stopping}. A
+   * leader that has a lost tail stays.
+   */
   public void balanceLeadership(boolean stopping) {
     Leadership current = leadership;
-    if (current != null && current.getTail().canAppend()) {
+    if (current != null
+        && current.getTail().canAppend()
+        && (stopping || !TailRecovery.hasTail(context, log))) {
       members
           .findSuccessor(
               stopping || !members.isPlaced()
                   ? members.getPlacement()
                   : members.getPlacement().subList(0, 1))
-          .ifPresent(successor -> {
-            current.getTail().seal();
-            raft.transferLeadership(successor);
-          });
+          .ifPresent(successor -> transferLeadership(current, successor));
     }
+  }
+
+  private void transferLeadership(Leadership current, long successorId) {
+    current.getTail().seal();
+    raft.transferLeadership(successorId);
   }
 
   /** Returns whether this replica leads, and another one could take over. */

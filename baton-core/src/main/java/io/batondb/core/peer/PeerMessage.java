@@ -24,7 +24,7 @@ public sealed interface PeerMessage extends Message {
   /**
    * Shows that the sender is alive, and which documents it has.
    *
-   * @param acceptsLeadership whether the sender has caught up and is not stopping
+   * @param acceptsLeadership whether the sender has caught up, has a lease and is not stopping
    * @param diskFull whether the sender's disk has reached its reserve
    * @param echo the last {@code stamp} from the receiver, which proves that this heartbeat is newer
    *     than it
@@ -57,6 +57,12 @@ public sealed interface PeerMessage extends Message {
    * Tells a replica that its group, as of the leader of {@code term}, no longer has or wants it.
    */
   record Dismissal(int partition, long memberId, long term) implements ForPartition {}
+
+  /**
+   * Tells the group's leader that the log of {@code memberId} has the whole tail that a failover
+   * has lost.
+   */
+  record TailOffer(int partition, long memberId) implements ForPartition {}
 
   /** Asks the group's leader to add a replica, or to dismiss it if it is not in the placement. */
   record JoinRequest(int partition, long memberId) implements ForPartition {}

@@ -67,7 +67,7 @@ final class FollowerSink implements SnapshotFetcher.Sink {
 
   @Override
   public void finish(SnapshotHeader header) {
-    log.restore(header.point(), header.state(), header.stagedTables());
+    log.restore(header.point(), header.recoveredIndex(), header.state(), header.stagedTables());
     saving = true;
     requestSave.accept(() -> {
       saving = false;

@@ -1,5 +1,6 @@
 package io.batondb.core.snapshot;
 
+import io.batondb.core.log.AppliedLog;
 import io.batondb.core.stream.PartitionState;
 import io.batondb.raft.LogPoint;
 import java.util.List;
@@ -10,12 +11,14 @@ import org.jspecify.annotations.Nullable;
  * The first page of a snapshot: everything but the rows.
  *
  * @param point the sender's last applied entry; of use only inside its cluster
+ * @param recoveredIndex see {@link AppliedLog#getRecoveredIndex}
  * @param membership the encoded members at {@code point}
  * @param state the encoded {@link PartitionState}
  * @param stagedTables the tables of the sender's staged keyspace, or null if it has none
  */
 record SnapshotHeader(
     LogPoint point,
+    long recoveredIndex,
     byte[] membership,
     byte[] state,
     List<Integer> tables,

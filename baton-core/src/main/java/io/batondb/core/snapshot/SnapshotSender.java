@@ -126,6 +126,7 @@ public final class SnapshotSender {
             .toList();
     return new SnapshotHeader(
         raft.getLogPoint(log.getAppliedIndex()),
+        log.getRecoveredIndex(),
         raft.getMembershipAt(log.getAppliedIndex()).encode(),
         log.getState().encode(),
         tables,

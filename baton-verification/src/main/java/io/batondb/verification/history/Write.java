@@ -66,7 +66,7 @@ public final class Write {
    */
   public synchronized void acknowledge(Receipt rowReceipt, @Nullable String cluster) {
     boolean positioned = rowReceipt.position() > 0;
-    if (positioned && cluster != null && writer.getPath() != WritePath.INBOUND) {
+    if (positioned && receipt == null && cluster != null && writer.getPath() != WritePath.INBOUND) {
       writer.getHistory().recordEpochOwner(rowReceipt.epoch(), cluster);
     }
     addAcknowledgement(

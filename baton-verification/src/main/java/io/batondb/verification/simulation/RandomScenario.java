@@ -1,7 +1,10 @@
 package io.batondb.verification.simulation;
 
+import io.batondb.core.peer.Lease;
 import io.batondb.protocol.cluster.FailoverPolicy;
 import io.batondb.protocol.cluster.RoleChange;
+import io.batondb.protocol.runtime.Lane;
+import io.batondb.protocol.runtime.Scheduler;
 import io.batondb.verification.history.History;
 import io.batondb.verification.history.Write;
 import io.batondb.verification.simulation.cluster.DeploymentSettings;
@@ -63,6 +66,9 @@ public final class RandomScenario {
     events.schedule(events.drawDuration(2000, FAULT_PHASE.toMillis()), loader::restart);
     var operator = new RandomOperator(simulation.getOperator(), simulation.getPair(), events);
     var faults = new FaultInjector(simulation.getDeployment());
+    if (events.drawChance(0.3)) {
+      loseTail(simulation, events);
+    }
     operator.start();
     faults.start();
     simulation.runFor(FAULT_PHASE);
@@ -89,6 +95,25 @@ public final class RandomScenario {
         simulation.getPair().getLossReports().stream()
             .mapToLong(report -> Objects.requireNonNull(report.lostRowCount()))
             .sum());
+  }
+
+  /**
+   * Forces a failover with a long tail, so that the faults that follow meet its export and its
+   * rewind.
+   */
+  private static void loseTail(Simulation simulation, EventQueue events) {
+    simulation.runFor(events.drawDuration(10, 3000));
+    Scheduler.Cancellable cut =
+        simulation
+            .getNetwork()
+            .block(simulation.getDeployment().selectReplicationLink().restrictToLane(Lane.STREAM));
+    simulation.runFor(events.drawDuration(500, 6000));
+    CompletableFuture<RoleChange> failover = simulation.getOperator().startFailover(true);
+    simulation.runUntil(
+        "the failover had begun",
+        () -> failover.isDone() || simulation.getPair().getRoles().getActive() == null);
+    simulation.runFor(Duration.ofMillis(events.getRandom().nextLong(Lease.DURATION_MILLIS)));
+    events.schedule(Duration.ofMillis(Lease.EXPIRY_WAIT_MILLIS), cut::cancel);
   }
 
   /**

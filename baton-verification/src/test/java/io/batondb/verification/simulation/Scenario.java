@@ -1,13 +1,23 @@
 package io.batondb.verification.simulation;
 
 import static io.batondb.verification.simulation.cluster.Deployment.EAST;
+import static io.batondb.verification.simulation.cluster.Deployment.WEST;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.batondb.client.ReadOptions;
+import io.batondb.core.NodeSettings;
 import io.batondb.protocol.Receipt;
+import io.batondb.protocol.cluster.LossReport;
+import io.batondb.protocol.cluster.PairStatus;
 import io.batondb.protocol.cluster.RoleChange;
 import io.batondb.protocol.runtime.Lane;
+import io.batondb.protocol.runtime.Scheduler;
 import io.batondb.verification.history.Write;
 import io.batondb.verification.history.WritePath;
+import io.batondb.verification.simulation.cluster.DeploymentSettings;
+import io.batondb.verification.simulation.cluster.SimulatedServer;
+import io.batondb.verification.simulation.runtime.EventQueue;
+import io.batondb.verification.simulation.runtime.Machine;
 import io.batondb.verification.simulation.runtime.PathFilter;
 import io.batondb.verification.simulation.workload.ClientWorkload;
 import io.batondb.verification.simulation.workload.LoadWorkload;
@@ -19,6 +29,7 @@ import java.lang.annotation.RetentionPolicy;
 import java.lang.annotation.Target;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.BiFunction;
 import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -58,7 +69,7 @@ final class Scenario {
   /** Runs a switchover with catch-up, which must complete. */
   static RoleChange completeSwitchover(Simulation simulation) {
     RoleChange change = runSwitchover(simulation, false, Duration.ofSeconds(10));
-    assertThat(change.outcome()).as("%s", change).isEqualTo(RoleChange.Outcome.COMPLETED);
+    requireCompleted(change);
     return change;
   }
 
@@ -68,13 +79,13 @@ final class Scenario {
 
   /** Writes to every partition through a new client, and returns the receipts. */
   static List<Receipt> writeToEveryPartition(Simulation simulation) {
-    ClientWorkload client = simulation.getWorkloads().addClient(EAST, LONG_TIMEOUT);
-    List<Write> writes =
-        RowKey.listKeysByPartition(simulation.getPair().getPartitionCount()).stream()
-            .map(client::put)
-            .toList();
-    simulation.runUntil("the writes were acknowledged", client::isIdle);
-    return writes.stream().map(Write::getReceipt).toList();
+    return writeKeys(
+            simulation,
+            RowKey.listKeysByPartition(simulation.getPair().getPartitionCount()),
+            ClientWorkload::put)
+        .stream()
+        .map(Write::getReceipt)
+        .toList();
   }
 
   static long countAcknowledgedWrites(Simulation simulation, WritePath path) {
@@ -86,5 +97,71 @@ final class Scenario {
 
   static void assertNoApplicationErrors(Simulation simulation) {
     assertThat(simulation.getWorkloads().getAll()).flatMap(Workload::getFailures).isEmpty();
+  }
+
+  /** Runs a forced failover, which must complete, and returns its first report. */
+  static LossReport completeFailover(Simulation simulation) {
+    requireCompleted(simulation.awaitResult(simulation.getOperator().startFailover(true)));
+    return simulation.getPair().getLossReports().getLast();
+  }
+
+  /** Runs a rejoin, which must complete. */
+  static void completeRejoin(Simulation simulation, boolean discard) {
+    requireCompleted(simulation.awaitResult(simulation.getOperator().startRejoin(discard)));
+  }
+
+  static void requireCompleted(RoleChange change) {
+    assertThat(change.outcome()).as("%s", change).isEqualTo(RoleChange.Outcome.COMPLETED);
+  }
+
+  static LossReport awaitFinalReport(Simulation simulation) {
+    simulation.runUntil(
+        "the loss report was final",
+        () -> simulation.getPair().getLossReports().getLast().isFinal());
+    return simulation.getPair().getLossReports().getLast();
+  }
+
+  static Scheduler.Cancellable blockStream(Simulation simulation) {
+    return simulation.getNetwork().block(selectStreamLane(simulation));
+  }
+
+  /** Silently cuts the servers of {@code cluster} off from everything else. */
+  static Scheduler.Cancellable isolateCluster(Simulation simulation, String cluster) {
+    List<Machine> machines =
+        simulation.getPair().getServers(cluster).stream().map(SimulatedServer::getMachine).toList();
+    return simulation.getNetwork().block(PathFilter.around(machines::contains));
+  }
+
+  /**
+   * Puts or deletes each of {@code keys} through a new client, and waits for the acknowledgements.
+   */
+  static List<Write> writeKeys(
+      Simulation simulation,
+      List<RowKey> keys,
+      BiFunction<ClientWorkload, RowKey, Write> startWrite) {
+    ClientWorkload client = simulation.getWorkloads().addClient(EAST, LONG_TIMEOUT);
+    List<Write> writes = keys.stream().map(key -> startWrite.apply(client, key)).toList();
+    simulation.runUntil("the writes were acknowledged", client::isIdle);
+    assertThat(writes).extracting(Write::getOutcome).containsOnly(Write.Outcome.ACKNOWLEDGED);
+    return writes;
+  }
+
+  /** Reads every key from the Active. The checks at the end of the simulation judge the results. */
+  static void readEveryKey(Simulation simulation) {
+    ClientWorkload client = simulation.getWorkloads().addClient(WEST, LONG_TIMEOUT);
+    RowKey.listKeys().forEach(key -> client.readParcel(key, ReadOptions.STRONG));
+    simulation.runUntil("the reads had results", client::isIdle);
+  }
+
+  static PairStatus getStatus(Simulation simulation) {
+    return simulation.awaitResult(simulation.getOperator().getStatus());
+  }
+
+  /** Returns a simulation whose pair keeps at most {@code budgetBytes} of log on each server. */
+  static Simulation createWithLogBudget(long seed, long budgetBytes) {
+    return new Simulation(
+        new EventQueue(seed),
+        DeploymentSettings.DEFAULT.withNode(
+            NodeSettings.DEFAULT.withDiskLimits(budgetBytes, 1 << 20)));
   }
 }

@@ -1,5 +1,6 @@
 package io.batondb.verification.simulation.operator;
 
+import io.batondb.core.peer.Lease;
 import io.batondb.protocol.cluster.FailoverPolicy;
 import io.batondb.protocol.cluster.LossReport;
 import io.batondb.protocol.cluster.Topology;
@@ -95,8 +96,7 @@ public final class RandomOperator {
 
   private CompletableFuture<?> enableAutomaticFailover() {
     return operator.setFailoverPolicy(
-        new FailoverPolicy(
-            true, events.drawDuration(2000, 5000).toMillis(), Duration.ofHours(1).toMillis()));
+        new FailoverPolicy(true, Lease.DURATION_MILLIS, Duration.ofHours(1).toMillis()));
   }
 
   private CompletableFuture<?> addServer() {

@@ -61,4 +61,8 @@ public final class DiskImage {
   Map<Integer, GroupLog> getLogs() {
     return logs;
   }
+
+  public long getLogSizeBytes() {
+    return logs.values().stream().mapToLong(GroupLog::getSizeBytes).sum();
+  }
 }

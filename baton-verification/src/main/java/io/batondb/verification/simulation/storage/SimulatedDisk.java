@@ -20,6 +20,7 @@ public final class SimulatedDisk {
   private final List<Long> usableByteLimits = new ArrayList<>(List.of(1L << 40));
   private @Nullable DiskImage backup;
   private boolean discardedEntries;
+  private @Nullable Runnable onSyncFailure;
 
   public SimulatedDisk(EventQueue events) {
     this.events = events;
@@ -89,5 +90,23 @@ public final class SimulatedDisk {
    */
   public boolean hasDiscardedEntries() {
     return discardedEntries;
+  }
+
+  /**
+   * Makes the next sync of the log fail. {@code onFailure} must end the process, as the production
+   * log does.
+   */
+  public void failNextSync(Runnable onFailure) {
+    onSyncFailure = onFailure;
+  }
+
+  /** Returns whether a sync succeeds. */
+  boolean completeSync() {
+    Runnable onFailure = onSyncFailure;
+    onSyncFailure = null;
+    if (onFailure != null) {
+      onFailure.run();
+    }
+    return onFailure == null;
   }
 }

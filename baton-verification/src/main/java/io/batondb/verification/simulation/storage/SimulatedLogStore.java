@@ -52,7 +52,9 @@ public final class SimulatedLogStore implements ServerLog {
     disk.startOperation(
         process,
         () -> {
-          persistWrites(writeCount);
+          if (disk.completeSync()) {
+            persistWrites(writeCount);
+          }
           if (!unsyncedWrites.isEmpty()) {
             startSync();
           }
@@ -116,7 +118,7 @@ public final class SimulatedLogStore implements ServerLog {
 
   @Override
   public long getSizeBytes() {
-    return disk.getImage().getLogs().values().stream().mapToLong(GroupLog::getSizeBytes).sum();
+    return disk.getImage().getLogSizeBytes();
   }
 
   @Override

@@ -55,6 +55,18 @@ public final class ClientWorkload extends Workload {
     return write;
   }
 
+  /** Starts a delete, whose outcome the result will show. */
+  public Write delete(RowKey key) {
+    Write write = writer.beginDelete(key.getName());
+    sendWrite(key, write);
+    return write;
+  }
+
+  /** Returns the client, for calls that the history does not record. */
+  public ClientCore getClient() {
+    return client;
+  }
+
   private void sendWrite(RowKey key, Write write) {
     awaitOutcome(
         write.isDelete()
@@ -64,7 +76,8 @@ public final class ClientWorkload extends Workload {
         write::refuse);
   }
 
-  private void readParcel(RowKey key, ReadOptions options) {
+  /** Starts a read of the rows of the parcel of {@code key}. */
+  public void readParcel(RowKey key, ReadOptions options) {
     long invokedAt = context.history().getTime();
     awaitOutcome(
         client.query(RowKey.TABLE, KeyRange.of(key.parcel()), options),

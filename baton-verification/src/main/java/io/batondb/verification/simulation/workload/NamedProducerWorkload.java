@@ -45,18 +45,30 @@ public final class NamedProducerWorkload extends Workload {
     if (pendingCount > 0) {
       return;
     }
-    pendingCount++;
     Request earlier =
         requests.isEmpty() || !events.drawChance(RESEND_PROBABILITY)
             ? null
             : events.drawElement(requests);
     if (earlier != null && !mayBeLost(earlier)) {
+      pendingCount++;
       sendAttempt(earlier);
     } else {
       RowKey key = RowKey.drawKey(events.getRandom());
-      requests.add(new Request(requests.size() + 1, key, beginRandomWrite(writer, key)));
-      sendAttempt(requests.getLast());
+      sendWrite(key, beginRandomWrite(writer, key));
     }
+  }
+
+  /** Starts a put with the next sequence. Requires {@link #isIdle}. */
+  public Write put(RowKey key) {
+    Write write = writer.beginPut(key.getName());
+    sendWrite(key, write);
+    return write;
+  }
+
+  private void sendWrite(RowKey key, Write write) {
+    pendingCount++;
+    requests.add(new Request(requests.size() + 1, key, write));
+    sendAttempt(requests.getLast());
   }
 
   private void sendAttempt(Request request) {

@@ -45,6 +45,13 @@ public record RowKey(String parcel, long hop) {
         random.nextInt(HOP_COUNT));
   }
 
+  /** Returns every key that {@link #drawKey} can return. */
+  public static List<RowKey> listKeys() {
+    return IntStream.range(0, PARCEL_COUNT * HOP_COUNT)
+        .mapToObj(index -> new RowKey("p" + index / HOP_COUNT, index % HOP_COUNT))
+        .toList();
+  }
+
   /** Returns one key of each partition. */
   public static List<RowKey> listKeysByPartition(int partitionCount) {
     return IntStream.range(0, partitionCount)
