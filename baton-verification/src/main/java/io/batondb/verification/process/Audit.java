@@ -8,6 +8,7 @@ import io.batondb.client.ReadOptions;
 import io.batondb.protocol.Receipt;
 import io.batondb.protocol.cluster.PairStatus;
 import io.batondb.protocol.cluster.RoleChange;
+import io.batondb.protocol.cluster.Transition;
 import io.batondb.verification.history.History;
 import io.batondb.verification.history.Write;
 import io.batondb.verification.history.WritePath;
@@ -21,7 +22,7 @@ import java.util.stream.Collectors;
 /**
  * Checks the end of a run: every acknowledged write from every path is on the Active, each key has
  * its expected final value, no refused write appears, every read was linearizable, and all replicas
- * of both clusters hold the same rows.
+ * of both clusters hold the same rows. Only a write that a loss report lists may be missing.
  */
 public record Audit(ProcessDeployment deployment) {
   /**
@@ -47,7 +48,8 @@ public record Audit(ProcessDeployment deployment) {
     List<RoleChange> changes = RoleChangeLog.fetchAll(deployment.getSession());
     changes.forEach(change -> history.recordEpochOwner(change.epoch(), change.active()));
     history.verify();
-    List<Write> writes = history.getWrites();
+    deployment.getFailovers().verifyReports();
+    List<Write> writes = history.getSurvivingWrites();
     changes.forEach(change -> checkWatermark(change, writes));
     requireRunningProcesses();
     deployment.logEvent(
@@ -84,7 +86,7 @@ public record Audit(ProcessDeployment deployment) {
 
   /** The watermark must separate the writes of earlier epochs from all later ones. */
   private static void checkWatermark(RoleChange change, List<Write> writes) {
-    if (change.watermark().isEmpty()) {
+    if (change.request().kind() != Transition.Kind.SWITCHOVER || change.watermark().isEmpty()) {
       return;
     }
     for (Write write : writes) {

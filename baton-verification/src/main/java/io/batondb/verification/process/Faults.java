@@ -1,6 +1,8 @@
 package io.batondb.verification.process;
 
 import io.batondb.cli.link.LinkSettings;
+import io.batondb.cli.local.ProcessKind;
+import io.batondb.cli.local.ProcessStatus;
 import io.batondb.cli.local.Site;
 import io.batondb.protocol.cluster.PairStatus;
 import java.io.IOException;
@@ -13,6 +15,29 @@ public record Faults(ProcessDeployment deployment) {
   public void kill(String... names) throws IOException, InterruptedException {
     deployment.logEvent("killing " + List.of(names));
     deployment.getProcesses().kill(names);
+  }
+
+  /** Sends SIGTERM, and returns when the processes have exited. */
+  public void stop(String... names) throws IOException, InterruptedException {
+    deployment.logEvent("stopping " + List.of(names));
+    deployment.getProcesses().stop(names);
+  }
+
+  /** Returns the names of the servers in {@code site}. */
+  public String[] listServers(Site site) throws IOException {
+    return deployment.getProcesses().list().stream()
+        .filter(process -> process.kind() == ProcessKind.SERVER && process.site() == site)
+        .map(ProcessStatus::name)
+        .toArray(String[]::new);
+  }
+
+  /** Cuts both links of {@code site}. */
+  public void isolate(Site site) throws IOException, InterruptedException {
+    for (Site other : Site.values()) {
+      if (other != site) {
+        setLink(site, other, link -> link.withCut(true));
+      }
+    }
   }
 
   /** Starts those of {@code names} that are not running. */

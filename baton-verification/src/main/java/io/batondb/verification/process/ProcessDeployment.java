@@ -7,6 +7,7 @@ import io.batondb.cli.local.LocalDeployment;
 import io.batondb.cli.local.LocalSettings;
 import io.batondb.cli.local.Site;
 import io.batondb.client.BatonClient;
+import io.batondb.client.BatonClientBuilder;
 import io.batondb.client.TableHandle;
 import io.batondb.protocol.cluster.PairStatus;
 import io.batondb.protocol.cluster.ServerInfo;
@@ -50,6 +51,7 @@ public final class ProcessDeployment implements AutoCloseable {
   private final PairSession thirdSession;
   private final TableHandle table;
   private final History history = new History();
+  private final Failovers failovers = new Failovers(this);
 
   private ProcessDeployment(Path directory, LocalSettings settings, Deque<AutoCloseable> resources)
       throws IOException, InterruptedException {
@@ -121,12 +123,29 @@ public final class ProcessDeployment implements AutoCloseable {
 
   /** Returns a client that is closed with this deployment. */
   public BatonClient createClient(ClientConfig config) {
-    return addResource(
+    BatonClientBuilder builder =
         BatonClient.builder()
             .seeds(config.seeds())
             .addressMap(config.addressMap())
-            .timeout(TIMEOUT)
-            .build());
+            .timeout(TIMEOUT);
+    if (config.tlsDirectory() != null) {
+      builder.tlsDirectory(config.tlsDirectory());
+    }
+    return addResource(builder.build());
+  }
+
+  /** Returns the configuration of a client that reaches every server, whatever links are cut. */
+  public ClientConfig getDirectClientConfig() {
+    return ClientConfig.read(processes.getDirectClientConfigFile());
+  }
+
+  /** Returns an epoch that has begun, and so a lower bound of the epoch of any later write. */
+  public long getKnownEpoch() throws InterruptedException {
+    return session.getView().roles().epoch();
+  }
+
+  public Failovers getFailovers() {
+    return failovers;
   }
 
   /** Appends a line to {@code events.log}, to be read beside the logs of the processes. */

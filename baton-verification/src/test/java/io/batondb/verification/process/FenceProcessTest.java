@@ -126,7 +126,7 @@ class FenceProcessTest extends ProcessTestBase {
     Writer writer = deployment.getHistory().createWriter(name, WritePath.HTTP);
     RowKey key = KEY_IN_PARTITION_0;
     var replies = new ArrayList<HttpCaller.Reply>();
-    try (var http = new HttpCaller()) {
+    try (var http = new HttpCaller(deployment)) {
       for (String[] headers :
           List.of(
               new String[0],

@@ -98,7 +98,7 @@ class MalformedInputProcessTest extends ProcessTestBase {
   }
 
   private void sendMalformedHttpRows(ServerInfo server) throws InterruptedException {
-    try (var http = new HttpCaller()) {
+    try (var http = new HttpCaller(deployment)) {
       for (String body :
           List.of(
               "{\"parcel\": \"p0\", \"hop\": 0, \"value\": ",

@@ -52,7 +52,7 @@ class ProducerProcessTest extends ProcessTestBase {
 
   @Test
   void chunkAndRowThatAreResentToTheNewActiveOverwriteNothing() throws Exception {
-    HttpCaller http = deployment.addResource(new HttpCaller());
+    HttpCaller http = deployment.addResource(new HttpCaller(deployment));
     List<RowKey> keys = RowKey.listKeysByPartition(deployment.getTable().partitionCount());
     var load = new RecordedLoad(deployment, "resent");
     List<String> chunks = List.of(load.addRows(keys), load.addRows(keys));

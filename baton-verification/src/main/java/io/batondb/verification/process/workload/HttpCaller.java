@@ -4,13 +4,17 @@ import io.batondb.protocol.ErrorCode;
 import io.batondb.protocol.Json;
 import io.batondb.protocol.Receipt;
 import io.batondb.protocol.cluster.ServerInfo;
+import io.batondb.protocol.security.TlsDirectory;
+import io.batondb.protocol.security.TrustRule;
 import io.batondb.verification.history.Write;
+import io.batondb.verification.process.ProcessDeployment;
 import io.batondb.verification.simulation.workload.RowKey;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
 import tools.jackson.databind.JsonNode;
@@ -19,8 +23,16 @@ import tools.jackson.databind.JsonNode;
 public final class HttpCaller implements AutoCloseable {
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(45);
 
-  private final HttpClient client =
-      HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+  private final HttpClient client;
+
+  public HttpCaller(ProcessDeployment deployment) {
+    HttpClient.Builder builder = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1);
+    Path tlsDirectory = deployment.getDirectClientConfig().tlsDirectory();
+    if (tlsDirectory != null) {
+      builder.sslContext(TlsDirectory.open(tlsDirectory).createSslContext(TrustRule.SERVER));
+    }
+    client = builder.build();
+  }
 
   /** One attempt of a request. */
   @FunctionalInterface

@@ -1,12 +1,16 @@
 package io.batondb.verification.process.workload;
 
+import io.batondb.protocol.ErrorCode;
 import io.batondb.verification.process.ProcessDeployment;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.random.RandomGenerator;
 
-/** Runs one HTTP load after another, and sometimes sends a saved chunk again. */
+/**
+ * Runs one HTTP load after another, and sometimes sends a saved chunk again. Only after a failover
+ * may a server ask for an earlier chunk.
+ */
 final class HttpChunkWorkload extends HttpWorkload {
   private static final int CHUNK_COUNT = 4;
   private static final int ROWS_PER_CHUNK = 20;
@@ -21,23 +25,53 @@ final class HttpChunkWorkload extends HttpWorkload {
 
   @Override
   void runRequest() throws InterruptedException {
-    var load = new RecordedLoad(deployment, name + "-" + ++loadCount);
-    var chunks = new ArrayList<String>();
-    while (chunks.size() < CHUNK_COUNT) {
-      chunks.add(load.addRows(ROWS_PER_CHUNK, random));
-      sendChunk(load, chunks, chunks.size());
-      load.acknowledgeRows();
+    var load = new Load(name + "-" + ++loadCount);
+    for (int chunkNumber = 1; chunkNumber <= CHUNK_COUNT; chunkNumber++) {
+      load.chunks.add(load.rows.addRows(ROWS_PER_CHUNK, random));
+      load.saveChunk(chunkNumber);
       countAcknowledgement();
       Thread.sleep(CHUNK_INTERVAL);
     }
-    sendChunk(load, chunks, 1 + random.nextInt(CHUNK_COUNT));
-    String path = "/loads/%s/complete?chunkCount=%d".formatted(load.getId(), CHUNK_COUNT);
-    sendUntilSuccess(server -> http.send(server, "POST", path, ""));
+    load.saveChunk(1 + random.nextInt(CHUNK_COUNT));
+    String path = "/loads/%s/complete?chunkCount=%d".formatted(load.rows.getId(), CHUNK_COUNT);
+    load.sendAfterChunks(CHUNK_COUNT, server -> http.send(server, "POST", path, ""));
   }
 
-  private void sendChunk(RecordedLoad load, List<String> chunks, int chunkNumber)
-      throws InterruptedException {
-    sendUntilSuccess(
-        server -> http.sendChunk(server, load, chunkNumber, chunks.get(chunkNumber - 1)));
+  private final class Load {
+    final RecordedLoad rows;
+    final List<String> chunks = new ArrayList<>();
+    final long openEpoch = deployment.getKnownEpoch();
+
+    Load(String loadId) throws InterruptedException {
+      rows = new RecordedLoad(deployment, loadId);
+    }
+
+    void saveChunk(int chunkNumber) throws InterruptedException {
+      long minEpoch = deployment.getKnownEpoch();
+      sendAfterChunks(
+          chunkNumber - 1,
+          server -> http.sendChunk(server, rows, chunkNumber, chunks.get(chunkNumber - 1)));
+      rows.acknowledgeRows(
+          (chunkNumber - 1) * ROWS_PER_CHUNK, chunkNumber * ROWS_PER_CHUNK, minEpoch, false);
+    }
+
+    /**
+     * Repeats {@code attempt}, which needs the first {@code chunkCount} chunks, until it succeeds.
+     */
+    void sendAfterChunks(int chunkCount, HttpCaller.Attempt attempt) throws InterruptedException {
+      for (HttpCaller.Reply reply; !(reply = sendOnce(attempt)).isSuccess(); ) {
+        if (reply.getError().equals(ErrorCode.SEQUENCE_GAP.name())) {
+          if (!deployment.getFailovers().hasBegunSince(openEpoch)) {
+            throw new AssertionError(
+                "loadId=%s lost a saved chunk without a failover: %s"
+                    .formatted(rows.getId(), reply));
+          }
+          for (int lost = reply.json().get("nextChunk").asInt(); lost <= chunkCount; lost++) {
+            saveChunk(lost);
+          }
+        }
+        sleepBetweenRequests();
+      }
+    }
   }
 }

@@ -21,7 +21,7 @@ final class HttpRowWorkload extends HttpWorkload {
   void runRequest() throws InterruptedException {
     RowKey key = keys.drawKey();
     Write write = key.beginRandomWrite(writer, random);
-    if (sendOnce(server -> http.sendOnlyAttempt(server, key, write))) {
+    if (sendOnce(server -> http.sendOnlyAttempt(server, key, write)).isSuccess()) {
       countAcknowledgement();
     }
   }

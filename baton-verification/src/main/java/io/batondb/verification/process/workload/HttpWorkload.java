@@ -14,22 +14,21 @@ abstract class HttpWorkload extends BlockingWorkload {
   HttpWorkload(ProcessDeployment deployment, String name, RandomGenerator random)
       throws InterruptedException {
     super(deployment, name, random);
-    http = deployment.addResource(new HttpCaller());
+    http = deployment.addResource(new HttpCaller(deployment));
     servers = deployment.getServers();
     server = servers.get(random.nextInt(servers.size()));
   }
 
-  /** Returns whether {@code attempt} has succeeded. */
-  final boolean sendOnce(HttpCaller.Attempt attempt) throws InterruptedException {
-    boolean success = attempt.sendTo(server).requireSuccessOrRetryable().isSuccess();
-    if (!success) {
+  final HttpCaller.Reply sendOnce(HttpCaller.Attempt attempt) throws InterruptedException {
+    HttpCaller.Reply reply = attempt.sendTo(server).requireSuccessOrRetryable();
+    if (!reply.isSuccess()) {
       server = servers.get(random.nextInt(servers.size()));
     }
-    return success;
+    return reply;
   }
 
   final void sendUntilSuccess(HttpCaller.Attempt attempt) throws InterruptedException {
-    while (!sendOnce(attempt)) {
+    while (!sendOnce(attempt).isSuccess()) {
       sleepBetweenRequests();
     }
   }

@@ -31,12 +31,14 @@ final class LoadCommandWorkload extends BlockingWorkload {
   void runRequest() throws IOException, InterruptedException {
     var load = new RecordedLoad(deployment, name + "-" + ++loadCount);
     Path file = load.writeFile(ROW_COUNT, random);
+    long minEpoch = deployment.getKnownEpoch();
     CommandResult result;
     do {
       result = commands.run(load.formatCommand(ROWS_PER_SECOND), file.toString());
     } while (hasTimedOutBeforeLoading(result));
-    result.requireStatus(ExitStatus.OK);
-    load.acknowledgeRows();
+    boolean replicated =
+        result.requireStatus(ExitStatus.OK).parseJson().path("replicated").asBoolean(false);
+    load.acknowledgeRows(0, ROW_COUNT, minEpoch, replicated);
     countAcknowledgement();
     Files.delete(file);
   }

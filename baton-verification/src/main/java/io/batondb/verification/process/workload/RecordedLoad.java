@@ -7,7 +7,6 @@ import io.batondb.protocol.message.CursorRequest;
 import io.batondb.protocol.message.CursorResponse;
 import io.batondb.protocol.message.ProducerId;
 import io.batondb.protocol.routing.Destination;
-import io.batondb.verification.history.Write;
 import io.batondb.verification.history.WritePath;
 import io.batondb.verification.history.Writer;
 import io.batondb.verification.process.ProcessDeployment;
@@ -25,11 +24,13 @@ import java.util.stream.Stream;
 public final class RecordedLoad {
   private final ProcessDeployment deployment;
   private final Writer writer;
+  private final long openEpoch;
   private int acknowledgedRowCount;
 
   /** Must be created before the load opens. */
-  public RecordedLoad(ProcessDeployment deployment, String loadId) {
+  public RecordedLoad(ProcessDeployment deployment, String loadId) throws InterruptedException {
     this.deployment = deployment;
+    openEpoch = deployment.getKnownEpoch();
     writer = deployment.getHistory().createWriter(loadId, WritePath.LOAD);
   }
 
@@ -68,14 +69,26 @@ public final class RecordedLoad {
 
   /** Records that every row added so far has been acknowledged. */
   public void acknowledgeRows() throws InterruptedException {
+    int rowCount = writer.getWrites().size();
+    acknowledgeRows(acknowledgedRowCount, rowCount, openEpoch, false);
+    acknowledgedRowCount = rowCount;
+  }
+
+  /**
+   * Records that the rows from {@code fromIndex} to before {@code toIndex} have been acknowledged.
+   *
+   * @param minEpoch an epoch that had begun before they were sent
+   * @param replicated whether the Standby has confirmed them too, so that no failover may lose them
+   */
+  void acknowledgeRows(int fromIndex, int toIndex, long minEpoch, boolean replicated)
+      throws InterruptedException {
     var request = new AdminRequest.GetLoad(deployment.getTable().table().id(), getId());
     long rowVersion =
         deployment.getSession().call(request, AdminRequest.LoadResponse.class).load().rowVersion();
-    List<Write> writes = writer.getWrites();
-    writes
-        .subList(acknowledgedRowCount, writes.size())
-        .forEach(write -> write.acknowledgeLoaded(rowVersion));
-    acknowledgedRowCount = writes.size();
+    writer
+        .getWrites()
+        .subList(fromIndex, toIndex)
+        .forEach(write -> write.acknowledgeLoaded(rowVersion, minEpoch, replicated));
   }
 
   /** Returns the number of the next chunk that each partition of the Active expects. */

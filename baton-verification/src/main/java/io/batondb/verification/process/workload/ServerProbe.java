@@ -18,7 +18,6 @@ import io.batondb.protocol.net.NettyRuntime;
 import io.batondb.protocol.runtime.Connection;
 import io.batondb.protocol.runtime.ConnectionListener;
 import io.batondb.protocol.runtime.Lane;
-import io.batondb.protocol.wire.MessageCodec;
 import io.batondb.verification.history.History;
 import io.batondb.verification.history.Write;
 import io.batondb.verification.history.WritePath;
@@ -54,7 +53,7 @@ public final class ServerProbe implements AutoCloseable {
   public ServerProbe(ProcessDeployment deployment, ServerInfo server) {
     this.deployment = deployment;
     this.server = server;
-    runtime = NettyRuntime.create("probe-" + server.name(), MessageCodec.CLIENT, 0, Map.of());
+    runtime = deployment.getDirectClientConfig().createRuntime("probe-" + server.name());
   }
 
   /** A put, and its {@link WriteResponse} or {@link Failure}. */

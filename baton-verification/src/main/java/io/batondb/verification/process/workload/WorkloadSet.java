@@ -13,6 +13,7 @@ public final class WorkloadSet {
   private final SplittableRandom random;
   private final List<BlockingWorkload> workloads = new ArrayList<>();
   private final List<BlockingWorkload> clients = new ArrayList<>();
+  private int createdCount;
 
   public WorkloadSet(ProcessDeployment deployment, long seed) {
     this.deployment = deployment;
@@ -44,7 +45,7 @@ public final class WorkloadSet {
   }
 
   private String createName(String kind) {
-    return kind + "-" + workloads.size();
+    return kind + "-" + createdCount++;
   }
 
   private void start(BlockingWorkload workload) {
@@ -81,5 +82,7 @@ public final class WorkloadSet {
     for (BlockingWorkload workload : workloads) {
       deployment.waitUntil("workload=" + workload.name + " had ended", workload::hasEnded);
     }
+    workloads.clear();
+    clients.clear();
   }
 }

@@ -1,0 +1,172 @@
+package io.batondb.verification.process;
+
+import io.batondb.cli.ExitStatus;
+import io.batondb.cli.local.Site;
+import io.batondb.client.BatonClient;
+import io.batondb.protocol.Json;
+import io.batondb.protocol.Receipt;
+import io.batondb.protocol.cluster.LossReport;
+import io.batondb.verification.history.History;
+import io.batondb.verification.history.Write;
+import io.batondb.verification.history.WritePath;
+import io.batondb.verification.simulation.workload.RowKey;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.JsonNode;
+
+/** Runs the forced failovers of one deployment, and checks their reports against its history. */
+public final class Failovers {
+  /**
+   * @param completedAt a time of the history from after the promotion
+   */
+  private record Promotion(LossReport report, long completedAt) {}
+
+  private record Position(int partition, long position) {}
+
+  private final ProcessDeployment deployment;
+  private final List<Promotion> promotions = new ArrayList<>();
+  private volatile long lastStartEpoch;
+
+  Failovers(ProcessDeployment deployment) {
+    this.deployment = deployment;
+  }
+
+  /** Returns whether a failover was requested in {@code epoch} or later. Thread-safe. */
+  public boolean hasBegunSince(long epoch) {
+    return lastStartEpoch >= epoch;
+  }
+
+  /**
+   * Requests a failover from {@code epoch} to {@code target}, from that site, until it has an
+   * outcome, and records it.
+   *
+   * @return the report, or null if the failover was aborted
+   */
+  public @Nullable LossReport run(Site target, long epoch)
+      throws IOException, InterruptedException {
+    lastStartEpoch = epoch;
+    History history = deployment.getHistory();
+    long startedAt = history.getTime();
+    var commands = new Commands(deployment, target);
+    String commandLine =
+        "failover --accept-data-loss --force --to %s --expect-epoch %d".formatted(target, epoch);
+    deployment.waitUntil(
+        "the failover had an outcome",
+        () -> {
+          CommandResult result = commands.run(commandLine);
+          return !result.out().isBlank() && result.parseJson().path("epoch").asLong() > epoch;
+        });
+    long completedAt = history.getTime();
+    try (BatonClient client =
+        deployment.createClient(deployment.getProcesses().getClientConfig(target))) {
+      for (LossReport report : client.getLossReports()) {
+        if (report.epoch() > epoch) {
+          history.recordFailover(report, startedAt, completedAt);
+          promotions.add(new Promotion(report, completedAt));
+          return report;
+        }
+      }
+    }
+    return null;
+  }
+
+  /** Writes the missing rows of the latest report again, once it is final. */
+  public JsonNode replay() throws IOException {
+    deployment.getHistory().recordReplay();
+    return new Commands(deployment, Site.EAST)
+        .run("loss-report --wait 3m --replay")
+        .requireStatus(ExitStatus.OK)
+        .parseJson();
+  }
+
+  /**
+   * Requires each report to export every acknowledged write that it has lost and no other, and the
+   * old Active to have accepted nothing that was sent after the promotion.
+   */
+  void verifyReports() throws IOException {
+    List<Write> remaining =
+        deployment.getHistory().getWrites().stream()
+            .filter(write ->
+                write.getReceipt() != null && write.getWriter().getPath() != WritePath.INBOUND)
+            .toList();
+    for (Promotion promotion : promotions) {
+      Map<Boolean, List<Write>> writesByLoss =
+          remaining.stream()
+              .collect(
+                  Collectors.partitioningBy(write -> promotion.report().isLost(getReceipt(write))));
+      for (Write write : remaining) {
+        if (write.getInvokedAt() > promotion.completedAt()
+            && getReceipt(write).epoch() < promotion.report().epoch()) {
+          throw new AssertionError(
+              "%s was accepted after the promotion of epoch=%d"
+                  .formatted(write, promotion.report().epoch()));
+        }
+      }
+      verifyExport(promotion.report(), Objects.requireNonNull(writesByLoss.get(true)));
+      remaining = Objects.requireNonNull(writesByLoss.get(false));
+    }
+  }
+
+  private void verifyExport(LossReport report, List<Write> lostWrites) throws IOException {
+    Path file =
+        deployment.getProcesses().getDirectory().resolve("lost-%d.jsonl".formatted(report.epoch()));
+    JsonNode summary =
+        new Commands(deployment, Site.EAST)
+            .run(
+                "loss-report --wait 3m --epoch %d --rows".formatted(report.epoch()),
+                file.toString())
+            .requireStatus(ExitStatus.OK)
+            .parseJson();
+    var rows = new HashMap<Position, JsonNode>();
+    for (String line : Files.readAllLines(file)) {
+      JsonNode row = Json.MAPPER.readTree(line);
+      var position = new Position(row.get("partition").asInt(), row.get("position").asLong());
+      if (position.position() <= report.partitions().get(position.partition()).cutPosition()
+          || rows.put(position, row) != null) {
+        throw new AssertionError(
+            "file=%s has the repeated or surviving row=%s".formatted(file, row));
+      }
+    }
+    if (!summary.get("exportComplete").asBoolean()) {
+      deployment.logEvent("the export of epoch=%d is incomplete".formatted(report.epoch()));
+      return;
+    }
+    if (rows.size() != summary.get("lostRowCount").asLong()) {
+      throw new AssertionError(
+          "file=%s has rowCount=%d, but the report is %s".formatted(file, rows.size(), summary));
+    }
+    for (Write write : lostWrites) {
+      JsonNode row =
+          rows.get(new Position(getReceipt(write).partition(), getReceipt(write).position()));
+      if (row == null || !isExportOf(write, row)) {
+        throw new AssertionError("file=%s has row=%s for the lost %s".formatted(file, row, write));
+      }
+    }
+    deployment.logEvent(
+        "the export of epoch=%d has rowCount=%d, with all %d lost receipts"
+            .formatted(report.epoch(), rows.size(), lostWrites.size()));
+  }
+
+  private static boolean isExportOf(Write write, JsonNode line) {
+    JsonNode row = line.get("row");
+    return new RowKey(row.get("parcel").asString(), row.get("hop").asLong())
+            .getName()
+            .equals(write.getKey())
+        && line.get("version").asLong() == getReceipt(write).version()
+        && (write.isDelete()
+            ? line.get("operation").asString().equals("delete")
+            : row.path("value").asString().equals(write.getValue()));
+  }
+
+  private static Receipt getReceipt(Write write) {
+    return Objects.requireNonNull(write.getReceipt());
+  }
+}

@@ -1,0 +1,34 @@
+package io.batondb.verification.process;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.batondb.cli.local.LocalSettings;
+import io.batondb.verification.process.random.RandomFaultRun;
+import java.nio.file.Files;
+import java.time.Duration;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** The seeded fault test. docs/process-tests.md describes its system properties. */
+class RandomFaultProcessTest extends ProcessTestBase {
+  @Override
+  LocalSettings getSettings() {
+    return super.getSettings().withTls(Boolean.getBoolean("batondb.faults.tls"));
+  }
+
+  /** Each step has its own timeout, so this one only has to exceed any duration. */
+  @Test
+  @Timeout(value = 7, unit = TimeUnit.DAYS)
+  void randomFaultsBreakNoPromise() throws Exception {
+    long seed = Long.getLong("batondb.faults.seed", 1);
+    var duration = Duration.ofMinutes(Long.getLong("batondb.faults.minutes", 1));
+
+    int roundCount = new RandomFaultRun(deployment, seed).runRounds(duration);
+
+    assertThat(roundCount).isPositive();
+    Files.readAllLines(directory.resolve("events.log")).stream()
+        .filter(line -> line.matches("\\S+ (round|the audit|the export).*"))
+        .forEach(System.out::println);
+  }
+}
