@@ -159,7 +159,8 @@ public final class RocksRowStore implements RowStore, AutoCloseable {
 
   @Override
   public void setRetention(int keyspace, int tableId, Retention retention) {
-    if (catalog.setRetention(keyspace, tableId, retention) instanceof Segment segment) {
+    Segment segment = catalog.setRetention(keyspace, tableId, retention);
+if (segment != null) {
       pipeline.updateRetention(segment);
     }
   }

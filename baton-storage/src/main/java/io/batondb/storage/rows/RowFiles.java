@@ -55,7 +55,8 @@ final class RowFiles implements AutoCloseable {
       throw failure;
     }
     for (ColumnFamilyHandle handle : handles) {
-      if (FamilyName.parse(handle.getName()) instanceof FamilyName name) {
+      FamilyName name = FamilyName.parse(handle.getName());
+if (name != null) {
         families.put(name, new Family(name, handle));
       }
     }
