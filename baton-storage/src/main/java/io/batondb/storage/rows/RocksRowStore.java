@@ -160,7 +160,7 @@ public final class RocksRowStore implements RowStore, AutoCloseable {
   @Override
   public void setRetention(int keyspace, int tableId, Retention retention) {
     Segment segment = catalog.setRetention(keyspace, tableId, retention);
-if (segment != null) {
+    if (segment != null) {
       pipeline.updateRetention(segment);
     }
   }

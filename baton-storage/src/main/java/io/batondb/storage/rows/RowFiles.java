@@ -56,7 +56,7 @@ final class RowFiles implements AutoCloseable {
     }
     for (ColumnFamilyHandle handle : handles) {
       FamilyName name = FamilyName.parse(handle.getName());
-if (name != null) {
+      if (name != null) {
         families.put(name, new Family(name, handle));
       }
     }
