@@ -1,5 +1,7 @@
 package io.batondb.cli;
 
+import io.batondb.cli.admin.InboundCommand;
+
 import io.batondb.cli.admin.FailoverCommand;
 import io.batondb.cli.admin.HistoryCommand;
 import io.batondb.cli.admin.LossReportCommand;
@@ -60,7 +62,7 @@ public final class Main {
           QueryCommand.class,
           DeleteCommand.class,
           LoadCommand.class,
-          LoadsCommand.class,
+          LoadsCommand.class, InboundCommand.class,
           ExportCommand.class,
           CertsCommand.class,
           InitCommand.class,

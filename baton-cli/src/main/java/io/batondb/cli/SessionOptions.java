@@ -18,4 +18,12 @@ public final class SessionOptions {
   public PairSession openSession() {
     return new PairSession(config.readConfig(), timeout);
   }
+
+public ClientConfig readConfig() {
+    return config.readConfig();
+  }
+
+  public Duration getTimeout() {
+    return timeout;
+  }
 }

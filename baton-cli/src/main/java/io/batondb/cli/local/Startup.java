@@ -1,12 +1,14 @@
 package io.batondb.cli.local;
 
+import java.util.function.Supplier;
+
 import io.batondb.cli.ClientConfig;
 import io.batondb.cli.Durations;
 import io.batondb.cli.PairSession;
 import io.batondb.cli.Polling;
 import io.batondb.cli.ShutdownInterrupt;
 import io.batondb.cli.link.LinkSettings;
-import io.batondb.core.metadata.InboundLink;
+import io.batondb.protocol.cluster.InboundLink;
 import io.batondb.protocol.BatonException;
 import io.batondb.protocol.cluster.PairStatus;
 import io.batondb.server.config.PairConfig;
@@ -155,19 +157,11 @@ final class Startup {
   }
 
   private void createClusters() throws IOException, InterruptedException {
-    CompletableFuture<?> creation =
-        CompletableFuture.allOf(
-            CompletableFuture.runAsync(
-                () ->
-                    createCluster(
-                        layout.createPairConfig(deployment.findOperatorTlsDirectory()), null),
-                Thread::startVirtualThread),
-            CompletableFuture.runAsync(
-                () ->
-                    createCluster(
-                        layout.createThirdConfig(deployment.findOperatorTlsDirectory()),
-                        new InboundLink("to-pair", deployment.getClientConfig(Site.THIRD).seeds())),
-                Thread::startVirtualThread));
+    CompletableFuture<String> pairId = CompletableFuture.supplyAsync(
+        () -> createCluster(layout.createPairConfig(deployment.findOperatorTlsDirectory()), () -> null), Thread::startVirtualThread);
+    CompletableFuture<?> creation = CompletableFuture.allOf(pairId,
+        CompletableFuture.runAsync(() -> createCluster(layout.createThirdConfig(deployment.findOperatorTlsDirectory()),
+            () -> new InboundLink("to-pair", pairId.join(), deployment.getClientConfig(Site.THIRD).seeds())), Thread::startVirtualThread));
     Polling.waitUntil(
         ProcessGroup.START_TIMEOUT,
         () -> {
@@ -179,12 +173,15 @@ final class Startup {
     LocalFiles.syncDirectory(directory);
   }
 
-  private static void createCluster(PairConfig config, @Nullable InboundLink link) {
+  /** Returns the new pairId. {@code getLink} returns null for a cluster without a link. */
+  private static String createCluster(PairConfig config, Supplier<@Nullable InboundLink> getLink) {
     try (var admin = RoleStoreAdmin.connect(config, false, ProcessGroup.START_TIMEOUT)) {
-      admin.createPair(config, Objects.requireNonNull(config.partitionCount()));
+      String pairId = admin.createPair(config, Objects.requireNonNull(config.partitionCount()));
+      InboundLink link = getLink.get();
       if (link != null) {
-        admin.createLink(link);
+        admin.createFirstLink(pairId, link);
       }
+      return pairId;
     }
   }
 

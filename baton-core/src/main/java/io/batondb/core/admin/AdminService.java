@@ -1,5 +1,8 @@
 package io.batondb.core.admin;
 
+import io.batondb.protocol.cluster.InboundLinks;
+import io.batondb.protocol.message.Message;
+
 import io.batondb.core.control.StatusCollector;
 import io.batondb.core.control.TransitionRequests;
 import io.batondb.core.metadata.Documents;
@@ -98,6 +101,10 @@ public final class AdminService {
                   responder,
                   (topology, roles) ->
                       ServerChanges.removeServer(topology, roles, status, remove.name())));
+      case AdminRequest.GetLinks _ -> responder.respond(context.metadata().getLinksDocument());
+      case AdminRequest.CreateLink create -> changeLinks(responder, links -> LinkChanges.createLink(links, context.metadata().getRoles(), create.link()));
+      case AdminRequest.UpdateLink update -> changeLinks(responder, links -> LinkChanges.updateLink(links, update));
+      case AdminRequest.DropLink drop -> changeLinks(responder, links -> LinkChanges.dropLink(links, drop.name()));
       case AdminRequest.OpenLoad open -> loads.openLoad(open, responder);
       case AdminRequest.GetLoad get -> loads.getLoad(get, responder);
       case AdminRequest.CompleteLoad complete -> loads.completeLoad(complete, responder);
@@ -117,15 +124,20 @@ public final class AdminService {
   }
 
   private void changeCatalog(Responder responder, UnaryOperator<Catalog> change) {
-    DocumentUpdate.run(
-        context,
-        responder,
-        List.of(Documents.CATALOG),
+    changeDocument(responder, Documents.CATALOG, Catalog.class, change);
+  }
+
+  private void changeLinks(Responder responder, UnaryOperator<InboundLinks> change) {
+    changeDocument(responder, Documents.LINKS, InboundLinks.class, change);
+  }
+
+  private <T extends Message> void changeDocument(Responder responder, String path, Class<T> type, UnaryOperator<T> change) {
+    DocumentUpdate.run(context, responder, List.of(path),
         update -> {
-          Catalog stored = update.get(Documents.CATALOG, Catalog.class);
-          Catalog next = change.apply(stored);
-          if (next.version() != stored.version()) {
-            update.put(Documents.CATALOG, next);
+          T stored = update.get(path, type);
+          T next = change.apply(stored);
+          if (!next.equals(stored)) {
+            update.put(path, next);
           }
           return () -> {
             context.metadata().offer(next);

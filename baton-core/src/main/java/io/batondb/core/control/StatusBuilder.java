@@ -197,19 +197,11 @@ final class StatusBuilder {
   }
 
   private List<PairStatus.LinkStatus> combineLinks() {
-    boolean complete = getOwnerPartitions().size() == topology.partitionCount();
-    var links = new TreeMap<String, PairStatus.LinkStatus>();
-    metadata
-        .getLinks()
-        .forEach(link ->
-            links.put(
-                link.name(),
-                new PairStatus.LinkStatus(link.name(), complete ? 0L : null, List.of())));
-    topology.getServers(roles.getOwner()).stream()
+    List<PairStatus.LinkStatus> parts = topology.getServers(roles.getOwner()).stream()
         .map(server -> reportsByServer.get(server.id()))
         .filter(Objects::nonNull)
         .flatMap(report -> report.links().stream())
-        .forEach(link -> links.merge(link.name(), link, PairStatus.LinkStatus::merge));
-    return List.copyOf(links.values());
+        .toList();
+    return metadata.getLinks().stream().map(link -> PairStatus.LinkStatus.combine(link, parts, topology.partitionCount())).toList();
   }
 }

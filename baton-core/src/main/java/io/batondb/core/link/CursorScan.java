@@ -1,57 +1,67 @@
 package io.batondb.core.link;
 
+import java.util.ArrayList;
+import java.util.Arrays;
+import io.batondb.protocol.BatonException;
 import io.batondb.protocol.message.Consistency;
+import java.util.function.Consumer;
 import io.batondb.protocol.message.CursorRequest;
 import io.batondb.protocol.message.CursorResponse;
-import io.batondb.protocol.message.ProducerId;
 import io.batondb.protocol.routing.Destination;
+import io.batondb.core.stream.LinkSequence;
+import java.util.List;
+import io.batondb.protocol.message.ProducerId;
 import io.batondb.protocol.routing.Router;
 import io.batondb.protocol.runtime.Scheduler;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.Objects;
-import java.util.function.Consumer;
 
-/** Reads one producer's cursor in every partition of a target. At most one scan is in progress. */
+/** Reads one producer's cursor in a range of target partitions. At most one scan is in progress. */
 final class CursorScan {
   private final Router router;
   private final ProducerId producer;
+  private final TargetRange range;
   private final List<Scheduler.Cancellable> calls = new ArrayList<>();
   private int pendingCount;
 
-  CursorScan(Router router, ProducerId producer) {
+  CursorScan(Router router, ProducerId producer, TargetRange range) {
     this.router = router;
     this.producer = producer;
+    this.range = range;
   }
 
   boolean isRunning() {
     return pendingCount > 0;
   }
 
-  /**
-   * Retries until every partition has answered. An error that is not retryable ends the scan
-   * without a result.
-   */
-  void start(Destination destination, Consistency consistency, Consumer<long[]> onCursors) {
+  /** Retries until every partition has answered. An error that is not retryable ends the scan. */
+  void start(Destination destination, Consistency consistency, Consumer<long[]> onCursors, Consumer<BatonException> onFailure) {
     cancel();
-    var cursors = new long[Objects.requireNonNull(router.getView()).topology().partitionCount()];
+    var cursors = new long[range.size()];
     pendingCount = cursors.length;
     for (int index = 0; index < cursors.length; index++) {
-      int partition = index;
+      int cursorIndex = index;
       calls.add(
-          router.call(
-              destination,
-              new CursorRequest(partition, producer, consistency),
-              CursorResponse.class,
-              Router.NO_DEADLINE,
+          router.call(destination, new CursorRequest(range.firstPartition() + index, producer, consistency), CursorResponse.class, Router.NO_DEADLINE,
               response -> {
-                cursors[partition] = response.sequence();
+                cursors[cursorIndex] = response.sequence();
                 if (--pendingCount == 0) {
                   onCursors.accept(cursors);
                 }
               },
-              failure -> cancel()));
+              failure -> {
+                cancel();
+                onFailure.accept(failure);
+              }));
     }
+  }
+
+  /** Returns the lowest source position of {@code cursors}. */
+  static long getMinimumPosition(long[] cursors) {
+    return LinkSequence.getPosition(Arrays.stream(cursors).min().orElseThrow());
+  }
+
+  /** Returns whether none of {@code cursors} is inside a backfill. */
+  static boolean isComplete(long[] cursors) {
+    return Arrays.stream(cursors).allMatch(LinkSequence::isComplete);
   }
 
   void cancel() {

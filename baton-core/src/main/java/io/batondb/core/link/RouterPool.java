@@ -1,5 +1,8 @@
 package io.batondb.core.link;
 
+import java.util.ArrayList;
+import io.batondb.protocol.cluster.InboundLink;
+
 import io.batondb.core.peer.NodeContext;
 import io.batondb.protocol.routing.Router;
 import java.util.HashMap;
@@ -10,6 +13,7 @@ import java.util.Map;
 public final class RouterPool {
   private final NodeContext context;
   private final Map<List<String>, Router> routers = new HashMap<>();
+  private final List<LinkTarget> targets = new ArrayList<>();
 
   public RouterPool(NodeContext context) {
     this.context = context;
@@ -23,5 +27,25 @@ public final class RouterPool {
           router.start();
           return router;
         });
+  }
+
+LinkTarget getTarget(InboundLink link) {
+    for (LinkTarget target : targets) {
+      if (target.servesLink(link)) {
+        return target;
+      }
+    }
+    targets.add(new LinkTarget(context, link));
+    return targets.getLast();
+  }
+
+  /** Disconnects from the targets of dropped links. Every {@link PartitionLinks} must have seen the drop. */
+  public void closeDroppedTargets() {
+    for (LinkTarget target : List.copyOf(targets)) {
+      if (context.metadata().getLinks().stream().noneMatch(target::servesLink)) {
+        targets.remove(target);
+        target.getRouter().close();
+      }
+    }
   }
 }

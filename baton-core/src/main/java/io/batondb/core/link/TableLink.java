@@ -1,147 +1,193 @@
 package io.batondb.core.link;
 
 import io.batondb.core.log.AppliedLog;
-import io.batondb.core.log.StreamReader;
-import io.batondb.core.peer.NodeContext;
-import io.batondb.protocol.BatonException;
-import io.batondb.protocol.cluster.PairStatus;
-import io.batondb.protocol.cluster.PairView;
-import io.batondb.protocol.cluster.Role;
-import io.batondb.protocol.message.Batch;
-import io.batondb.protocol.message.Consistency;
-import io.batondb.protocol.message.ProducerId;
-import io.batondb.protocol.routing.Destination;
-import io.batondb.protocol.routing.PartitionWrite;
-import io.batondb.protocol.routing.ProducerPipeline;
-import io.batondb.protocol.routing.Router;
-import io.batondb.protocol.schema.RowBlock;
-import io.batondb.protocol.schema.RowKeys;
-import io.batondb.protocol.schema.RowMapper;
-import io.batondb.protocol.schema.Table;
+import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
-import java.util.Objects;
-import java.util.function.Consumer;
-import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
+import io.batondb.protocol.BatonException;
+import io.batondb.protocol.message.Consistency;
+import io.batondb.protocol.routing.Destination;
+import io.batondb.protocol.cluster.InboundLink;
+import io.batondb.core.stream.LinkSequence;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import io.batondb.core.peer.NodeContext;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import io.batondb.protocol.cluster.PairStatus;
+import io.batondb.protocol.cluster.PairView;
+import io.batondb.protocol.message.ProducerId;
+import io.batondb.protocol.cluster.Role;
+import io.batondb.protocol.cluster.RoleRecord;
+import io.batondb.core.log.StreamReader;
+import io.batondb.protocol.schema.Table;
+import java.util.concurrent.TimeUnit;
 
 /**
- * Pushes one table's rows from one source partition to the Active of the target. A batch's sequence
- * is the source position that it reaches, so the target's cursors say where to continue, whichever
- * leader or cluster sent or received.
+ * Pushes one table from one source partition to the Active of the target. It keeps no durable state: the target's
+ * cursors say whether a {@link LogTransfer} can continue or a {@link Backfill} is needed, whichever leader or cluster
+ * sent or received.
  */
-final class TableLink {
+final class TableLink implements RowSender.Listener {
   private static final Logger LOGGER = LoggerFactory.getLogger(TableLink.class);
-  private static final int READ_BYTES = 1 << 20;
-  private static final long WINDOW_BYTES = 2 << 20;
-  private static final long ADVANCE_INTERVAL_MILLIS = 5000;
-  private static final long ERROR_RETRY_MILLIS = 1000;
+  private static final long SCAN_INTERVAL_MILLIS = 10_000;
+  private static final long MIN_RETRY_MILLIS = 1000;
+  private static final long MAX_BACKFILL_RETRY_MILLIS = 60_000;
+  private static final long SILENCE_ERROR_MILLIS = 5000;
+
+  /** After this long without a response, a backfill gives up its snapshot. */
+  private static final long BACKFILL_TIMEOUT_MILLIS = 120_000;
 
   private final NodeContext context;
   private final AppliedLog log;
-  private final Router router;
-  private final PairView targetView;
+  private final LinkTarget target;
   private final Table source;
-  private final Table target;
+  private final TargetRange range;
   private final ProducerId producer;
   private final CursorScan activeScan;
   private final CursorScan standbyScan;
-  private List<TargetPartition> partitions = List.of();
-  private @Nullable StreamReader reader;
+  private boolean paused;
+  private long epoch;
 
-  /**
-   * Whether the last read stopped short of the end. Otherwise new rows wait for the next tick, so
-   * that batches form.
-   */
-  private boolean behind;
+  /** Null while the schemas do not match. */
+  private @Nullable TableMapping mapping;
 
-  private long readTimeMillis;
+  private @Nullable Transfer transfer;
+
+  /** What the Active had at the last scan or transfer; null if unknown or if it needs a backfill. */
+  private @Nullable Long confirmedPosition;
+
+  private boolean needsBackfill;
+  private long snapshotPosition;
   private long replicatedPosition;
-  private long advancedAtNanos;
-  private long failedAtNanos;
+  private long activeScanDueNanos;
+  private long standbyScanDueNanos;
+  private long respondedAtNanos;
+  private long retryMillis = MIN_RETRY_MILLIS;
   private @Nullable String error;
 
-  TableLink(NodeContext context, AppliedLog log, Router router, Table source, Table target) {
+  /** {@link #error} is over once the target has this position. */
+  private long errorPosition;
+
+  TableLink(NodeContext context, AppliedLog log, LinkTarget target, Table source, int targetTableId) {
     this.context = context;
     this.log = log;
-    this.router = router;
-    this.source = source;
     this.target = target;
-    targetView = Objects.requireNonNull(router.getView());
-    producer =
-        ProducerId.forInboundLink(
-            context.metadata().getRoles().pairId(), log.getPartition(), source.id(), target.id());
-    activeScan = new CursorScan(router, producer);
-    standbyScan = new CursorScan(router, producer);
-    advancedAtNanos = context.getNanoTime();
+    this.source = source;
+    range = TargetRange.forSource(log.getPartition(), context.metadata().getTopology().partitionCount(), getTargetView().topology().partitionCount());
+    producer = ProducerId.forInboundLink(context.metadata().getRoles().pairId(), log.getPartition(), source.id(), targetTableId);
+    activeScan = new CursorScan(target.getRouter(), producer, range);
+    standbyScan = new CursorScan(target.getRouter(), producer, range);
+    activeScanDueNanos = context.getNanoTime();
+    standbyScanDueNanos = computeDueNanos(SCAN_INTERVAL_MILLIS);
+    respondedAtNanos = context.getNanoTime();
+  }
+
+  private PairView getTargetView() {
+    return Objects.requireNonNull(target.getRouter().getView());
+  }
+
+  private long computeDueNanos(long delayMillis) {
+    return context.getNanoTime() + TimeUnit.MILLISECONDS.toNanos(delayMillis);
+  }
+
+  /** Takes the current settings and schemas. A transfer continues unless they forbid it. */
+  void configure(InboundLink link, Table sourceTable, Table targetTable) {
+    paused = link.paused();
+    activeScanDueNanos = context.getNanoTime();
+    try {
+      TableMapping next = TableMapping.create(sourceTable, targetTable, getTargetView().catalog().version(), link.skipBeforeMicros());
+      if (mapping == null || mapping.minVersion() != next.minVersion()) { error = null; }
+      mapping = next;
+      if (paused) {
+        stopTransfer();
+      } else if (transfer != null) {
+        transfer.getSender().setMapping(next);
+      }
+    } catch (BatonException exception) {
+      mapping = null;
+      onFailure(exception);
+    }
   }
 
   void tick() {
-    if (context.getElapsedMillis(advancedAtNanos) >= ADVANCE_INTERVAL_MILLIS) {
-      advancedAtNanos = context.getNanoTime();
+    followRoles();
+    if (transfer != null && (transfer.isFinished() || (needsBackfill && context.getElapsedMillis(respondedAtNanos) > BACKFILL_TIMEOUT_MILLIS))) {
+      stopTransfer();
+    }
+    if (!activeScan.isRunning() && (transfer == null || transfer.getSender().isIdle())) {
+      respondedAtNanos = context.getNanoTime();
+    }
+    if (transfer != null) {
+      transfer.tick();
+    } else if (!activeScan.isRunning() && context.getNanoTime() >= activeScanDueNanos) {
+      activeScan.start(Destination.OWNER_LEADER, Consistency.STRONG, this::resumeAt, this::onFailure);
+    }
+    if (transfer instanceof Backfill backfill) {
+      snapshotPosition = backfill.getPosition();
+    } else if (transfer instanceof LogTransfer logTransfer) {
+      confirmPosition(logTransfer.getConfirmedPosition());
+    }
+    if (context.getNanoTime() >= standbyScanDueNanos) {
       readReplicatedPosition();
-      if (reader != null) {
-        sendRanges(reader.getPosition(), true);
+    }
+  }
+
+  /** Cursors may go back with a new epoch, so they are read again. A backfill continues, and reads them when it ends. */
+  private void followRoles() {
+    long targetEpoch = getTargetView().roles().epoch();
+    if (targetEpoch != epoch) {
+      epoch = targetEpoch;
+      activeScan.cancel();
+      if (transfer instanceof LogTransfer) {
+        stopTransfer();
       }
     }
-    if (reader != null) {
-      readRows();
-    } else if (context.getRole() == Role.ACTIVE
-        && !activeScan.isRunning()
-        && (error == null || context.getElapsedMillis(failedAtNanos) >= ERROR_RETRY_MILLIS)) {
-      activeScan.start(Destination.OWNER_LEADER, Consistency.STRONG, this::resumeAt);
-    }
   }
 
-  /**
-   * A forced failover of the target may lose what only its Active has, so the Standby's cursors
-   * release the log.
-   */
+  /** A forced failover of the target may lose what only its Active has, so the Standby's cursors release the log. */
   private void readReplicatedPosition() {
-    String owner = targetView.roles().getOwner();
-    String cluster = Objects.requireNonNullElse(targetView.roles().getPeer(owner), owner);
-    if (!standbyScan.isRunning()) {
-      standbyScan.start(
-          new Destination.Leader(cluster),
-          Consistency.STALE,
-          cursors -> replicatedPosition = getMinimum(cursors));
-    }
-  }
-
-  private static long getMinimum(long[] cursors) {
-    return Arrays.stream(cursors).min().orElseThrow();
+    standbyScanDueNanos = computeDueNanos(SCAN_INTERVAL_MILLIS);
+    RoleRecord roles = getTargetView().roles();
+    String peer = roles.getPeer(roles.getOwner());
+    standbyScan.start(
+        new Destination.Leader(peer == null || roles.getRole(peer) == Role.OFFLINE ? roles.getOwner() : peer),
+        Consistency.STALE,
+        cursors -> replicatedPosition = CursorScan.isComplete(cursors) ? CursorScan.getMinimumPosition(cursors) : 0,
+        failure -> LOGGER.warn("cannot read the cursors of table={}: {}", source.name(), failure.getMessage()));
   }
 
   private void resumeAt(long[] cursors) {
-    long position = Math.max(getMinimum(cursors), getPositionBeforeFirstRow());
-    reader = log.openReader(position);
-    if (reader == null) {
-      fail("the rows after position=%d are no longer in the log".formatted(position));
+    respondedAtNanos = context.getNanoTime();
+    long highestCursor = Arrays.stream(cursors).max().orElseThrow();
+    if (highestCursor > LinkSequence.forAnnouncement(LinkSequence.forPosition(log.getHead().position()))) {
+      onFailure(BatonException.invalid("the target has position=%d, but the source's stream ends at position=%d", LinkSequence.getPosition(highestCursor), log.getHead().position()));
       return;
     }
-    partitions =
-        IntStream.range(0, cursors.length)
-            .mapToObj(partition ->
-                new TargetPartition(
-                    ProducerPipeline.forProducer(
-                        router, partition, producer, WINDOW_BYTES, cursor -> stopSending()),
-                    cursors[partition],
-                    this::createWrite,
-                    failure -> fail(failure.getMessage())))
-            .toList();
-    readRows();
+    long position = Math.max(CursorScan.getMinimumPosition(cursors), getPositionBeforeFirstRow());
+    StreamReader reader = CursorScan.isComplete(cursors) ? log.openReader(position) : null;
+    needsBackfill = reader == null;
+    if (needsBackfill) {
+      confirmedPosition = null;
+      snapshotPosition = 0;
+    } else {
+      confirmPosition(position);
+    }
+    if (paused || mapping == null) {
+      activeScanDueNanos = computeDueNanos(SCAN_INTERVAL_MILLIS);
+      return;
+    }
+    var sender = new RowSender(target.getRouter(), producer, range, cursors, mapping, this);
+    transfer = reader == null
+        ? new Backfill(context, log, target, source.id(), sender, this::onFailure)
+        : new LogTransfer(context, log, reader, sender, range.size() * context.metadata().getTopology().partitionCount(), this::onFailure);
   }
 
-  /**
-   * A range without rows tells the target how far the link has come, so that its horizon can
-   * follow.
-   */
-  private PartitionWrite createWrite(RowBlock rows) {
-    long version = rows.rowCount() == 0 ? readTimeMillis * 1000 : 0;
-    return new PartitionWrite(
-        target.id(), targetView.catalog().version(), rows, version, 0, PartitionWrite.ANY_EPOCH);
+  private void confirmPosition(long position) {
+    confirmedPosition = position;
+    if (mapping != null && position >= errorPosition) {
+      error = null;
+      retryMillis = MIN_RETRY_MILLIS;
+    }
   }
 
   private long getPositionBeforeFirstRow() {
@@ -149,103 +195,73 @@ final class TableLink {
     return firstPosition == 0 ? log.getHead().position() : firstPosition - 1;
   }
 
-  /** Reads one batch of records. An acknowledgement or the next tick continues. */
-  private void readRows() {
-    StreamReader current = reader;
-    if (current == null
-        || !current.canRead()
-        || partitions.stream().anyMatch(TargetPartition::hasUnsentRanges)) {
-      return;
-    }
-    long endPosition = log.getHead().position();
-    current.read(
-        READ_BYTES,
-        records -> {
-          if (!current.equals(reader)) {
-            return;
-          }
-          try {
-            var mapper = new RowMapper(source.schema(), target.schema());
-            records.forEach(record ->
-                record.forEachBatch((batch, position) -> addRows(mapper, batch, position)));
-          } catch (BatonException exception) {
-            fail(exception.getMessage());
-            return;
-          }
-          if (current.isTruncated()) {
-            stopSending();
-          } else {
-            records.forEach(record -> readTimeMillis = record.getTimeMillis());
-            sendRanges(current.getPosition(), false);
-            behind = current.getPosition() < endPosition;
-            if (behind) {
-              context.getScheduler().execute(this::readRows);
-            }
-          }
-        });
-  }
-
-  private void addRows(RowMapper mapper, Batch batch, long firstPosition) {
-    RowBlock.Reader row = batch.rows().createReader();
-    Consumer<RowBlock.Builder> writeRow =
-        rows -> mapper.addMapped(batch.rows().data(), row, row.getVersion(batch.version()), rows);
-    for (long position = firstPosition;
-        batch.tableId() == source.id() && row.advance();
-        position++) {
-      partitions
-          .get(RowKeys.getPartition(batch.rows().data(), row.getKeyOffset(), partitions.size()))
-          .addRow(position, writeRow);
+  @Override
+  public void onConfirmed() {
+    respondedAtNanos = context.getNanoTime();
+    if (transfer != null) {
+      transfer.onConfirmed();
     }
   }
 
-  private void sendRanges(long position, boolean advanceIdle) {
-    for (TargetPartition partition : partitions) {
-      partition.endRange(position, advanceIdle);
-      partition.sendRanges(() -> {
-        error = null;
-        if (behind) {
-          readRows();
-        }
-      });
-    }
+  @Override
+  public void onGap() {
+    stopTransfer();
   }
 
-  private void fail(String cause) {
-    String message =
-        "table=%s, partition=%d: %s".formatted(source.name(), log.getPartition(), cause);
-    if (!message.equals(error)) {
-      LOGGER.warn("an inbound link has stalled at {}", message);
+  @Override
+  public void onFailure(BatonException exception) {
+    String message = String.valueOf(exception.getMessage());
+    if (!message.equals(error) && (error == null || mapping == null)) {
+      LOGGER.warn("an inbound link has stalled at table={}, partition={}: {}", source.name(), log.getPartition(), message);
     }
     error = message;
-    failedAtNanos = context.getNanoTime();
-    stopSending();
+    errorPosition = transfer instanceof LogTransfer logTransfer ? logTransfer.getConfirmedPosition() + 1 : 0;
+    activeScanDueNanos = computeDueNanos(retryMillis);
+    if (transfer instanceof Backfill) {
+      // Each attempt sends the pages before the failing one again.
+      retryMillis = Math.min(retryMillis * 2, MAX_BACKFILL_RETRY_MILLIS);
+    }
+    stopTransfer();
   }
 
-  /** Forgets everything in flight. The next tick reads the cursors again. */
-  private void stopSending() {
-    partitions.forEach(TargetPartition::close);
-    partitions = List.of();
-    reader = null;
+  private void stopTransfer() {
+    if (transfer != null) {
+      transfer.close();
+      transfer = null;
+    }
   }
 
-  long getReleasedPosition() {
+  /** Returns the position up to which both clusters of the target have every row and tombstone. */
+  long getDeliveredPosition() {
     return Math.max(replicatedPosition, getPositionBeforeFirstRow());
   }
 
+  /** Returns the position up to which the log is not needed. A backfill needs only what follows its snapshot. */
+  long getReleasedPosition() {
+    return needsBackfill && snapshotPosition == 0 ? log.getHead().position() : Math.max(snapshotPosition, getDeliveredPosition());
+  }
+
   PairStatus.LinkStatus getStatus(String linkName) {
-    Long pendingPositions =
-        reader == null
-            ? null
-            : log.getHead().position()
-                - partitions.stream()
-                    .mapToLong(TargetPartition::getConfirmedPosition)
-                    .reduce(Math.min(reader.getPosition(), log.getHead().position()), Math::min);
+    var errors = new ArrayList<String>();
+    if (error != null) {
+      errors.add("table=%s: %s".formatted(source.name(), error));
+    }
+    if (context.getElapsedMillis(respondedAtNanos) >= SILENCE_ERROR_MILLIS) {
+      errors.add("the target has confirmed nothing for at least %d ms; roles=%s, connections=%s".formatted(SILENCE_ERROR_MILLIS, getTargetView().roles().roles(), target.getRouter().describeProblems()));
+    }
+    
+    
     return new PairStatus.LinkStatus(
-        linkName, pendingPositions, error == null ? List.of() : List.of(error));
+        linkName,
+        paused,
+        confirmedPosition == null ? null : log.getHead().position() - confirmedPosition,
+        needsBackfill ? 1 : 0,
+        transfer instanceof Backfill backfill ? backfill.getRowCount() : 0,
+        errors);
   }
 
   void close() {
-    stopSending();
+    stopTransfer();
     activeScan.cancel();
     standbyScan.cancel();
   }

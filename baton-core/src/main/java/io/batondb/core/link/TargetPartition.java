@@ -1,16 +1,16 @@
 package io.batondb.core.link;
 
+import java.util.ArrayDeque;
 import io.batondb.protocol.BatonException;
+import java.util.function.Consumer;
+import java.util.Deque;
+import java.util.function.Function;
 import io.batondb.protocol.routing.PartitionWrite;
 import io.batondb.protocol.routing.ProducerPipeline;
 import io.batondb.protocol.routing.Router;
 import io.batondb.protocol.schema.RowBlock;
-import java.util.ArrayDeque;
-import java.util.Deque;
-import java.util.function.Consumer;
-import java.util.function.Function;
 
-/** The rows of one source partition and table that are bound for one partition of the target. */
+/** One producer's rows for one partition of another cluster, in batches that each cover a range of sequences. */
 public final class TargetPartition {
   private static final int MAX_BATCH_BYTES = 1 << 20;
 
@@ -19,69 +19,56 @@ public final class TargetPartition {
   private final Consumer<BatonException> onFailure;
   private final Deque<Range> unsentRanges = new ArrayDeque<>();
 
-  /** For each unconfirmed range, the position after which its first row follows. */
+  /** For each unconfirmed range, the sequence after which its first row follows. */
   private final Deque<Long> unconfirmedStarts = new ArrayDeque<>();
 
   private RowBlock.Builder openRows = new RowBlock.Builder();
-  private long openStart;
+  private long openStart = Long.MAX_VALUE;
+  private long unconfirmedBytes;
   private long cursor;
 
-  /** The rows with source positions in {@code (previous, sequence]}. */
-  private record Range(long previous, long sequence, RowBlock rows) {}
+  /** The rows with sequences in {@code (previous, sequence]}. */
+  private record Range(long previous, long sequence, PartitionWrite write) {}
 
-  public TargetPartition(
-      ProducerPipeline pipeline,
-      long cursor,
-      Function<RowBlock, PartitionWrite> createWrite,
-      Consumer<BatonException> onFailure) {
+  public TargetPartition(ProducerPipeline pipeline, long cursor, Function<RowBlock, PartitionWrite> createWrite, Consumer<BatonException> onFailure) {
     this.pipeline = pipeline;
     this.cursor = cursor;
     this.createWrite = createWrite;
     this.onFailure = onFailure;
   }
 
-  /** Adds the source row at {@code position}, unless the target has it. */
-  public void addRow(long position, Consumer<RowBlock.Builder> writeRow) {
-    if (position <= cursor) {
+  /** Adds the row with {@code sequence}, unless the target has it. It may end the range at {@code sequence}. */
+  public void addRow(long sequence, Consumer<RowBlock.Builder> writeRow) {
+    if (sequence <= cursor) {
       return;
     }
-    if (openRows.getRowCount() == 0) {
-      openStart = position - 1;
-    }
+    openStart = Math.min(openStart, sequence - 1);
     writeRow.accept(openRows);
     if (openRows.getByteCount() >= MAX_BATCH_BYTES) {
-      endRange(position, false);
+      endRange(sequence, false);
     }
   }
 
-  /**
-   * Queues the rows up to {@code position}. A range without rows is queued only if {@code
-   * advanceIdle}.
-   */
-  public void endRange(long position, boolean advanceIdle) {
-    boolean hasRows = openRows.getRowCount() > 0;
-    if (position > cursor && (hasRows || (advanceIdle && unconfirmedStarts.isEmpty()))) {
-      unsentRanges.add(new Range(cursor, position, openRows.build()));
-      unconfirmedStarts.add(hasRows ? openStart : Long.MAX_VALUE);
+  /** Queues the rows up to {@code sequence}. A range without rows is queued only if {@code advanceIdle} and no other is pending. */
+  public void endRange(long sequence, boolean advanceIdle) {
+    if (sequence > cursor && (openRows.getRowCount() > 0 || (advanceIdle && unconfirmedStarts.isEmpty()))) {
+      unconfirmedBytes += openRows.getByteCount();
+      unsentRanges.add(new Range(cursor, sequence, createWrite.apply(openRows.build())));
+      unconfirmedStarts.add(openStart);
       openRows = new RowBlock.Builder();
-      cursor = position;
+      openStart = Long.MAX_VALUE;
+      cursor = sequence;
     }
   }
 
-  /**
-   * Submits queued ranges while the window has room. {@code onConfirmed} runs after each
-   * acknowledgement.
-   */
+  /** Submits queued ranges while the window has room. {@code onConfirmed} runs after each acknowledgement. */
   public void sendRanges(Runnable onConfirmed) {
     while (!unsentRanges.isEmpty() && pipeline.hasCapacity()) {
       Range range = unsentRanges.removeFirst();
-      pipeline.submit(
-          range.previous(),
-          range.sequence(),
-          createWrite.apply(range.rows()),
-          Router.NO_DEADLINE,
-          response -> {
+      pipeline.submit(range.previous(), range.sequence(), range.write(), Router.NO_DEADLINE,
+          _ -> {
             unconfirmedStarts.removeFirst();
+            unconfirmedBytes -= range.write().rows().length();
             sendRanges(onConfirmed);
             onConfirmed.run();
           },
@@ -89,13 +76,26 @@ public final class TargetPartition {
     }
   }
 
+  /** Returns the sequence at which the last queued range ends. */
+  long getCursor() {
+    return cursor;
+  }
+
   public boolean hasUnsentRanges() {
     return !unsentRanges.isEmpty();
   }
 
-  /** Returns the position up to which every queued row is saved in the target. */
-  public long getConfirmedPosition() {
-    return unconfirmedStarts.stream().mapToLong(Long::longValue).min().orElse(Long.MAX_VALUE);
+  boolean hasUnconfirmedRanges() {
+    return !unconfirmedStarts.isEmpty();
+  }
+
+  long getPendingBytes() {
+    return unconfirmedBytes + openRows.getByteCount();
+  }
+
+  /** Returns the sequence up to which every added row is saved in the target, or {@link Long#MAX_VALUE} if all are. */
+  public long getConfirmedSequence() {
+    return unconfirmedStarts.stream().mapToLong(Long::longValue).reduce(openStart, Math::min);
   }
 
   public void close() {

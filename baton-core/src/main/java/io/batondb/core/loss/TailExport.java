@@ -111,7 +111,7 @@ final class TailExport {
     boolean finished =
         target != null
             && reader.getPosition() >= log.getHead().position()
-            && target.getConfirmedPosition() == Long.MAX_VALUE;
+            && target.getConfirmedSequence() == Long.MAX_VALUE;
     return finished
         ? new LossReport.Tail(Math.max(cutPosition, log.getHead().position() - 1), complete, counts)
         : null;

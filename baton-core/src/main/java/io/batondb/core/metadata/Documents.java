@@ -1,5 +1,8 @@
 package io.batondb.core.metadata;
 
+import io.batondb.protocol.cluster.InboundLink;
+import io.batondb.protocol.cluster.InboundLinks;
+
 import io.batondb.core.placement.Placement;
 import io.batondb.core.port.RoleStore;
 import io.batondb.protocol.BatonException;
@@ -65,12 +68,12 @@ public final class Documents {
                     .map(name -> new RoleRecord.Grantors(name, topology.getReplicas(name, 0)))
                     .toList())),
         put(TOPOLOGY, 0, topology),
-        put(CATALOG, 0, new Catalog(pairId, 1, 1, List.of())));
+        put(CATALOG, 0, new Catalog(pairId, 1, 1, List.of())), put(LINKS, 0, new InboundLinks(pairId, 1, List.of())));
   }
 
-  /** Returns the operation that creates {@code link} in the source's role store. */
-  public static RoleStore.Operation createLink(InboundLink link) {
-    return put(LINKS + "/" + link.name(), 0, link);
+  /** Returns the operation that gives the new cluster {@code sourcePairId} its first link. */
+  public static RoleStore.Operation createFirstLink(String sourcePairId, InboundLink link) {
+    return put(LINKS, 1, new InboundLinks(sourcePairId, 2, List.of(link)));
   }
 
   public static RoleStore.Put put(String path, long expectedVersion, Object document) {

@@ -1,5 +1,8 @@
 package io.batondb.core.metadata;
 
+import io.batondb.protocol.cluster.InboundLink;
+import io.batondb.protocol.cluster.InboundLinks;
+
 import io.batondb.core.port.RoleStore;
 import io.batondb.protocol.BatonException;
 import io.batondb.protocol.ErrorCode;
@@ -40,7 +43,7 @@ public final class MetadataCache {
   private final Map<String, Long> versionsByPath = new HashMap<>();
   private final Map<String, LoadRecord> openLoads = new TreeMap<>();
   private final Map<ProducerId, LoadRecord> cancelledLoads = new HashMap<>();
-  private final Map<String, InboundLink> links = new TreeMap<>();
+  private @Nullable InboundLinks links;
   private @Nullable String pairId;
   private @Nullable RoleRecord roles;
   private @Nullable Topology topology;
@@ -50,8 +53,7 @@ public final class MetadataCache {
   private FailoverPolicy failoverPolicy = FailoverPolicy.MANUAL;
 
   public void watch(RoleStore store) {
-    // Links come first: a leader must not truncate its log in the belief that there are none.
-    watchDocuments(store, Documents.LINKS, InboundLink.class, links::put);
+    watchDocuments(store, Documents.LINKS, InboundLinks.class, (path, document) -> offer(document));
     watchDocuments(
         store,
         Documents.LOSSES,
@@ -110,7 +112,7 @@ public final class MetadataCache {
     listeners.add(listener);
   }
 
-  /** Takes {@code document} if it is a newer role record, topology or catalog of this pair. */
+  /** Takes {@code document} if it is a newer role record, topology, catalog or link list of this pair. */
   public void offer(Message document) {
     switch (document) {
       case RoleRecord next
@@ -131,9 +133,11 @@ public final class MetadataCache {
         codecsByTable.clear();
         next.tables().forEach(table -> codecsByTable.put(table.id(), new RowCodec(table.schema())));
       }
-      default -> {
+      case InboundLinks next when isNewer(next.pairId(), next.version(), links == null ? 0 : links.version()) -> {
+        links = next;
         return;
       }
+      default -> { return; }
     }
     if (roles != null && topology != null && catalog != null) {
       var next = new PairView(roles, topology, catalog);
@@ -198,8 +202,26 @@ public final class MetadataCache {
         .toList();
   }
 
-  public Collection<InboundLink> getLinks() {
-    return links.values();
+  /** Returns the links that start at this cluster, or none while {@link #isAwaitingLinks}. */
+  public List<InboundLink> getLinks() {
+    return links == null ? List.of() : links.links();
+  }
+
+  /** Returns whether there may be links that this server has not read yet. A pair of two clusters has none. */
+  public boolean isAwaitingLinks() {
+    return links == null && getRoles().roles().size() == 1;
+  }
+
+  /**
+   * Returns the document with the links.
+   *
+   * @throws BatonException UNAVAILABLE if it has not arrived
+   */
+  public InboundLinks getLinksDocument() {
+    if (links == null) {
+      throw new BatonException(ErrorCode.UNAVAILABLE, "this server has not read the links yet");
+    }
+    return links;
   }
 
   /** Returns whether {@code tableId} has existed, and has been dropped. */

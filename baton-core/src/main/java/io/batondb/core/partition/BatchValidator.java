@@ -77,7 +77,7 @@ public final class BatchValidator {
                   request.partition(),
                   load
                       ? "cancel this load, and use a new load id with a later --as-of or none"
-                      : "an inbound link or a loss replay cannot deliver them; export them, and write those that are still valid as new rows"));
+                      : "an inbound link or a loss replay cannot deliver them; export them, and write those that are still valid as new rows; a link continues after 'baton inbound resume --skip-before TIME'"));
     }
   }
 

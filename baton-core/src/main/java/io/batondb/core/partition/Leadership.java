@@ -104,8 +104,13 @@ final class Leadership {
     log.releaseUpTo(Math.min(getReplicatedPosition(), links.getReleasedPosition()));
   }
 
+  /** Returns the position up to which neither the other cluster nor a link needs tombstones. */
+  long getDeliveredPosition() {
+    return Math.min(getReplicatedPosition(), links.getDeliveredPosition());
+  }
+
   /** Returns the position up to which the other cluster, if there is one, has the stream. */
-  long getReplicatedPosition() {
+  private long getReplicatedPosition() {
     boolean paired = context.metadata().getRoles().getPeer(context.getCluster()) != null;
     return paired ? sender.getReleasedPosition() : log.getHead().position();
   }

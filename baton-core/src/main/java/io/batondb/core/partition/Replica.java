@@ -321,7 +321,7 @@ public final class Replica {
   public void appendHeartbeat() {
     writePath.appendHeartbeat();
     if (leadership != null) {
-      writePath.appendHorizon(leadership.getReplicatedPosition());
+      writePath.appendHorizon(leadership.getDeliveredPosition());
     }
     log.reclaimSpace();
   }

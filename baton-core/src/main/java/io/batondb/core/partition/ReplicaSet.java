@@ -99,6 +99,7 @@ public final class ReplicaSet implements Replica.Host {
 
   public void tick() {
     getReplicas().forEach(Replica::tick);
+    routers.closeDroppedTargets();
     saveStatesIfDue();
   }
 

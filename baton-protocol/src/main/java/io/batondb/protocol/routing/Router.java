@@ -83,6 +83,16 @@ public final class Router {
             address -> new ServerConnection(address, scheduler, transport, host));
   }
 
+  /** Refuses the servers of every other pair. Without this call before {@link #start}, the first answer decides. */
+  public void requirePair(String pairId) {
+    viewTracker.requirePair(pairId);
+  }
+
+  /** Returns what is wrong with the connections that are down. */
+  public List<String> describeProblems() {
+    return routingTable.describeProblems();
+  }
+
   /** Connects to the seeds. */
   public void start() {
     seeds.forEach(routingTable::ensureConnection);

@@ -67,4 +67,8 @@ final class ViewTracker {
     }
     return message instanceof Catalog document ? document.pairId() : null;
   }
+
+void requirePair(String expectedPairId) {
+    pairId = expectedPairId;
+  }
 }

@@ -1,5 +1,7 @@
 package io.batondb.protocol.wire;
 
+import io.batondb.protocol.cluster.InboundLinks;
+
 import io.batondb.protocol.cluster.FailoverPolicy;
 import io.batondb.protocol.cluster.LossReport;
 import io.batondb.protocol.cluster.RoleRecord;
@@ -109,6 +111,11 @@ final class ClientFormats {
         .addJson(58, FailoverPolicy.class)
         .addJson(59, AdminRequest.AddServer.class)
         .addJson(60, AdminRequest.DrainServer.class)
-        .addJson(61, AdminRequest.RemoveServer.class);
+        .addJson(61, AdminRequest.RemoveServer.class)
+        .addJson(70, AdminRequest.GetLinks.class)
+        .addJson(71, AdminRequest.CreateLink.class)
+        .addJson(72, AdminRequest.UpdateLink.class)
+        .addJson(73, AdminRequest.DropLink.class)
+        .addJson(74, InboundLinks.class);
   }
 }

@@ -1,5 +1,7 @@
 package io.batondb.protocol.wire;
 
+import java.util.Objects;
+
 import io.batondb.protocol.message.Envelope;
 import io.batondb.protocol.message.Message;
 import io.batondb.protocol.schema.RowBlock;
@@ -45,7 +47,7 @@ public final class RandomMessages {
       byte[] data = createBytes();
       return new RowBlock(data, 0, data.length, data.length / 8);
     }
-    RecordComponent[] components = type.getRecordComponents();
+    RecordComponent[] components = Objects.requireNonNull(type.getRecordComponents(), () -> type + " is not a record");
     Class<?>[] types = Stream.of(components).map(RecordComponent::getType).toArray(Class[]::new);
     Object[] values =
         Stream.of(components).map(component -> createValue(component.getAnnotatedType())).toArray();

@@ -1,7 +1,7 @@
 package io.batondb.server.rolestore;
 
 import io.batondb.core.metadata.Documents;
-import io.batondb.core.metadata.InboundLink;
+import io.batondb.protocol.cluster.InboundLink;
 import io.batondb.core.port.RoleStore;
 import io.batondb.protocol.BatonException;
 import io.batondb.protocol.ErrorCode;
@@ -68,12 +68,12 @@ public final class RoleStoreAdmin implements AutoCloseable {
   }
 
   /**
-   * Creates {@code link} in the store of its source. Repeating the call has no effect.
+   * Gives the new cluster {@code sourcePairId} its first link. Repeating the call has no effect.
    *
-   * @throws BatonException CONFLICT if another link has the name; OUTCOME_UNKNOWN after the timeout
+   * @throws BatonException CONFLICT if its links have been changed; OUTCOME_UNKNOWN after the timeout
    */
-  public void createLink(InboundLink link) {
-    createDocuments("another link with name=" + link.name(), List.of(Documents.createLink(link)));
+  public void createFirstLink(String sourcePairId, InboundLink link) {
+    createDocuments("other links than name=" + link.name(), List.of(Documents.createFirstLink(sourcePairId, link)));
   }
 
   private void createDocuments(String description, List<RoleStore.Operation> operations) {

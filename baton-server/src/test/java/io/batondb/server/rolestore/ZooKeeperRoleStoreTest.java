@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.batondb.core.metadata.Documents;
-import io.batondb.core.metadata.InboundLink;
+import io.batondb.protocol.cluster.InboundLink;
 import io.batondb.core.port.RoleStore;
 import io.batondb.core.port.RoleStore.Check;
 import io.batondb.core.port.RoleStore.Document;
@@ -258,9 +258,9 @@ class ZooKeeperRoleStoreTest {
           .isEqualTo(pairId);
       assertThatThrownBy(() -> admin.createPair(config, 4))
           .hasMessage("rootPath=/baton/test already holds a pair");
-      admin.createLink(new InboundLink("main", List.of("127.0.0.1:3")));
-      admin.createLink(new InboundLink("main", List.of("127.0.0.1:3")));
-      assertThatThrownBy(() -> admin.createLink(new InboundLink("main", List.of("127.0.0.1:4"))))
+      admin.createFirstLink(pairId, new InboundLink("main", "target", List.of("127.0.0.1:3")));
+      admin.createFirstLink(pairId, new InboundLink("main", "target", List.of("127.0.0.1:3")));
+      assertThatThrownBy(() -> admin.createFirstLink(pairId, new InboundLink("main", "target", List.of("127.0.0.1:4"))))
           .hasMessageContaining("name=main");
     }
   }

@@ -3,7 +3,7 @@ package io.batondb.verification.simulation.cluster;
 import io.batondb.core.NodeSettings;
 import io.batondb.core.PeerMessages;
 import io.batondb.core.metadata.Documents;
-import io.batondb.core.metadata.InboundLink;
+import io.batondb.protocol.cluster.InboundLink;
 import io.batondb.verification.simulation.runtime.EventQueue;
 import io.batondb.verification.simulation.runtime.Machine;
 import io.batondb.verification.simulation.runtime.Network;
@@ -17,6 +17,7 @@ public final class Deployment {
   public static final String EAST = "east";
   public static final String WEST = "west";
   public static final String THIRD = "third";
+  public static final String LINK = "inbound";
 
   private final Network network;
   private final SimulatedPair pair;
@@ -25,6 +26,12 @@ public final class Deployment {
 
   /** Creates the deployment with {@link #EAST} as the Active. Its servers are not started. */
   public Deployment(EventQueue events, DeploymentSettings settings) {
+    // The history's checks expect each inbound row once, so the third cluster must not need a backfill.
+    this(events, settings, settings.node().withDiskLimits(Long.MAX_VALUE, settings.node().diskReserveBytes()).withRebuildDelay(NodeSettings.DEFAULT.rebuildDelay()));
+  }
+
+  /** Creates the deployment with {@code thirdSettings} for the servers of the third cluster. */
+  public Deployment(EventQueue events, DeploymentSettings settings, NodeSettings thirdSettings) {
     network =
         new Network(
             events, PeerMessages.CODEC, settings.siteDelay(), settings.highWatermarkBytes());
@@ -43,14 +50,11 @@ public final class Deployment {
             List.of(THIRD),
             settings.thirdServerCount(),
             settings.thirdPartitionCount(),
-            settings
-                .node()
-                .withDiskLimits(Long.MAX_VALUE, settings.node().diskReserveBytes())
-                .withRebuildDelay(NodeSettings.DEFAULT.rebuildDelay()));
+            thirdSettings);
     thirdCluster
         .getRoleStore()
         .applyTransaction(
-            List.of(Documents.createLink(new InboundLink("inbound", pair.getSeeds()))));
+            List.of(Documents.createFirstLink(thirdCluster.getRoles().pairId(), new InboundLink(LINK, pair.getRoles().pairId(), pair.getSeeds()))));
   }
 
   /** Selects the machines of {@code site}, clients included. */

@@ -1,0 +1,172 @@
+package io.batondb.cli.admin;
+
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import io.batondb.protocol.message.AdminRequest;
+import java.util.ArrayList;
+import java.util.concurrent.Callable;
+import io.batondb.cli.ClientConfig;
+import java.time.Duration;
+import io.batondb.cli.ExitStatus;
+import io.batondb.protocol.cluster.InboundLink;
+import io.batondb.protocol.cluster.InboundLinks;
+import java.time.Instant;
+import java.util.List;
+import io.batondb.protocol.cluster.LoadRecord;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import io.batondb.cli.OutputOptions;
+import io.batondb.cli.PairSession;
+import io.batondb.protocol.cluster.PairStatus;
+import java.nio.file.Path;
+import io.batondb.protocol.cluster.RoleRecord;
+import io.batondb.cli.SessionOptions;
+import io.batondb.cli.TextTable;
+import java.util.concurrent.TimeUnit;
+import io.batondb.format.ValueText;
+
+/** {@code baton inbound}. */
+@Command(
+    name = "inbound",
+    description = "Manages the links that push a single cluster's rows to a pair. --config names the source.",
+    subcommands = {InboundCommand.CreateCommand.class, InboundCommand.ListCommand.class, InboundCommand.PauseCommand.class, InboundCommand.ResumeCommand.class, InboundCommand.DropCommand.class})
+public final class InboundCommand {
+  private InboundCommand() {}
+
+  /** The result of a change. {@code link} is null after a drop. */
+  record Change(String name, @Nullable InboundLink link) {}
+
+  /** A command that changes one link. */
+  abstract static class ChangeCommand implements Callable<Integer> {
+    @Parameters(paramLabel = "NAME")
+    String name = "";
+
+    @Mixin SessionOptions sessionOptions = new SessionOptions();
+    @Mixin OutputOptions output = new OutputOptions();
+
+    int applyChange(AdminRequest request, String text) throws InterruptedException {
+      try (PairSession session = sessionOptions.openSession()) {
+        session.getView();
+        output.printResult(new Change(name, session.call(request, InboundLinks.class).findLink(name)), text);
+        return ExitStatus.OK;
+      }
+    }
+  }
+
+  /** The {@code --skip-before} mixin. */
+  static final class SkipOption {
+    @Option(names = "--skip-before", paramLabel = "TIME", description = "Never sends rows and deletes written before this time, as in 2024-01-31T12:00:00Z.")
+    @Nullable String time;
+
+    @Nullable Long parseMicros(OutputOptions output) {
+      String text = time;
+      return text == null ? null : output.parseUsage(() -> TimeUnit.MICROSECONDS.convert(Duration.between(Instant.EPOCH, ValueText.DEFAULT.parseTimestamp("--skip-before", text))));
+    }
+  }
+
+  @Command(name = "create", description = "Creates a link, which sends the existing rows and then every new one.")
+  static final class CreateCommand extends ChangeCommand {
+    @Option(names = "--target-config", paramLabel = "FILE", description = "The target's client configuration.")
+    @Nullable Path targetConfigFile;
+
+    @Option(names = "--target-seeds", paramLabel = "HOST:PORT", split = ",", description = "Servers of both clusters of the target, reached with the source's certificate and address map.")
+    List<String> targetSeeds = new ArrayList<>();
+
+    @Option(names = "--tables", paramLabel = "TABLE", split = ",", description = "Default: every table that both sides have, now or later.")
+    List<String> tables = new ArrayList<>();
+
+    @Mixin SkipOption skip = new SkipOption();
+
+    @Override
+    public Integer call() throws InterruptedException {
+      output.requireUsage((targetConfigFile == null) != targetSeeds.isEmpty(), "pass either --target-config or --target-seeds");
+      long skipBeforeMicros = Objects.requireNonNullElse(skip.parseMicros(output), 0L);
+      ClientConfig config = readTargetConfig();
+      RoleRecord target;
+      try (var session = new PairSession(config, sessionOptions.getTimeout())) {
+        target = session.getView().roles();
+      }
+      var link = new InboundLink(name, target.pairId(), config.seeds(), tables.stream().distinct().sorted().toList(), false, skipBeforeMicros);
+      return applyChange(new AdminRequest.CreateLink(link), "Link %s pushes to pair %s. See 'baton inbound list' for its progress.".formatted(name, target.pairName()));
+    }
+
+    private ClientConfig readTargetConfig() {
+      if (targetConfigFile != null) {
+        return ClientConfig.read(targetConfigFile);
+      }
+      ClientConfig source = sessionOptions.readConfig();
+      return new ClientConfig(targetSeeds, source.addressMap(), source.tlsDirectory(), source.insecure());
+    }
+  }
+
+  @Command(name = "pause", description = "Stops sending. The source keeps its log for the link, up to logBudgetBytes.")
+  static final class PauseCommand extends ChangeCommand {
+    @Override
+    public Integer call() throws InterruptedException {
+      return applyChange(new AdminRequest.UpdateLink(name, true, null), "Link %s is paused.".formatted(name));
+    }
+  }
+
+  @Command(name = "resume", description = "Continues from the log, or with a backfill if the log no longer reaches back.")
+  static final class ResumeCommand extends ChangeCommand {
+    @Mixin SkipOption skip = new SkipOption();
+
+    @Override
+    public Integer call() throws InterruptedException {
+      return applyChange(new AdminRequest.UpdateLink(name, false, skip.parseMicros(output)), "Link %s is resumed.".formatted(name));
+    }
+  }
+
+  @Command(name = "drop", description = "Removes a link and releases the log. The target keeps its rows.")
+  static final class DropCommand extends ChangeCommand {
+    @Override
+    public Integer call() throws InterruptedException {
+      return applyChange(new AdminRequest.DropLink(name), "Link %s is dropped.".formatted(name));
+    }
+  }
+
+  /** One entry of {@code inbound list}. */
+  record LinkView(String name, String state, String targetPairId, List<String> targetSeeds, List<String> tables, @Nullable String skipBefore,
+      @Nullable Long pendingPositions, int backfillCount, long backfilledRowCount, List<String> errors) {
+    static LinkView create(InboundLink link, PairStatus.LinkStatus status) {
+      return new LinkView(link.name(), status.describeState(), link.targetPairId(), link.targetSeeds(), link.tables(),
+          link.skipBeforeMicros() == 0 ? null : LoadRecord.toInstant(link.skipBeforeMicros()).toString(),
+          status.pendingPositions(), status.backfillCount(), status.backfilledRowCount(), status.errors());
+    }
+  }
+
+  @Command(name = "list", description = "Shows each link's state, backlog, backfill and errors.")
+  static final class ListCommand implements Callable<Integer> {
+    @Mixin SessionOptions sessionOptions = new SessionOptions();
+    @Mixin OutputOptions output = new OutputOptions();
+
+    @Override
+    public Integer call() throws InterruptedException {
+      var views = new ArrayList<LinkView>();
+      try (PairSession session = sessionOptions.openSession()) {
+        List<PairStatus.LinkStatus> statuses = session.getStatus().links();
+        for (InboundLink link : session.call(new AdminRequest.GetLinks(), InboundLinks.class).links()) {
+          views.add(LinkView.create(link, PairStatus.LinkStatus.combine(link, statuses, 1)));
+        }
+      }
+      output.printResult(views, views.isEmpty() ? "No links start at this cluster." : formatLinks(views));
+      return ExitStatus.OK;
+    }
+
+    private static String formatLinks(List<LinkView> views) {
+      var table = new TextTable("NAME", "STATE", "TARGET PAIR ID", "TABLES", "BACKLOG", "BACKFILL");
+      var notes = new StringBuilder();
+      for (LinkView view : views) {
+        table.addRow(view.name(), view.state(), view.targetPairId(), view.tables().isEmpty() ? "(all)" : String.join(",", view.tables()), view.pendingPositions(),
+            view.backfillCount() == 0 ? null : "%d partitions left, %d of their rows read".formatted(view.backfillCount(), view.backfilledRowCount()));
+        if (view.skipBefore() != null) {
+          notes.append("%s: skips rows written before %s\n".formatted(view.name(), view.skipBefore()));
+        }
+        view.errors().forEach(error -> notes.append("%s: %s\n".formatted(view.name(), error)));
+      }
+      return table + notes.toString();
+    }
+  }
+}

@@ -1,0 +1,98 @@
+package io.batondb.core.link;
+
+import io.batondb.core.log.AppliedLog;
+import java.util.ArrayList;
+import io.batondb.protocol.schema.Catalog;
+import io.batondb.protocol.cluster.InboundLink;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import io.batondb.core.peer.NodeContext;
+import java.util.Objects;
+import io.batondb.protocol.cluster.PairStatus;
+import io.batondb.protocol.cluster.PairView;
+import io.batondb.protocol.schema.Table;
+import java.util.function.ToLongFunction;
+
+/** One link of one source partition: a {@link TableLink} for each of its tables that both sides have. */
+final class PartitionLink {
+  private final NodeContext context;
+  private final AppliedLog log;
+  private final LinkTarget target;
+  private final List<String> missingTableErrors = new ArrayList<>();
+  private Map<TableIds, TableLink> tables = new LinkedHashMap<>();
+  private InboundLink link;
+  private long sourceCatalogVersion;
+
+  /** 0 until the target has answered. */
+  private long targetCatalogVersion;
+
+  private record TableIds(int sourceId, int targetId) {}
+
+  PartitionLink(NodeContext context, AppliedLog log, LinkTarget target, InboundLink link) {
+    this.context = context;
+    this.log = log;
+    this.target = target;
+    this.link = link;
+  }
+
+  boolean hasTarget(LinkTarget other) {
+    return target.equals(other);
+  }
+
+  /** Matches the tables again if {@code next} or either catalog has changed. */
+  void update(InboundLink next) {
+    Catalog sourceCatalog = context.metadata().getCatalog();
+    PairView targetView = target.getRouter().getView();
+    boolean changed = !next.equals(link) || sourceCatalog.version() != sourceCatalogVersion;
+    link = next;
+    if (targetView != null && (changed || targetView.catalog().version() != targetCatalogVersion)) {
+      sourceCatalogVersion = sourceCatalog.version();
+      targetCatalogVersion = targetView.catalog().version();
+      matchTables(sourceCatalog, targetView.catalog());
+    }
+  }
+
+  private void matchTables(Catalog sourceCatalog, Catalog targetCatalog) {
+    Map<TableIds, TableLink> previous = tables;
+    tables = new LinkedHashMap<>();
+    for (Table source : sourceCatalog.tables()) {
+      Table targetTable = link.includesTable(source.name()) ? targetCatalog.findTable(source.name()) : null;
+      if (targetTable != null) {
+        var ids = new TableIds(source.id(), targetTable.id());
+        TableLink table = Objects.requireNonNullElseGet(previous.remove(ids), () -> new TableLink(context, log, target, source, targetTable.id()));
+        table.configure(link, source, targetTable);
+        tables.put(ids, table);
+      }
+    }
+    previous.values().forEach(TableLink::close);
+    missingTableErrors.clear();
+    for (String name : link.tables()) {
+      boolean inSource = sourceCatalog.findTable(name) != null;
+      if (!inSource || targetCatalog.findTable(name) == null) {
+        missingTableErrors.add("table=%s does not exist in the %s".formatted(name, inSource ? "target" : "source"));
+      }
+    }
+  }
+
+  void tick() {
+    tables.values().forEach(TableLink::tick);
+  }
+
+  /** Returns the lowest {@code getPosition} of any table, or 0 while the tables are unknown. */
+  long getMinimumPosition(ToLongFunction<TableLink> getPosition) {
+    return targetCatalogVersion == 0 ? 0 : tables.values().stream().mapToLong(getPosition).min().orElse(log.getHead().position());
+  }
+
+  PairStatus.LinkStatus getStatus() {
+    if (targetCatalogVersion == 0) {
+      String error = "no server of targetPairId=%s has answered: %s".formatted(link.targetPairId(), target.getRouter().describeProblems());
+      return new PairStatus.LinkStatus(link.name(), link.paused(), null, 0, 0, List.of(error));
+    }
+    return tables.values().stream().map(table -> table.getStatus(link.name())).reduce(new PairStatus.LinkStatus(link.name(), link.paused(), 0L, 0, 0, List.copyOf(missingTableErrors)), PairStatus.LinkStatus::merge);
+  }
+
+  void close() {
+    tables.values().forEach(TableLink::close);
+  }
+}
