@@ -1,9 +1,8 @@
 package io.batondb.cli;
 
-import io.batondb.cli.admin.InboundCommand;
-
 import io.batondb.cli.admin.FailoverCommand;
 import io.batondb.cli.admin.HistoryCommand;
+import io.batondb.cli.admin.InboundCommand;
 import io.batondb.cli.admin.LossReportCommand;
 import io.batondb.cli.admin.NodeCommand;
 import io.batondb.cli.admin.OfflineCommand;
@@ -62,7 +61,8 @@ public final class Main {
           QueryCommand.class,
           DeleteCommand.class,
           LoadCommand.class,
-          LoadsCommand.class, InboundCommand.class,
+          LoadsCommand.class,
+          InboundCommand.class,
           ExportCommand.class,
           CertsCommand.class,
           InitCommand.class,

@@ -19,7 +19,7 @@ public final class SessionOptions {
     return new PairSession(config.readConfig(), timeout);
   }
 
-public ClientConfig readConfig() {
+  public ClientConfig readConfig() {
     return config.readConfig();
   }
 

@@ -30,7 +30,8 @@ final class AccessRules {
       case Ping _,
           Subscribe _,
           AdminRequest.GetCatalog _,
-          AdminRequest.GetStatus _, AdminRequest.GetLinks _,
+          AdminRequest.GetStatus _,
+          AdminRequest.GetLinks _,
           AdminRequest.AwaitTransition _,
           AdminRequest.GetLossReport _ ->
           Permission.MONITOR;
@@ -42,7 +43,10 @@ final class AccessRules {
       case CheckpointRequest _,
           AdminRequest.CreateTable _,
           AdminRequest.AddColumn _,
-          AdminRequest.DropTable _, AdminRequest.CreateLink _, AdminRequest.UpdateLink _, AdminRequest.DropLink _,
+          AdminRequest.DropTable _,
+          AdminRequest.CreateLink _,
+          AdminRequest.UpdateLink _,
+          AdminRequest.DropLink _,
           AdminRequest.StartTransition _,
           AdminRequest.AbortTransition _,
           AdminRequest.SetFailoverPolicy _,

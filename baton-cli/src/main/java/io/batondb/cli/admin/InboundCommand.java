@@ -1,37 +1,44 @@
 package io.batondb.cli.admin;
 
+import io.batondb.cli.ClientConfig;
+import io.batondb.cli.ExitStatus;
+import io.batondb.cli.OutputOptions;
+import io.batondb.cli.PairSession;
+import io.batondb.cli.SessionOptions;
+import io.batondb.cli.TextTable;
+import io.batondb.format.ValueText;
+import io.batondb.protocol.cluster.InboundLink;
+import io.batondb.protocol.cluster.InboundLinks;
+import io.batondb.protocol.cluster.LoadRecord;
+import io.batondb.protocol.cluster.PairStatus;
+import io.batondb.protocol.cluster.RoleRecord;
+import io.batondb.protocol.message.AdminRequest;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
-import io.batondb.protocol.message.AdminRequest;
-import java.util.ArrayList;
-import java.util.concurrent.Callable;
-import io.batondb.cli.ClientConfig;
-import java.time.Duration;
-import io.batondb.cli.ExitStatus;
-import io.batondb.protocol.cluster.InboundLink;
-import io.batondb.protocol.cluster.InboundLinks;
-import java.time.Instant;
-import java.util.List;
-import io.batondb.protocol.cluster.LoadRecord;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import io.batondb.cli.OutputOptions;
-import io.batondb.cli.PairSession;
-import io.batondb.protocol.cluster.PairStatus;
-import java.nio.file.Path;
-import io.batondb.protocol.cluster.RoleRecord;
-import io.batondb.cli.SessionOptions;
-import io.batondb.cli.TextTable;
-import java.util.concurrent.TimeUnit;
-import io.batondb.format.ValueText;
 
 /** {@code baton inbound}. */
 @Command(
     name = "inbound",
-    description = "Manages the links that push a single cluster's rows to a pair. --config names the source.",
-    subcommands = {InboundCommand.CreateCommand.class, InboundCommand.ListCommand.class, InboundCommand.PauseCommand.class, InboundCommand.ResumeCommand.class, InboundCommand.DropCommand.class})
+    description =
+        "Manages the links that push a single cluster's rows to a pair. --config names the source.",
+    subcommands = {
+      InboundCommand.CreateCommand.class,
+      InboundCommand.ListCommand.class,
+      InboundCommand.PauseCommand.class,
+      InboundCommand.ResumeCommand.class,
+      InboundCommand.DropCommand.class
+    })
 public final class InboundCommand {
   private InboundCommand() {}
 
@@ -49,7 +56,8 @@ public final class InboundCommand {
     int applyChange(AdminRequest request, String text) throws InterruptedException {
       try (PairSession session = sessionOptions.openSession()) {
         session.getView();
-        output.printResult(new Change(name, session.call(request, InboundLinks.class).findLink(name)), text);
+        output.printResult(
+            new Change(name, session.call(request, InboundLinks.class).findLink(name)), text);
         return ExitStatus.OK;
       }
     }
@@ -57,39 +65,74 @@ public final class InboundCommand {
 
   /** The {@code --skip-before} mixin. */
   static final class SkipOption {
-    @Option(names = "--skip-before", paramLabel = "TIME", description = "Never sends rows and deletes written before this time, as in 2024-01-31T12:00:00Z.")
+    @Option(
+        names = "--skip-before",
+        paramLabel = "TIME",
+        description =
+            "Never sends rows and deletes written before this time, as in 2024-01-31T12:00:00Z.")
     @Nullable String time;
 
     @Nullable Long parseMicros(OutputOptions output) {
       String text = time;
-      return text == null ? null : output.parseUsage(() -> TimeUnit.MICROSECONDS.convert(Duration.between(Instant.EPOCH, ValueText.DEFAULT.parseTimestamp("--skip-before", text))));
+      return text == null
+          ? null
+          : output.parseUsage(() ->
+              TimeUnit.MICROSECONDS.convert(
+                  Duration.between(
+                      Instant.EPOCH, ValueText.DEFAULT.parseTimestamp("--skip-before", text))));
     }
   }
 
-  @Command(name = "create", description = "Creates a link, which sends the existing rows and then every new one.")
+  @Command(
+      name = "create",
+      description = "Creates a link, which sends the existing rows and then every new one.")
   static final class CreateCommand extends ChangeCommand {
-    @Option(names = "--target-config", paramLabel = "FILE", description = "The target's client configuration.")
+    @Option(
+        names = "--target-config",
+        paramLabel = "FILE",
+        description = "The target's client configuration.")
     @Nullable Path targetConfigFile;
 
-    @Option(names = "--target-seeds", paramLabel = "HOST:PORT", split = ",", description = "Servers of both clusters of the target, reached with the source's certificate and address map.")
+    @Option(
+        names = "--target-seeds",
+        paramLabel = "HOST:PORT",
+        split = ",",
+        description =
+            "Servers of both clusters of the target, reached with the source's certificate and address map.")
     List<String> targetSeeds = new ArrayList<>();
 
-    @Option(names = "--tables", paramLabel = "TABLE", split = ",", description = "Default: every table that both sides have, now or later.")
+    @Option(
+        names = "--tables",
+        paramLabel = "TABLE",
+        split = ",",
+        description = "Default: every table that both sides have, now or later.")
     List<String> tables = new ArrayList<>();
 
     @Mixin SkipOption skip = new SkipOption();
 
     @Override
     public Integer call() throws InterruptedException {
-      output.requireUsage((targetConfigFile == null) != targetSeeds.isEmpty(), "pass either --target-config or --target-seeds");
+      output.requireUsage(
+          (targetConfigFile == null) != targetSeeds.isEmpty(),
+          "pass either --target-config or --target-seeds");
       long skipBeforeMicros = Objects.requireNonNullElse(skip.parseMicros(output), 0L);
       ClientConfig config = readTargetConfig();
       RoleRecord target;
       try (var session = new PairSession(config, sessionOptions.getTimeout())) {
         target = session.getView().roles();
       }
-      var link = new InboundLink(name, target.pairId(), config.seeds(), tables.stream().distinct().sorted().toList(), false, skipBeforeMicros);
-      return applyChange(new AdminRequest.CreateLink(link), "Link %s pushes to pair %s. See 'baton inbound list' for its progress.".formatted(name, target.pairName()));
+      var link =
+          new InboundLink(
+              name,
+              target.pairId(),
+              config.seeds(),
+              tables.stream().distinct().sorted().toList(),
+              false,
+              skipBeforeMicros);
+      return applyChange(
+          new AdminRequest.CreateLink(link),
+          "Link %s pushes to pair %s. See 'baton inbound list' for its progress."
+              .formatted(name, target.pairName()));
     }
 
     private ClientConfig readTargetConfig() {
@@ -97,29 +140,39 @@ public final class InboundCommand {
         return ClientConfig.read(targetConfigFile);
       }
       ClientConfig source = sessionOptions.readConfig();
-      return new ClientConfig(targetSeeds, source.addressMap(), source.tlsDirectory(), source.insecure());
+      return new ClientConfig(
+          targetSeeds, source.addressMap(), source.tlsDirectory(), source.insecure());
     }
   }
 
-  @Command(name = "pause", description = "Stops sending. The source keeps its log for the link, up to logBudgetBytes.")
+  @Command(
+      name = "pause",
+      description = "Stops sending. The source keeps its log for the link, up to logBudgetBytes.")
   static final class PauseCommand extends ChangeCommand {
     @Override
     public Integer call() throws InterruptedException {
-      return applyChange(new AdminRequest.UpdateLink(name, true, null), "Link %s is paused.".formatted(name));
+      return applyChange(
+          new AdminRequest.UpdateLink(name, true, null), "Link %s is paused.".formatted(name));
     }
   }
 
-  @Command(name = "resume", description = "Continues from the log, or with a backfill if the log no longer reaches back.")
+  @Command(
+      name = "resume",
+      description = "Continues from the log, or with a backfill if the log no longer reaches back.")
   static final class ResumeCommand extends ChangeCommand {
     @Mixin SkipOption skip = new SkipOption();
 
     @Override
     public Integer call() throws InterruptedException {
-      return applyChange(new AdminRequest.UpdateLink(name, false, skip.parseMicros(output)), "Link %s is resumed.".formatted(name));
+      return applyChange(
+          new AdminRequest.UpdateLink(name, false, skip.parseMicros(output)),
+          "Link %s is resumed.".formatted(name));
     }
   }
 
-  @Command(name = "drop", description = "Removes a link and releases the log. The target keeps its rows.")
+  @Command(
+      name = "drop",
+      description = "Removes a link and releases the log. The target keeps its rows.")
   static final class DropCommand extends ChangeCommand {
     @Override
     public Integer call() throws InterruptedException {
@@ -128,12 +181,31 @@ public final class InboundCommand {
   }
 
   /** One entry of {@code inbound list}. */
-  record LinkView(String name, String state, String targetPairId, List<String> targetSeeds, List<String> tables, @Nullable String skipBefore,
-      @Nullable Long pendingPositions, int backfillCount, long backfilledRowCount, List<String> errors) {
+  record LinkView(
+      String name,
+      String state,
+      String targetPairId,
+      List<String> targetSeeds,
+      List<String> tables,
+      @Nullable String skipBefore,
+      @Nullable Long pendingPositions,
+      int backfillCount,
+      long backfilledRowCount,
+      List<String> errors) {
     static LinkView create(InboundLink link, PairStatus.LinkStatus status) {
-      return new LinkView(link.name(), status.describeState(), link.targetPairId(), link.targetSeeds(), link.tables(),
-          link.skipBeforeMicros() == 0 ? null : LoadRecord.toInstant(link.skipBeforeMicros()).toString(),
-          status.pendingPositions(), status.backfillCount(), status.backfilledRowCount(), status.errors());
+      return new LinkView(
+          link.name(),
+          status.describeState(),
+          link.targetPairId(),
+          link.targetSeeds(),
+          link.tables(),
+          link.skipBeforeMicros() == 0
+              ? null
+              : LoadRecord.toInstant(link.skipBeforeMicros()).toString(),
+          status.pendingPositions(),
+          status.backfillCount(),
+          status.backfilledRowCount(),
+          status.errors());
     }
   }
 
@@ -147,11 +219,13 @@ public final class InboundCommand {
       var views = new ArrayList<LinkView>();
       try (PairSession session = sessionOptions.openSession()) {
         List<PairStatus.LinkStatus> statuses = session.getStatus().links();
-        for (InboundLink link : session.call(new AdminRequest.GetLinks(), InboundLinks.class).links()) {
+        for (InboundLink link :
+            session.call(new AdminRequest.GetLinks(), InboundLinks.class).links()) {
           views.add(LinkView.create(link, PairStatus.LinkStatus.combine(link, statuses, 1)));
         }
       }
-      output.printResult(views, views.isEmpty() ? "No links start at this cluster." : formatLinks(views));
+      output.printResult(
+          views, views.isEmpty() ? "No links start at this cluster." : formatLinks(views));
       return ExitStatus.OK;
     }
 
@@ -159,10 +233,19 @@ public final class InboundCommand {
       var table = new TextTable("NAME", "STATE", "TARGET PAIR ID", "TABLES", "BACKLOG", "BACKFILL");
       var notes = new StringBuilder();
       for (LinkView view : views) {
-        table.addRow(view.name(), view.state(), view.targetPairId(), view.tables().isEmpty() ? "(all)" : String.join(",", view.tables()), view.pendingPositions(),
-            view.backfillCount() == 0 ? null : "%d partitions left, %d of their rows read".formatted(view.backfillCount(), view.backfilledRowCount()));
+        table.addRow(
+            view.name(),
+            view.state(),
+            view.targetPairId(),
+            view.tables().isEmpty() ? "(all)" : String.join(",", view.tables()),
+            view.pendingPositions(),
+            view.backfillCount() == 0
+                ? null
+                : "%d partitions left, %d of their rows read"
+                    .formatted(view.backfillCount(), view.backfilledRowCount()));
         if (view.skipBefore() != null) {
-          notes.append("%s: skips rows written before %s\n".formatted(view.name(), view.skipBefore()));
+          notes.append(
+              "%s: skips rows written before %s\n".formatted(view.name(), view.skipBefore()));
         }
         view.errors().forEach(error -> notes.append("%s: %s\n".formatted(view.name(), error)));
       }

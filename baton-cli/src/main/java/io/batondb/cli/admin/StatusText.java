@@ -33,7 +33,11 @@ final class StatusText {
     }
     for (PairStatus.LinkStatus link : status.links()) {
       text.append(
-          "Link %s: %s, %s positions pending\n".formatted(link.name(), link.describeState(), Objects.toString(link.pendingPositions(), "an unknown number of")));
+          "Link %s: %s, %s positions pending\n"
+              .formatted(
+                  link.name(),
+                  link.describeState(),
+                  Objects.toString(link.pendingPositions(), "an unknown number of")));
       link.errors().forEach(error -> text.append("  ").append(error).append('\n'));
     }
     for (LoadRecord load : status.loads()) {

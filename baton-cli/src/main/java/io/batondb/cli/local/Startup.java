@@ -1,15 +1,13 @@
 package io.batondb.cli.local;
 
-import java.util.function.Supplier;
-
 import io.batondb.cli.ClientConfig;
 import io.batondb.cli.Durations;
 import io.batondb.cli.PairSession;
 import io.batondb.cli.Polling;
 import io.batondb.cli.ShutdownInterrupt;
 import io.batondb.cli.link.LinkSettings;
-import io.batondb.protocol.cluster.InboundLink;
 import io.batondb.protocol.BatonException;
+import io.batondb.protocol.cluster.InboundLink;
 import io.batondb.protocol.cluster.PairStatus;
 import io.batondb.server.config.PairConfig;
 import io.batondb.server.rolestore.RoleStoreAdmin;
@@ -21,6 +19,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -157,11 +156,25 @@ final class Startup {
   }
 
   private void createClusters() throws IOException, InterruptedException {
-    CompletableFuture<String> pairId = CompletableFuture.supplyAsync(
-        () -> createCluster(layout.createPairConfig(deployment.findOperatorTlsDirectory()), () -> null), Thread::startVirtualThread);
-    CompletableFuture<?> creation = CompletableFuture.allOf(pairId,
-        CompletableFuture.runAsync(() -> createCluster(layout.createThirdConfig(deployment.findOperatorTlsDirectory()),
-            () -> new InboundLink("to-pair", pairId.join(), deployment.getClientConfig(Site.THIRD).seeds())), Thread::startVirtualThread));
+    CompletableFuture<String> pairId =
+        CompletableFuture.supplyAsync(
+            () ->
+                createCluster(
+                    layout.createPairConfig(deployment.findOperatorTlsDirectory()), () -> null),
+            Thread::startVirtualThread);
+    CompletableFuture<?> creation =
+        CompletableFuture.allOf(
+            pairId,
+            CompletableFuture.runAsync(
+                () ->
+                    createCluster(
+                        layout.createThirdConfig(deployment.findOperatorTlsDirectory()),
+                        () ->
+                            new InboundLink(
+                                "to-pair",
+                                pairId.join(),
+                                deployment.getClientConfig(Site.THIRD).seeds())),
+                Thread::startVirtualThread));
     Polling.waitUntil(
         ProcessGroup.START_TIMEOUT,
         () -> {

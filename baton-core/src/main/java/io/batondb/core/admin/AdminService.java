@@ -1,8 +1,5 @@
 package io.batondb.core.admin;
 
-import io.batondb.protocol.cluster.InboundLinks;
-import io.batondb.protocol.message.Message;
-
 import io.batondb.core.control.StatusCollector;
 import io.batondb.core.control.TransitionRequests;
 import io.batondb.core.metadata.Documents;
@@ -14,12 +11,14 @@ import io.batondb.core.placement.ServerChanges;
 import io.batondb.protocol.BatonException;
 import io.batondb.protocol.ErrorCode;
 import io.batondb.protocol.cluster.FailoverPolicy;
+import io.batondb.protocol.cluster.InboundLinks;
 import io.batondb.protocol.cluster.LossReport;
 import io.batondb.protocol.cluster.RoleRecord;
 import io.batondb.protocol.cluster.Topology;
 import io.batondb.protocol.cluster.Transition;
 import io.batondb.protocol.message.AdminRequest;
 import io.batondb.protocol.message.Failure;
+import io.batondb.protocol.message.Message;
 import io.batondb.protocol.schema.Catalog;
 import java.util.List;
 import java.util.function.BiFunction;
@@ -102,9 +101,14 @@ public final class AdminService {
                   (topology, roles) ->
                       ServerChanges.removeServer(topology, roles, status, remove.name())));
       case AdminRequest.GetLinks _ -> responder.respond(context.metadata().getLinksDocument());
-      case AdminRequest.CreateLink create -> changeLinks(responder, links -> LinkChanges.createLink(links, context.metadata().getRoles(), create.link()));
-      case AdminRequest.UpdateLink update -> changeLinks(responder, links -> LinkChanges.updateLink(links, update));
-      case AdminRequest.DropLink drop -> changeLinks(responder, links -> LinkChanges.dropLink(links, drop.name()));
+      case AdminRequest.CreateLink create ->
+          changeLinks(
+              responder,
+              links -> LinkChanges.createLink(links, context.metadata().getRoles(), create.link()));
+      case AdminRequest.UpdateLink update ->
+          changeLinks(responder, links -> LinkChanges.updateLink(links, update));
+      case AdminRequest.DropLink drop ->
+          changeLinks(responder, links -> LinkChanges.dropLink(links, drop.name()));
       case AdminRequest.OpenLoad open -> loads.openLoad(open, responder);
       case AdminRequest.GetLoad get -> loads.getLoad(get, responder);
       case AdminRequest.CompleteLoad complete -> loads.completeLoad(complete, responder);
@@ -131,8 +135,12 @@ public final class AdminService {
     changeDocument(responder, Documents.LINKS, InboundLinks.class, change);
   }
 
-  private <T extends Message> void changeDocument(Responder responder, String path, Class<T> type, UnaryOperator<T> change) {
-    DocumentUpdate.run(context, responder, List.of(path),
+  private <T extends Message> void changeDocument(
+      Responder responder, String path, Class<T> type, UnaryOperator<T> change) {
+    DocumentUpdate.run(
+        context,
+        responder,
+        List.of(path),
         update -> {
           T stored = update.get(path, type);
           T next = change.apply(stored);

@@ -1,15 +1,15 @@
 package io.batondb.core.admin;
 
-import io.batondb.protocol.net.Address;
-import io.batondb.protocol.message.AdminRequest;
 import io.batondb.protocol.BatonException;
 import io.batondb.protocol.ErrorCode;
+import io.batondb.protocol.Names;
 import io.batondb.protocol.cluster.InboundLink;
 import io.batondb.protocol.cluster.InboundLinks;
-import java.util.List;
-import io.batondb.protocol.Names;
-import java.util.Objects;
 import io.batondb.protocol.cluster.RoleRecord;
+import io.batondb.protocol.message.AdminRequest;
+import io.batondb.protocol.net.Address;
+import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
 
 /** The changes of a source's inbound links. Each returns its argument if there is nothing to do. */
@@ -24,16 +24,23 @@ final class LinkChanges {
     InboundLink existing = stored.findLink(link.name());
     if (existing != null) {
       if (!existing.withState(link.paused(), existing.skipBeforeMicros()).equals(link)) {
-        throw new BatonException(ErrorCode.CONFLICT, "link=%s exists with other settings: %s".formatted(link.name(), existing));
+        throw new BatonException(
+            ErrorCode.CONFLICT,
+            "link=%s exists with other settings: %s".formatted(link.name(), existing));
       }
       return stored;
     }
     for (InboundLink other : stored.links()) {
       // Two links of one table and target would share their producers.
-      if (other.targetPairId().equals(link.targetPairId()) && (link.tables().isEmpty() || link.tables().stream().anyMatch(other::includesTable))) {
-        throw new BatonException(ErrorCode.CONFLICT,
+      if (other.targetPairId().equals(link.targetPairId())
+          && (link.tables().isEmpty() || link.tables().stream().anyMatch(other::includesTable))) {
+        throw new BatonException(
+            ErrorCode.CONFLICT,
             "link=%s already pushes tables=%s to targetPairId=%s; a table can have one link to a target"
-                .formatted(other.name(), other.tables().isEmpty() ? "all" : other.tables(), other.targetPairId()));
+                .formatted(
+                    other.name(),
+                    other.tables().isEmpty() ? "all" : other.tables(),
+                    other.targetPairId()));
       }
     }
     if (stored.links().size() >= MAX_LINK_COUNT) {
@@ -46,8 +53,12 @@ final class LinkChanges {
     Names.validate("link", link.name());
     link.tables().forEach(table -> Names.validate("table", table));
     link.targetSeeds().forEach(seed -> Address.parse("targetSeeds", seed));
-    if (link.targetSeeds().isEmpty() || link.targetSeeds().size() > MAX_LIST_SIZE || link.tables().size() > MAX_LIST_SIZE) {
-      throw BatonException.invalid("a link needs 1 to %d targetSeeds and at most as many tables, found %d and %d", MAX_LIST_SIZE, link.targetSeeds().size(), link.tables().size());
+    if (link.targetSeeds().isEmpty()
+        || link.targetSeeds().size() > MAX_LIST_SIZE
+        || link.tables().size() > MAX_LIST_SIZE) {
+      throw BatonException.invalid(
+          "a link needs 1 to %d targetSeeds and at most as many tables, found %d and %d",
+          MAX_LIST_SIZE, link.targetSeeds().size(), link.tables().size());
     }
     if (roles.roles().size() > 1) {
       throw BatonException.invalid(
@@ -62,10 +73,16 @@ final class LinkChanges {
   static InboundLinks updateLink(InboundLinks stored, AdminRequest.UpdateLink update) {
     InboundLink link = stored.findLink(update.name());
     if (link == null) {
-      throw new BatonException(ErrorCode.NOT_FOUND, "link=%s does not exist; see 'baton inbound list'".formatted(update.name()));
+      throw new BatonException(
+          ErrorCode.NOT_FOUND,
+          "link=%s does not exist; see 'baton inbound list'".formatted(update.name()));
     }
-    InboundLink next = link.withState(update.paused(), Objects.requireNonNullElse(update.skipBeforeMicros(), link.skipBeforeMicros()));
-    return replaceLinks(stored, stored.links().stream().map(other -> other.equals(link) ? next : other));
+    InboundLink next =
+        link.withState(
+            update.paused(),
+            Objects.requireNonNullElse(update.skipBeforeMicros(), link.skipBeforeMicros()));
+    return replaceLinks(
+        stored, stored.links().stream().map(other -> other.equals(link) ? next : other));
   }
 
   static InboundLinks dropLink(InboundLinks stored, String name) {
@@ -74,6 +91,8 @@ final class LinkChanges {
 
   private static InboundLinks replaceLinks(InboundLinks stored, Stream<InboundLink> links) {
     List<InboundLink> next = links.toList();
-    return next.equals(stored.links()) ? stored : new InboundLinks(stored.pairId(), stored.version() + 1, next);
+    return next.equals(stored.links())
+        ? stored
+        : new InboundLinks(stored.pairId(), stored.version() + 1, next);
   }
 }

@@ -197,11 +197,14 @@ final class StatusBuilder {
   }
 
   private List<PairStatus.LinkStatus> combineLinks() {
-    List<PairStatus.LinkStatus> parts = topology.getServers(roles.getOwner()).stream()
-        .map(server -> reportsByServer.get(server.id()))
-        .filter(Objects::nonNull)
-        .flatMap(report -> report.links().stream())
+    List<PairStatus.LinkStatus> parts =
+        topology.getServers(roles.getOwner()).stream()
+            .map(server -> reportsByServer.get(server.id()))
+            .filter(Objects::nonNull)
+            .flatMap(report -> report.links().stream())
+            .toList();
+    return metadata.getLinks().stream()
+        .map(link -> PairStatus.LinkStatus.combine(link, parts, topology.partitionCount()))
         .toList();
-    return metadata.getLinks().stream().map(link -> PairStatus.LinkStatus.combine(link, parts, topology.partitionCount())).toList();
   }
 }

@@ -1,23 +1,22 @@
 package io.batondb.core.link;
 
-import io.batondb.core.port.Retention;
-
 import io.batondb.core.log.AppliedLog;
+import io.batondb.core.peer.NodeContext;
+import io.batondb.core.port.Retention;
+import io.batondb.core.port.RowQuery;
+import io.batondb.core.port.RowStore;
 import io.batondb.protocol.BatonException;
-import java.util.function.Consumer;
 import io.batondb.protocol.Limits;
+import io.batondb.protocol.schema.RowPage;
+import io.batondb.protocol.schema.RowRange;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import io.batondb.core.peer.NodeContext;
-import org.jspecify.annotations.Nullable;
-import io.batondb.protocol.schema.RowPage;
-import io.batondb.core.port.RowQuery;
-import io.batondb.protocol.schema.RowRange;
-import io.batondb.core.port.RowStore;
 
 /**
- * Sends one table's rows and tombstones from a snapshot of the source partition, a page at a time. See {@link
- * LinkSequence} for how its pages are fenced.
+ * Sends one table's rows and tombstones from a snapshot of the source partition, a page at a time.
+ * See {@link LinkSequence} for how its pages are fenced.
  */
 final class Backfill implements Transfer {
   private static final Logger LOGGER = LoggerFactory.getLogger(Backfill.class);
@@ -30,8 +29,8 @@ final class Backfill implements Transfer {
   private final Consumer<BatonException> onFailure;
 
   /**
-   * The snapshot is taken beyond this position, so no earlier attempt of this or another leader had the same one.
-   * Otherwise a page could be taken for the duplicate of a different page.
+   * The snapshot is taken beyond this position, so no earlier attempt of this or another leader had
+   * the same one. Otherwise a page could be taken for the duplicate of a different page.
    */
   private final long startPosition;
 
@@ -42,11 +41,17 @@ final class Backfill implements Transfer {
   private @Nullable RowRange remainingRows = RowRange.ALL;
 
   private Retention retention = Retention.NONE;
- private long rowCount;
+  private long rowCount;
   private boolean reading;
   private boolean completionSent;
 
-  Backfill(NodeContext context, AppliedLog log, LinkTarget target, int tableId, RowSender sender, Consumer<BatonException> onFailure) {
+  Backfill(
+      NodeContext context,
+      AppliedLog log,
+      LinkTarget target,
+      int tableId,
+      RowSender sender,
+      Consumer<BatonException> onFailure) {
     this.context = context;
     this.log = log;
     this.target = target;
@@ -59,12 +64,19 @@ final class Backfill implements Transfer {
 
   @Override
   public void tick() {
-    if (position == 0 && log.getHead().position() > startPosition && sender.isIdle() && target.tryAcquireBackfill()) {
+    if (position == 0
+        && log.getHead().position() > startPosition
+        && sender.isIdle()
+        && target.tryAcquireBackfill()) {
       position = log.getHead().position();
       snapshot = context.environment().rowStore().openSnapshot(log.getKeyspaces().getLive());
       // Tombstones that may be collected have reached every link.
       retention = log.getState().copyHorizons().getReclaimable(tableId, context.metadata());
-      LOGGER.info("backfilling tableId={} of partition={} from position={}", tableId, log.getPartition(), position);
+      LOGGER.info(
+          "backfilling tableId={} of partition={} from position={}",
+          tableId,
+          log.getPartition(),
+          position);
     }
     sendNextPage();
   }
@@ -80,7 +92,9 @@ final class Backfill implements Transfer {
     }
     if (remainingRows != null && sender.hasCapacity()) {
       reading = true;
-      snapshot.read(new RowQuery(tableId, remainingRows, Limits.MAX_PAGE_ROWS, true, retention), this::sendPage);
+      snapshot.read(
+          new RowQuery(tableId, remainingRows, Limits.MAX_PAGE_ROWS, true, retention),
+          this::sendPage);
     } else if (remainingRows == null && sender.isIdle()) {
       completionSent = true;
       sender.sendUpTo(position, true);

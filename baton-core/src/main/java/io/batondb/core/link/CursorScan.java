@@ -1,18 +1,18 @@
 package io.batondb.core.link;
 
-import java.util.ArrayList;
-import java.util.Arrays;
+import io.batondb.core.stream.LinkSequence;
 import io.batondb.protocol.BatonException;
 import io.batondb.protocol.message.Consistency;
-import java.util.function.Consumer;
 import io.batondb.protocol.message.CursorRequest;
 import io.batondb.protocol.message.CursorResponse;
-import io.batondb.protocol.routing.Destination;
-import io.batondb.core.stream.LinkSequence;
-import java.util.List;
 import io.batondb.protocol.message.ProducerId;
+import io.batondb.protocol.routing.Destination;
 import io.batondb.protocol.routing.Router;
 import io.batondb.protocol.runtime.Scheduler;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Consumer;
 
 /** Reads one producer's cursor in a range of target partitions. At most one scan is in progress. */
 final class CursorScan {
@@ -33,14 +33,22 @@ final class CursorScan {
   }
 
   /** Retries until every partition has answered. An error that is not retryable ends the scan. */
-  void start(Destination destination, Consistency consistency, Consumer<long[]> onCursors, Consumer<BatonException> onFailure) {
+  void start(
+      Destination destination,
+      Consistency consistency,
+      Consumer<long[]> onCursors,
+      Consumer<BatonException> onFailure) {
     cancel();
     var cursors = new long[range.size()];
     pendingCount = cursors.length;
     for (int index = 0; index < cursors.length; index++) {
       int cursorIndex = index;
       calls.add(
-          router.call(destination, new CursorRequest(range.firstPartition() + index, producer, consistency), CursorResponse.class, Router.NO_DEADLINE,
+          router.call(
+              destination,
+              new CursorRequest(range.firstPartition() + index, producer, consistency),
+              CursorResponse.class,
+              Router.NO_DEADLINE,
               response -> {
                 cursors[cursorIndex] = response.sequence();
                 if (--pendingCount == 0) {

@@ -1,12 +1,15 @@
 package io.batondb.core.link;
 
-import io.batondb.protocol.cluster.InboundLink;
 import io.batondb.core.peer.NodeContext;
+import io.batondb.protocol.cluster.InboundLink;
 import io.batondb.protocol.routing.Router;
 
 /** One server's connection to the target of one link. All partitions share it. */
 final class LinkTarget {
-  /** A backfill is of use only if the log still reaches back to it when it ends, so few run at a time. */
+  /**
+   * A backfill is of use only if the log still reaches back to it when it ends, so few run at a
+   * time.
+   */
   private static final int MAX_BACKFILL_COUNT = 2;
 
   private final InboundLink link;
@@ -15,14 +18,17 @@ final class LinkTarget {
 
   LinkTarget(NodeContext context, InboundLink link) {
     this.link = link;
-    router = new Router(link.targetSeeds(), context.getScheduler(), context.environment().transport());
+    router =
+        new Router(link.targetSeeds(), context.getScheduler(), context.environment().transport());
     router.requirePair(link.targetPairId());
     router.start();
   }
 
   /** Returns whether {@code other} has the same name and target. */
   boolean servesLink(InboundLink other) {
-    return link.name().equals(other.name()) && link.targetPairId().equals(other.targetPairId()) && link.targetSeeds().equals(other.targetSeeds());
+    return link.name().equals(other.name())
+        && link.targetPairId().equals(other.targetPairId())
+        && link.targetSeeds().equals(other.targetSeeds());
   }
 
   Router getRouter() {

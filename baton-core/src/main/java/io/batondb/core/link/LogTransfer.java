@@ -1,18 +1,21 @@
 package io.batondb.core.link;
 
 import io.batondb.core.log.AppliedLog;
-import io.batondb.protocol.BatonException;
-import java.util.function.Consumer;
-import java.util.List;
-import io.batondb.core.peer.NodeContext;
 import io.batondb.core.log.StreamReader;
+import io.batondb.core.peer.NodeContext;
 import io.batondb.core.stream.StreamRecord;
+import io.batondb.protocol.BatonException;
+import java.util.List;
+import java.util.function.Consumer;
 
 /** Follows the source's log, and sends one table's rows. */
 final class LogTransfer implements Transfer {
   private static final int READ_BYTES = 1 << 20;
 
-  /** Rows wait to form batches, so that a whole link sends about this many a second for each table at most. */
+  /**
+   * Rows wait to form batches, so that a whole link sends about this many a second for each table
+   * at most.
+   */
   private static final long MAX_BATCHES_PER_SECOND = 4096;
 
   private static final long ADVANCE_INTERVAL_MILLIS = 10_000;
@@ -32,7 +35,13 @@ final class LogTransfer implements Transfer {
   private long advancedAtNanos;
 
   /** {@code pipelineCount} is the number of pipelines of the table, over all source partitions. */
-  LogTransfer(NodeContext context, AppliedLog log, StreamReader reader, RowSender sender, int pipelineCount, Consumer<BatonException> onFailure) {
+  LogTransfer(
+      NodeContext context,
+      AppliedLog log,
+      StreamReader reader,
+      RowSender sender,
+      int pipelineCount,
+      Consumer<BatonException> onFailure) {
     this.context = context;
     this.log = log;
     this.reader = reader;

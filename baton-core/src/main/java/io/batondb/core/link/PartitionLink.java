@@ -1,20 +1,23 @@
 package io.batondb.core.link;
 
 import io.batondb.core.log.AppliedLog;
-import java.util.ArrayList;
-import io.batondb.protocol.schema.Catalog;
+import io.batondb.core.peer.NodeContext;
 import io.batondb.protocol.cluster.InboundLink;
+import io.batondb.protocol.cluster.PairStatus;
+import io.batondb.protocol.cluster.PairView;
+import io.batondb.protocol.schema.Catalog;
+import io.batondb.protocol.schema.Table;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import io.batondb.core.peer.NodeContext;
 import java.util.Objects;
-import io.batondb.protocol.cluster.PairStatus;
-import io.batondb.protocol.cluster.PairView;
-import io.batondb.protocol.schema.Table;
 import java.util.function.ToLongFunction;
 
-/** One link of one source partition: a {@link TableLink} for each of its tables that both sides have. */
+/**
+ * One link of one source partition: a {@link TableLink} for each of its tables that both sides
+ * have.
+ */
 final class PartitionLink {
   private final NodeContext context;
   private final AppliedLog log;
@@ -57,10 +60,14 @@ final class PartitionLink {
     Map<TableIds, TableLink> previous = tables;
     tables = new LinkedHashMap<>();
     for (Table source : sourceCatalog.tables()) {
-      Table targetTable = link.includesTable(source.name()) ? targetCatalog.findTable(source.name()) : null;
+      Table targetTable =
+          link.includesTable(source.name()) ? targetCatalog.findTable(source.name()) : null;
       if (targetTable != null) {
         var ids = new TableIds(source.id(), targetTable.id());
-        TableLink table = Objects.requireNonNullElseGet(previous.remove(ids), () -> new TableLink(context, log, target, source, targetTable.id()));
+        TableLink table =
+            Objects.requireNonNullElseGet(
+                previous.remove(ids),
+                () -> new TableLink(context, log, target, source, targetTable.id()));
         table.configure(link, source, targetTable);
         tables.put(ids, table);
       }
@@ -70,7 +77,8 @@ final class PartitionLink {
     for (String name : link.tables()) {
       boolean inSource = sourceCatalog.findTable(name) != null;
       if (!inSource || targetCatalog.findTable(name) == null) {
-        missingTableErrors.add("table=%s does not exist in the %s".formatted(name, inSource ? "target" : "source"));
+        missingTableErrors.add(
+            "table=%s does not exist in the %s".formatted(name, inSource ? "target" : "source"));
       }
     }
   }
@@ -81,15 +89,24 @@ final class PartitionLink {
 
   /** Returns the lowest {@code getPosition} of any table, or 0 while the tables are unknown. */
   long getMinimumPosition(ToLongFunction<TableLink> getPosition) {
-    return targetCatalogVersion == 0 ? 0 : tables.values().stream().mapToLong(getPosition).min().orElse(log.getHead().position());
+    return targetCatalogVersion == 0
+        ? 0
+        : tables.values().stream().mapToLong(getPosition).min().orElse(log.getHead().position());
   }
 
   PairStatus.LinkStatus getStatus() {
     if (targetCatalogVersion == 0) {
-      String error = "no server of targetPairId=%s has answered: %s".formatted(link.targetPairId(), target.getRouter().describeProblems());
+      String error =
+          "no server of targetPairId=%s has answered: %s"
+              .formatted(link.targetPairId(), target.getRouter().describeProblems());
       return new PairStatus.LinkStatus(link.name(), link.paused(), null, 0, 0, List.of(error));
     }
-    return tables.values().stream().map(table -> table.getStatus(link.name())).reduce(new PairStatus.LinkStatus(link.name(), link.paused(), 0L, 0, 0, List.copyOf(missingTableErrors)), PairStatus.LinkStatus::merge);
+    return tables.values().stream()
+        .map(table -> table.getStatus(link.name()))
+        .reduce(
+            new PairStatus.LinkStatus(
+                link.name(), link.paused(), 0L, 0, 0, List.copyOf(missingTableErrors)),
+            PairStatus.LinkStatus::merge);
   }
 
   void close() {

@@ -1,14 +1,14 @@
 package io.batondb.core.link;
 
 import io.batondb.core.log.AppliedLog;
-import java.util.Collection;
+import io.batondb.core.peer.NodeContext;
 import io.batondb.protocol.cluster.InboundLink;
+import io.batondb.protocol.cluster.PairStatus;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
-import io.batondb.core.peer.NodeContext;
-import io.batondb.protocol.cluster.PairStatus;
-import java.util.function.ToLongFunction;
 import java.util.TreeMap;
+import java.util.function.ToLongFunction;
 
 /** The inbound links of one source partition, while this replica leads it. */
 public final class PartitionLinks {
@@ -63,7 +63,10 @@ public final class PartitionLinks {
   private long getMinimumPosition(ToLongFunction<TableLink> getPosition) {
     return context.metadata().isAwaitingLinks()
         ? 0
-        : updateLinks().stream().mapToLong(link -> link.getMinimumPosition(getPosition)).min().orElse(log.getHead().position());
+        : updateLinks().stream()
+            .mapToLong(link -> link.getMinimumPosition(getPosition))
+            .min()
+            .orElse(log.getHead().position());
   }
 
   public List<PairStatus.LinkStatus> getStatuses() {

@@ -1,10 +1,9 @@
 package io.batondb.core.link;
 
-import java.util.ArrayList;
-import io.batondb.protocol.cluster.InboundLink;
-
 import io.batondb.core.peer.NodeContext;
+import io.batondb.protocol.cluster.InboundLink;
 import io.batondb.protocol.routing.Router;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -29,7 +28,7 @@ public final class RouterPool {
         });
   }
 
-LinkTarget getTarget(InboundLink link) {
+  LinkTarget getTarget(InboundLink link) {
     for (LinkTarget target : targets) {
       if (target.servesLink(link)) {
         return target;
@@ -39,7 +38,10 @@ LinkTarget getTarget(InboundLink link) {
     return targets.getLast();
   }
 
-  /** Disconnects from the targets of dropped links. Every {@link PartitionLinks} must have seen the drop. */
+  /**
+   * Disconnects from the targets of dropped links. Every {@link PartitionLinks} must have seen the
+   * drop.
+   */
   public void closeDroppedTargets() {
     for (LinkTarget target : List.copyOf(targets)) {
       if (context.metadata().getLinks().stream().noneMatch(target::servesLink)) {

@@ -1,19 +1,19 @@
 package io.batondb.core.link;
 
-import java.util.ArrayList;
-import io.batondb.protocol.message.Batch;
-import io.batondb.protocol.BatonException;
 import io.batondb.core.stream.LinkSequence;
-import java.util.List;
-import io.batondb.protocol.routing.PartitionWrite;
+import io.batondb.protocol.BatonException;
+import io.batondb.protocol.message.Batch;
 import io.batondb.protocol.message.ProducerId;
+import io.batondb.protocol.routing.PartitionWrite;
 import io.batondb.protocol.routing.ProducerPipeline;
 import io.batondb.protocol.routing.Router;
 import io.batondb.protocol.schema.RowBlock;
+import java.util.ArrayList;
+import java.util.List;
 
 /**
- * The pipelines from one source partition and table to its target partitions. It starts from their cursors, and is
- * discarded after a gap or a failure.
+ * The pipelines from one source partition and table to its target partitions. It starts from their
+ * cursors, and is discarded after a gap or a failure.
  */
 final class RowSender {
   /** No more rows are read while this much is unconfirmed, over all target partitions. */
@@ -35,15 +35,28 @@ final class RowSender {
     void onFailure(BatonException exception);
   }
 
-  RowSender(Router router, ProducerId producer, TargetRange range, long[] cursors, TableMapping mapping, Listener listener) {
+  RowSender(
+      Router router,
+      ProducerId producer,
+      TargetRange range,
+      long[] cursors,
+      TableMapping mapping,
+      Listener listener) {
     this.range = range;
     this.mapping = mapping;
     this.listener = listener;
     for (int index = 0; index < cursors.length; index++) {
       partitions.add(
           new TargetPartition(
-              ProducerPipeline.forProducer(router, range.firstPartition() + index, producer, MAX_PENDING_BYTES, _ -> listener.onGap()),
-              cursors[index], this::createWrite, listener::onFailure));
+              ProducerPipeline.forProducer(
+                  router,
+                  range.firstPartition() + index,
+                  producer,
+                  MAX_PENDING_BYTES,
+                  _ -> listener.onGap()),
+              cursors[index],
+              this::createWrite,
+              listener::onFailure));
     }
   }
 
@@ -52,14 +65,23 @@ final class RowSender {
     mapping = next;
   }
 
-  /** Sets the source's stream time that has been read. Empty batches carry it, so that the target's horizon can follow. */
+  /**
+   * Sets the source's stream time that has been read. Empty batches carry it, so that the target's
+   * horizon can follow.
+   */
   void setProgressTime(long timeMillis) {
     progressTimeMillis = timeMillis;
   }
 
   private PartitionWrite createWrite(RowBlock rows) {
     long version = rows.rowCount() == 0 ? progressTimeMillis * 1000 : 0;
-    return new PartitionWrite(mapping.target().id(), mapping.catalogVersion(), rows, version, 0, PartitionWrite.ANY_EPOCH);
+    return new PartitionWrite(
+        mapping.target().id(),
+        mapping.catalogVersion(),
+        rows,
+        version,
+        0,
+        PartitionWrite.ANY_EPOCH);
   }
 
   /** Adds the rows of a batch of the log, if it is of this table. */
@@ -67,7 +89,12 @@ final class RowSender {
     if (batch.tableId() == mapping.source().id()) {
       long position = firstPosition;
       for (RowBlock.Reader row = batch.rows().createReader(); row.advance(); position++) {
-        addRow(getPartition(batch.rows(), row), LinkSequence.forPosition(position), batch.rows(), row, row.getVersion(batch.version()));
+        addRow(
+            getPartition(batch.rows(), row),
+            LinkSequence.forPosition(position),
+            batch.rows(),
+            row,
+            row.getVersion(batch.version()));
       }
     }
   }
@@ -76,7 +103,12 @@ final class RowSender {
   void sendSnapshotRows(RowBlock rows, long position) {
     for (RowBlock.Reader row = rows.createReader(); row.advance(); ) {
       TargetPartition partition = getPartition(rows, row);
-      addRow(partition, LinkSequence.forNextPage(position, partition.getCursor()), rows, row, row.getVersion(RowBlock.NO_VERSION));
+      addRow(
+          partition,
+          LinkSequence.forNextPage(position, partition.getCursor()),
+          rows,
+          row,
+          row.getVersion(RowBlock.NO_VERSION));
     }
     for (TargetPartition partition : partitions) {
       partition.endRange(LinkSequence.forNextPage(position, partition.getCursor()), false);
@@ -88,21 +120,30 @@ final class RowSender {
     return partitions.get(range.getIndex(rows.data(), row.getKeyOffset()));
   }
 
-  private void addRow(TargetPartition partition, long sequence, RowBlock rows, RowBlock.Reader row, long version) {
+  private void addRow(
+      TargetPartition partition, long sequence, RowBlock rows, RowBlock.Reader row, long version) {
     if (version >= mapping.minVersion()) {
-      partition.addRow(sequence, output -> mapping.mapper().addMapped(rows.data(), row, version, output));
+      partition.addRow(
+          sequence, output -> mapping.mapper().addMapped(rows.data(), row, version, output));
     }
   }
 
-  /** Marks every cursor as incomplete, which holds the target's horizon until a backfill has ended. */
+  /**
+   * Marks every cursor as incomplete, which holds the target's horizon until a backfill has ended.
+   */
   void announceBackfill() {
-    partitions.forEach(partition -> partition.endRange(LinkSequence.forAnnouncement(partition.getCursor()), true));
+    partitions.forEach(
+        partition -> partition.endRange(LinkSequence.forAnnouncement(partition.getCursor()), true));
     sendRanges();
   }
 
-  /** Sends the rows up to {@code position}. With {@code advanceIdle}, a partition without rows gets an empty batch. */
+  /**
+   * Sends the rows up to {@code position}. With {@code advanceIdle}, a partition without rows gets
+   * an empty batch.
+   */
   void sendUpTo(long position, boolean advanceIdle) {
-    partitions.forEach(partition -> partition.endRange(LinkSequence.forPosition(position), advanceIdle));
+    partitions.forEach(
+        partition -> partition.endRange(LinkSequence.forPosition(position), advanceIdle));
     sendRanges();
   }
 
@@ -112,7 +153,9 @@ final class RowSender {
 
   /** Returns whether more rows may be read. */
   boolean hasCapacity() {
-    return partitions.stream().noneMatch(TargetPartition::hasUnsentRanges) && partitions.stream().mapToLong(TargetPartition::getPendingBytes).sum() < MAX_PENDING_BYTES;
+    return partitions.stream().noneMatch(TargetPartition::hasUnsentRanges)
+        && partitions.stream().mapToLong(TargetPartition::getPendingBytes).sum()
+            < MAX_PENDING_BYTES;
   }
 
   /** Returns whether the target has confirmed every batch. */
@@ -122,7 +165,8 @@ final class RowSender {
 
   /** Returns the position up to which the target has saved every row of the log that was added. */
   long getConfirmedPosition() {
-    return LinkSequence.getPosition(partitions.stream().mapToLong(TargetPartition::getConfirmedSequence).min().orElseThrow());
+    return LinkSequence.getPosition(
+        partitions.stream().mapToLong(TargetPartition::getConfirmedSequence).min().orElseThrow());
   }
 
   void close() {

@@ -1,31 +1,31 @@
 package io.batondb.core.link;
 
 import io.batondb.core.log.AppliedLog;
-import java.util.ArrayList;
-import java.util.Arrays;
-import io.batondb.protocol.BatonException;
-import io.batondb.protocol.message.Consistency;
-import io.batondb.protocol.routing.Destination;
-import io.batondb.protocol.cluster.InboundLink;
-import io.batondb.core.stream.LinkSequence;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
+import io.batondb.core.log.StreamReader;
 import io.batondb.core.peer.NodeContext;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
+import io.batondb.core.stream.LinkSequence;
+import io.batondb.protocol.BatonException;
+import io.batondb.protocol.cluster.InboundLink;
 import io.batondb.protocol.cluster.PairStatus;
 import io.batondb.protocol.cluster.PairView;
-import io.batondb.protocol.message.ProducerId;
 import io.batondb.protocol.cluster.Role;
 import io.batondb.protocol.cluster.RoleRecord;
-import io.batondb.core.log.StreamReader;
+import io.batondb.protocol.message.Consistency;
+import io.batondb.protocol.message.ProducerId;
+import io.batondb.protocol.routing.Destination;
 import io.batondb.protocol.schema.Table;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * Pushes one table from one source partition to the Active of the target. It keeps no durable state: the target's
- * cursors say whether a {@link LogTransfer} can continue or a {@link Backfill} is needed, whichever leader or cluster
- * sent or received.
+ * Pushes one table from one source partition to the Active of the target. It keeps no durable
+ * state: the target's cursors say whether a {@link LogTransfer} can continue or a {@link Backfill}
+ * is needed, whichever leader or cluster sent or received.
  */
 final class TableLink implements RowSender.Listener {
   private static final Logger LOGGER = LoggerFactory.getLogger(TableLink.class);
@@ -53,7 +53,9 @@ final class TableLink implements RowSender.Listener {
 
   private @Nullable Transfer transfer;
 
-  /** What the Active had at the last scan or transfer; null if unknown or if it needs a backfill. */
+  /**
+   * What the Active had at the last scan or transfer; null if unknown or if it needs a backfill.
+   */
   private @Nullable Long confirmedPosition;
 
   private boolean needsBackfill;
@@ -68,13 +70,20 @@ final class TableLink implements RowSender.Listener {
   /** {@link #error} is over once the target has this position. */
   private long errorPosition;
 
-  TableLink(NodeContext context, AppliedLog log, LinkTarget target, Table source, int targetTableId) {
+  TableLink(
+      NodeContext context, AppliedLog log, LinkTarget target, Table source, int targetTableId) {
     this.context = context;
     this.log = log;
     this.target = target;
     this.source = source;
-    range = TargetRange.forSource(log.getPartition(), context.metadata().getTopology().partitionCount(), getTargetView().topology().partitionCount());
-    producer = ProducerId.forInboundLink(context.metadata().getRoles().pairId(), log.getPartition(), source.id(), targetTableId);
+    range =
+        TargetRange.forSource(
+            log.getPartition(),
+            context.metadata().getTopology().partitionCount(),
+            getTargetView().topology().partitionCount());
+    producer =
+        ProducerId.forInboundLink(
+            context.metadata().getRoles().pairId(), log.getPartition(), source.id(), targetTableId);
     activeScan = new CursorScan(target.getRouter(), producer, range);
     standbyScan = new CursorScan(target.getRouter(), producer, range);
     activeScanDueNanos = context.getNanoTime();
@@ -95,8 +104,15 @@ final class TableLink implements RowSender.Listener {
     paused = link.paused();
     activeScanDueNanos = context.getNanoTime();
     try {
-      TableMapping next = TableMapping.create(sourceTable, targetTable, getTargetView().catalog().version(), link.skipBeforeMicros());
-      if (mapping == null || mapping.minVersion() != next.minVersion()) { error = null; }
+      TableMapping next =
+          TableMapping.create(
+              sourceTable,
+              targetTable,
+              getTargetView().catalog().version(),
+              link.skipBeforeMicros());
+      if (mapping == null || mapping.minVersion() != next.minVersion()) {
+        error = null;
+      }
       mapping = next;
       if (paused) {
         stopTransfer();
@@ -111,7 +127,10 @@ final class TableLink implements RowSender.Listener {
 
   void tick() {
     followRoles();
-    if (transfer != null && (transfer.isFinished() || (needsBackfill && context.getElapsedMillis(respondedAtNanos) > BACKFILL_TIMEOUT_MILLIS))) {
+    if (transfer != null
+        && (transfer.isFinished()
+            || (needsBackfill
+                && context.getElapsedMillis(respondedAtNanos) > BACKFILL_TIMEOUT_MILLIS))) {
       stopTransfer();
     }
     if (!activeScan.isRunning() && (transfer == null || transfer.getSender().isIdle())) {
@@ -120,7 +139,8 @@ final class TableLink implements RowSender.Listener {
     if (transfer != null) {
       transfer.tick();
     } else if (!activeScan.isRunning() && context.getNanoTime() >= activeScanDueNanos) {
-      activeScan.start(Destination.OWNER_LEADER, Consistency.STRONG, this::resumeAt, this::onFailure);
+      activeScan.start(
+          Destination.OWNER_LEADER, Consistency.STRONG, this::resumeAt, this::onFailure);
     }
     if (transfer instanceof Backfill backfill) {
       snapshotPosition = backfill.getPosition();
@@ -132,7 +152,10 @@ final class TableLink implements RowSender.Listener {
     }
   }
 
-  /** Cursors may go back with a new epoch, so they are read again. A backfill continues, and reads them when it ends. */
+  /**
+   * Cursors may go back with a new epoch, so they are read again. A backfill continues, and reads
+   * them when it ends.
+   */
   private void followRoles() {
     long targetEpoch = getTargetView().roles().epoch();
     if (targetEpoch != epoch) {
@@ -144,23 +167,35 @@ final class TableLink implements RowSender.Listener {
     }
   }
 
-  /** A forced failover of the target may lose what only its Active has, so the Standby's cursors release the log. */
+  /**
+   * A forced failover of the target may lose what only its Active has, so the Standby's cursors
+   * release the log.
+   */
   private void readReplicatedPosition() {
     standbyScanDueNanos = computeDueNanos(SCAN_INTERVAL_MILLIS);
     RoleRecord roles = getTargetView().roles();
     String peer = roles.getPeer(roles.getOwner());
     standbyScan.start(
-        new Destination.Leader(peer == null || roles.getRole(peer) == Role.OFFLINE ? roles.getOwner() : peer),
+        new Destination.Leader(
+            peer == null || roles.getRole(peer) == Role.OFFLINE ? roles.getOwner() : peer),
         Consistency.STALE,
-        cursors -> replicatedPosition = CursorScan.isComplete(cursors) ? CursorScan.getMinimumPosition(cursors) : 0,
-        failure -> LOGGER.warn("cannot read the cursors of table={}: {}", source.name(), failure.getMessage()));
+        cursors ->
+            replicatedPosition =
+                CursorScan.isComplete(cursors) ? CursorScan.getMinimumPosition(cursors) : 0,
+        failure ->
+            LOGGER.warn(
+                "cannot read the cursors of table={}: {}", source.name(), failure.getMessage()));
   }
 
   private void resumeAt(long[] cursors) {
     respondedAtNanos = context.getNanoTime();
     long highestCursor = Arrays.stream(cursors).max().orElseThrow();
-    if (highestCursor > LinkSequence.forAnnouncement(LinkSequence.forPosition(log.getHead().position()))) {
-      onFailure(BatonException.invalid("the target has position=%d, but the source's stream ends at position=%d", LinkSequence.getPosition(highestCursor), log.getHead().position()));
+    if (highestCursor
+        > LinkSequence.forAnnouncement(LinkSequence.forPosition(log.getHead().position()))) {
+      onFailure(
+          BatonException.invalid(
+              "the target has position=%d, but the source's stream ends at position=%d",
+              LinkSequence.getPosition(highestCursor), log.getHead().position()));
       return;
     }
     long position = Math.max(CursorScan.getMinimumPosition(cursors), getPositionBeforeFirstRow());
@@ -177,9 +212,16 @@ final class TableLink implements RowSender.Listener {
       return;
     }
     var sender = new RowSender(target.getRouter(), producer, range, cursors, mapping, this);
-    transfer = reader == null
-        ? new Backfill(context, log, target, source.id(), sender, this::onFailure)
-        : new LogTransfer(context, log, reader, sender, range.size() * context.metadata().getTopology().partitionCount(), this::onFailure);
+    transfer =
+        reader == null
+            ? new Backfill(context, log, target, source.id(), sender, this::onFailure)
+            : new LogTransfer(
+                context,
+                log,
+                reader,
+                sender,
+                range.size() * context.metadata().getTopology().partitionCount(),
+                this::onFailure);
   }
 
   private void confirmPosition(long position) {
@@ -212,10 +254,15 @@ final class TableLink implements RowSender.Listener {
   public void onFailure(BatonException exception) {
     String message = String.valueOf(exception.getMessage());
     if (!message.equals(error) && (error == null || mapping == null)) {
-      LOGGER.warn("an inbound link has stalled at table={}, partition={}: {}", source.name(), log.getPartition(), message);
+      LOGGER.warn(
+          "an inbound link has stalled at table={}, partition={}: {}",
+          source.name(),
+          log.getPartition(),
+          message);
     }
     error = message;
-    errorPosition = transfer instanceof LogTransfer logTransfer ? logTransfer.getConfirmedPosition() + 1 : 0;
+    errorPosition =
+        transfer instanceof LogTransfer logTransfer ? logTransfer.getConfirmedPosition() + 1 : 0;
     activeScanDueNanos = computeDueNanos(retryMillis);
     if (transfer instanceof Backfill) {
       // Each attempt sends the pages before the failing one again.
@@ -236,9 +283,14 @@ final class TableLink implements RowSender.Listener {
     return Math.max(replicatedPosition, getPositionBeforeFirstRow());
   }
 
-  /** Returns the position up to which the log is not needed. A backfill needs only what follows its snapshot. */
+  /**
+   * Returns the position up to which the log is not needed. A backfill needs only what follows its
+   * snapshot.
+   */
   long getReleasedPosition() {
-    return needsBackfill && snapshotPosition == 0 ? log.getHead().position() : Math.max(snapshotPosition, getDeliveredPosition());
+    return needsBackfill && snapshotPosition == 0
+        ? log.getHead().position()
+        : Math.max(snapshotPosition, getDeliveredPosition());
   }
 
   PairStatus.LinkStatus getStatus(String linkName) {
@@ -247,10 +299,14 @@ final class TableLink implements RowSender.Listener {
       errors.add("table=%s: %s".formatted(source.name(), error));
     }
     if (context.getElapsedMillis(respondedAtNanos) >= SILENCE_ERROR_MILLIS) {
-      errors.add("the target has confirmed nothing for at least %d ms; roles=%s, connections=%s".formatted(SILENCE_ERROR_MILLIS, getTargetView().roles().roles(), target.getRouter().describeProblems()));
+      errors.add(
+          "the target has confirmed nothing for at least %d ms; roles=%s, connections=%s"
+              .formatted(
+                  SILENCE_ERROR_MILLIS,
+                  getTargetView().roles().roles(),
+                  target.getRouter().describeProblems()));
     }
-    
-    
+
     return new PairStatus.LinkStatus(
         linkName,
         paused,

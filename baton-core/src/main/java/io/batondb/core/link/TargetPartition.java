@@ -1,16 +1,19 @@
 package io.batondb.core.link;
 
-import java.util.ArrayDeque;
 import io.batondb.protocol.BatonException;
-import java.util.function.Consumer;
-import java.util.Deque;
-import java.util.function.Function;
 import io.batondb.protocol.routing.PartitionWrite;
 import io.batondb.protocol.routing.ProducerPipeline;
 import io.batondb.protocol.routing.Router;
 import io.batondb.protocol.schema.RowBlock;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.function.Consumer;
+import java.util.function.Function;
 
-/** One producer's rows for one partition of another cluster, in batches that each cover a range of sequences. */
+/**
+ * One producer's rows for one partition of another cluster, in batches that each cover a range of
+ * sequences.
+ */
 public final class TargetPartition {
   private static final int MAX_BATCH_BYTES = 1 << 20;
 
@@ -30,14 +33,21 @@ public final class TargetPartition {
   /** The rows with sequences in {@code (previous, sequence]}. */
   private record Range(long previous, long sequence, PartitionWrite write) {}
 
-  public TargetPartition(ProducerPipeline pipeline, long cursor, Function<RowBlock, PartitionWrite> createWrite, Consumer<BatonException> onFailure) {
+  public TargetPartition(
+      ProducerPipeline pipeline,
+      long cursor,
+      Function<RowBlock, PartitionWrite> createWrite,
+      Consumer<BatonException> onFailure) {
     this.pipeline = pipeline;
     this.cursor = cursor;
     this.createWrite = createWrite;
     this.onFailure = onFailure;
   }
 
-  /** Adds the row with {@code sequence}, unless the target has it. It may end the range at {@code sequence}. */
+  /**
+   * Adds the row with {@code sequence}, unless the target has it. It may end the range at {@code
+   * sequence}.
+   */
   public void addRow(long sequence, Consumer<RowBlock.Builder> writeRow) {
     if (sequence <= cursor) {
       return;
@@ -49,9 +59,13 @@ public final class TargetPartition {
     }
   }
 
-  /** Queues the rows up to {@code sequence}. A range without rows is queued only if {@code advanceIdle} and no other is pending. */
+  /**
+   * Queues the rows up to {@code sequence}. A range without rows is queued only if {@code
+   * advanceIdle} and no other is pending.
+   */
   public void endRange(long sequence, boolean advanceIdle) {
-    if (sequence > cursor && (openRows.getRowCount() > 0 || (advanceIdle && unconfirmedStarts.isEmpty()))) {
+    if (sequence > cursor
+        && (openRows.getRowCount() > 0 || (advanceIdle && unconfirmedStarts.isEmpty()))) {
       unconfirmedBytes += openRows.getByteCount();
       unsentRanges.add(new Range(cursor, sequence, createWrite.apply(openRows.build())));
       unconfirmedStarts.add(openStart);
@@ -61,11 +75,18 @@ public final class TargetPartition {
     }
   }
 
-  /** Submits queued ranges while the window has room. {@code onConfirmed} runs after each acknowledgement. */
+  /**
+   * Submits queued ranges while the window has room. {@code onConfirmed} runs after each
+   * acknowledgement.
+   */
   public void sendRanges(Runnable onConfirmed) {
     while (!unsentRanges.isEmpty() && pipeline.hasCapacity()) {
       Range range = unsentRanges.removeFirst();
-      pipeline.submit(range.previous(), range.sequence(), range.write(), Router.NO_DEADLINE,
+      pipeline.submit(
+          range.previous(),
+          range.sequence(),
+          range.write(),
+          Router.NO_DEADLINE,
           _ -> {
             unconfirmedStarts.removeFirst();
             unconfirmedBytes -= range.write().rows().length();
@@ -93,7 +114,10 @@ public final class TargetPartition {
     return unconfirmedBytes + openRows.getByteCount();
   }
 
-  /** Returns the sequence up to which every added row is saved in the target, or {@link Long#MAX_VALUE} if all are. */
+  /**
+   * Returns the sequence up to which every added row is saved in the target, or {@link
+   * Long#MAX_VALUE} if all are.
+   */
   public long getConfirmedSequence() {
     return unconfirmedStarts.stream().mapToLong(Long::longValue).reduce(openStart, Math::min);
   }

@@ -3,11 +3,13 @@ package io.batondb.core.link;
 import io.batondb.protocol.schema.RowKeys;
 
 /**
- * The target partitions that one source partition has keys for. Partitions are ranges of the same hash on both sides,
- * so this is a single partition unless the target has more partitions than the source.
+ * The target partitions that one source partition has keys for. Partitions are ranges of the same
+ * hash on both sides, so this is a single partition unless the target has more partitions than the
+ * source.
  */
 record TargetRange(int firstPartition, int size, int targetPartitionCount) {
-  static TargetRange forSource(int sourcePartition, int sourcePartitionCount, int targetPartitionCount) {
+  static TargetRange forSource(
+      int sourcePartition, int sourcePartitionCount, int targetPartitionCount) {
     return new TargetRange(
         sourcePartition * targetPartitionCount / sourcePartitionCount,
         Math.max(1, targetPartitionCount / sourcePartitionCount),

@@ -1,12 +1,11 @@
 package io.batondb.core.metadata;
 
-import io.batondb.protocol.cluster.InboundLink;
-import io.batondb.protocol.cluster.InboundLinks;
-
 import io.batondb.core.placement.Placement;
 import io.batondb.core.port.RoleStore;
 import io.batondb.protocol.BatonException;
 import io.batondb.protocol.Json;
+import io.batondb.protocol.cluster.InboundLink;
+import io.batondb.protocol.cluster.InboundLinks;
 import io.batondb.protocol.cluster.Role;
 import io.batondb.protocol.cluster.RoleRecord;
 import io.batondb.protocol.cluster.ServerInfo;
@@ -68,7 +67,8 @@ public final class Documents {
                     .map(name -> new RoleRecord.Grantors(name, topology.getReplicas(name, 0)))
                     .toList())),
         put(TOPOLOGY, 0, topology),
-        put(CATALOG, 0, new Catalog(pairId, 1, 1, List.of())), put(LINKS, 0, new InboundLinks(pairId, 1, List.of())));
+        put(CATALOG, 0, new Catalog(pairId, 1, 1, List.of())),
+        put(LINKS, 0, new InboundLinks(pairId, 1, List.of())));
   }
 
   /** Returns the operation that gives the new cluster {@code sourcePairId} its first link. */

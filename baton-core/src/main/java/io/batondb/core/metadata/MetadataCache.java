@@ -1,13 +1,12 @@
 package io.batondb.core.metadata;
 
-import io.batondb.protocol.cluster.InboundLink;
-import io.batondb.protocol.cluster.InboundLinks;
-
 import io.batondb.core.port.RoleStore;
 import io.batondb.protocol.BatonException;
 import io.batondb.protocol.ErrorCode;
 import io.batondb.protocol.Json;
 import io.batondb.protocol.cluster.FailoverPolicy;
+import io.batondb.protocol.cluster.InboundLink;
+import io.batondb.protocol.cluster.InboundLinks;
 import io.batondb.protocol.cluster.LoadRecord;
 import io.batondb.protocol.cluster.LossReport;
 import io.batondb.protocol.cluster.PairView;
@@ -19,7 +18,6 @@ import io.batondb.protocol.schema.Catalog;
 import io.batondb.protocol.schema.ExpiryRule;
 import io.batondb.protocol.schema.RowCodec;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -112,7 +110,10 @@ public final class MetadataCache {
     listeners.add(listener);
   }
 
-  /** Takes {@code document} if it is a newer role record, topology, catalog or link list of this pair. */
+  /**
+   * Takes {@code document} if it is a newer role record, topology, catalog or link list of this
+   * pair.
+   */
   public void offer(Message document) {
     switch (document) {
       case RoleRecord next
@@ -133,11 +134,14 @@ public final class MetadataCache {
         codecsByTable.clear();
         next.tables().forEach(table -> codecsByTable.put(table.id(), new RowCodec(table.schema())));
       }
-      case InboundLinks next when isNewer(next.pairId(), next.version(), links == null ? 0 : links.version()) -> {
+      case InboundLinks next
+          when isNewer(next.pairId(), next.version(), links == null ? 0 : links.version()) -> {
         links = next;
         return;
       }
-      default -> { return; }
+      default -> {
+        return;
+      }
     }
     if (roles != null && topology != null && catalog != null) {
       var next = new PairView(roles, topology, catalog);
@@ -207,7 +211,10 @@ public final class MetadataCache {
     return links == null ? List.of() : links.links();
   }
 
-  /** Returns whether there may be links that this server has not read yet. A pair of two clusters has none. */
+  /**
+   * Returns whether there may be links that this server has not read yet. A pair of two clusters
+   * has none.
+   */
   public boolean isAwaitingLinks() {
     return links == null && getRoles().roles().size() == 1;
   }

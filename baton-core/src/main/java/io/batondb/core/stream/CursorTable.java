@@ -54,7 +54,8 @@ public final class CursorTable {
 
   /**
    * Returns the version that the slowest inbound link of {@code tableId} has reached, or {@link
-   * Long#MAX_VALUE} if it has none. A link in a backfill has reached 0, because its rows come in the order of their keys.
+   * Long#MAX_VALUE} if it has none. A link in a backfill has reached 0, because its rows come in
+   * the order of their keys.
    */
   public long getOldestInboundVersion(int tableId, long timeMillis) {
     return slots
@@ -63,7 +64,10 @@ public final class CursorTable {
             slots.getKind(slot) == ProducerId.Kind.INBOUND
                 && slots.getTableId(slot) == tableId
                 && !isExpired(slot, slots.getProducer(slot), timeMillis))
-        .mapToLong(slot -> LinkSequence.isComplete(slots.getSequence(slot)) ? slots.getReceipt(slot, 0).version() : 0)
+        .mapToLong(slot ->
+            LinkSequence.isComplete(slots.getSequence(slot))
+                ? slots.getReceipt(slot, 0).version()
+                : 0)
         .min()
         .orElse(Long.MAX_VALUE);
   }

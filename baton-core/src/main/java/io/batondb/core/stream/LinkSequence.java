@@ -3,11 +3,13 @@ package io.batondb.core.stream;
 import io.batondb.protocol.BatonException;
 
 /**
- * The sequences of an inbound link: a source position in the high 43 bits, and a backfill step in the low 20.
+ * The sequences of an inbound link: a source position in the high 43 bits, and a backfill step in
+ * the low 20.
  *
- * <p>With step 0, the target partition has every row up to the position. Any other step says that a backfill is
- * incomplete. The pages of the snapshot at position {@code p} lie between the complete sequences of {@code p - 1} and
- * {@code p}, so the cursor refuses them once it has reached any later snapshot or row.
+ * <p>With step 0, the target partition has every row up to the position. Any other step says that a
+ * backfill is incomplete. The pages of the snapshot at position {@code p} lie between the complete
+ * sequences of {@code p - 1} and {@code p}, so the cursor refuses them once it has reached any
+ * later snapshot or row.
  */
 public final class LinkSequence {
   private static final int STEP_BITS = 20;
@@ -25,12 +27,16 @@ public final class LinkSequence {
    */
   public static long forPosition(long position) {
     if (position > Long.MAX_VALUE >> STEP_BITS) {
-      throw BatonException.invalid("position=%d exceeds the limit=%d of a link", position, Long.MAX_VALUE >> STEP_BITS);
+      throw BatonException.invalid(
+          "position=%d exceeds the limit=%d of a link", position, Long.MAX_VALUE >> STEP_BITS);
     }
     return position << STEP_BITS;
   }
 
-  /** Returns the sequence that announces a backfill after {@code cursor}, which is {@code cursor} if it is incomplete. */
+  /**
+   * Returns the sequence that announces a backfill after {@code cursor}, which is {@code cursor} if
+   * it is incomplete.
+   */
   public static long forAnnouncement(long cursor) {
     return isComplete(cursor) ? cursor + ANNOUNCEMENT_STEP : cursor;
   }
@@ -43,7 +49,9 @@ public final class LinkSequence {
   public static long forNextPage(long position, long cursor) {
     long sequence = Math.max(cursor, forPosition(position - 1) + ANNOUNCEMENT_STEP) + 1;
     if (sequence >= forPosition(position)) {
-      throw BatonException.invalid("the snapshot at position=%d needs more than %d batches for one target partition", position, STEP_MASK);
+      throw BatonException.invalid(
+          "the snapshot at position=%d needs more than %d batches for one target partition",
+          position, STEP_MASK);
     }
     return sequence;
   }

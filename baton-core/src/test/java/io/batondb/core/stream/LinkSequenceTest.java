@@ -1,11 +1,11 @@
 package io.batondb.core.stream;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
-
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 final class LinkSequenceTest {
   @Test
@@ -17,7 +17,9 @@ final class LinkSequenceTest {
       long first = LinkSequence.forNextPage(position, random.nextLong(announcement + 1));
       long second = LinkSequence.forNextPage(position, first);
 
-      assertThat(List.of(announcement, first, second, LinkSequence.forPosition(position))).isSorted().doesNotHaveDuplicates();
+      assertThat(List.of(announcement, first, second, LinkSequence.forPosition(position)))
+          .isSorted()
+          .doesNotHaveDuplicates();
       assertThat(List.of(announcement, first, second)).noneMatch(LinkSequence::isComplete);
       assertThat(LinkSequence.getPosition(LinkSequence.forPosition(position))).isEqualTo(position);
     }
@@ -26,6 +28,7 @@ final class LinkSequenceTest {
   @Test
   void overflowIsRefused() {
     assertThatThrownBy(() -> LinkSequence.forPosition(1L << 43)).hasMessageContaining("position=");
-    assertThatThrownBy(() -> LinkSequence.forNextPage(7, LinkSequence.forPosition(7) - 1)).hasMessageContaining("batches");
+    assertThatThrownBy(() -> LinkSequence.forNextPage(7, LinkSequence.forPosition(7) - 1))
+        .hasMessageContaining("batches");
   }
 }

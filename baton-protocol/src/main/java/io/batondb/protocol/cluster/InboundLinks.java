@@ -1,7 +1,7 @@
 package io.batondb.protocol.cluster;
 
-import java.util.List;
 import io.batondb.protocol.message.Message;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -9,7 +9,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param version the role store's version of this document
  */
-public record InboundLinks(String pairId, long version, List<InboundLink> links) implements Message {
+public record InboundLinks(String pairId, long version, List<InboundLink> links)
+    implements Message {
   public @Nullable InboundLink findLink(String name) {
     return links.stream().filter(link -> link.name().equals(name)).findFirst().orElse(null);
   }

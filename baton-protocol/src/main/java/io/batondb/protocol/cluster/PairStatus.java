@@ -110,27 +110,54 @@ public record PairStatus(
   /**
    * One inbound link, seen from its source.
    *
-   * @param pendingPositions the stream positions that the target's Active has not confirmed, summed over partitions and tables; null if unknown or during a backfill
+   * @param pendingPositions the stream positions that the target's Active has not confirmed, summed
+   *     over partitions and tables; null if unknown or during a backfill
    * @param backfillCount the partitions that need a backfill, counted once for each table
    * @param backfilledRowCount the rows that those backfills have read so far
    * @param errors why the link has stalled
    */
-  public record LinkStatus(String name, boolean paused, @Nullable Long pendingPositions, int backfillCount, long backfilledRowCount, List<String> errors) {
+  public record LinkStatus(
+      String name,
+      boolean paused,
+      @Nullable Long pendingPositions,
+      int backfillCount,
+      long backfilledRowCount,
+      List<String> errors) {
     private static final int MAX_ERRORS = 8;
 
-    /** Merges those of {@code parts} that are of {@code link}. With fewer than {@code expectedCount}, the backlog is unknown. */
+    /**
+     * Merges those of {@code parts} that are of {@code link}. With fewer than {@code
+     * expectedCount}, the backlog is unknown.
+     */
     public static LinkStatus combine(InboundLink link, List<LinkStatus> parts, int expectedCount) {
-      List<LinkStatus> matches = parts.stream().filter(part -> part.name.equals(link.name())).toList();
-      return matches.stream().reduce(new LinkStatus(link.name(), link.paused(), matches.size() < expectedCount ? null : 0L, 0, 0, List.of()), LinkStatus::merge);
+      List<LinkStatus> matches =
+          parts.stream().filter(part -> part.name.equals(link.name())).toList();
+      return matches.stream()
+          .reduce(
+              new LinkStatus(
+                  link.name(),
+                  link.paused(),
+                  matches.size() < expectedCount ? null : 0L,
+                  0,
+                  0,
+                  List.of()),
+              LinkStatus::merge);
     }
 
     /** Combines the states of two parts of one link. */
     public LinkStatus merge(LinkStatus other) {
-      return new LinkStatus(name, paused,
-          pendingPositions == null || other.pendingPositions == null ? null : pendingPositions + other.pendingPositions,
+      return new LinkStatus(
+          name,
+          paused,
+          pendingPositions == null || other.pendingPositions == null
+              ? null
+              : pendingPositions + other.pendingPositions,
           backfillCount + other.backfillCount,
           backfilledRowCount + other.backfilledRowCount,
-          Stream.concat(errors.stream(), other.errors.stream()).distinct().limit(MAX_ERRORS).toList());
+          Stream.concat(errors.stream(), other.errors.stream())
+              .distinct()
+              .limit(MAX_ERRORS)
+              .toList());
     }
 
     /** Returns paused, stalled, backfilling, starting or running. */

@@ -1,9 +1,8 @@
 package io.batondb.protocol.message;
 
+import io.batondb.protocol.cluster.FailoverPolicy;
 import io.batondb.protocol.cluster.InboundLink;
 import io.batondb.protocol.cluster.InboundLinks;
-
-import io.batondb.protocol.cluster.FailoverPolicy;
 import io.batondb.protocol.cluster.LoadRecord;
 import io.batondb.protocol.cluster.LossReport;
 import io.batondb.protocol.cluster.PairStatus;
@@ -100,11 +99,18 @@ public sealed interface AdminRequest extends Message {
   /** Returns the server's copy of the {@link InboundLinks} that start at this cluster. */
   record GetLinks() implements AdminRequest {}
 
-  /** Returns the {@link InboundLinks} with the link. CONFLICT if its name, or one of its tables and its target, are taken. */
+  /**
+   * Returns the {@link InboundLinks} with the link. CONFLICT if its name, or one of its tables and
+   * its target, are taken.
+   */
   record CreateLink(InboundLink link) implements AdminRequest {}
 
-  /** Pauses or resumes a link, and returns the {@link InboundLinks}. A null {@code skipBeforeMicros} keeps the link's. */
-  record UpdateLink(String name, boolean paused, @Nullable Long skipBeforeMicros) implements AdminRequest {}
+  /**
+   * Pauses or resumes a link, and returns the {@link InboundLinks}. A null {@code skipBeforeMicros}
+   * keeps the link's.
+   */
+  record UpdateLink(String name, boolean paused, @Nullable Long skipBeforeMicros)
+      implements AdminRequest {}
 
   /** Returns the {@link InboundLinks} without the link. */
   record DropLink(String name) implements AdminRequest {}

@@ -83,7 +83,10 @@ public final class Router {
             address -> new ServerConnection(address, scheduler, transport, host));
   }
 
-  /** Refuses the servers of every other pair. Without this call before {@link #start}, the first answer decides. */
+  /**
+   * Refuses the servers of every other pair. Without this call before {@link #start}, the first
+   * answer decides.
+   */
   public void requirePair(String pairId) {
     viewTracker.requirePair(pairId);
   }

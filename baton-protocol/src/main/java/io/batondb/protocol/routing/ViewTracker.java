@@ -68,7 +68,7 @@ final class ViewTracker {
     return message instanceof Catalog document ? document.pairId() : null;
   }
 
-void requirePair(String expectedPairId) {
+  void requirePair(String expectedPairId) {
     pairId = expectedPairId;
   }
 }

@@ -1,8 +1,7 @@
 package io.batondb.protocol.wire;
 
-import io.batondb.protocol.cluster.InboundLinks;
-
 import io.batondb.protocol.cluster.FailoverPolicy;
+import io.batondb.protocol.cluster.InboundLinks;
 import io.batondb.protocol.cluster.LossReport;
 import io.batondb.protocol.cluster.RoleRecord;
 import io.batondb.protocol.cluster.Topology;

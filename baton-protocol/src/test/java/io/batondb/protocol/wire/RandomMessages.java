@@ -1,7 +1,5 @@
 package io.batondb.protocol.wire;
 
-import java.util.Objects;
-
 import io.batondb.protocol.message.Envelope;
 import io.batondb.protocol.message.Message;
 import io.batondb.protocol.schema.RowBlock;
@@ -15,6 +13,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
@@ -47,7 +46,8 @@ public final class RandomMessages {
       byte[] data = createBytes();
       return new RowBlock(data, 0, data.length, data.length / 8);
     }
-    RecordComponent[] components = Objects.requireNonNull(type.getRecordComponents(), () -> type + " is not a record");
+    RecordComponent[] components =
+        Objects.requireNonNull(type.getRecordComponents(), () -> type + " is not a record");
     Class<?>[] types = Stream.of(components).map(RecordComponent::getType).toArray(Class[]::new);
     Object[] values =
         Stream.of(components).map(component -> createValue(component.getAnnotatedType())).toArray();

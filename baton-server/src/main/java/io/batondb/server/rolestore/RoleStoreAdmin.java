@@ -1,10 +1,10 @@
 package io.batondb.server.rolestore;
 
 import io.batondb.core.metadata.Documents;
-import io.batondb.protocol.cluster.InboundLink;
 import io.batondb.core.port.RoleStore;
 import io.batondb.protocol.BatonException;
 import io.batondb.protocol.ErrorCode;
+import io.batondb.protocol.cluster.InboundLink;
 import io.batondb.protocol.net.NettyRuntime;
 import io.batondb.protocol.net.TransportSecurity;
 import io.batondb.protocol.wire.MessageCodec;
@@ -70,10 +70,13 @@ public final class RoleStoreAdmin implements AutoCloseable {
   /**
    * Gives the new cluster {@code sourcePairId} its first link. Repeating the call has no effect.
    *
-   * @throws BatonException CONFLICT if its links have been changed; OUTCOME_UNKNOWN after the timeout
+   * @throws BatonException CONFLICT if its links have been changed; OUTCOME_UNKNOWN after the
+   *     timeout
    */
   public void createFirstLink(String sourcePairId, InboundLink link) {
-    createDocuments("other links than name=" + link.name(), List.of(Documents.createFirstLink(sourcePairId, link)));
+    createDocuments(
+        "other links than name=" + link.name(),
+        List.of(Documents.createFirstLink(sourcePairId, link)));
   }
 
   private void createDocuments(String description, List<RoleStore.Operation> operations) {

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.batondb.core.metadata.Documents;
-import io.batondb.protocol.cluster.InboundLink;
 import io.batondb.core.port.RoleStore;
 import io.batondb.core.port.RoleStore.Check;
 import io.batondb.core.port.RoleStore.Document;
@@ -13,6 +12,7 @@ import io.batondb.core.port.RoleStore.Operation;
 import io.batondb.core.port.RoleStore.Outcome;
 import io.batondb.core.port.RoleStore.Put;
 import io.batondb.protocol.Json;
+import io.batondb.protocol.cluster.InboundLink;
 import io.batondb.protocol.cluster.RoleRecord;
 import io.batondb.protocol.net.NettyRuntime;
 import io.batondb.protocol.net.TransportSecurity;
@@ -260,7 +260,9 @@ class ZooKeeperRoleStoreTest {
           .hasMessage("rootPath=/baton/test already holds a pair");
       admin.createFirstLink(pairId, new InboundLink("main", "target", List.of("127.0.0.1:3")));
       admin.createFirstLink(pairId, new InboundLink("main", "target", List.of("127.0.0.1:3")));
-      assertThatThrownBy(() -> admin.createFirstLink(pairId, new InboundLink("main", "target", List.of("127.0.0.1:4"))))
+      assertThatThrownBy(() ->
+              admin.createFirstLink(
+                  pairId, new InboundLink("main", "target", List.of("127.0.0.1:4"))))
           .hasMessageContaining("name=main");
     }
   }

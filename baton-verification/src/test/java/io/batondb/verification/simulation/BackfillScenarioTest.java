@@ -1,38 +1,37 @@
 package io.batondb.verification.simulation;
 
-import io.batondb.protocol.message.AdminRequest;
-import io.batondb.protocol.schema.Column;
-import io.batondb.protocol.schema.ColumnType;
-import java.util.concurrent.CompletableFuture;
-import io.batondb.verification.simulation.cluster.Deployment;
-import io.batondb.protocol.routing.Destination;
-import java.time.Duration;
-import io.batondb.protocol.ErrorCode;
-import io.batondb.protocol.message.Failure;
-import java.util.stream.IntStream;
-import io.batondb.core.stream.LinkSequence;
-import java.util.List;
-import io.batondb.verification.simulation.runtime.Machine;
-import java.util.Map;
-import io.batondb.protocol.message.Message;
-import io.batondb.core.NodeSettings;
-import java.util.Objects;
-import io.batondb.verification.simulation.operator.Operator;
-import io.batondb.protocol.cluster.PairStatus;
-import io.batondb.verification.simulation.runtime.PathFilter;
-import io.batondb.protocol.cluster.RoleChange;
-import io.batondb.verification.simulation.workload.RowKey;
-import io.batondb.protocol.runtime.Scheduler;
-import io.batondb.verification.simulation.cluster.SimulatedPair;
-import io.batondb.verification.simulation.cluster.SimulatedServer;
-import io.batondb.protocol.cluster.Transition;
-import io.batondb.protocol.message.WriteRequest;
-
 import static io.batondb.verification.simulation.LinkFixture.LINK;
 import static io.batondb.verification.simulation.LinkFixture.TABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.batondb.core.NodeSettings;
+import io.batondb.core.stream.LinkSequence;
+import io.batondb.protocol.ErrorCode;
+import io.batondb.protocol.cluster.PairStatus;
+import io.batondb.protocol.cluster.RoleChange;
+import io.batondb.protocol.cluster.Transition;
+import io.batondb.protocol.message.AdminRequest;
+import io.batondb.protocol.message.Failure;
+import io.batondb.protocol.message.Message;
+import io.batondb.protocol.message.WriteRequest;
+import io.batondb.protocol.routing.Destination;
+import io.batondb.protocol.runtime.Scheduler;
+import io.batondb.protocol.schema.Column;
+import io.batondb.protocol.schema.ColumnType;
 import io.batondb.verification.simulation.Scenario.SeededTest;
+import io.batondb.verification.simulation.cluster.Deployment;
+import io.batondb.verification.simulation.cluster.SimulatedPair;
+import io.batondb.verification.simulation.cluster.SimulatedServer;
+import io.batondb.verification.simulation.operator.Operator;
+import io.batondb.verification.simulation.runtime.Machine;
+import io.batondb.verification.simulation.runtime.PathFilter;
+import io.batondb.verification.simulation.workload.RowKey;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 
 /** An inbound link whose source's log no longer reaches back to the target's cursors. */
 final class BackfillScenarioTest {
@@ -41,7 +40,10 @@ final class BackfillScenarioTest {
   private static final long LOG_BUDGET_BYTES = 1 << 20;
   private static final Duration GRACE = Duration.ofSeconds(20);
 
-  /** Returns a fixture whose source has several pages of rows in each partition, and has truncated its log. */
+  /**
+   * Returns a fixture whose source has several pages of rows in each partition, and has truncated
+   * its log.
+   */
   private static LinkFixture createExistingRows(long seed) {
     var fixture = new LinkFixture(seed);
     fixture.createTargetTable();
@@ -57,7 +59,12 @@ final class BackfillScenarioTest {
   }
 
   private static SimulatedServer getFirstSender(LinkFixture fixture) {
-    Machine machine = fixture.sentRequests.stream().filter(LinkFixture.Sent::isBackfillPage).findFirst().orElseThrow().sender();
+    Machine machine =
+        fixture.sentRequests.stream()
+            .filter(LinkFixture.Sent::isBackfillPage)
+            .findFirst()
+            .orElseThrow()
+            .sender();
     return Objects.requireNonNull(fixture.source.pair().findServer(machine));
   }
 
@@ -65,11 +72,13 @@ final class BackfillScenarioTest {
   void newLinkSendsRowsAndTombstonesAndKeepsNewerRowsOfTheTarget(long seed) {
     var fixture = new LinkFixture(seed);
     fixture.createTargetTable();
-    fixture.awaitResult(fixture.target.client().put(TABLE, Map.of("parcel", "p1", "hop", 0L, "value", "older")));
+    fixture.awaitResult(
+        fixture.target.client().put(TABLE, Map.of("parcel", "p1", "hop", 0L, "value", "older")));
     fixture.putRows(KEY_COUNT, VALUE_BYTES);
     fixture.deleteRow(1);
     fixture.waitForTruncation();
-    fixture.awaitResult(fixture.target.client().put(TABLE, Map.of("parcel", "p500", "hop", 0L, "value", "newer")));
+    fixture.awaitResult(
+        fixture.target.client().put(TABLE, Map.of("parcel", "p500", "hop", 0L, "value", "newer")));
     fixture.expectedValues.put("p500", "newer");
 
     startSlowBackfill(fixture);
@@ -136,7 +145,9 @@ final class BackfillScenarioTest {
     return fixture;
   }
 
-  /** Writes more than a link holds in flight, and a delete that becomes older than the grace period. */
+  /**
+   * Writes more than a link holds in flight, and a delete that becomes older than the grace period.
+   */
   private static void exceedLogBudget(LinkFixture fixture) {
     for (int count = 0; count < 4; count++) {
       fixture.putRows(KEY_COUNT, VALUE_BYTES);
@@ -156,13 +167,18 @@ final class BackfillScenarioTest {
     startSlowBackfill(fixture);
 
     for (int round = 0; round < 3; round++) {
-      SimulatedServer server = round == 0 ? getFirstSender(fixture) : fixture.events.drawElement(fixture.source.pair().getServers());
+      SimulatedServer server =
+          round == 0
+              ? getFirstSender(fixture)
+              : fixture.events.drawElement(fixture.source.pair().getServers());
       server.kill();
       fixture.putRows(20, 10);
       fixture.deleteRow(100 + round);
       server.start();
       fixture.events.runFor(fixture.events.drawDuration(0, 2000));
-      RoleChange change = fixture.awaitResult(operator.startSwitchover(true, Duration.ofSeconds(30), Scenario.LONG_TIMEOUT));
+      RoleChange change =
+          fixture.awaitResult(
+              operator.startSwitchover(true, Duration.ofSeconds(30), Scenario.LONG_TIMEOUT));
       assertThat(change.outcome()).isEqualTo(RoleChange.Outcome.COMPLETED);
     }
 
@@ -175,8 +191,10 @@ final class BackfillScenarioTest {
     Operator operator = fixture.createOperator();
     startSlowBackfill(fixture);
 
-    CompletableFuture<RoleChange> switchover = operator.startSwitchover(true, Duration.ofSeconds(30), Scenario.LONG_TIMEOUT);
-    fixture.awaitResult(fixture.target.client().addColumn(TABLE, new Column("note", ColumnType.TEXT)));
+    CompletableFuture<RoleChange> switchover =
+        operator.startSwitchover(true, Duration.ofSeconds(30), Scenario.LONG_TIMEOUT);
+    fixture.awaitResult(
+        fixture.target.client().addColumn(TABLE, new Column("note", ColumnType.TEXT)));
     fixture.awaitResult(switchover);
 
     fixture.verifyTarget();
@@ -201,7 +219,12 @@ final class BackfillScenarioTest {
     SimulatedServer deposed = getFirstSender(fixture);
     fixture.deployment.getNetwork().block(PathFilter.around(deposed.getMachine()::equals));
     fixture.events.runFor(Duration.ofMillis(100));
-    List<LinkFixture.Sent> delayed = fixture.sentRequests.stream().filter(sent -> sent.sender().equals(deposed.getMachine()) && sent.request() instanceof WriteRequest).toList();
+    List<LinkFixture.Sent> delayed =
+        fixture.sentRequests.stream()
+            .filter(sent ->
+                sent.sender().equals(deposed.getMachine())
+                    && sent.request() instanceof WriteRequest)
+            .toList();
 
     fixture.loadRows(KEY_COUNT, 10, version);
     // An even seed delivers the pages during the next backfill too.
@@ -219,7 +242,9 @@ final class BackfillScenarioTest {
     for (LinkFixture.Sent sent : requests) {
       var response = new CompletableFuture<Message>();
       fixture.target.router().send(Destination.OWNER_LEADER, sent.request(), response::complete);
-      assertThat(fixture.awaitResult(response)).matches(answer -> !(answer instanceof Failure failure) || failure.code() == ErrorCode.SEQUENCE_GAP);
+      assertThat(fixture.awaitResult(response))
+          .matches(answer ->
+              !(answer instanceof Failure failure) || failure.code() == ErrorCode.SEQUENCE_GAP);
     }
   }
 
@@ -239,9 +264,17 @@ final class BackfillScenarioTest {
 
     pair.getServers(Deployment.EAST).forEach(SimulatedServer::kill);
     pair.getServers(Deployment.WEST).forEach(SimulatedServer::start);
-    fixture.runUntil("a failover could run", () -> fixture.awaitResult(fixture.target.client().getStatus()).failoverBlockers().isEmpty());
-    fixture.call(fixture.target, new Destination.AnyServer(Deployment.WEST),
-        new AdminRequest.StartTransition(new Transition("failover", Transition.Kind.FAILOVER, Deployment.WEST, false, "test", 0), 1), AdminRequest.TransitionResponse.class);
+    fixture.runUntil(
+        "a failover could run",
+        () ->
+            fixture.awaitResult(fixture.target.client().getStatus()).failoverBlockers().isEmpty());
+    fixture.call(
+        fixture.target,
+        new Destination.AnyServer(Deployment.WEST),
+        new AdminRequest.StartTransition(
+            new Transition("failover", Transition.Kind.FAILOVER, Deployment.WEST, false, "test", 0),
+            1),
+        AdminRequest.TransitionResponse.class);
 
     fixture.runUntil("the first page", () -> fixture.countBackfillPages() > 0);
     fixture.verifyTarget();

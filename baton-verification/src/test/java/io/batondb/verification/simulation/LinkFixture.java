@@ -1,53 +1,54 @@
 package io.batondb.verification.simulation;
 
-import io.batondb.verification.history.History;
-import io.batondb.verification.simulation.operator.Operator;
+import static org.assertj.core.api.Assertions.assertThat;
 
-import io.batondb.protocol.message.AdminRequest;
-import java.util.ArrayList;
-import io.batondb.protocol.BatonException;
-import java.util.function.BooleanSupplier;
-import io.batondb.protocol.schema.Catalog;
 import io.batondb.client.ClientCore;
-import java.util.concurrent.CompletableFuture;
-import io.batondb.verification.simulation.cluster.Deployment;
-import io.batondb.verification.simulation.cluster.DeploymentSettings;
-import io.batondb.protocol.routing.Destination;
-import java.time.Duration;
-import io.batondb.protocol.message.Envelope;
-import io.batondb.verification.simulation.runtime.EventQueue;
-import io.batondb.verification.simulation.storage.GroupLog;
-import io.batondb.protocol.cluster.InboundLink;
-import io.batondb.protocol.cluster.InboundLinks;
-import io.batondb.core.stream.LinkSequence;
-import java.util.List;
+import io.batondb.client.Page;
+import io.batondb.client.ReadOptions;
+import io.batondb.core.NodeSettings;
 import io.batondb.core.load.LoadChunk;
 import io.batondb.core.load.LoadListener;
 import io.batondb.core.load.LoadProducer;
 import io.batondb.core.load.LoadProgress;
 import io.batondb.core.load.LoadSettings;
 import io.batondb.core.load.LoadTarget;
-import io.batondb.verification.simulation.runtime.Machine;
-import java.util.Map;
-import io.batondb.protocol.message.Message;
-import io.batondb.core.NodeSettings;
-import java.util.Objects;
-import io.batondb.client.Page;
+import io.batondb.core.stream.LinkSequence;
+import io.batondb.protocol.BatonException;
+import io.batondb.protocol.cluster.InboundLink;
+import io.batondb.protocol.cluster.InboundLinks;
 import io.batondb.protocol.cluster.PairStatus;
-import io.batondb.verification.simulation.runtime.PathFilter;
-import io.batondb.client.ReadOptions;
+import io.batondb.protocol.message.AdminRequest;
+import io.batondb.protocol.message.Envelope;
+import io.batondb.protocol.message.Message;
+import io.batondb.protocol.message.WriteRequest;
+import io.batondb.protocol.routing.Destination;
 import io.batondb.protocol.routing.Router;
+import io.batondb.protocol.schema.Catalog;
 import io.batondb.protocol.schema.RowBlock;
 import io.batondb.protocol.schema.RowCodec;
-import io.batondb.verification.simulation.workload.RowKey;
+import io.batondb.verification.history.History;
+import io.batondb.verification.simulation.cluster.Deployment;
+import io.batondb.verification.simulation.cluster.DeploymentSettings;
 import io.batondb.verification.simulation.cluster.SimulatedPair;
 import io.batondb.verification.simulation.cluster.SimulatedServer;
+import io.batondb.verification.simulation.operator.Operator;
+import io.batondb.verification.simulation.runtime.EventQueue;
+import io.batondb.verification.simulation.runtime.Machine;
+import io.batondb.verification.simulation.runtime.PathFilter;
+import io.batondb.verification.simulation.workload.RowKey;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
-import io.batondb.protocol.message.WriteRequest;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 
-import static org.assertj.core.api.Assertions.assertThat;
-
-/** A source and a target pair with no link yet, a model of the rows that the target must get, and a record of what links send. */
+/**
+ * A source and a target pair with no link yet, a model of the rows that the target must get, and a
+ * record of what links send.
+ */
 final class LinkFixture {
   static final String LINK = Deployment.LINK;
   static final String TABLE = RowKey.TABLE;
@@ -64,7 +65,9 @@ final class LinkFixture {
   /** A request that a server of the source has sent to the target. */
   record Sent(Machine sender, Message request) {
     boolean isBackfillPage() {
-      return request instanceof WriteRequest write && !LinkSequence.isComplete(write.batch().sequence()) && write.batch().rows().rowCount() > 0;
+      return request instanceof WriteRequest write
+          && !LinkSequence.isComplete(write.batch().sequence())
+          && write.batch().rows().rowCount() > 0;
     }
   }
 
@@ -77,32 +80,57 @@ final class LinkFixture {
 
   /** An odd {@code seed} gives the source more partitions than the target, an even one fewer. */
   LinkFixture(long seed, long logBudgetBytes, Duration tombstoneGrace) {
-    this(seed, seed % 2 == 1 ? 4 : 2, seed % 2 == 1 ? 2 : 8,
-        NodeSettings.DEFAULT.withDiskLimits(logBudgetBytes, 1 << 20).withTombstoneGrace(tombstoneGrace));
+    this(
+        seed,
+        seed % 2 == 1 ? 4 : 2,
+        seed % 2 == 1 ? 2 : 8,
+        NodeSettings.DEFAULT
+            .withDiskLimits(logBudgetBytes, 1 << 20)
+            .withTombstoneGrace(tombstoneGrace));
   }
 
-  LinkFixture(long seed, int sourcePartitionCount, int targetPartitionCount, NodeSettings settings) {
+  LinkFixture(
+      long seed, int sourcePartitionCount, int targetPartitionCount, NodeSettings settings) {
     events = new EventQueue(seed);
-    deployment = new Deployment(events, new DeploymentSettings(3, targetPartitionCount, 3, sourcePartitionCount, Duration.ofMillis(35), 4 << 20, settings), settings);
+    deployment =
+        new Deployment(
+            events,
+            new DeploymentSettings(
+                3,
+                targetPartitionCount,
+                3,
+                sourcePartitionCount,
+                Duration.ofMillis(35),
+                4 << 20,
+                settings),
+            settings);
     deployment.getServers().forEach(SimulatedServer::start);
     source = connect(deployment.getThirdCluster());
     target = connect(deployment.getPair());
-    deployment.getNetwork().addObserver((sender, receiver, message) -> {
-      if (source.pair().findServer(sender) != null && target.pair().findServer(receiver) != null && message instanceof Envelope envelope) {
-        sentRequests.add(new Sent(sender, envelope.body()));
-      }
-    });
+    deployment
+        .getNetwork()
+        .addObserver((sender, receiver, message) -> {
+          if (source.pair().findServer(sender) != null
+              && target.pair().findServer(receiver) != null
+              && message instanceof Envelope envelope) {
+            sentRequests.add(new Sent(sender, envelope.body()));
+          }
+        });
     changeLinks(new AdminRequest.DropLink(LINK));
     awaitResult(source.client().createTable(TABLE, RowKey.SCHEMA));
   }
 
   private Side connect(SimulatedPair pair) {
-    Router router = pair.startRouter(deployment.addClientMachine("client", "office").startProcess(), null);
+    Router router =
+        pair.startRouter(deployment.addClientMachine("client", "office").startProcess(), null);
     return new Side(pair, router, new ClientCore(router, TIMEOUT));
   }
 
   Operator createOperator() {
-    return new Operator(target.pair(), deployment.addClientMachine("operator", "office"), new History(events::getNanoTime));
+    return new Operator(
+        target.pair(),
+        deployment.addClientMachine("operator", "office"),
+        new History(events::getNanoTime));
   }
 
   void createTargetTable() {
@@ -110,7 +138,13 @@ final class LinkFixture {
   }
 
   InboundLink describeLink(String... tables) {
-    return new InboundLink(LINK, target.pair().getRoles().pairId(), target.pair().getSeeds(), List.of(tables), false, 0);
+    return new InboundLink(
+        LINK,
+        target.pair().getRoles().pairId(),
+        target.pair().getSeeds(),
+        List.of(tables),
+        false,
+        0);
   }
 
   void createLink(String... tables) {
@@ -126,38 +160,65 @@ final class LinkFixture {
     call(source, Destination.ANY_SERVER, request, InboundLinks.class);
   }
 
-  <T extends Message> T call(Side side, Destination destination, Message request, Class<T> responseType) {
+  <T extends Message> T call(
+      Side side, Destination destination, Message request, Class<T> responseType) {
     var response = new CompletableFuture<T>();
-    side.router().call(destination, request, responseType, side.router().computeDeadline(TIMEOUT), response::complete, response::completeExceptionally);
+    side.router()
+        .call(
+            destination,
+            request,
+            responseType,
+            side.router().computeDeadline(TIMEOUT),
+            response::complete,
+            response::completeExceptionally);
     return awaitResult(response);
   }
 
-  /** Writes the keys {@code [0, keyCount)} to the source, with values of about {@code valueBytes}. */
+  /**
+   * Writes the keys {@code [0, keyCount)} to the source, with values of about {@code valueBytes}.
+   */
   void putRows(int keyCount, int valueBytes) {
-    assertThat(awaitResult(source.client().putAll(TABLE, createRows(keyCount, valueBytes)))).allMatch(result -> result.receipt() != null);
+    assertThat(awaitResult(source.client().putAll(TABLE, createRows(keyCount, valueBytes))))
+        .allMatch(result -> result.receipt() != null);
   }
 
   /** Like {@link #putRows}, as a bulk load whose rows all have {@code version}. */
   void loadRows(int keyCount, int valueBytes, long version) {
     var codec = new RowCodec(RowKey.SCHEMA);
     var rows = new RowBlock.Builder();
-    createRows(keyCount, valueBytes).forEach(row -> rows.add(codec.encodeKey(Map.of("parcel", row.get("parcel"), "hop", 0L)), codec.encodeValue(row), RowBlock.NO_VERSION));
+    createRows(keyCount, valueBytes)
+        .forEach(row ->
+            rows.add(
+                codec.encodeKey(Map.of("parcel", row.get("parcel"), "hop", 0L)),
+                codec.encodeValue(row),
+                RowBlock.NO_VERSION));
     LoadChunk chunk = LoadChunk.split(rows.build(), source.pair().getPartitionCount());
-    Catalog catalog = call(source, Destination.ANY_SERVER, new AdminRequest.GetCatalog(), Catalog.class);
-    var load = new LoadTarget(Objects.requireNonNull(catalog.findTable(TABLE)).id(), catalog.version(), "load-" + writeCount, version);
+    Catalog catalog =
+        call(source, Destination.ANY_SERVER, new AdminRequest.GetCatalog(), Catalog.class);
+    var load =
+        new LoadTarget(
+            Objects.requireNonNull(catalog.findTable(TABLE)).id(),
+            catalog.version(),
+            "load-" + writeCount,
+            version);
     var result = new CompletableFuture<LoadProgress>();
-    new LoadProducer(source.router(), load, LoadSettings.DEFAULT, (number, onChunk, _) -> onChunk.accept(number == 1 ? chunk : null),
-        new LoadListener() {
-          @Override
-          public void onCompleted(LoadProgress progress) {
-            result.complete(progress);
-          }
+    new LoadProducer(
+            source.router(),
+            load,
+            LoadSettings.DEFAULT,
+            (number, onChunk, _) -> onChunk.accept(number == 1 ? chunk : null),
+            new LoadListener() {
+              @Override
+              public void onCompleted(LoadProgress progress) {
+                result.complete(progress);
+              }
 
-          @Override
-          public void onFailure(BatonException exception) {
-            result.completeExceptionally(exception);
-          }
-        }).start();
+              @Override
+              public void onFailure(BatonException exception) {
+                result.completeExceptionally(exception);
+              }
+            })
+        .start();
     awaitResult(result);
   }
 
@@ -190,7 +251,9 @@ final class LinkFixture {
   }
 
   PathFilter selectLinkTraffic() {
-    return PathFilter.between(machine -> source.pair().findServer(machine) != null, machine -> target.pair().findServer(machine) != null);
+    return PathFilter.between(
+        machine -> source.pair().findServer(machine) != null,
+        machine -> target.pair().findServer(machine) != null);
   }
 
   PairStatus.LinkStatus getStatus() {
@@ -198,26 +261,35 @@ final class LinkFixture {
   }
 
   void waitForError(String text) {
-    runUntil("the error '" + text + "'", () -> getStatus().errors().stream().anyMatch(error -> error.contains(text)));
+    runUntil(
+        "the error '" + text + "'",
+        () -> getStatus().errors().stream().anyMatch(error -> error.contains(text)));
     assertThat(getStatus().describeState()).isEqualTo("stalled");
   }
 
-  /** Waits until the link reports no backlog and no error. The target must then have exactly the expected rows. */
+  /**
+   * Waits until the link reports no backlog and no error. The target must then have exactly the
+   * expected rows.
+   */
   void verifyTarget() {
-    runUntil("the link had caught up", () -> {
-      PairStatus.LinkStatus status = getStatus();
-      return status.errors().isEmpty() && Long.valueOf(0).equals(status.pendingPositions());
-    });
+    runUntil(
+        "the link had caught up",
+        () -> {
+          PairStatus.LinkStatus status = getStatus();
+          return status.errors().isEmpty() && Long.valueOf(0).equals(status.pendingPositions());
+        });
     Map<String, String> values = readTargetValues();
     assertThat(values.keySet()).isEqualTo(expectedValues.keySet());
-    assertThat(expectedValues.keySet()).allMatch(key -> expectedValues.get(key).equals(values.get(key)), "has the last value");
+    assertThat(expectedValues.keySet())
+        .allMatch(key -> expectedValues.get(key).equals(values.get(key)), "has the last value");
   }
 
   Map<String, String> readTargetValues() {
     var values = new TreeMap<String, String>();
     String pageToken = null;
     do {
-      Page page = awaitResult(target.client().scan(TABLE, ReadOptions.STRONG.withPageToken(pageToken)));
+      Page page =
+          awaitResult(target.client().scan(TABLE, ReadOptions.STRONG.withPageToken(pageToken)));
       page.rows().forEach(row -> values.put((String) row.get("parcel"), (String) row.get("value")));
       pageToken = page.nextPageToken();
     } while (pageToken != null);
@@ -232,7 +304,9 @@ final class LinkFixture {
   void runUntil(String description, BooleanSupplier condition) {
     long deadlineNanos = events.getNanoTime() + TIMEOUT.toNanos();
     while (!condition.getAsBoolean()) {
-      assertThat(events.getNanoTime()).as("the simulated time until %s", description).isLessThan(deadlineNanos);
+      assertThat(events.getNanoTime())
+          .as("the simulated time until %s", description)
+          .isLessThan(deadlineNanos);
       events.runFor(Duration.ofMillis(10));
     }
   }

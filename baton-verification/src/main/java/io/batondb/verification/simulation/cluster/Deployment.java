@@ -26,8 +26,15 @@ public final class Deployment {
 
   /** Creates the deployment with {@link #EAST} as the Active. Its servers are not started. */
   public Deployment(EventQueue events, DeploymentSettings settings) {
-    // The history's checks expect each inbound row once, so the third cluster must not need a backfill.
-    this(events, settings, settings.node().withDiskLimits(Long.MAX_VALUE, settings.node().diskReserveBytes()).withRebuildDelay(NodeSettings.DEFAULT.rebuildDelay()));
+    // The history's checks expect each inbound row once, so the third cluster must not need a
+    // backfill.
+    this(
+        events,
+        settings,
+        settings
+            .node()
+            .withDiskLimits(Long.MAX_VALUE, settings.node().diskReserveBytes())
+            .withRebuildDelay(NodeSettings.DEFAULT.rebuildDelay()));
   }
 
   /** Creates the deployment with {@code thirdSettings} for the servers of the third cluster. */
@@ -54,7 +61,10 @@ public final class Deployment {
     thirdCluster
         .getRoleStore()
         .applyTransaction(
-            List.of(Documents.createFirstLink(thirdCluster.getRoles().pairId(), new InboundLink(LINK, pair.getRoles().pairId(), pair.getSeeds()))));
+            List.of(
+                Documents.createFirstLink(
+                    thirdCluster.getRoles().pairId(),
+                    new InboundLink(LINK, pair.getRoles().pairId(), pair.getSeeds()))));
   }
 
   /** Selects the machines of {@code site}, clients included. */
