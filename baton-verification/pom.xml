@@ -8,11 +8,20 @@
   </parent>
   <artifactId>baton-verification</artifactId>
   <description>The simulator, the history checker and tests on real processes.</description>
+  <properties>
+    <!-- These tests need chromium and chromedriver on PATH. Run them with -DexcludedGroups=none. -->
+    <excludedGroups>browser</excludedGroups>
+  </properties>
   <dependencies>
     <dependency>
       <groupId>io.batondb</groupId>
       <artifactId>baton-bench</artifactId>
       <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>org.seleniumhq.selenium</groupId>
+      <artifactId>selenium-chrome-driver</artifactId>
+      <scope>test</scope>
     </dependency>
     <dependency>
       <groupId>com.tngtech.archunit</groupId>

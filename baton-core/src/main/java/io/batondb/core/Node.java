@@ -4,6 +4,8 @@ import io.batondb.core.disk.DiskCheck;
 import io.batondb.core.disk.DiskRegistration;
 import io.batondb.core.log.AppliedLog;
 import io.batondb.core.metadata.MetadataCache;
+import io.batondb.core.metrics.NodeMetrics;
+import io.batondb.core.metrics.RequestTracker;
 import io.batondb.core.peer.PeerMessage;
 import io.batondb.core.peer.Responder;
 import io.batondb.core.port.NodeEnvironment;
@@ -41,6 +43,7 @@ public final class Node implements ConnectionListener {
   private final MetadataCache metadata = new MetadataCache();
   private final Subscriptions subscriptions = new Subscriptions();
   private final Map<Connection, PeerMessage.Hello> peersByConnection = new HashMap<>();
+  private final RequestTracker requests;
   private @Nullable RunningNode running;
   private boolean checkingDisk;
 
@@ -48,6 +51,7 @@ public final class Node implements ConnectionListener {
     this.serverName = serverName;
     this.settings = settings;
     this.environment = environment;
+    requests = new RequestTracker(environment.scheduler()::getNanoTime);
   }
 
   /**
@@ -80,7 +84,9 @@ public final class Node implements ConnectionListener {
   }
 
   private void startRunning(ServerInfo self, DiskRegistration registration) {
-    running = new RunningNode(self, settings, environment, metadata, subscriptions, registration);
+    running =
+        new RunningNode(
+            self, settings, environment, metadata, subscriptions, registration, requests);
     running.start();
     running.onViewChanged(metadata.getView());
     running.answerSubscriptions();
@@ -107,6 +113,11 @@ public final class Node implements ConnectionListener {
     return running == null ? null : running.findLog(partition);
   }
 
+  /** Returns nothing until the replicas have started. */
+  public Optional<NodeMetrics> getMetrics() {
+    return Optional.ofNullable(running).map(RunningNode::getMetrics);
+  }
+
   /** Transfers this server's leaderships, and then runs {@code onStopped}. */
   public void stopGracefully(Runnable onStopped) {
     if (running == null) {
@@ -123,7 +134,7 @@ public final class Node implements ConnectionListener {
     }
     switch (message) {
       case Envelope envelope ->
-          handleRequest(envelope.body(), new Responder(connection, envelope.requestId(), metadata));
+          handleRequest(envelope.body(), createResponder(connection, envelope));
       case Subscribe subscription -> {
         subscriptions.addSubscription(connection, subscription);
         if (running != null) {
@@ -145,12 +156,16 @@ public final class Node implements ConnectionListener {
     BatonException refusal =
         connection.getCaller().createRefusal(required, body.getClass().getSimpleName());
     if (message instanceof Envelope envelope) {
-      new Responder(connection, envelope.requestId(), metadata).fail(refusal);
+      createResponder(connection, envelope).fail(refusal);
     } else {
       connection.send(new Failure(refusal.getCode(), refusal.getMessage(), 0, 0));
       connection.close();
     }
     return false;
+  }
+
+  private Responder createResponder(Connection connection, Envelope request) {
+    return new Responder(requests.trackRequest(connection, request), metadata);
   }
 
   private void handleRequest(Message request, Responder responder) {

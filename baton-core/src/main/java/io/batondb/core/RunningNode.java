@@ -10,6 +10,9 @@ import io.batondb.core.control.TransitionRequests;
 import io.batondb.core.disk.DiskRegistration;
 import io.batondb.core.log.AppliedLog;
 import io.batondb.core.metadata.MetadataCache;
+import io.batondb.core.metrics.LogGrowth;
+import io.batondb.core.metrics.NodeMetrics;
+import io.batondb.core.metrics.RequestTracker;
 import io.batondb.core.partition.Replica;
 import io.batondb.core.partition.ReplicaSet;
 import io.batondb.core.peer.Lease;
@@ -19,6 +22,7 @@ import io.batondb.core.peer.PeerNetwork;
 import io.batondb.core.peer.Responder;
 import io.batondb.core.placement.Balancer;
 import io.batondb.core.port.NodeEnvironment;
+import io.batondb.core.port.ServerLog;
 import io.batondb.protocol.BatonException;
 import io.batondb.protocol.cluster.PairStatus;
 import io.batondb.protocol.cluster.PairView;
@@ -58,6 +62,9 @@ final class RunningNode implements ReplicaSet.Listener {
   private final AutomaticFailover automaticFailover;
   private final DiskRegistration registration;
   private final AdminService adminService;
+  private final RequestTracker requests;
+  private final LogGrowth logGrowth = new LogGrowth();
+  private long electionCount;
   private long tickCount;
   private boolean stopping;
   private boolean setAsideDeleted;
@@ -68,7 +75,9 @@ final class RunningNode implements ReplicaSet.Listener {
       NodeEnvironment environment,
       MetadataCache metadata,
       Subscriptions subscriptions,
-      DiskRegistration registration) {
+      DiskRegistration registration,
+      RequestTracker requests) {
+    this.requests = requests;
     this.registration = registration;
     this.subscriptions = subscriptions;
     var peers =
@@ -114,6 +123,8 @@ final class RunningNode implements ReplicaSet.Listener {
     if (tickCount % HEARTBEAT_RECORD_TICKS == 0) {
       replicas.getReplicas().forEach(Replica::appendHeartbeat);
       registration.updateRecord();
+      requests.adjustSampling();
+      logGrowth.recordSize(context.environment().logStore().getSizeBytes());
       automaticFailover.advance();
       balancer.advance();
       if (!setAsideDeleted
@@ -211,6 +222,7 @@ final class RunningNode implements ReplicaSet.Listener {
 
   @Override
   public void onElected(LeaderUpdate update) {
+    electionCount += update.partitions().size();
     subscriptions.publish(update);
   }
 
@@ -244,6 +256,26 @@ final class RunningNode implements ReplicaSet.Listener {
             isReady(),
             context.lease().isValid());
     return new PeerMessage.Report(requestId, server, partitions, links);
+  }
+
+  NodeMetrics getMetrics() {
+    ServerLog log = context.environment().logStore();
+    long budgetBytes = context.getLogBudgetBytes();
+    return new NodeMetrics(
+        context.getCluster(),
+        context.metadata().getRoles(),
+        createReport(0),
+        requests.copyCounters(),
+        context.lease().getRemainingNanos(),
+        electionCount,
+        replicas.getReplicas().size(),
+        replicas.getReplicas().stream().filter(replica -> !replica.hasLeader()).count(),
+        new NodeMetrics.Log(
+            log.getSizeBytes(),
+            budgetBytes,
+            logGrowth.estimateRemainingSeconds(budgetBytes),
+            log.getUsableDiskBytes(),
+            context.settings().diskReserveBytes()));
   }
 
   boolean isActive() {

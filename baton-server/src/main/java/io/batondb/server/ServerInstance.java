@@ -123,7 +123,8 @@ final class ServerInstance implements Disk {
         HttpApi.start(
             config,
             runtime.getSecurity(),
-            new HttpApi.Health(runtime.getScheduler(), node::isActive, node::isReady));
+            new HttpApi.Health(
+                runtime.getScheduler(), node::isActive, node::isReady, node::getMetrics));
     runtime
         .getScheduler()
         .execute(() ->

@@ -106,10 +106,7 @@ public final class ReplicaSet implements Replica.Host {
   public void runMaintenance() {
     directory.reconcile();
     ServerLog logStore = context.environment().logStore();
-    long budgetBytes =
-        Math.min(
-            context.settings().logBudgetBytes(),
-            logStore.getSizeBytes() / 2 + logStore.getUsableDiskBytes() / 2);
+    long budgetBytes = context.getLogBudgetBytes();
     Map<Integer, Long> targets =
         logStore.getSizeBytes() > budgetBytes
             ? logStore.findCompactionTargets(budgetBytes)

@@ -3,6 +3,7 @@ package io.batondb.core.peer;
 import io.batondb.core.NodeSettings;
 import io.batondb.core.metadata.MetadataCache;
 import io.batondb.core.port.NodeEnvironment;
+import io.batondb.core.port.ServerLog;
 import io.batondb.protocol.cluster.Role;
 import io.batondb.protocol.cluster.ServerInfo;
 import io.batondb.protocol.runtime.Scheduler;
@@ -52,6 +53,15 @@ public record NodeContext(
    */
   public boolean isAuthoritative(long streamEpoch) {
     return lease.isValid() && !metadata.getRoles().isAbandoned(self.cluster(), streamEpoch);
+  }
+
+  /**
+   * Returns the configured budget, or half of the space that is left for the log if that is less.
+   */
+  public long getLogBudgetBytes() {
+    ServerLog log = environment.logStore();
+    return Math.min(
+        settings.logBudgetBytes(), log.getSizeBytes() / 2 + log.getUsableDiskBytes() / 2);
   }
 
   public boolean isDiskFull() {

@@ -6,18 +6,13 @@ import io.batondb.protocol.BatonException;
 import io.batondb.protocol.ErrorCode;
 import io.batondb.protocol.cluster.PairView;
 import io.batondb.protocol.cluster.RoleRecord;
-import io.batondb.protocol.message.Envelope;
 import io.batondb.protocol.message.Failure;
 import io.batondb.protocol.message.Message;
-import io.batondb.protocol.runtime.Connection;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 
 /** Sends the one response to a request. */
 public record Responder(Consumer<Message> receiver, MetadataCache metadata) {
-  public Responder(Connection connection, long requestId, MetadataCache metadata) {
-    this(response -> connection.send(new Envelope(requestId, response)), metadata);
-  }
 
   public void respond(Message response) {
     receiver.accept(response);

@@ -40,6 +40,7 @@ public final class Sockets {
     var bootstrap =
         new ServerBootstrap()
             .channel(EPOLL ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
+            .handler(AcceptFailureHandler.createInitializer())
             .option(ChannelOption.SO_REUSEADDR, true)
             .childOption(ChannelOption.TCP_NODELAY, true)
             .childOption(ChannelOption.SO_KEEPALIVE, true);

@@ -60,7 +60,7 @@ record AccessPolicy(TransportSecurity security, boolean anonymousMonitoring) {
     }
     return switch (resource) {
       case "health" -> null;
-      case "status", "tables" -> Permission.MONITOR;
+      case "status", "tables", "history", "loss-reports" -> Permission.MONITOR;
       default -> Permission.ADMIN;
     };
   }

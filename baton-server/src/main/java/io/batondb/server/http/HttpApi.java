@@ -1,6 +1,7 @@
 package io.batondb.server.http;
 
 import io.batondb.client.ClientCore;
+import io.batondb.core.metrics.NodeMetrics;
 import io.batondb.protocol.BatonException;
 import io.batondb.protocol.ErrorCode;
 import io.batondb.protocol.cluster.PairView;
@@ -23,6 +24,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -36,13 +38,18 @@ public final class HttpApi implements AutoCloseable {
   private static final int MAX_CONNECTION_COUNT = 10_000;
   private static final int CORES_PER_PARSER_THREAD = 4;
 
-  /** The server's health checks, which run on {@code owner}. */
-  public record Health(Executor owner, BooleanSupplier isActive, BooleanSupplier isReady) {}
+  /** The server's health checks and metrics, which run on {@code owner}. */
+  public record Health(
+      Executor owner,
+      BooleanSupplier isActive,
+      BooleanSupplier isReady,
+      Supplier<Optional<NodeMetrics>> getMetrics) {}
 
   private final NettyRuntime runtime;
   private final ExecutorService parserPool;
   private final Health health;
   private final ErrorRenderer errors = new ErrorRenderer(this::findView);
+  private final Routes routes = new Routes(errors);
   private final HttpConnection.Services services;
 
   /**
@@ -51,7 +58,6 @@ public final class HttpApi implements AutoCloseable {
    */
   private @Nullable Router router;
 
-  private @Nullable Routes routes;
   private int connectionCount;
 
   private HttpApi(ServerConfig config, TransportSecurity security, Health health) {
@@ -72,11 +78,12 @@ public final class HttpApi implements AutoCloseable {
             new AccessPolicy(
                 security, Objects.requireNonNullElse(config.anonymousMonitoring(), false)),
             MemoryBudget.forHeap(Runtime.getRuntime().maxMemory()));
+    new MonitoringEndpoints(health, security, parserPool, runtime.getScheduler()).addRoutes(routes);
   }
 
   /**
-   * Listens on the {@code httpAddress} of {@code config}. Requests get UNAVAILABLE until {@link
-   * #connectToCluster}.
+   * Listens on the {@code httpAddress} of {@code config}. Requests under /v1 get UNAVAILABLE until
+   * {@link #connectToCluster}.
    *
    * @throws UncheckedIOException if the address cannot be bound
    */
@@ -113,27 +120,22 @@ public final class HttpApi implements AutoCloseable {
                     self.cluster(),
                     runtime.getScheduler(),
                     runtime.getTransport());
-            routes =
-                createRoutes(
-                    new Gateway(
-                        router,
-                        new ClientCore(router, Gateway.REQUEST_TIMEOUT),
-                        errors,
-                        parserPool),
-                    self.cluster());
+            addApiRoutes(
+                new Gateway(
+                    router, new ClientCore(router, Gateway.REQUEST_TIMEOUT), errors, parserPool),
+                self.cluster());
             router.start();
           }
         });
   }
 
-  private Routes createRoutes(Gateway gateway, String cluster) {
-    var created = new Routes(errors);
-    new WriteEndpoints(gateway).addRoutes(created);
-    new ReadEndpoints(gateway).addRoutes(created);
-    new LoadEndpoints(gateway).addRoutes(created);
-    new TableEndpoints(gateway).addRoutes(created);
-    new StatusEndpoints(gateway, cluster, health).addRoutes(created);
-    return created;
+  private void addApiRoutes(Gateway gateway, String cluster) {
+    new WriteEndpoints(gateway).addRoutes(routes);
+    new ReadEndpoints(gateway).addRoutes(routes);
+    new LoadEndpoints(gateway).addRoutes(routes);
+    new TableEndpoints(gateway).addRoutes(routes);
+    new StatusEndpoints(gateway, cluster, health).addRoutes(routes);
+    new HistoryEndpoints(gateway.router()).addRoutes(routes);
   }
 
   private @Nullable PairView findView() {
@@ -141,7 +143,7 @@ public final class HttpApi implements AutoCloseable {
   }
 
   private CompletableFuture<Response> dispatchRequest(Request request) {
-    if (routes == null) {
+    if (router == null && request.target().segments().getFirst().equals("v1")) {
       throw new BatonException(
           ErrorCode.UNAVAILABLE, "the server has not yet read its pair from the role store");
     }

@@ -1,0 +1,31 @@
+package io.batondb.core.metrics;
+
+import io.batondb.core.peer.PeerMessage;
+import io.batondb.protocol.cluster.RoleRecord;
+import java.util.Map;
+
+/**
+ * The state of one running server at one moment. Any thread may read it.
+ *
+ * @param report the server, and the partitions and links that it leads
+ * @param electionCount the elections that this server has won
+ * @param leaderlessCount this server's replicas that know of no leader
+ */
+public record NodeMetrics(
+    String cluster,
+    RoleRecord roles,
+    PeerMessage.Report report,
+    Map<RequestKind, RequestCounters> requests,
+    long leaseRemainingNanos,
+    long electionCount,
+    int replicaCount,
+    long leaderlessCount,
+    Log log) {
+  /** The write-ahead log and its disk. */
+  public record Log(
+      long sizeBytes,
+      long budgetBytes,
+      double remainingSeconds,
+      long freeDiskBytes,
+      long diskReserveBytes) {}
+}

@@ -1,0 +1,213 @@
+package io.batondb.server.metrics;
+
+import io.batondb.core.metrics.NodeMetrics;
+import io.batondb.core.metrics.RequestCounters;
+import io.batondb.core.metrics.RequestKind;
+import io.batondb.protocol.ErrorCode;
+import io.batondb.protocol.cluster.PairStatus;
+import io.batondb.protocol.cluster.Role;
+import io.batondb.protocol.cluster.RoleRecord;
+import io.batondb.protocol.cluster.Transition;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+
+/** Names and describes the values of one {@link NodeMetrics}. */
+record NodeCollector(NodeMetrics node, MetricFamilies families) {
+  void collectMetrics() {
+    collectRoles();
+    collectServer();
+    collectLog();
+    node.requests().forEach(this::collectRequests);
+    node.report().partitions().forEach(this::collectPartition);
+    collectReplication();
+    collectLinks();
+  }
+
+  private void collectRoles() {
+    RoleRecord roles = node.roles();
+    families.addGauge(
+        "server_info",
+        "The names of this server.",
+        1,
+        "pair",
+        roles.pairName(),
+        "cluster",
+        node.cluster(),
+        "server",
+        node.report().server().name());
+    for (Role role : Role.values()) {
+      families.addFlag(
+          "role",
+          "1 for the role of this server's cluster.",
+          roles.getRole(node.cluster()) == role,
+          "role",
+          role.toString());
+    }
+    families.addGauge("epoch", "The epoch of this server's role record.", (double) roles.epoch());
+    for (Transition.Kind kind : Transition.Kind.values()) {
+      families.addFlag(
+          "transition_in_progress",
+          "1 during a role change.",
+          roles.hasTransition(kind),
+          "kind",
+          kind.toString());
+    }
+    families.addGauge(
+        "loss_reports",
+        "The pair's loss reports, one per forced failover.",
+        roles.lossEpochs().size());
+  }
+
+  private void collectServer() {
+    PairStatus.ServerStatus server = node.report().server();
+    families.addFlag(
+        "lease_valid", "1 if this server has a lease, or needs none.", server.hasLease());
+    families.addGauge(
+        "lease_remaining_seconds",
+        "The time until the lease expires.",
+        node.leaseRemainingNanos() / 1e9);
+    families.addFlag(
+        "role_store_connected",
+        "1 if this server reaches the role store.",
+        server.roleStoreConnected());
+    families.addGauge("replicas", "This server's replicas.", node.replicaCount());
+    families.addGauge("leaders", "The replicas that lead with a quorum.", server.leaderCount());
+    families.addGauge(
+        "leaderless_replicas",
+        "The replicas that know of no leader.",
+        (double) node.leaderlessCount());
+    families.addCounter(
+        "elections", "The elections that this server has won.", node.electionCount());
+  }
+
+  private void collectLog() {
+    NodeMetrics.Log log = node.log();
+    families.addGauge(
+        "log_size_bytes", "The size of the write-ahead log.", (double) log.sizeBytes());
+    families.addGauge(
+        "log_budget_bytes",
+        "The size at which the log is truncated although others need it.",
+        (double) log.budgetBytes());
+    families.addGauge(
+        "log_budget_remaining_seconds",
+        "The time until the log reaches its budget if nothing is truncated.",
+        log.remainingSeconds());
+    families.addGauge(
+        "disk_free_bytes", "The free space of the log's disk.", (double) log.freeDiskBytes());
+    families.addGauge(
+        "disk_reserve_bytes",
+        "The free space below which writes are refused.",
+        (double) log.diskReserveBytes());
+  }
+
+  private void collectRequests(RequestKind kind, RequestCounters requests) {
+    String operation = kind.isWrite() ? "write" : "read";
+    String label = kind.isWrite() ? "path" : "consistency";
+    families.addLatencies(
+        operation + "_duration_seconds",
+        "From the arrival of a successful request to its response. Sampled under load.",
+        requests,
+        label,
+        kind.getLabel());
+    families.addCounter(
+        operation + "_requests",
+        "Successful requests.",
+        requests.getSuccessCount(),
+        label,
+        kind.getLabel());
+    if (kind.isWrite()) {
+      families.addCounter(
+          "written_rows",
+          "Acknowledged rows, without duplicates.",
+          requests.getRowCount(),
+          label,
+          kind.getLabel());
+    }
+    for (ErrorCode code : ErrorCode.values()) {
+      families.addCounter(
+          operation + "_rejections",
+          "Requests that were answered with an error.",
+          requests.getFailureCount(code),
+          label,
+          kind.getLabel(),
+          "reason",
+          code.name());
+    }
+  }
+
+  private void collectPartition(PairStatus.PartitionStatus status) {
+    String[] labels = {"partition", Integer.toString(status.partition())};
+    families.addGauge(
+        "partition_position", "The applied stream position.", (double) status.position(), labels);
+    families.addGauge(
+        "partition_last_record_timestamp_seconds",
+        "When the Active appended the last applied record.",
+        status.timeMillis() / 1e3,
+        labels);
+    if (status.lagMillis() != null) {
+      families.addGauge(
+          "partition_lag_seconds",
+          "The age of the oldest record that the Standby has not confirmed.",
+          status.lagMillis() / 1e3,
+          labels);
+    }
+    if (status.lagBytes() != null) {
+      families.addGauge(
+          "partition_lag_bytes",
+          "The stream bytes that the Standby has not confirmed.",
+          status.lagBytes().doubleValue(),
+          labels);
+    }
+  }
+
+  private void collectReplication() {
+    RoleRecord roles = node.roles();
+    boolean source =
+        roles.getOwner().equals(node.cluster()) && roles.getPeer(node.cluster()) != null;
+    addPartitionCount(
+        "unknown_lag_partitions",
+        "Led partitions of the Active that do not hear from the other cluster.",
+        status -> source && status.lagMillis() == null);
+    addPartitionCount(
+        "stalled_partitions",
+        "Led partitions whose replication has stopped with an error.",
+        status -> status.error() != null);
+    addPartitionCount(
+        "snapshot_partitions",
+        "Led partitions that the other cluster must copy.",
+        PairStatus.PartitionStatus::awaitsSnapshot);
+    addPartitionCount(
+        "under_replicated_partitions",
+        "Led partitions with a voter that is silent or behind.",
+        status -> status.caughtUpIds().size() < status.voterIds().size());
+  }
+
+  private void addPartitionCount(
+      String name, String help, Predicate<PairStatus.PartitionStatus> condition) {
+    families.addGauge(
+        name, help, (double) node.report().partitions().stream().filter(condition).count());
+  }
+
+  private void collectLinks() {
+    var links = new TreeMap<String, PairStatus.LinkStatus>();
+    node.report()
+        .links()
+        .forEach(link -> links.merge(link.name(), link, PairStatus.LinkStatus::merge));
+    links.forEach((name, link) -> {
+      families.addGauge(
+          "link_errors",
+          "The distinct errors that stall an inbound link.",
+          link.errors().size(),
+          "link",
+          name);
+      if (link.pendingPositions() != null) {
+        families.addGauge(
+            "link_backlog_positions",
+            "The positions that an inbound link's target has not confirmed.",
+            link.pendingPositions().doubleValue(),
+            "link",
+            name);
+      }
+    });
+  }
+}

@@ -1,0 +1,44 @@
+# Run with: promtool test rules monitoring/alerts-test.yml
+rule_files: [alerts.yml]
+evaluation_interval: 15s
+tests:
+  - name: a short pause is quiet, and a long one is reported once for its pair
+    interval: 15s
+    input_series:
+      - {series: 'baton_server_info{job="baton", instance="a", pair="orders"}', values: 1x20}
+      - {series: 'baton_server_info{job="baton", instance="b", pair="orders"}', values: 1x20}
+      - {series: 'baton_role{job="baton", instance="a", role="Active"}', values: 1 0x19}
+      - {series: 'baton_role{job="baton", instance="b", role="Active"}', values: 0 0 1x5 0x12}
+    alert_rule_test:
+      - {eval_time: 1m, alertname: BatonNoActiveCluster, exp_alerts: []}
+      - eval_time: 4m
+        alertname: BatonNoActiveCluster
+        exp_alerts:
+          - exp_labels: {severity: critical, pair: orders}
+            exp_annotations: {summary: 'No scraped server of pair orders is in an Active cluster, so writes are refused.'}
+  - name: a missing lease matters only on the Active
+    interval: 15s
+    input_series:
+      - {series: 'baton_lease_valid{job="baton", instance="a"}', values: 0x8}
+      - {series: 'baton_lease_valid{job="baton", instance="b"}', values: 0x8}
+      - {series: 'baton_role{job="baton", instance="a", role="Active"}', values: 1x8}
+      - {series: 'baton_role{job="baton", instance="b", role="Active"}', values: 0x8}
+    alert_rule_test:
+      - eval_time: 1m
+        alertname: BatonLeaseLost
+        exp_alerts:
+          - exp_labels: {severity: critical, job: baton, instance: a}
+            exp_annotations: {summary: a refuses writes. It reaches neither the role store nor the grantors.}
+  - name: the log budget matters only once the log is not being truncated
+    interval: 1m
+    input_series:
+      - {series: 'baton_log_budget_remaining_seconds{instance="a"}', values: 600x10}
+      - {series: 'baton_log_budget_bytes{instance="a"}', values: 1000x10}
+      - {series: 'baton_log_size_bytes{instance="a"}', values: 100x4 600x5}
+    alert_rule_test:
+      - {eval_time: 4m, alertname: BatonLogBudgetLow, exp_alerts: []}
+      - eval_time: 9m
+        alertname: BatonLogBudgetLow
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: a}
+            exp_annotations: {summary: The log of a reaches its budget in 10m 0s. Whoever is behind then needs a snapshot.}
