@@ -38,9 +38,7 @@ public final class DiskCheck {
 
   private @Nullable DiskIdentity identity;
 
-  /**
-   * By the time of {@code onPassed}, the server's role record has been confirmed by a transaction.
-   */
+  /** By the time of {@code onPassed}, the server's view has been confirmed by a transaction. */
   public DiskCheck(
       ServerInfo self,
       NodeEnvironment environment,
@@ -59,7 +57,9 @@ public final class DiskCheck {
     var checks =
         List.<RoleStore.Operation>of(
             new RoleStore.Check(Documents.ROLES, view.roles().version()),
-            new RoleStore.Check(Documents.TOPOLOGY, view.topology().version()));
+            new RoleStore.Check(Documents.TOPOLOGY, view.topology().version()),
+            // An inbound link releases the log of a table that it does not find in both catalogs.
+            new RoleStore.Check(Documents.CATALOG, view.catalog().version()));
     commit(
         checks,
         () ->

@@ -2,6 +2,7 @@ package io.batondb.verification.simulation;
 
 import io.batondb.core.loss.MarkedRow;
 import io.batondb.protocol.cluster.LossReport;
+import io.batondb.protocol.cluster.PairStatus;
 import io.batondb.protocol.schema.Catalog;
 import io.batondb.verification.history.History;
 import io.batondb.verification.history.Write;
@@ -29,6 +30,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.function.BooleanSupplier;
 
 /**
@@ -43,6 +45,8 @@ public final class Simulation {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(10);
   private static final Duration CONVERGENCE_POLL_INTERVAL = Duration.ofMillis(200);
 
+  private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(3);
+
   private final EventQueue events;
   private final Deployment deployment;
   private final SimulatedPair pair;
@@ -51,6 +55,7 @@ public final class Simulation {
   private final CommittedRows thirdRows;
   private final LossCheck lossCheck;
   private final Operator operator;
+  private final Operator thirdOperator;
   private final Workloads workloads;
 
   public Simulation(long seed) {
@@ -90,7 +95,7 @@ public final class Simulation {
 
     deployment.getServers().forEach(SimulatedServer::start);
     operator = new Operator(pair, deployment.addClientMachine("operator", "office"), history);
-    var thirdOperator =
+    thirdOperator =
         new Operator(thirdCluster, deployment.addClientMachine("operator", "office"), history);
     // The shared table gets another id in the third cluster, and the link has a table to ignore.
     awaitResult(thirdOperator.createTable("unlinked", RowKey.SCHEMA));
@@ -148,10 +153,21 @@ public final class Simulation {
     long deadlineNanos = events.getNanoTime() + timeout.toNanos();
     while (!condition.getAsBoolean()) {
       if (events.getNanoTime() >= deadlineNanos) {
+        logStatus();
         throw new AssertionError("timeout=%s passed before %s".formatted(timeout, description));
       }
       events.runFor(pollInterval);
     }
+  }
+
+  /** Adds what the servers report to the log that explains a timeout. */
+  private void logStatus() {
+    List<CompletableFuture<PairStatus>> statuses =
+        List.of(operator.getStatus(), thirdOperator.getStatus());
+    events.runFor(STATUS_TIMEOUT);
+    statuses.stream()
+        .filter(status -> status.state() == Future.State.SUCCESS)
+        .forEach(status -> events.logEvent(status.resultNow().toString()));
   }
 
   public <T> T awaitResult(CompletableFuture<T> future) {

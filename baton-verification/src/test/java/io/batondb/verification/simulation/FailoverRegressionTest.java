@@ -5,7 +5,6 @@ import static io.batondb.verification.simulation.cluster.Deployment.EAST;
 import static io.batondb.verification.simulation.cluster.Deployment.WEST;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.batondb.core.NodeSettings;
 import io.batondb.core.disk.DiskIdentity;
 import io.batondb.core.peer.PeerMessage;
 import io.batondb.protocol.cluster.LossReport;
@@ -66,14 +65,13 @@ class FailoverRegressionTest {
     SimulatedPair pair = simulation.getPair();
     simulation.getWorkloads().addClient(WEST, LONG_TIMEOUT).start(Duration.ofMillis(10));
     simulation.runFor(Duration.ofSeconds(1));
-    // The old cluster reads the report first, then gets the new stream, and then the export's
-    // cursor.
+    // The old cluster reads the report before it gets the new stream.
     Predicate<Machine> isEast = Deployment.selectSite(EAST);
     Network network = simulation.getNetwork();
     Scheduler.Cancellable streamDelay =
         network.addDelay(
             PathFilter.fromTo(isEast.negate(), isEast).restrictToLane(Lane.STREAM),
-            Duration.ofSeconds(1));
+            Duration.ofSeconds(2));
     Scheduler.Cancellable statusCut =
         network.block((source, _, lane) ->
             lane == Lane.CONTROL && isEast.test(source) && pair.getRoles().epoch() == 2);
@@ -125,14 +123,16 @@ class FailoverRegressionTest {
     Scenario.requireCompleted(simulation.awaitResult(simulation.getOperator().startOffline()));
     List<Machine> unaware =
         pair.getServers(WEST).subList(0, 2).stream().map(SimulatedServer::getMachine).toList();
-    List<Scheduler.Cancellable> faults =
-        List.of(
-            pair.getRoleStore().addReadLag(unaware::contains, Duration.ofSeconds(6)),
-            simulation
-                .getNetwork()
-                .addDelay(
-                    PathFilter.fromTo(_ -> true, unaware::contains).restrictToLane(Lane.CONTROL),
-                    Duration.ofMillis(800)));
+    // The third server can ask the other two to admit it, but nobody tells them of the discard.
+    Machine aware = pair.getServers(WEST).getLast().getMachine();
+    Scheduler.Cancellable freeze =
+        simulation
+            .getNetwork()
+            .block((source, destination, lane) ->
+                lane == Lane.CONTROL
+                    && (unaware.contains(source)
+                        || (unaware.contains(destination) && !source.equals(aware))));
+    simulation.runFor(Duration.ofSeconds(1));
 
     CompletableFuture<RoleChange> rejoin = simulation.getOperator().startRejoin(true);
     var foreignMessages = new ArrayList<Message>();
@@ -142,9 +142,6 @@ class FailoverRegressionTest {
           if (message instanceof PeerMessage.RaftEnvelope envelope
               && pair.findServer(source) instanceof SimulatedServer sender
               && pair.findServer(destination) instanceof SimulatedServer receiver
-              && pair.getLogs()
-                      .findLog(sender.getGroup(envelope.partition()), envelope.toMemberId())
-                  == null
               && receiver.getDisk().getImage().findIdentity() instanceof DiskIdentity identity
               && identity.generation() != sender.getGroup(envelope.partition()).generation()
               && identity.members().values().stream()
@@ -153,7 +150,7 @@ class FailoverRegressionTest {
           }
         });
     simulation.runFor(Duration.ofSeconds(8));
-    faults.forEach(Scheduler.Cancellable::cancel);
+    freeze.cancel();
 
     assertThat(foreignMessages).as("Raft messages to a member of another generation").isEmpty();
     Scenario.requireCompleted(simulation.awaitResult(rejoin));
@@ -165,7 +162,7 @@ class FailoverRegressionTest {
     var simulation =
         new Simulation(
             new EventQueue(seed),
-            DeploymentSettings.DEFAULT.withNode(saveEvery(Duration.ofSeconds(1))));
+            DeploymentSettings.DEFAULT.withNode(Scenario.saveEvery(Duration.ofSeconds(1))));
     Scenario.startLoad(simulation);
     simulation.runFor(Duration.ofSeconds(10));
     Scheduler.Cancellable lag = Scenario.blockStream(simulation);
@@ -199,7 +196,7 @@ class FailoverRegressionTest {
     var simulation =
         new Simulation(
             new EventQueue(seed),
-            DeploymentSettings.DEFAULT.withNode(saveEvery(Duration.ofSeconds(1))));
+            DeploymentSettings.DEFAULT.withNode(Scenario.saveEvery(Duration.ofSeconds(1))));
     SimulatedPair pair = simulation.getPair();
     Scenario.startLoad(simulation);
     simulation.runFor(Duration.ofSeconds(10));
@@ -267,20 +264,5 @@ class FailoverRegressionTest {
 
     Scenario.requireCompleted(simulation.awaitResult(rejoin));
     simulation.finishAndVerify();
-  }
-
-  private static NodeSettings saveEvery(Duration saveInterval) {
-    NodeSettings defaults = NodeSettings.DEFAULT;
-    return new NodeSettings(
-        defaults.raft(),
-        saveInterval,
-        defaults.cacheBytes(),
-        defaults.shipInterval(),
-        defaults.maxPushBytes(),
-        defaults.streamWindowBytes(),
-        defaults.logBudgetBytes(),
-        defaults.diskReserveBytes(),
-        defaults.rebuildDelay(),
-        defaults.tombstoneGrace());
   }
 }

@@ -1,5 +1,6 @@
 package io.batondb.verification.simulation;
 
+import static io.batondb.verification.simulation.Scenario.LONG_TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.batondb.core.NodeSettings;
@@ -9,9 +10,11 @@ import io.batondb.raft.RaftSettings;
 import io.batondb.verification.simulation.Scenario.SeededTest;
 import io.batondb.verification.simulation.cluster.Deployment;
 import io.batondb.verification.simulation.cluster.DeploymentSettings;
+import io.batondb.verification.simulation.cluster.SimulatedPair;
 import io.batondb.verification.simulation.cluster.SimulatedServer;
 import io.batondb.verification.simulation.runtime.EventQueue;
 import io.batondb.verification.simulation.runtime.PathFilter;
+import io.batondb.verification.simulation.workload.ClientWorkload;
 import java.time.Duration;
 
 /**
@@ -78,5 +81,37 @@ class RegressionTest {
 
     simulation.finishAndVerify();
     Scenario.assertNoApplicationErrors(simulation);
+  }
+
+  @SeededTest
+  void serverThatRestartsWithAStaleCatalogKeepsTheLogForItsInboundLink(long seed) {
+    var simulation =
+        new Simulation(
+            new EventQueue(seed),
+            DeploymentSettings.DEFAULT.withNode(Scenario.saveEvery(Duration.ofSeconds(1))));
+    SimulatedPair third = simulation.getDeployment().getThirdCluster();
+    Scheduler.Cancellable cut =
+        simulation
+            .getNetwork()
+            .block(
+                PathFilter.fromTo(
+                    Deployment.selectSite(Deployment.THIRD),
+                    Deployment.selectSite(Deployment.EAST)));
+    ClientWorkload writer = simulation.getWorkloads().addInboundClient(LONG_TIMEOUT);
+    writer.start(Duration.ofMillis(10));
+    simulation.runFor(Duration.ofSeconds(3));
+    writer.stop();
+    simulation.runUntil("the writes were acknowledged", writer::isIdle);
+    Scheduler.Cancellable lag = third.getRoleStore().addReadLag(_ -> true, Duration.ofSeconds(15));
+
+    third.getServers().forEach(SimulatedServer::kill);
+    third.getServers().forEach(SimulatedServer::start);
+    simulation.runFor(Duration.ofSeconds(12));
+
+    assertThat(third.getServers())
+        .allMatch(server -> server.getDisk().getImage().getLog(0).getBaseIndex() == 0);
+    lag.cancel();
+    cut.cancel();
+    simulation.finishAndVerify();
   }
 }

@@ -164,4 +164,19 @@ final class Scenario {
         DeploymentSettings.DEFAULT.withNode(
             NodeSettings.DEFAULT.withDiskLimits(budgetBytes, 1 << 20)));
   }
+
+  static NodeSettings saveEvery(Duration saveInterval) {
+    NodeSettings defaults = NodeSettings.DEFAULT;
+    return new NodeSettings(
+        defaults.raft(),
+        saveInterval,
+        defaults.cacheBytes(),
+        defaults.shipInterval(),
+        defaults.maxPushBytes(),
+        defaults.streamWindowBytes(),
+        defaults.logBudgetBytes(),
+        defaults.diskReserveBytes(),
+        defaults.rebuildDelay(),
+        defaults.tombstoneGrace());
+  }
 }

@@ -98,7 +98,15 @@ public final class Network {
 
   /** Limits each direction of each selected connection to {@code bytesPerSecond}. */
   public Scheduler.Cancellable limitBandwidth(PathFilter filter, long bytesPerSecond) {
-    return addCondition(new Condition(filter, false, 0, bytesPerSecond));
+    Scheduler.Cancellable limit = addCondition(new Condition(filter, false, 0, bytesPerSecond));
+    return () -> {
+      limit.cancel();
+      getMachines().stream()
+          .map(Machine::findProcess)
+          .filter(Objects::nonNull)
+          .flatMap(process -> process.getConnections().stream())
+          .forEach(connection -> connection.expediteFrames(filter));
+    };
   }
 
   private Scheduler.Cancellable addCondition(Condition condition) {

@@ -157,6 +157,30 @@ public final class SimulatedConnection implements Connection {
     scheduleDelivery();
   }
 
+  /**
+   * Lets the queued frames use the bandwidth that the path has now, if {@code filter} selects it.
+   */
+  void expediteFrames(PathFilter filter) {
+    if (frames.isEmpty() || !filter.matches(machine, peer.machine, lane)) {
+      return;
+    }
+    long endNanos = events.getNanoTime();
+    for (int count = frames.size(); count > 0; count--) {
+      Frame frame = frames.removeFirst();
+      endNanos += network.computeTransferNanos(machine, peer.machine, lane, frame.data().length);
+      frames.add(
+          new Frame(
+              frame.type(),
+              frame.data(),
+              Math.min(
+                  frame.arrivalNanos(),
+                  endNanos + network.drawDelayNanos(machine, peer.machine, lane))));
+    }
+    busyUntilNanos = Math.min(busyUntilNanos, endNanos);
+    deliveryPending = false;
+    scheduleDelivery();
+  }
+
   /** Sends the frames of a stalled connection again, at the bandwidth that the path has now. */
   private void retransmitFrames() {
     long endNanos = events.getNanoTime();
