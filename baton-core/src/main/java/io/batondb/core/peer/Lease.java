@@ -35,12 +35,20 @@ public final class Lease {
 
   private static final long STORE_RENEWAL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
+  /** A larger forward step of the wall clock counts as a suspension. */
+  private static final long MAX_CLOCK_STEP_MICROS = TimeUnit.MILLISECONDS.toMicros(100);
+
   private final String cluster;
   private final NodeEnvironment environment;
   private final MetadataCache metadata;
   private final PeerNetwork peers;
   private long startNanos = -DURATION_NANOS;
   private long requestedAtNanos = -DURATION_NANOS;
+
+  /** A proof that dates from before this time does not count. */
+  private long resumedAtNanos = Long.MIN_VALUE;
+
+  private long wallOffsetMicros = Long.MAX_VALUE;
 
   public Lease(
       String cluster, NodeEnvironment environment, MetadataCache metadata, PeerNetwork peers) {
@@ -56,7 +64,22 @@ public final class Lease {
   }
 
   public long getRemainingNanos() {
-    return Math.max(0, DURATION_NANOS - (environment.scheduler().getNanoTime() - startNanos));
+    long nowNanos = readClock();
+    return startNanos < resumedAtNanos ? 0 : Math.max(0, DURATION_NANOS - (nowNanos - startNanos));
+  }
+
+  /**
+   * Returns the monotonic time. That clock stands still while the machine is suspended, which shows
+   * only as a forward step of the wall clock. Any other step costs one renewal.
+   */
+  private long readClock() {
+    long nowNanos = environment.scheduler().getNanoTime();
+    long offsetMicros = environment.scheduler().getWallMicros() - nowNanos / 1000;
+    if (offsetMicros - MAX_CLOCK_STEP_MICROS > wallOffsetMicros) {
+      resumedAtNanos = nowNanos;
+    }
+    wallOffsetMicros = offsetMicros;
+    return nowNanos;
   }
 
   /** Runs on every tick. */
@@ -73,8 +96,8 @@ public final class Lease {
             && roles.getRole(otherCluster) == Role.OFFLINE
             && !roles.hasTransition(Transition.Kind.REJOIN);
     startNanos = Math.max(startNanos, peers.getGrantNanos(alone ? cluster : otherCluster));
-    long nowNanos = environment.scheduler().getNanoTime();
-    if (nowNanos - startNanos >= STORE_RENEWAL_AGE_NANOS
+    long nowNanos = readClock();
+    if ((startNanos < resumedAtNanos || nowNanos - startNanos >= STORE_RENEWAL_AGE_NANOS)
         && nowNanos - requestedAtNanos >= STORE_RENEWAL_INTERVAL_NANOS
         && environment.roleStore().isConnected()) {
       requestedAtNanos = nowNanos;

@@ -47,6 +47,7 @@ class FailoverScenarioTest {
   enum Outage {
     KILLED,
     PAUSED,
+    SUSPENDED,
     CUT_OFF
   }
 
@@ -66,6 +67,15 @@ class FailoverScenarioTest {
       case KILLED -> {
         servers.forEach(SimulatedServer::kill);
         yield () -> servers.forEach(SimulatedServer::start);
+      }
+      case SUSPENDED -> {
+        // Without the isolation, the new role record would wait in their sockets.
+        List<Scheduler.Cancellable> faults =
+            Stream.concat(
+                    Stream.of(Scenario.isolateCluster(simulation, EAST)),
+                    servers.stream().map(server -> server.getMachine().findProcess().suspend()))
+                .toList();
+        yield () -> faults.forEach(Scheduler.Cancellable::cancel);
       }
       case PAUSED -> {
         List<Scheduler.Cancellable> pauses =

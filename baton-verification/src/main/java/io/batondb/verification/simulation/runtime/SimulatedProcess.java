@@ -38,6 +38,7 @@ public final class SimulatedProcess implements Scheduler, Transport {
   private boolean alive = true;
   private boolean iterationScheduled;
   private int pauseCount;
+  private long suspendedNanos;
 
   SimulatedProcess(Network network, Machine machine) {
     this.network = network;
@@ -61,7 +62,7 @@ public final class SimulatedProcess implements Scheduler, Transport {
 
   @Override
   public long getNanoTime() {
-    return nanoOrigin + (long) (events.getNanoTime() * clockRate);
+    return nanoOrigin + (long) ((events.getNanoTime() - suspendedNanos) * clockRate);
   }
 
   @Override
@@ -95,6 +96,16 @@ public final class SimulatedProcess implements Scheduler, Transport {
     return () -> {
       pauseCount--;
       scheduleIteration();
+    };
+  }
+
+  /** Like {@link #pause}, but the monotonic clock omits the time, as after a system suspend. */
+  public Cancellable suspend() {
+    long startNanos = events.getNanoTime();
+    Cancellable pause = pause();
+    return () -> {
+      suspendedNanos += events.getNanoTime() - startNanos;
+      pause.cancel();
     };
   }
 
