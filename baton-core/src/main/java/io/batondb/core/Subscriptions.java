@@ -1,5 +1,8 @@
 package io.batondb.core;
 
+import io.batondb.protocol.cluster.Topology;
+import io.batondb.protocol.message.TopologyNotice;
+
 import io.batondb.protocol.Diagnostics;
 import io.batondb.protocol.ErrorCode;
 import io.batondb.protocol.cluster.PairView;
@@ -62,7 +65,7 @@ final class Subscriptions {
           publishedView.roles().version(),
           publishedView.topology().version(),
           publishedView.catalog().version(),
-          this::publish);
+          document -> publish(document instanceof Topology topology ? new TopologyNotice(topology.version()) : document));
     }
     publishedView = view;
   }

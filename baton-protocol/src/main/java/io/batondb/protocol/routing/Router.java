@@ -388,6 +388,7 @@ public final class Router {
             () -> {
               scheduleTick();
               routingTable.getConnections().forEach(ServerConnection::checkSilence);
+PairView view = getView(); if (view != null) { routingTable.fetchNewerTopology(view.topology()); }
             });
   }
 

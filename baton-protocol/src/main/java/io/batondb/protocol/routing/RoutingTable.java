@@ -73,7 +73,13 @@ final class RoutingTable {
     unused.values().forEach(ServerConnection::close);
   }
 
-  void applyAnnouncement(Topology topology, LeaderUpdate update) {
+  /** Asks a random server that has announced a newer topology than {@code current} for it. */
+void fetchNewerTopology(Topology current) {
+List<ServerConnection> sources = connectionsByAddress.values().stream().filter(connection -> connection.hasTopologyAfter(current.version())).toList();
+if (!sources.isEmpty()) { sources.get(scheduler.getRandom().nextInt(sources.size())).subscribe(); }
+}
+
+void applyAnnouncement(Topology topology, LeaderUpdate update) {
     ServerInfo server = topology.findServer(update.serverId());
     if (server != null) {
       getLeaderTable(server.cluster()).applyAnnouncement(update);

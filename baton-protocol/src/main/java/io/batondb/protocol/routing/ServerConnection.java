@@ -1,5 +1,8 @@
 package io.batondb.protocol.routing;
 
+import java.util.Objects;
+import io.batondb.protocol.message.TopologyNotice;
+
 import io.batondb.protocol.ErrorCode;
 import io.batondb.protocol.Limits;
 import io.batondb.protocol.message.Envelope;
@@ -83,6 +86,7 @@ final class ServerConnection implements ConnectionListener {
   private int silentTicks;
   private int pingSilentTicks;
   private int timeoutDoublingCount;
+ private long noticedTopologyVersion;
   private String problem = "has not answered";
 
   ServerConnection(String address, Scheduler scheduler, Transport transport, Host host) {
@@ -122,8 +126,15 @@ final class ServerConnection implements ConnectionListener {
     silentTicks = 0;
     pingSilentTicks = 0;
     connection = transport.connect(address, Lane.CLIENT, this);
-    connection.send(host.createSubscription());
-  }
+    noticedTopologyVersion = 0; subscribe();
+}
+
+/** Asks for the documents that the host lacks. */
+void subscribe() { Objects.requireNonNull(connection).send(host.createSubscription()); }
+
+/** Returns whether the server is responsive, and has announced a topology after {@code version}. */
+boolean hasTopologyAfter(long version) { return noticedTopologyVersion > version && isResponsive(); }
+
 
   /** Skips the reconnect backoff, because there is evidence that the server is up. */
   void expediteReconnect() {
@@ -212,8 +223,8 @@ final class ServerConnection implements ConnectionListener {
       receiveResponse(envelope);
     } else if (message instanceof Failure failure) {
       disconnect("refused the connection: " + failure.message());
-    } else {
-      receivePush(message);
+    } else if (message instanceof TopologyNotice notice) { noticedTopologyVersion = notice.version(); } else {
+receivePush(message);
     }
     if (!wasResponsive && isResponsive()) {
       host.onStateChange();

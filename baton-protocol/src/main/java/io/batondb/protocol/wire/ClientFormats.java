@@ -1,5 +1,7 @@
 package io.batondb.protocol.wire;
 
+import io.batondb.protocol.message.TopologyNotice;
+
 import io.batondb.protocol.cluster.FailoverPolicy;
 import io.batondb.protocol.cluster.InboundLinks;
 import io.batondb.protocol.cluster.LossReport;
@@ -42,7 +44,7 @@ final class ClientFormats {
         .addBinary(
             6, RoleRecord.class, ControlFormats::writeRoleRecord, ControlFormats::readRoleRecord)
         .addJson(7, Topology.class)
-        .addJson(8, Catalog.class)
+        .addJson(8, Catalog.class).addBinary(9, TopologyNotice.class, (notice, buffer) -> buffer.writeLong(notice.version()), buffer -> new TopologyNotice(buffer.readLong()))
         .addBinary(
             20,
             WriteRequest.class,

@@ -19,7 +19,6 @@ import java.util.stream.Stream;
 import org.apache.zookeeper.server.DatadirCleanupManager;
 import org.apache.zookeeper.server.ServerCnxnFactory;
 import org.apache.zookeeper.server.ZKDatabase;
-import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
 import org.apache.zookeeper.server.quorum.QuorumPeer;
 import org.apache.zookeeper.server.quorum.QuorumPeerConfig;
 import org.slf4j.Logger;
@@ -170,7 +169,7 @@ public final class RoleStoreMember implements AutoCloseable {
   private static QuorumPeer createPeer(RoleStoreConfig config) throws IOException {
     File directory = config.dataDirectory().toFile();
     var peer = new MappedQuorumPeer(config);
-    peer.setTxnFactory(new FileTxnSnapLog(directory, directory));
+    peer.setTxnFactory(new SyncedSnapshotLog(directory));
     peer.setZKDatabase(new ZKDatabase(peer.getTxnFactory()));
     peer.initConfigInZKDatabase();
     peer.setElectionType(FAST_LEADER_ELECTION);

@@ -1,0 +1,8 @@
+package io.batondb.protocol.message;
+
+/**
+ * Tells a subscribed client that the server has the topology of {@code version}. A client that
+ * lacks it repeats its {@link Subscribe} on one connection, so it gets one copy instead of one from
+ * each server.
+ */
+public record TopologyNotice(long version) implements Message {}
