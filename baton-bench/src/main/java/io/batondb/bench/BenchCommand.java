@@ -133,8 +133,8 @@ public final class BenchCommand implements Subcommand {
     try (var run = new BenchRun(plan, distribution, output::printProgress)) {
       BenchReport report = BenchReport.create(run.runBenchmark(switchoverInterval));
       int exitStatus = printReport(report);
-      // Another worker may still be checking its writes, and a violation needs a diagnosis.
-      if (keepTable || workerCount > 1 || report.hasViolations()) {
+      // A violation needs a diagnosis.
+      if (keepTable || report.hasViolations()) {
         output.printProgress("The rows remain in table " + plan.table());
       } else {
         run.dropTable();
@@ -178,7 +178,8 @@ public final class BenchCommand implements Subcommand {
     return new WorkerPlan(
         clientConfig,
         workload.inboundRate() > 0 ? ClientConfig.read(thirdFile) : null,
-        "bench_" + runId,
+        // A worker scans its whole table, so a shared one would cost each worker the total row count.
+"bench_" + runId + (workerCount > 1 ? "_" + workerIndex : ""),
         Objects.requireNonNullElse(seed, runId),
         warmup,
         duration,
