@@ -24,10 +24,10 @@ record RunResult(
     PairMonitor.@Nullable Samples samples,
     List<SwitchoverSchedule.Attempt> switchovers) {
   RunResult merge(RunResult other) {
-    if (!table.equals(other.table) || !Collections.disjoint(workerIndexes, other.workerIndexes)) {
+    if (seed != other.seed || !Collections.disjoint(workerIndexes, other.workerIndexes)) {
       throw BatonException.invalid(
-          "cannot merge table=%s, workerIndexes=%s with table=%s, workerIndexes=%s; expected different workers of one run",
-          table, workerIndexes, other.table, other.workerIndexes);
+          "cannot merge seed=%d, workerIndexes=%s with seed=%d, workerIndexes=%s; expected different workers of one run",
+          seed, workerIndexes, other.seed, other.workerIndexes);
     }
     return new RunResult(
         table,
