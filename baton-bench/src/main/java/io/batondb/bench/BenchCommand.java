@@ -178,8 +178,9 @@ public final class BenchCommand implements Subcommand {
     return new WorkerPlan(
         clientConfig,
         workload.inboundRate() > 0 ? ClientConfig.read(thirdFile) : null,
-        // A worker scans its whole table, so a shared one would cost each worker the total row count.
-"bench_" + runId + (workerCount > 1 ? "_" + workerIndex : ""),
+        // A worker scans its whole table, so a shared one would cost each worker the total row
+        // count.
+        "bench_" + runId + (workerCount > 1 ? "_" + workerIndex : ""),
         Objects.requireNonNullElse(seed, runId),
         warmup,
         duration,

@@ -54,7 +54,7 @@ final class FakePair implements Transport {
   final Scheduler scheduler;
   final List<FakeServer> servers = new ArrayList<>();
   final List<FakePartition> partitions;
-  final Topology topology;
+  Topology topology;
   RoleRecord roles;
   Catalog catalog;
   Duration clockOffset = Duration.ZERO;

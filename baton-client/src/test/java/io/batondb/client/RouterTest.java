@@ -6,9 +6,11 @@ import io.batondb.protocol.BatonException;
 import io.batondb.protocol.ErrorCode;
 import io.batondb.protocol.Receipt;
 import io.batondb.protocol.cluster.PairStatus;
+import io.batondb.protocol.cluster.PairView;
 import io.batondb.protocol.message.Failure;
 import io.batondb.protocol.message.LeaderUpdate;
 import io.batondb.protocol.message.Ping;
+import io.batondb.protocol.message.TopologyNotice;
 import io.batondb.protocol.message.WriteRequest;
 import io.batondb.protocol.routing.Destination;
 import io.batondb.protocol.routing.Router;
@@ -200,5 +202,28 @@ class RouterTest {
     assertThat(fixture.awaitFailure(fixture.putValue(2))).hasMessage("the client is closed");
     fixture.scheduler.runFor(Duration.ofSeconds(1));
     assertThat(fixture.scheduler.getPendingEventCount()).isZero();
+  }
+
+  @Test
+  void announcedTopologyIsFetchedFromOneServer() {
+    pair.topology = pair.topology.withNewGeneration("west");
+    int messageCount = countMessages();
+    pair.servers.forEach(server -> server.pushMessage(new TopologyNotice(pair.topology.version())));
+    fixture.scheduler.runFor(Duration.ofSeconds(2));
+    assertThat(fixture.router.getView()).extracting(PairView::topology).isEqualTo(pair.topology);
+    assertThat(countMessages()).isEqualTo(messageCount + 1);
+  }
+
+  @Test
+  void announcedTopologyArrivesAlthoughMostServersPause() {
+    pair.topology = pair.topology.withNewGeneration("west");
+    pair.servers.forEach(server -> server.pushMessage(new TopologyNotice(pair.topology.version())));
+    pair.servers.stream().skip(1).forEach(server -> server.setPaused(true));
+    fixture.scheduler.runFor(Duration.ofSeconds(15));
+    assertThat(fixture.router.getView()).extracting(PairView::topology).isEqualTo(pair.topology);
+  }
+
+  private int countMessages() {
+    return pair.servers.stream().mapToInt(server -> server.messageCount).sum();
   }
 }

@@ -1,15 +1,14 @@
 package io.batondb.core;
 
-import io.batondb.protocol.cluster.Topology;
-import io.batondb.protocol.message.TopologyNotice;
-
 import io.batondb.protocol.Diagnostics;
 import io.batondb.protocol.ErrorCode;
 import io.batondb.protocol.cluster.PairView;
+import io.batondb.protocol.cluster.Topology;
 import io.batondb.protocol.message.Failure;
 import io.batondb.protocol.message.LeaderUpdate;
 import io.batondb.protocol.message.Message;
 import io.batondb.protocol.message.Subscribe;
+import io.batondb.protocol.message.TopologyNotice;
 import io.batondb.protocol.runtime.Connection;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -65,7 +64,11 @@ final class Subscriptions {
           publishedView.roles().version(),
           publishedView.topology().version(),
           publishedView.catalog().version(),
-          document -> publish(document instanceof Topology topology ? new TopologyNotice(topology.version()) : document));
+          document ->
+              publish(
+                  document instanceof Topology topology
+                      ? new TopologyNotice(topology.version())
+                      : document));
     }
     publishedView = view;
   }

@@ -388,7 +388,10 @@ public final class Router {
             () -> {
               scheduleTick();
               routingTable.getConnections().forEach(ServerConnection::checkSilence);
-PairView view = getView(); if (view != null) { routingTable.fetchNewerTopology(view.topology()); }
+              PairView view = getView();
+              if (view != null) {
+                routingTable.fetchNewerTopology(view.topology());
+              }
             });
   }
 

@@ -74,12 +74,17 @@ final class RoutingTable {
   }
 
   /** Asks a random server that has announced a newer topology than {@code current} for it. */
-void fetchNewerTopology(Topology current) {
-List<ServerConnection> sources = connectionsByAddress.values().stream().filter(connection -> connection.hasTopologyAfter(current.version())).toList();
-if (!sources.isEmpty()) { sources.get(scheduler.getRandom().nextInt(sources.size())).subscribe(); }
-}
+  void fetchNewerTopology(Topology current) {
+    List<ServerConnection> sources =
+        connectionsByAddress.values().stream()
+            .filter(connection -> connection.hasTopologyAfter(current.version()))
+            .toList();
+    if (!sources.isEmpty()) {
+      sources.get(scheduler.getRandom().nextInt(sources.size())).subscribe();
+    }
+  }
 
-void applyAnnouncement(Topology topology, LeaderUpdate update) {
+  void applyAnnouncement(Topology topology, LeaderUpdate update) {
     ServerInfo server = topology.findServer(update.serverId());
     if (server != null) {
       getLeaderTable(server.cluster()).applyAnnouncement(update);

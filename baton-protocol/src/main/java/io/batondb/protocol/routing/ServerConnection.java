@@ -1,8 +1,5 @@
 package io.batondb.protocol.routing;
 
-import java.util.Objects;
-import io.batondb.protocol.message.TopologyNotice;
-
 import io.batondb.protocol.ErrorCode;
 import io.batondb.protocol.Limits;
 import io.batondb.protocol.message.Envelope;
@@ -12,6 +9,7 @@ import io.batondb.protocol.message.Message;
 import io.batondb.protocol.message.Ping;
 import io.batondb.protocol.message.ReadRequest;
 import io.batondb.protocol.message.Subscribe;
+import io.batondb.protocol.message.TopologyNotice;
 import io.batondb.protocol.message.WriteRequest;
 import io.batondb.protocol.runtime.Connection;
 import io.batondb.protocol.runtime.ConnectionListener;
@@ -23,6 +21,7 @@ import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -86,7 +85,7 @@ final class ServerConnection implements ConnectionListener {
   private int silentTicks;
   private int pingSilentTicks;
   private int timeoutDoublingCount;
- private long noticedTopologyVersion;
+  private long noticedTopologyVersion;
   private String problem = "has not answered";
 
   ServerConnection(String address, Scheduler scheduler, Transport transport, Host host) {
@@ -126,15 +125,21 @@ final class ServerConnection implements ConnectionListener {
     silentTicks = 0;
     pingSilentTicks = 0;
     connection = transport.connect(address, Lane.CLIENT, this);
-    noticedTopologyVersion = 0; subscribe();
-}
+    noticedTopologyVersion = 0;
+    subscribe();
+  }
 
-/** Asks for the documents that the host lacks. */
-void subscribe() { Objects.requireNonNull(connection).send(host.createSubscription()); }
+  /** Asks for the documents that the host lacks. */
+  void subscribe() {
+    Objects.requireNonNull(connection).send(host.createSubscription());
+  }
 
-/** Returns whether the server is responsive, and has announced a topology after {@code version}. */
-boolean hasTopologyAfter(long version) { return noticedTopologyVersion > version && isResponsive(); }
-
+  /**
+   * Returns whether the server is responsive, and has announced a topology after {@code version}.
+   */
+  boolean hasTopologyAfter(long version) {
+    return noticedTopologyVersion > version && isResponsive();
+  }
 
   /** Skips the reconnect backoff, because there is evidence that the server is up. */
   void expediteReconnect() {
@@ -223,8 +228,10 @@ boolean hasTopologyAfter(long version) { return noticedTopologyVersion > version
       receiveResponse(envelope);
     } else if (message instanceof Failure failure) {
       disconnect("refused the connection: " + failure.message());
-    } else if (message instanceof TopologyNotice notice) { noticedTopologyVersion = notice.version(); } else {
-receivePush(message);
+    } else if (message instanceof TopologyNotice notice) {
+      noticedTopologyVersion = notice.version();
+    } else {
+      receivePush(message);
     }
     if (!wasResponsive && isResponsive()) {
       host.onStateChange();

@@ -1,7 +1,5 @@
 package io.batondb.protocol.wire;
 
-import io.batondb.protocol.message.TopologyNotice;
-
 import io.batondb.protocol.cluster.FailoverPolicy;
 import io.batondb.protocol.cluster.InboundLinks;
 import io.batondb.protocol.cluster.LossReport;
@@ -22,6 +20,7 @@ import io.batondb.protocol.message.Ping;
 import io.batondb.protocol.message.ReadRequest;
 import io.batondb.protocol.message.ReadResponse;
 import io.batondb.protocol.message.Subscribe;
+import io.batondb.protocol.message.TopologyNotice;
 import io.batondb.protocol.message.WriteRequest;
 import io.batondb.protocol.message.WriteResponse;
 import io.batondb.protocol.schema.Catalog;
@@ -44,7 +43,12 @@ final class ClientFormats {
         .addBinary(
             6, RoleRecord.class, ControlFormats::writeRoleRecord, ControlFormats::readRoleRecord)
         .addJson(7, Topology.class)
-        .addJson(8, Catalog.class).addBinary(9, TopologyNotice.class, (notice, buffer) -> buffer.writeLong(notice.version()), buffer -> new TopologyNotice(buffer.readLong()))
+        .addJson(8, Catalog.class)
+        .addBinary(
+            9,
+            TopologyNotice.class,
+            (notice, buffer) -> buffer.writeLong(notice.version()),
+            buffer -> new TopologyNotice(buffer.readLong()))
         .addBinary(
             20,
             WriteRequest.class,
