@@ -1,5 +1,7 @@
 package io.batondb.core;
 
+import io.batondb.core.metrics.HealthLog;
+
 import io.batondb.core.admin.AdminService;
 import io.batondb.core.control.AutomaticFailover;
 import io.batondb.core.control.Controller;
@@ -64,7 +66,8 @@ final class RunningNode implements ReplicaSet.Listener {
   private final AdminService adminService;
   private final RequestTracker requests;
   private final LogGrowth logGrowth = new LogGrowth();
-  private long electionCount;
+  private final HealthLog healthLog;
+ private long electionCount;
   private long tickCount;
   private boolean stopping;
   private boolean setAsideDeleted;
@@ -99,6 +102,7 @@ final class RunningNode implements ReplicaSet.Listener {
     adminService = new AdminService(context, statusCollector, transitions);
     lossReporter = new LossReporter(context, statusCollector);
     balancer = new Balancer(context, statusCollector);
+ healthLog = new HealthLog(context);
     automaticFailover = new AutomaticFailover(context, statusCollector, transitions);
   }
 
@@ -124,6 +128,7 @@ final class RunningNode implements ReplicaSet.Listener {
       replicas.getReplicas().forEach(Replica::appendHeartbeat);
       registration.updateRecord();
       requests.adjustSampling();
+ healthLog.logChanges();
       logGrowth.recordSize(context.environment().logStore().getSizeBytes());
       automaticFailover.advance();
       balancer.advance();

@@ -64,7 +64,7 @@ final class MappedQuorumPeer extends QuorumPeer {
   public void setZabState(ZabState state) {
     if (state != getZabState() && state == ZabState.BROADCAST) {
       LOGGER.info("member id={} is {}", config.id(), getServerState());
-    } else if (state != getZabState() && state == ZabState.ELECTION) {
+    } else if (state != getZabState() && state == ZabState.ELECTION && isRunning()) {
       LOGGER.info("member id={} is looking for a quorum", config.id());
     }
     super.setZabState(state);

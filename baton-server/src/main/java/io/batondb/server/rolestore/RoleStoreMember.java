@@ -1,5 +1,7 @@
 package io.batondb.server.rolestore;
 
+import java.net.ServerSocket;
+
 import io.batondb.protocol.BatonException;
 import io.batondb.protocol.ErrorCode;
 import io.batondb.protocol.net.Address;
@@ -95,7 +97,8 @@ public final class RoleStoreMember implements AutoCloseable {
   public static RoleStoreMember start(RoleStoreConfig config, boolean insecure) {
     RoleStoreConfig.Member self = config.getSelf();
     configureSecurity(config, insecure);
-    DEFAULT_PROPERTIES.forEach(System.getProperties()::putIfAbsent);
+    requireBindable(self.electionAddress());
+ DEFAULT_PROPERTIES.forEach(System.getProperties()::putIfAbsent);
     System.setProperty("zookeeper.db.autocreate", "false");
     QuorumPeerConfig.setStandaloneEnabled(false);
     File directory = config.dataDirectory().toFile();
@@ -118,6 +121,16 @@ public final class RoleStoreMember implements AutoCloseable {
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw new IllegalStateException("interrupted while starting member id=" + config.id(), e);
+    }
+  }
+
+  /** ZooKeeper binds this port in the background, and its logger for that is off. */
+  private static void requireBindable(String electionAddress) {
+    try (var socket = new ServerSocket()) {
+      socket.setReuseAddress(true);
+      socket.bind(Address.parse("electionAddress", electionAddress).resolve());
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot listen on electionAddress=%s: %s".formatted(electionAddress, e.getMessage()), e);
     }
   }
 
