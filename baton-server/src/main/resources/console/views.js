@@ -24,8 +24,12 @@ function describeTransition({kind, target, forced}) {
 export function createSummary(status) {
   const createTile = (label, tone, value) =>
     createElement('section', tone, createElement('small', '', label), createElement('strong', '', value));
-  const createReadiness = (label, blockers) =>
-    blockers.length === 0 ? createTile(label, 'good', 'ready') : createTile(label, 'warning', 'blocked');
+  const createReadiness = (label, blockers) => {
+    if (status.transition?.kind === label.toLowerCase()) {
+      return createTile(label, 'info', 'running');
+    }
+    return blockers.length === 0 ? createTile(label, 'good', 'ready') : createTile(label, 'warning', 'blocked');
+  };
   const tiles = [
     createTile('Active', '', findCluster(status, 'Active')[0] ?? 'none'),
     createTile('Epoch', '', status.epoch),
@@ -42,16 +46,15 @@ export function createSummary(status) {
 export function createBlockers(status) {
   const {transition} = status;
   const blockers = [...new Set([...status.switchoverBlockers, ...status.failoverBlockers])];
+  const list = createElement('ul', '', ...blockers.map(blocker => createElement('li', '', blocker)));
   if (transition) {
     return [
       createElement('h2', '', `In progress: ${describeTransition(transition)}`),
       `Requested by ${transition.requestedBy} at ${formatTime(transition.requestedAtMillis)}`,
+      list,
     ];
   }
-  return blockers.length === 0 || !isPaired(status) ? [] : [
-    createElement('h2', '', 'Blockers'),
-    createElement('ul', '', ...blockers.map(blocker => createElement('li', '', blocker))),
-  ];
+  return blockers.length === 0 || !isPaired(status) ? [] : [createElement('h2', '', 'Blockers'), list];
 }
 
 function createServerRow(server) {
