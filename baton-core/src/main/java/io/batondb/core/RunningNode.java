@@ -1,7 +1,5 @@
 package io.batondb.core;
 
-import io.batondb.core.metrics.HealthLog;
-
 import io.batondb.core.admin.AdminService;
 import io.batondb.core.control.AutomaticFailover;
 import io.batondb.core.control.Controller;
@@ -12,6 +10,7 @@ import io.batondb.core.control.TransitionRequests;
 import io.batondb.core.disk.DiskRegistration;
 import io.batondb.core.log.AppliedLog;
 import io.batondb.core.metadata.MetadataCache;
+import io.batondb.core.metrics.HealthLog;
 import io.batondb.core.metrics.LogGrowth;
 import io.batondb.core.metrics.NodeMetrics;
 import io.batondb.core.metrics.RequestTracker;
@@ -67,7 +66,7 @@ final class RunningNode implements ReplicaSet.Listener {
   private final RequestTracker requests;
   private final LogGrowth logGrowth = new LogGrowth();
   private final HealthLog healthLog;
- private long electionCount;
+  private long electionCount;
   private long tickCount;
   private boolean stopping;
   private boolean setAsideDeleted;
@@ -102,7 +101,7 @@ final class RunningNode implements ReplicaSet.Listener {
     adminService = new AdminService(context, statusCollector, transitions);
     lossReporter = new LossReporter(context, statusCollector);
     balancer = new Balancer(context, statusCollector);
- healthLog = new HealthLog(context);
+    healthLog = new HealthLog(context);
     automaticFailover = new AutomaticFailover(context, statusCollector, transitions);
   }
 
@@ -128,7 +127,7 @@ final class RunningNode implements ReplicaSet.Listener {
       replicas.getReplicas().forEach(Replica::appendHeartbeat);
       registration.updateRecord();
       requests.adjustSampling();
- healthLog.logChanges();
+      healthLog.logChanges();
       logGrowth.recordSize(context.environment().logStore().getSizeBytes());
       automaticFailover.advance();
       balancer.advance();

@@ -119,7 +119,11 @@ public final class MetadataCache {
       case RoleRecord next
           when isNewer(next.pairId(), next.version(), roles == null ? 0 : roles.version()) -> {
         LOGGER.info(
-            "role record version={}: epoch={}, roles={}{}", next.version(), next.epoch(), next.roles(), next.transition() == null ? "" : ", in progress: " + next.transition().describe());
+            "role record version={}: epoch={}, roles={}{}",
+            next.version(),
+            next.epoch(),
+            next.roles(),
+            next.transition() == null ? "" : ", in progress: " + next.transition().describe());
         roles = next;
       }
       case Topology next

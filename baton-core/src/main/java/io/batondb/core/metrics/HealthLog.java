@@ -1,10 +1,10 @@
 package io.batondb.core.metrics;
 
+import io.batondb.core.peer.NodeContext;
+import io.batondb.protocol.cluster.ServerInfo;
 import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import io.batondb.core.peer.NodeContext;
-import io.batondb.protocol.cluster.ServerInfo;
 
 /** Logs one line when a server loses or regains its peers, its lease or its disk space. */
 public final class HealthLog {
@@ -34,9 +34,13 @@ public final class HealthLog {
   }
 
   private void logPeers() {
-    List<String> current = context.metadata().getTopology().servers().stream()
-        .filter(server -> server.id() != context.self().id() && context.peers().getSilenceMillis(server.id()) >= MIN_SILENCE_MILLIS)
-        .map(ServerInfo::name).toList();
+    List<String> current =
+        context.metadata().getTopology().servers().stream()
+            .filter(server ->
+                server.id() != context.self().id()
+                    && context.peers().getSilenceMillis(server.id()) >= MIN_SILENCE_MILLIS)
+            .map(ServerInfo::name)
+            .toList();
     if (current.equals(silentServers)) {
       return;
     }
@@ -56,7 +60,8 @@ public final class HealthLog {
     if (leaseValid) {
       LOGGER.info("the lease is valid again");
     } else {
-      LOGGER.warn("no lease: this server reaches neither the role store nor a majority of the grantors, and refuses writes and strong reads");
+      LOGGER.warn(
+          "no lease: this server reaches neither the role store nor a majority of the grantors, and refuses writes and strong reads");
     }
   }
 
@@ -66,9 +71,13 @@ public final class HealthLog {
     }
     diskFull = !diskFull;
     if (diskFull) {
-      LOGGER.warn("the free disk space is below diskReserveBytes={}, so writes are refused", context.settings().diskReserveBytes());
+      LOGGER.warn(
+          "the free disk space is below diskReserveBytes={}, so writes are refused",
+          context.settings().diskReserveBytes());
     } else {
-      LOGGER.info("the free disk space is above diskReserveBytes={} again", context.settings().diskReserveBytes());
+      LOGGER.info(
+          "the free disk space is above diskReserveBytes={} again",
+          context.settings().diskReserveBytes());
     }
   }
 }

@@ -1,7 +1,5 @@
 package io.batondb.server.rolestore;
 
-import java.net.ServerSocket;
-
 import io.batondb.protocol.BatonException;
 import io.batondb.protocol.ErrorCode;
 import io.batondb.protocol.net.Address;
@@ -12,6 +10,7 @@ import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.BindException;
+import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -98,7 +97,7 @@ public final class RoleStoreMember implements AutoCloseable {
     RoleStoreConfig.Member self = config.getSelf();
     configureSecurity(config, insecure);
     requireBindable(self.electionAddress());
- DEFAULT_PROPERTIES.forEach(System.getProperties()::putIfAbsent);
+    DEFAULT_PROPERTIES.forEach(System.getProperties()::putIfAbsent);
     System.setProperty("zookeeper.db.autocreate", "false");
     QuorumPeerConfig.setStandaloneEnabled(false);
     File directory = config.dataDirectory().toFile();
@@ -130,7 +129,8 @@ public final class RoleStoreMember implements AutoCloseable {
       socket.setReuseAddress(true);
       socket.bind(Address.parse("electionAddress", electionAddress).resolve());
     } catch (IOException e) {
-      throw new UncheckedIOException("cannot listen on electionAddress=%s: %s".formatted(electionAddress, e.getMessage()), e);
+      throw new UncheckedIOException(
+          "cannot listen on electionAddress=%s: %s".formatted(electionAddress, e.getMessage()), e);
     }
   }
 
