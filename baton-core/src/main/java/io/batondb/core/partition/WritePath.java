@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class WritePath {
   private static final long MAX_HOLD_MILLIS = 500;
+  private static final long MAX_NEXT_EPOCH_HOLD_MILLIS = 2000;
   private static final long MAX_HELD_BYTES = 8 << 20;
   private static final int HELD_REQUEST_BYTES = 256;
   private static final int MAX_PENDING_WRITES = 1 << 17;
@@ -80,7 +81,10 @@ final class WritePath {
     } else if (verdict == Admission.Verdict.NOT_YET
         && raft.isLeader()
         && heldBytes < MAX_HELD_BYTES
-        && context.getElapsedMillis(arrivedAtNanos) < MAX_HOLD_MILLIS) {
+        && context.getElapsedMillis(arrivedAtNanos)
+            < (request.epoch() > context.metadata().getRoles().epoch()
+                ? MAX_NEXT_EPOCH_HOLD_MILLIS
+                : MAX_HOLD_MILLIS)) {
       heldWrites.add(new HeldWrite(request, responder, arrivedAtNanos));
       heldBytes += HELD_REQUEST_BYTES + request.batch().getEncodedSize();
     } else {

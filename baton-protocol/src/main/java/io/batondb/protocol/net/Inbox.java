@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Inbox {
   /** What a message costs beyond its size, so that the number of messages is bounded too. */
-  static final int MESSAGE_OVERHEAD_BYTES = 2 << 10;
+  static final int MESSAGE_OVERHEAD_BYTES = 512;
 
   private static final long CAPACITY_BYTES = 16 << 20;
   private static final long SLICE_NANOS = Duration.ofMillis(1).toNanos();

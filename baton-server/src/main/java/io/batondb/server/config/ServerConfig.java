@@ -44,8 +44,7 @@ public record ServerConfig(
     @Nullable Boolean anonymousMonitoring,
     @Nullable Integer tombstoneGraceSeconds) {
   private static final int MAX_IO_THREADS = 256;
-  private static final int CORES_PER_IO_THREAD = 4;
-  private static final int CORES_PER_TLS_IO_THREAD = 3;
+  private static final int CORES_PER_IO_THREAD = 3;
 
   public ServerConfig {
     ConfigChecks.requireName("name", "server", name);
@@ -136,10 +135,9 @@ public record ServerConfig(
     if (ioThreads != null) {
       return ioThreads;
     }
-    // TLS makes a socket half as expensive again, and its handshakes must never run on the owner
-    // thread.
+    // TLS handshakes must never run on the owner thread.
     return tlsDirectory == null
         ? coreCount / CORES_PER_IO_THREAD
-        : Math.ceilDiv(coreCount, CORES_PER_TLS_IO_THREAD);
+        : Math.ceilDiv(coreCount, CORES_PER_IO_THREAD);
   }
 }

@@ -36,7 +36,7 @@ class ConfigFilesTest {
     assertThat(config.addressMap()).isEmpty();
     assertThat(config.roleStore().nearMembers()).isEmpty();
     assertThat(config.getIoThreadCount(2)).isZero();
-    assertThat(config.getIoThreadCount(16)).isEqualTo(4);
+    assertThat(config.getIoThreadCount(16)).isEqualTo(5);
   }
 
   @Test

@@ -62,6 +62,7 @@ final class FlushPipeline {
     this.workers = workers;
     this.bufferBytes = bufferBytes;
     flushThread = workers.createPool("rows-flush", 1);
+    flushThread.execute(workers.guardTask(BackgroundPriority::lowerCurrentThread));
     reclaimer = new SpaceReclaimer(files, workers, () -> publishView(() -> {}));
     view = shareView(files.openView());
     flushThread.scheduleWithFixedDelay(

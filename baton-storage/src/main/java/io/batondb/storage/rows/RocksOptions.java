@@ -118,6 +118,9 @@ final class RocksOptions implements AutoCloseable {
     // Compactions into the last level use this pool, so only one family is rewritten whole at a
     // time.
     Env.getDefault().setBackgroundThreads(1, Priority.BOTTOM);
+    Env.getDefault()
+        .lowerThreadPoolCPUPriority(Priority.BOTTOM)
+        .lowerThreadPoolCPUPriority(Priority.LOW);
     // RocksDB gives a quarter of the jobs, and at least one, to memtable flushes.
     options
         .setMaxBackgroundJobs(threadCount + 1)
