@@ -1,0 +1,116 @@
+package io.batondb.peers;
+
+import com.datastax.oss.driver.api.core.CqlSession;
+import com.datastax.oss.driver.api.core.config.DefaultDriverOption;
+import com.datastax.oss.driver.api.core.config.DriverConfigLoader;
+import com.datastax.oss.driver.api.core.cql.BatchStatement;
+import com.datastax.oss.driver.api.core.cql.BatchType;
+import com.datastax.oss.driver.api.core.cql.BoundStatement;
+import com.datastax.oss.driver.api.core.cql.PreparedStatement;
+import com.datastax.oss.driver.api.core.cql.Row;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletionStage;
+
+/** Prepared statements at LOCAL_QUORUM, in one session with one connection per node of dc1. */
+final class CassandraBackend implements Backend {
+  private static final String COLUMNS =
+      "parcel_id, scanned_at, facility, status, device, latitude, longitude, detail";
+
+  private final CqlSession session = openSession();
+  private final PreparedStatement insert;
+  private final PreparedStatement select;
+
+  CassandraBackend() {
+    session.execute(
+        """
+        CREATE KEYSPACE IF NOT EXISTS peers
+        WITH replication = {'class': 'NetworkTopologyStrategy', 'dc1': 3, 'dc2': 3}\
+        """);
+    session.execute(
+        """
+        CREATE TABLE IF NOT EXISTS peers.scans (
+          parcel_id text, scanned_at timestamp, facility text, status text, device text,
+          latitude double, longitude double, detail text, PRIMARY KEY (parcel_id, scanned_at))
+        WITH compression = {'class': 'LZ4Compressor', 'chunk_length_in_kb': 4}
+        AND speculative_retry = 'NONE'\
+        """);
+    insert = session.prepare("INSERT INTO peers.scans (" + COLUMNS + ") VALUES (?,?,?,?,?,?,?,?)");
+    select = session.prepare("SELECT " + COLUMNS + " FROM peers.scans WHERE parcel_id = ?");
+  }
+
+  private static CqlSession openSession() {
+    var configuration =
+        DriverConfigLoader.programmaticBuilder()
+            .withString(DefaultDriverOption.REQUEST_CONSISTENCY, "LOCAL_QUORUM")
+            .withDuration(DefaultDriverOption.REQUEST_TIMEOUT, Duration.ofSeconds(60))
+            .withInt(DefaultDriverOption.REQUEST_PAGE_SIZE, 1_000_000)
+            .withInt(DefaultDriverOption.CONNECTION_MAX_REQUESTS, 16_384)
+            .withInt(DefaultDriverOption.NETTY_IO_SIZE, 3);
+    return CqlSession.builder()
+        .addContactPoint(new InetSocketAddress("127.0.1.1", 26742))
+        .withLocalDatacenter("dc1")
+        .withConfigLoader(configuration.build())
+        .build();
+  }
+
+  @Override
+  public void truncateTable() {
+    session.execute("TRUNCATE peers.scans");
+  }
+
+  /** A batch is applied as one mutation only if it has one partition key. */
+  @Override
+  public int getParcelsPerBatch() {
+    return 1;
+  }
+
+  @Override
+  public CompletionStage<?> writeRow(ScanRow row) {
+    return session.executeAsync(bindRow(row));
+  }
+
+  @Override
+  public CompletionStage<?> writeBatch(List<ScanRow> rows) {
+    var batch = BatchStatement.builder(BatchType.UNLOGGED);
+    rows.forEach(row -> batch.addStatement(bindRow(row)));
+    return session.executeAsync(batch.build());
+  }
+
+  @Override
+  public CompletionStage<List<ScanRow>> readParcel(String parcelId) {
+    return session
+        .executeAsync(select.bind(parcelId))
+        .thenApply(result -> {
+          List<ScanRow> rows = new ArrayList<>();
+          result.currentPage().forEach(row -> rows.add(decodeRow(row)));
+          return rows;
+        });
+  }
+
+  private BoundStatement bindRow(ScanRow row) {
+    return insert.bind(
+        row.parcelId(),
+        row.scannedAt(),
+        row.facility(),
+        row.status(),
+        row.device(),
+        row.latitude(),
+        row.longitude(),
+        row.detail());
+  }
+
+  private static ScanRow decodeRow(Row row) {
+    return new ScanRow(
+        row.getString(0),
+        row.getInstant(1),
+        row.getString(2),
+        row.getString(3),
+        row.getString(4),
+        row.getDouble(5),
+        row.getDouble(6),
+        row.getString(7));
+  }
+}

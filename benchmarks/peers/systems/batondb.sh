@@ -1,0 +1,26 @@
+# A local deployment with its defaults: 3 + 3 servers, 70 ms between the sites, role stores and an idle third cluster.
+
+start_servers() { "$BATON" local up --base-port 26100 >up.log 2>&1; }
+stop_servers() { "$BATON" local down >down.log; }
+
+# run_bench LABEL OPTION...: prints the report of "baton bench" in the driver's format.
+run_bench() {
+  "$BATON" bench --json "${@:2}" 2>>bench.log | jq --raw-output --arg label_text "$1" '
+    def format_decimal: if . == null then "-" else . * 10 | round / 10 end;
+    (if .readRate > 0 then .readLatencyMillis elif .clientRate > 0 then .writeLatencyMillis else {} end) as $latency
+    | "batondb \($label_text) per_s=\(.clientRate + .bulkRate + .readRate | round)"
+      + " p50_ms=\($latency.p50 | format_decimal) p99_ms=\($latency.p99 | format_decimal)"
+      + " server_us=\(.serverCpuMicrosPerRow | format_decimal) client_us=\(.generatorCpuMicrosPerRow | format_decimal)"
+      + " errors=\(.failedWriteCount + .failedReadCount) mismatches=\(.lostWriteCount + .wrongReadCount)"
+      + " lag_p99_ms=\(.lagMillis.p99 | format_decimal)"'
+}
+
+# 256 and 64 clients match PostgreSQL's connections. 6 clients, one per generator thread, resemble Cassandra's session.
+run_workloads() {
+  run_bench write/256-clients --rate max --concurrency 2048 --clients 256 --warmup 20s --duration 8s
+  run_bench write/4000-clients --rate max --concurrency 2048 --clients 4000 --warmup 10s --duration 6s
+  run_bench read/6-clients --read-rate max --concurrency 512 --clients 6 --warmup 10s --duration 5s
+  run_bench read/64-clients --read-rate max --concurrency 64 --clients 64 --warmup 5s --duration 4s
+  run_bench write/6-clients --rate max --concurrency 2048 --clients 6 --warmup 5s --duration 5s
+  run_bench bulk --bulk-rate max --warmup 3s --duration 5s
+}
