@@ -15,12 +15,12 @@ run_bench() {
       + " lag_p99_ms=\(.lagMillis.p99 | format_decimal)"'
 }
 
-# 256 and 64 clients match PostgreSQL's connections. 6 clients, one per generator thread, resemble Cassandra's session.
+# 256 and 64 clients match PostgreSQL's connections. 4 clients, one per generator thread, resemble Cassandra's session.
 run_workloads() {
   run_bench write/256-clients --rate max --concurrency 2048 --clients 256 --warmup 20s --duration 8s
   run_bench write/4000-clients --rate max --concurrency 2048 --clients 4000 --warmup 10s --duration 6s
-  run_bench read/6-clients --read-rate max --concurrency 512 --clients 6 --warmup 10s --duration 5s
+  run_bench read/4-clients --read-rate max --concurrency 512 --clients 4 --warmup 10s --duration 5s
   run_bench read/64-clients --read-rate max --concurrency 64 --clients 64 --warmup 5s --duration 4s
-  run_bench write/6-clients --rate max --concurrency 2048 --clients 6 --warmup 5s --duration 5s
+  run_bench write/4-clients --rate max --concurrency 2048 --clients 4 --warmup 5s --duration 5s
   run_bench bulk --bulk-rate max --warmup 3s --duration 5s
 }
