@@ -3,7 +3,6 @@ package io.batondb.verification.commands;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.batondb.cli.Polling;
-import io.batondb.protocol.security.Permission;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -38,7 +37,11 @@ final class MetricsTest {
     client =
         HttpClient.newBuilder()
             .version(HttpClient.Version.HTTP_1_1)
-            .sslContext(TlsProbe.create(deployment.issueCertificate(Permission.MONITOR)).context())
+            .sslContext(
+                TlsProbe.create(
+                        deployment.issueCertificate(
+                            "prometheus", "--grant local:monitor --grant local-third:monitor"))
+                    .context())
             .build();
     String third = " --config " + deployment.local.getThirdClientConfigFile();
     deployment.commands.expectSuccess("table create items " + TlsDeployment.TABLE_OPTIONS);
