@@ -210,7 +210,8 @@ final class RowFiles implements AutoCloseable {
       if (!family.dropped) {
         database.compactRange(family.getHandle(), null, null, fullCompaction);
       }
-    } catch (RocksDBException failure) {
+    } catch (RocksDBException | IllegalArgumentException failure) {
+// RocksJava lacks the status "column family dropped", and throws IllegalArgumentException for it.
       if (!family.dropped) {
         throw failure;
       }
