@@ -211,7 +211,8 @@ final class RowFiles implements AutoCloseable {
         database.compactRange(family.getHandle(), null, null, fullCompaction);
       }
     } catch (RocksDBException | IllegalArgumentException failure) {
-// RocksJava lacks the status "column family dropped", and throws IllegalArgumentException for it.
+      // RocksJava lacks the status "column family dropped", and throws IllegalArgumentException for
+      // it.
       if (!family.dropped) {
         throw failure;
       }
