@@ -6,13 +6,16 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 
-/** The data directory of one server, which must not be running when it is changed. */
+/** The data directory of one server, which must not be running when its files are changed. */
 public record Disk(ProcessDeployment deployment, String server) {
   private static final int DAMAGE_OFFSET = 64;
   private static final int DAMAGE_BYTES = 256;
+  private static final int BLOCK_BYTES = 4096;
+  private static final int TORN_BYTES = 20;
 
   public Path getPath() throws IOException {
     return Path.of(deployment.getProcesses().getProcess(server).dataDirectory());
@@ -56,8 +59,51 @@ public record Disk(ProcessDeployment deployment, String server) {
     }
   }
 
+  /**
+   * Leaves the start of an unfinished write behind the last frame of a segment that was never
+   * recycled.
+   */
+  public void tearLogTail() throws IOException {
+    Path segment = listLogSegments().getLast();
+    byte[] bytes = Files.readAllBytes(segment);
+    int end = bytes.length;
+    while (bytes[end - 1] == 0) {
+      end--;
+    }
+    try (var channel = FileChannel.open(segment, StandardOpenOption.WRITE)) {
+      channel.write(
+          ByteBuffer.wrap(bytes, 0, TORN_BYTES),
+          Math.ceilDiv(end, BLOCK_BYTES) * (long) BLOCK_BYTES);
+    }
+  }
+
+  public List<Path> listLogSegments() throws IOException {
+    try (Stream<Path> files = Files.list(getPath().resolve("log"))) {
+      return files.filter(file -> file.toString().endsWith(".log")).sorted().toList();
+    }
+  }
+
+  /** Makes every further file write of the running server fail. Needs Linux's {@code prlimit}. */
+  public void failWrites() throws IOException, InterruptedException {
+    deployment.logEvent("failing the writes of " + server);
+    String pid = String.valueOf(deployment.getProcesses().getProcess(server).pid());
+    int exitStatus = new ProcessBuilder("prlimit", "--fsize=1", "--pid", pid).start().waitFor();
+    if (exitStatus != 0) {
+      throw new IOException("prlimit returned exitStatus=%d for pid=%s".formatted(exitStatus, pid));
+    }
+  }
+
+  /** Sets a number in the server's configuration file, for its next start. */
+  public void setLimit(String key, long byteCount) throws IOException {
+    Path file = getPath().resolveSibling("config.yaml");
+    var lines = new ArrayList<>(Files.readAllLines(file));
+    lines.removeIf(line -> line.startsWith(key + ":"));
+    lines.add(key + ": " + byteCount);
+    Files.write(file, lines);
+  }
+
   /** Returns the files of {@code subdirectory}, sorted by name. */
-  public List<Path> listFiles(String subdirectory) throws IOException {
+  private List<Path> listFiles(String subdirectory) throws IOException {
     return listTree(getPath().resolve(subdirectory)).stream()
         .filter(Files::isRegularFile)
         .sorted()

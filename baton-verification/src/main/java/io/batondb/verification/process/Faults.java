@@ -13,13 +13,13 @@ import java.util.function.UnaryOperator;
 public record Faults(ProcessDeployment deployment) {
   /** Sends SIGKILL. */
   public void kill(String... names) throws IOException, InterruptedException {
-    deployment.logEvent("killing " + List.of(names));
+    deployment.logFault("killing " + List.of(names));
     deployment.getProcesses().kill(names);
   }
 
   /** Sends SIGTERM, and returns when the processes have exited. */
   public void stop(String... names) throws IOException, InterruptedException {
-    deployment.logEvent("stopping " + List.of(names));
+    deployment.logFault("stopping " + List.of(names));
     deployment.getProcesses().stop(names);
   }
 
@@ -29,6 +29,14 @@ public record Faults(ProcessDeployment deployment) {
         .filter(process -> process.kind() == ProcessKind.SERVER && process.site() == site)
         .map(ProcessStatus::name)
         .toArray(String[]::new);
+  }
+
+  /** Waits until each of {@code names} has exited by itself. */
+  public void waitForExit(String... names) throws IOException, InterruptedException {
+    for (String name : names) {
+      deployment.waitUntil(
+          name + " had exited", () -> !deployment.getProcesses().getProcess(name).running());
+    }
   }
 
   /** Cuts both links of {@code site}. */
@@ -48,7 +56,7 @@ public record Faults(ProcessDeployment deployment) {
 
   /** Sends SIGSTOP. */
   public void pause(String... names) throws IOException, InterruptedException {
-    deployment.logEvent("pausing " + List.of(names));
+    deployment.logFault("pausing " + List.of(names));
     deployment.getProcesses().pause(names);
   }
 
@@ -62,7 +70,7 @@ public record Faults(ProcessDeployment deployment) {
   public void setLink(Site first, Site second, UnaryOperator<LinkSettings> change)
       throws IOException, InterruptedException {
     LinkSettings settings = deployment.getProcesses().setLink(first, second, change);
-    deployment.logEvent("the link %s-%s has %s".formatted(first, second, settings));
+    deployment.logFault("the link %s-%s has %s".formatted(first, second, settings));
   }
 
   /** Gives every link the settings that it started with. */

@@ -52,6 +52,7 @@ public final class ProcessDeployment implements AutoCloseable {
   private final TableHandle table;
   private final History history = new History();
   private final Failovers failovers = new Failovers(this);
+  private volatile boolean hadFaults;
 
   private ProcessDeployment(Path directory, LocalSettings settings, Deque<AutoCloseable> resources)
       throws IOException, InterruptedException {
@@ -142,6 +143,17 @@ public final class ProcessDeployment implements AutoCloseable {
   /** Returns an epoch that has begun, and so a lower bound of the epoch of any later write. */
   public long getKnownEpoch() throws InterruptedException {
     return session.getView().roles().epoch();
+  }
+
+  /** Returns whether a process or a link has been disturbed at any time. */
+  public boolean hasHadFaults() {
+    return hadFaults;
+  }
+
+  /** Like {@link #logEvent}, for a fault. */
+  void logFault(String text) throws IOException {
+    hadFaults = true;
+    logEvent(text);
   }
 
   public Failovers getFailovers() {

@@ -40,13 +40,28 @@ public record ReplicationLag(ProcessDeployment deployment) {
     BatonClient client = deployment.createClient(deployment.getProcesses().getClientConfig(active));
     client.createTable(TABLE, SCHEMA);
     setBandwidth(CAPPED_BITS_PER_SECOND);
-    client
-        .putAll(TABLE, LongStream.range(0, ROW_COUNT).mapToObj(ReplicationLag::createRow).toList())
-        .forEach(WriteResult::getReceiptOrThrow);
+    putRows(client);
     client.close();
     return deployment.waitForStatus(
         "the lag had reached " + minLag,
         status -> status.lagMillis() != null && status.lagMillis() >= minLag.toMillis());
+  }
+
+  /** Writes the same 24 MB of rows {@code repeatCount} times, which grows only the log. */
+  public void fillLog(Site active, int repeatCount) {
+    try (BatonClient client =
+        deployment.createClient(deployment.getProcesses().getClientConfig(active))) {
+      client.createTable(TABLE, SCHEMA);
+      for (int count = 0; count < repeatCount; count++) {
+        putRows(client);
+      }
+    }
+  }
+
+  private static void putRows(BatonClient client) {
+    client
+        .putAll(TABLE, LongStream.range(0, ROW_COUNT).mapToObj(ReplicationLag::createRow).toList())
+        .forEach(WriteResult::getReceiptOrThrow);
   }
 
   /** Raises the cap, so that the Standby catches up within seconds. */

@@ -2,6 +2,7 @@ package io.batondb.verification.process;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.batondb.cli.ExitStatus;
 import io.batondb.cli.local.Site;
 import io.batondb.protocol.cluster.ServerInfo;
 import io.batondb.protocol.message.Failure;
@@ -34,6 +35,8 @@ class FenceProcessTest extends ProcessTestBase {
   void pausedLeaderAndLoaderGetNothingAcceptedAfterThePromotion() throws Exception {
     workloads.startAllPaths();
     PausedLoader loader = PausedLoader.start(deployment);
+    // East is cut off when the load ends, so its version is fetched now.
+    assertThat(loader.load().getRowVersion()).isPositive();
     ServerInfo leader = deployment.getServer(faults.findLeader(EAST, 0));
     ServerProbe probe = deployment.addResource(new ServerProbe(deployment, leader));
     assertThat(probe.send(new Ping()).get()).isInstanceOf(Ping.class);
@@ -61,7 +64,8 @@ class FenceProcessTest extends ProcessTestBase {
       attempt.write().refuse();
       deployment.logEvent("the resumed leader answered " + attempt.response().get());
     }
-    CommandResult loadResult = loader.process().waitForResult();
+    CommandResult loadResult = loader.process().waitForResult().requireStatus(ExitStatus.OK);
+    loader.load().acknowledgeRows();
     faults.resume("east-store");
     faults.healLinks();
     loader.acknowledge(loadResult);

@@ -8,12 +8,17 @@ import io.batondb.cli.local.Site;
 import io.batondb.protocol.cluster.PairStatus;
 import io.batondb.protocol.cluster.Role;
 import io.batondb.protocol.cluster.RoleChange;
+import io.batondb.protocol.message.Failure;
+import io.batondb.protocol.message.Message;
 import io.batondb.verification.process.workload.RecordingClient;
+import io.batondb.verification.process.workload.ServerProbe;
 import io.batondb.verification.process.workload.WorkloadSet;
 import io.batondb.verification.simulation.workload.RowKey;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -98,6 +103,26 @@ abstract class ProcessTestBase {
     assertThat(RowKey.listKeysByPartition(deployment.getTable().partitionCount()))
         .extracting(key -> client.put(key).getReceipt().epoch())
         .containsOnly(expectedEpoch);
+  }
+
+  /**
+   * Requires each of {@code servers} to refuse a put of {@code epoch} and a strong read in every
+   * partition.
+   */
+  void requireNoAnswers(long epoch, String... servers) throws Exception {
+    for (String server : servers) {
+      try (var probe = new ServerProbe(deployment, deployment.getServer(server))) {
+        var responses = new ArrayList<CompletableFuture<Message>>();
+        for (RowKey key : RowKey.listKeysByPartition(deployment.getTable().partitionCount())) {
+          responses.add(probe.put(key, epoch).response());
+          responses.add(probe.readParcel(key));
+        }
+        assertThat(responses)
+            .extracting(CompletableFuture::join)
+            .as("answers of server=%s", server)
+            .hasOnlyElementsOfType(Failure.class);
+      }
+    }
   }
 
   /** Waits until a switchover is in the role record, and writes still flow. */

@@ -35,7 +35,7 @@ final class LoadCommandWorkload extends BlockingWorkload {
     CommandResult result;
     do {
       result = commands.run(load.formatCommand(ROWS_PER_SECOND), file.toString());
-    } while (hasTimedOutBeforeLoading(result));
+    } while (deployment.hasHadFaults() && hasTimedOutBeforeLoading(result));
     boolean replicated =
         result.requireStatus(ExitStatus.OK).parseJson().path("replicated").asBoolean(false);
     load.acknowledgeRows(0, ROW_COUNT, minEpoch, replicated);

@@ -26,6 +26,7 @@ public final class RecordedLoad {
   private final Writer writer;
   private final long openEpoch;
   private int acknowledgedRowCount;
+  private long rowVersion;
 
   /** Must be created before the load opens. */
   public RecordedLoad(ProcessDeployment deployment, String loadId) throws InterruptedException {
@@ -82,13 +83,25 @@ public final class RecordedLoad {
    */
   void acknowledgeRows(int fromIndex, int toIndex, long minEpoch, boolean replicated)
       throws InterruptedException {
-    var request = new AdminRequest.GetLoad(deployment.getTable().table().id(), getId());
-    long rowVersion =
-        deployment.getSession().call(request, AdminRequest.LoadResponse.class).load().rowVersion();
+    long version = getRowVersion();
     writer
         .getWrites()
         .subList(fromIndex, toIndex)
-        .forEach(write -> write.acknowledgeLoaded(rowVersion, minEpoch, replicated));
+        .forEach(write -> write.acknowledgeLoaded(version, minEpoch, replicated));
+  }
+
+  /** Returns the version of the open load's rows. Only the first call needs the site east. */
+  public long getRowVersion() throws InterruptedException {
+    if (rowVersion == 0) {
+      var request = new AdminRequest.GetLoad(deployment.getTable().table().id(), getId());
+      rowVersion =
+          deployment
+              .getSession()
+              .call(request, AdminRequest.LoadResponse.class)
+              .load()
+              .rowVersion();
+    }
+    return rowVersion;
   }
 
   /** Returns the number of the next chunk that each partition of the Active expects. */

@@ -53,6 +53,13 @@ public final class RecordingClient {
     return write;
   }
 
+  /** Deletes a row, and returns the acknowledged write. */
+  public Write delete(RowKey key) {
+    Write write = writer.beginDelete(key.getName());
+    sendWrite(key, write);
+    return write;
+  }
+
   /** Sends {@code write}, records its outcome, and returns its receipt or throws its error. */
   Receipt sendWrite(RowKey key, Write write) {
     try {
