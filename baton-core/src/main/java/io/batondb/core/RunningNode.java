@@ -117,6 +117,7 @@ final class RunningNode implements ReplicaSet.Listener {
     context.getScheduler().schedule(TICK_INTERVAL, this::tick);
     context.lease().renew();
     replicas.tick();
+    subscriptions.publishDeferredRoles(context.metadata().getRoles());
     controller.advance();
     if (tickCount % MAINTENANCE_TICKS == 0) {
       context.peers().sendHeartbeats(acceptsLeadership(), context.isDiskFull());

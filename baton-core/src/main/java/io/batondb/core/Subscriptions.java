@@ -3,6 +3,7 @@ package io.batondb.core;
 import io.batondb.protocol.Diagnostics;
 import io.batondb.protocol.ErrorCode;
 import io.batondb.protocol.cluster.PairView;
+import io.batondb.protocol.cluster.RoleRecord;
 import io.batondb.protocol.cluster.Topology;
 import io.batondb.protocol.message.Failure;
 import io.batondb.protocol.message.LeaderUpdate;
@@ -13,13 +14,16 @@ import io.batondb.protocol.runtime.Connection;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
-import java.util.Set;
+import java.util.SequencedSet;
 import org.jspecify.annotations.Nullable;
 
 /** Pushes the role record, topology, catalog and leaders to the clients that have subscribed. */
 final class Subscriptions {
+  private static final int DEFERRED_ROUND_COUNT = 100;
+
   private final Map<Connection, Subscribe> unanswered = new LinkedHashMap<>();
-  private final Set<Connection> subscribers = new LinkedHashSet<>();
+  private final Map<Connection, Subscribe> subscribers = new LinkedHashMap<>();
+  private final SequencedSet<Connection> deferredSubscribers = new LinkedHashSet<>();
   private @Nullable PairView publishedView;
 
   /** The subscription waits for {@link #answerSubscriptions}. */
@@ -30,6 +34,7 @@ final class Subscriptions {
   void removeSubscription(Connection connection) {
     unanswered.remove(connection);
     subscribers.remove(connection);
+    deferredSubscribers.remove(connection);
   }
 
   /** Sends new subscribers what they lack. {@code leaderships} marks the end of the answer. */
@@ -43,7 +48,7 @@ final class Subscriptions {
             subscription.catalogVersion(),
             connection::send);
         connection.send(leaderships);
-        subscribers.add(connection);
+        subscribers.put(connection, subscription);
       } else {
         connection.send(
             new Failure(
@@ -64,16 +69,40 @@ final class Subscriptions {
           publishedView.roles().version(),
           publishedView.topology().version(),
           publishedView.catalog().version(),
-          document ->
-              publish(
-                  document instanceof Topology topology
-                      ? new TopologyNotice(topology.version())
-                      : document));
+          this::publishDocument);
     }
     publishedView = view;
   }
 
+  private void publishDocument(Message document) {
+    switch (document) {
+      case Topology topology -> publish(new TopologyNotice(topology.version()));
+      case RoleRecord roles ->
+          subscribers.forEach((connection, subscription) -> {
+            if (subscription.deferRoles()) {
+              deferredSubscribers.add(connection);
+            } else {
+              connection.send(roles);
+            }
+          });
+      default -> publish(document);
+    }
+  }
+
+  /**
+   * Sends {@code roles} to some of the subscribers that lack it; to all within {@link
+   * #DEFERRED_ROUND_COUNT} calls.
+   */
+  void publishDeferredRoles(RoleRecord roles) {
+    int count =
+        Math.min(
+            deferredSubscribers.size(), Math.ceilDiv(subscribers.size(), DEFERRED_ROUND_COUNT));
+    for (int index = 0; index < count; index++) {
+      deferredSubscribers.removeFirst().send(roles);
+    }
+  }
+
   void publish(Message message) {
-    subscribers.forEach(connection -> connection.send(message));
+    subscribers.keySet().forEach(connection -> connection.send(message));
   }
 }

@@ -9,7 +9,13 @@ import org.jspecify.annotations.Nullable;
  * again. A server of another pair sends a {@link Failure} and closes.
  *
  * @param pairId null until the client has learned it
+ * @param deferRoles whether a new role record may come some seconds late, because other servers
+ *     push it at once
  */
 public record Subscribe(
-    @Nullable String pairId, long roleVersion, long topologyVersion, long catalogVersion)
+    @Nullable String pairId,
+    long roleVersion,
+    long topologyVersion,
+    long catalogVersion,
+    boolean deferRoles)
     implements Message {}

@@ -30,8 +30,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Sends requests to the right server of a pair. It subscribes to every server of both clusters, so
- * a role change or a new leader reaches it as a push from whichever server knows first, and the
- * connections to the Standby are open before a switchover.
+ * a role change or a new leader reaches it as a push, and the connections to the Standby are open
+ * before a switchover.
  *
  * <p>Deadlines are values of {@link Scheduler#getNanoTime}. Writes go through a {@link
  * ProducerPipeline}.
@@ -397,8 +397,8 @@ public final class Router {
 
   private final class ConnectionHost implements ServerConnection.Host {
     @Override
-    public Subscribe createSubscription() {
-      return viewTracker.createSubscription();
+    public Subscribe createSubscription(boolean deferRoles) {
+      return viewTracker.createSubscription(deferRoles);
     }
 
     @Override

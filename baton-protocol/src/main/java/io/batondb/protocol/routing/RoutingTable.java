@@ -26,6 +26,7 @@ final class RoutingTable {
   private static final long ROUND_TRIP_TOLERANCE_NANOS = Duration.ofMillis(5).toNanos();
 
   private static final int MAX_DESCRIBED_PROBLEM_COUNT = 6;
+  private static final int MIN_ROLE_SOURCE_COUNT = 3;
 
   private final @Nullable String pinnedCluster;
   private final Scheduler scheduler;
@@ -33,6 +34,7 @@ final class RoutingTable {
   private final Map<String, ServerConnection> connectionsByAddress = new LinkedHashMap<>();
   private final Map<Integer, ServerConnection> connectionsById = new HashMap<>();
   private final Map<String, LeaderTable> leaderTables = new TreeMap<>();
+  private int roleSourceOffset = -1;
 
   RoutingTable(
       @Nullable String pinnedCluster,
@@ -68,9 +70,25 @@ final class RoutingTable {
     for (String cluster : topology.placement().keySet()) {
       leaderTables.computeIfAbsent(
           cluster, name -> new LeaderTable(name, topology.partitionCount(), connectionsById::get));
+      selectRoleSources(topology.getServers(cluster));
     }
     connectionsByAddress.keySet().removeAll(unused.keySet());
     unused.values().forEach(ServerConnection::close);
+  }
+
+  /**
+   * Lets only a few of one cluster's {@code servers} push role records at once. If all did, a
+   * switchover would cost three messages per client and server while writes wait.
+   */
+  private void selectRoleSources(List<ServerInfo> servers) {
+    int stride = Math.max(1, servers.size() / MIN_ROLE_SOURCE_COUNT);
+    if (stride > 1 && roleSourceOffset < 0) {
+      roleSourceOffset = scheduler.getRandom().nextInt(Short.MAX_VALUE);
+    }
+    for (int index = 0; index < servers.size(); index++) {
+      ensureConnection(servers.get(index).address())
+          .setDeferRoles((index + roleSourceOffset) % stride != 0);
+    }
   }
 
   /** Asks a random server that has announced a newer topology than {@code current} for it. */

@@ -51,7 +51,7 @@ final class ServerConnection implements ConnectionListener {
 
   /** The owner of the connection. */
   interface Host {
-    Subscribe createSubscription();
+    Subscribe createSubscription(boolean deferRoles);
 
     /** Returns why {@code message} shows that the server belongs to another pair, or null. */
     @Nullable String findMismatch(Message message);
@@ -86,6 +86,7 @@ final class ServerConnection implements ConnectionListener {
   private int pingSilentTicks;
   private int timeoutDoublingCount;
   private long noticedTopologyVersion;
+  private boolean deferRoles;
   private String problem = "has not answered";
 
   ServerConnection(String address, Scheduler scheduler, Transport transport, Host host) {
@@ -129,9 +130,19 @@ final class ServerConnection implements ConnectionListener {
     subscribe();
   }
 
+  /** See {@link Subscribe#deferRoles}. */
+  void setDeferRoles(boolean next) {
+    if (deferRoles != next) {
+      deferRoles = next;
+      if (connection != null) {
+        subscribe();
+      }
+    }
+  }
+
   /** Asks for the documents that the host lacks. */
   void subscribe() {
-    Objects.requireNonNull(connection).send(host.createSubscription());
+    Objects.requireNonNull(connection).send(host.createSubscription(deferRoles));
   }
 
   /**

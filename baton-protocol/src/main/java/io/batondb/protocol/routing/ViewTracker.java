@@ -23,12 +23,13 @@ final class ViewTracker {
     return view;
   }
 
-  Subscribe createSubscription() {
+  Subscribe createSubscription(boolean deferRoles) {
     return new Subscribe(
         pairId,
         roles == null ? NO_VERSION : roles.version(),
         topology == null ? NO_VERSION : topology.version(),
-        catalog == null ? NO_VERSION : catalog.version());
+        catalog == null ? NO_VERSION : catalog.version(),
+        deferRoles);
   }
 
   /** Returns why {@code message} must be rejected, if it is a document of another pair. */
@@ -41,7 +42,7 @@ final class ViewTracker {
 
   /** Takes {@code message} if it is a newer document, and returns whether the view has changed. */
   boolean mergeDocument(Message message) {
-    Subscribe known = createSubscription();
+    Subscribe known = createSubscription(false);
     if (message instanceof RoleRecord next && next.version() > known.roleVersion()) {
       roles = next;
     } else if (message instanceof Topology next && next.version() > known.topologyVersion()) {

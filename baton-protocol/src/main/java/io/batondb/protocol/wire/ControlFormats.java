@@ -39,12 +39,13 @@ final class ControlFormats {
   static void writeSubscribe(Subscribe subscribe, ByteBuf buffer) {
     writeNullable(subscribe.pairId(), buffer, WireFields::writeString);
     buffer.writeLong(subscribe.roleVersion()).writeLong(subscribe.topologyVersion());
-    buffer.writeLong(subscribe.catalogVersion());
+    buffer.writeLong(subscribe.catalogVersion()).writeBoolean(subscribe.deferRoles());
   }
 
   static Subscribe readSubscribe(ByteBuf buffer) {
     String pairId = readNullable(buffer, WireFields::readString);
-    return new Subscribe(pairId, buffer.readLong(), buffer.readLong(), buffer.readLong());
+    return new Subscribe(
+        pairId, buffer.readLong(), buffer.readLong(), buffer.readLong(), buffer.readBoolean());
   }
 
   static void writeLeaderUpdate(LeaderUpdate update, ByteBuf buffer) {
