@@ -173,8 +173,15 @@ final class DataDirectory {
     }
   }
 
+  Path getWarmUpDirectory() {
+    return path.resolve("warm-up");
+  }
+
   void deleteSetAside() {
-    Path directory = path.resolve(SET_ASIDE_DIRECTORY);
+    deleteTree(path.resolve(SET_ASIDE_DIRECTORY));
+  }
+
+  static void deleteTree(Path directory) {
     if (!Files.exists(directory)) {
       return;
     }

@@ -5,7 +5,10 @@ import io.batondb.core.Node;
 import io.batondb.core.PeerMessages;
 import io.batondb.core.port.Disk;
 import io.batondb.core.port.NodeEnvironment;
+import io.batondb.core.port.ServerLog;
 import io.batondb.protocol.BatonException;
+import io.batondb.protocol.cluster.PairView;
+import io.batondb.protocol.cluster.ServerInfo;
 import io.batondb.protocol.net.NettyRuntime;
 import io.batondb.protocol.net.TransportSecurity;
 import io.batondb.protocol.runtime.Scheduler;
@@ -13,13 +16,16 @@ import io.batondb.server.config.ServerConfig;
 import io.batondb.server.http.HttpApi;
 import io.batondb.server.rolestore.RoleStoreLogin;
 import io.batondb.server.rolestore.ZooKeeperRoleStore;
+import io.batondb.server.warmup.WarmUpTrigger;
 import io.batondb.storage.log.WriteAheadLog;
 import io.batondb.storage.rows.RocksRowStore;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -43,6 +49,8 @@ final class ServerInstance implements Disk {
   private final DataDirectory directory;
   private final Consumer<String> requestRestart;
   private final AtomicBoolean restartRequested = new AtomicBoolean();
+  private volatile boolean active;
+  private volatile @Nullable Thread warmUpThread;
 
   /** Releases what the server has opened; the first element runs first. */
   private final Deque<Runnable> closeActions = new ArrayDeque<>();
@@ -106,7 +114,22 @@ final class ServerInstance implements Disk {
             environment);
     created.addViewListener(view -> requireSamePair(login.pair(), view.roles().pairName()));
     created.addViewListener(view -> directory.claimForPair(view.topology()));
+    created.addViewListener(view -> prepareSwitchovers(view, log));
     return created;
+  }
+
+  private void prepareSwitchovers(PairView view, ServerLog log) {
+    ServerInfo self = view.topology().findServer(config.name());
+    active = self != null && view.roles().getRole(self.cluster()).isOwner();
+    if (warmUpThread == null && view.roles().roles().size() > 1) {
+      Path scratchDirectory = directory.getWarmUpDirectory();
+      warmUpThread =
+          WarmUpTrigger.start(
+              log,
+              () -> active,
+              scratchDirectory,
+              () -> DataDirectory.deleteTree(scratchDirectory));
+    }
   }
 
   /** Callers get their permissions in {@code certificatePair}, which is null without TLS. */
@@ -171,6 +194,7 @@ final class ServerInstance implements Disk {
   private void releaseResources() {
     // The owner thread ends first, because it uses everything else.
     runtime.close();
+    Optional.ofNullable(warmUpThread).ifPresent(Thread::interrupt);
     closeActions.forEach(Runnable::run);
   }
 }

@@ -119,7 +119,8 @@ public final class MetadataCache {
       case RoleRecord next
           when isNewer(next.pairId(), next.version(), roles == null ? 0 : roles.version()) -> {
         LOGGER.info(
-            "role record version={}: epoch={}, roles={}{}",
+            "pair={} has role record version={}: epoch={}, roles={}{}",
+            next.pairName(),
             next.version(),
             next.epoch(),
             next.roles(),

@@ -136,6 +136,16 @@ public final class NettyRuntime implements AutoCloseable {
     bind(address, createInitializer(socket -> initializeAccepted(socket, listener)));
   }
 
+  /** Like {@link #listen}, on a free loopback port. Returns its address. */
+  public String listenOnLoopback(ConnectionListener listener) {
+    Channel channel =
+        bind(
+            "127.0.0.1:0",
+            new InetSocketAddress(NetUtil.LOCALHOST4, 0),
+            createInitializer(socket -> initializeAccepted(socket, listener)));
+    return NetUtil.toSocketAddressString((InetSocketAddress) channel.localAddress());
+  }
+
   /**
    * Binds {@code address} for any protocol and serves its sockets on the I/O loops, or on the owner
    * loop if there are none. Blocks, so it must not be called on one of the runtime's threads.
@@ -144,11 +154,15 @@ public final class NettyRuntime implements AutoCloseable {
    * @throws UncheckedIOException if {@code address} cannot be bound
    */
   public Channel bind(String address, ChannelHandler initializer) {
+    return bind(address, Address.parse("address", address).resolve(), initializer);
+  }
+
+  private Channel bind(String address, InetSocketAddress resolved, ChannelHandler initializer) {
     ChannelFuture binding =
         Sockets.createServerBootstrap()
             .group(ioWorkers.get(0).getLoop(), ioGroup)
             .childHandler(initializer)
-            .bind(Address.parse("address", address).resolve())
+            .bind(resolved)
             .awaitUninterruptibly();
     if (!binding.isSuccess()) {
       throw new UncheckedIOException(

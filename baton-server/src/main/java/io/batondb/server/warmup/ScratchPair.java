@@ -1,0 +1,100 @@
+package io.batondb.server.warmup;
+
+import io.batondb.core.Node;
+import io.batondb.core.NodeSettings;
+import io.batondb.core.PeerMessages;
+import io.batondb.core.metadata.Documents;
+import io.batondb.core.port.Disk;
+import io.batondb.core.port.NodeEnvironment;
+import io.batondb.core.port.RoleStore;
+import io.batondb.protocol.cluster.ServerInfo;
+import io.batondb.protocol.net.NettyRuntime;
+import io.batondb.storage.log.LogSettings;
+import io.batondb.storage.log.WriteAheadLog;
+import io.batondb.storage.rows.RocksRowStore;
+import io.batondb.storage.rows.RowStoreSettings;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/**
+ * A pair of two one-server clusters inside this process, on loopback ports and scratch files. It
+ * shares no state with the real server.
+ */
+final class ScratchPair implements AutoCloseable, Disk {
+  static final List<String> CLUSTERS = List.of("warm-up-a", "warm-up-b");
+
+  private static final int PARTITION_COUNT = 4;
+  private static final long MEMORY_BYTES = 128 << 20;
+  private static final int SEGMENT_BYTES = 8 << 20;
+
+  private final NettyRuntime runtime =
+      NettyRuntime.create("warm-up-owner", PeerMessages.CODEC, 1, Map.of());
+  private final List<Runnable> closeActions = new ArrayList<>();
+  private final Consumer<Throwable> onFailure;
+
+  ScratchPair(Consumer<Throwable> onFailure) {
+    this.onFailure = onFailure;
+    runtime.setFatalHandler(onFailure);
+  }
+
+  /** Starts the servers, and returns their addresses. */
+  List<String> start(Path directory) throws IOException {
+    var roleStore = new ScratchRoleStore(runtime.getScheduler());
+    var servers = new ArrayList<ServerInfo>();
+    var nodes = new ArrayList<Node>();
+    for (String name : CLUSTERS) {
+      var log =
+          WriteAheadLog.open(
+              directory.resolve(name + "-log"),
+              LogSettings.DEFAULT.withSegmentBytes(SEGMENT_BYTES),
+              runtime.getScheduler(),
+              onFailure);
+      closeActions.add(log::close);
+      var rows =
+          RocksRowStore.open(
+              directory.resolve(name + "-rows"),
+              RowStoreSettings.forHeap(MEMORY_BYTES),
+              runtime.getScheduler(),
+              onFailure);
+      closeActions.add(rows::close);
+      nodes.add(
+          new Node(
+              name,
+              NodeSettings.forHeap(MEMORY_BYTES),
+              new NodeEnvironment(
+                  runtime.getScheduler(),
+                  runtime.getTransport(),
+                  log,
+                  rows,
+                  roleStore,
+                  this,
+                  () -> 0)));
+      String address = runtime.listenOnLoopback(nodes.getLast());
+      servers.add(new ServerInfo(nodes.size(), name, name, name, address, "http://" + address));
+    }
+    List<RoleStore.Operation> creation =
+        Documents.createPair("warm-up", "warm-up", CLUSTERS.getFirst(), servers, PARTITION_COUNT);
+    runtime
+        .getScheduler()
+        .execute(() -> roleStore.commit(creation, _ -> nodes.forEach(Node::start)));
+    return servers.stream().map(ServerInfo::address).toList();
+  }
+
+  @Override
+  public void setAsideAndRestart(String reason) {
+    onFailure.accept(new IllegalStateException(reason));
+  }
+
+  @Override
+  public void deleteSetAside() {}
+
+  @Override
+  public void close() {
+    runtime.close();
+    closeActions.forEach(Runnable::run);
+  }
+}

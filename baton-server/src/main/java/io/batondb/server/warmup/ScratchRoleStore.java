@@ -1,0 +1,67 @@
+package io.batondb.server.warmup;
+
+import io.batondb.core.port.RoleStore;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** A role store in memory, for nodes that share one thread. */
+final class ScratchRoleStore implements RoleStore {
+  private final Executor owner;
+  private final Map<String, Document> documents = new TreeMap<>();
+  private final List<Consumer<Document>> watchers = new ArrayList<>();
+
+  ScratchRoleStore(Executor owner) {
+    this.owner = owner;
+  }
+
+  @Override
+  public void watch(String path, Consumer<Document> listener) {
+    Consumer<Document> watcher =
+        document -> {
+          if (document.path().equals(path) || document.path().startsWith(path + "/")) {
+            owner.execute(() -> listener.accept(document));
+          }
+        };
+    watchers.add(watcher);
+    documents.values().forEach(watcher);
+  }
+
+  @Override
+  public void read(String path, Consumer<@Nullable Document> onRead) {
+    owner.execute(() -> onRead.accept(getDocument(path)));
+  }
+
+  private Document getDocument(String path) {
+    return documents.getOrDefault(path, new Document(path, 0, new byte[0]));
+  }
+
+  @Override
+  public void commit(List<Operation> operations, Consumer<Outcome> onOutcome) {
+    boolean matches =
+        operations.stream()
+            .allMatch(operation ->
+                switch (operation) {
+                  case Check check ->
+                      getDocument(check.path()).version() == check.expectedVersion();
+                  case Put put -> getDocument(put.path()).version() == put.expectedVersion();
+                });
+    for (Operation operation : operations) {
+      if (matches && operation instanceof Put put) {
+        var document = new Document(put.path(), put.expectedVersion() + 1, put.data());
+        documents.put(put.path(), document);
+        watchers.forEach(watcher -> watcher.accept(document));
+      }
+    }
+    owner.execute(() -> onOutcome.accept(matches ? Outcome.COMMITTED : Outcome.CONFLICT));
+  }
+
+  @Override
+  public boolean isConnected() {
+    return true;
+  }
+}

@@ -1,0 +1,158 @@
+package io.batondb.server.warmup;
+
+import io.batondb.client.ClientCore;
+import io.batondb.client.KeyRange;
+import io.batondb.client.ReadOptions;
+import io.batondb.protocol.Receipt;
+import io.batondb.protocol.cluster.Transition;
+import io.batondb.protocol.message.AdminRequest;
+import io.batondb.protocol.net.NettyRuntime;
+import io.batondb.protocol.routing.Destination;
+import io.batondb.protocol.routing.Router;
+import io.batondb.protocol.schema.Column;
+import io.batondb.protocol.schema.ColumnType;
+import io.batondb.protocol.schema.TableSchema;
+import io.batondb.protocol.wire.MessageCodec;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.stream.Stream;
+
+/**
+ * Runs writes, reads and two switchovers against a {@link ScratchPair}. A Standby never executes
+ * its write path, so without this it would meet the whole load of its first switchover in the
+ * interpreter. See journal/switchover-wait.md.
+ */
+public final class WarmUp {
+  private static final int CLIENT_COUNT = 64;
+  private static final int WRITES_PER_READ = 8;
+  private static final Duration TIMEOUT = Duration.ofSeconds(60);
+  private static final String TABLE = "warm_up";
+  private static final TableSchema SCHEMA =
+      new TableSchema(
+          List.of(
+              new Column("id", ColumnType.TEXT),
+              new Column("time", ColumnType.TIMESTAMP),
+              new Column("text", ColumnType.TEXT),
+              new Column("count", ColumnType.BIGINT),
+              new Column("ratio", ColumnType.DOUBLE),
+              new Column("data", ColumnType.BLOB)),
+          "id",
+          List.of("time"));
+
+  private final int writeCount;
+  private final List<ClientCore> clients = new ArrayList<>();
+  private final CompletableFuture<Long> result = new CompletableFuture<>();
+  private final Router router;
+  private int sentCount;
+  private long requestedEpoch;
+
+  private WarmUp(NettyRuntime runtime, List<String> seeds, int writeCount) {
+    this.writeCount = writeCount;
+    List<Router> routers =
+        Stream.generate(() -> new Router(seeds, runtime.getScheduler(), runtime.getTransport()))
+            .limit(CLIENT_COUNT)
+            .toList();
+    router = routers.getFirst();
+    runtime
+        .getScheduler()
+        .execute(() -> {
+          routers.forEach(Router::start);
+          routers.forEach(clientRouter -> clients.add(new ClientCore(clientRouter, TIMEOUT)));
+          continueAfter(
+              clients.getFirst().createTable(TABLE, SCHEMA),
+              () -> clients.forEach(this::sendRequest));
+        });
+  }
+
+  /**
+   * Blocks until {@code writeCount} writes are acknowledged, and returns the scratch pair's last
+   * epoch.
+   *
+   * @param directory an empty directory, which the caller deletes
+   */
+  public static long runRehearsal(Path directory, int writeCount)
+      throws IOException, InterruptedException, ExecutionException, TimeoutException {
+    var failure = new CompletableFuture<Long>();
+    try (var pair = new ScratchPair(failure::completeExceptionally);
+        var runtime = NettyRuntime.create("warm-up-client", MessageCodec.CLIENT, 0, Map.of())) {
+      var warmUp = new WarmUp(runtime, pair.start(directory), writeCount);
+      return failure
+          .applyToEither(warmUp.result, epoch -> epoch)
+          .get(TIMEOUT.toSeconds(), TimeUnit.SECONDS);
+    }
+  }
+
+  private void sendRequest(ClientCore client) {
+    int number = sentCount++;
+    long epoch = router.getView() == null ? 0 : router.getView().roles().epoch();
+    if (number >= writeCount && epoch > ScratchPair.CLUSTERS.size()) {
+      result.complete(epoch);
+      return;
+    }
+    if (number * 3L >= writeCount * epoch
+        && epoch <= ScratchPair.CLUSTERS.size()
+        && epoch > requestedEpoch) {
+      requestedEpoch = epoch;
+      startSwitchover(epoch);
+    }
+    String id = "parcel-" + number % (writeCount / WRITES_PER_READ);
+    CompletableFuture<Receipt> write =
+        client.put(
+            TABLE,
+            Map.of(
+                "id",
+                id,
+                "time",
+                Instant.ofEpochMilli(number),
+                "text",
+                id.repeat(4),
+                "count",
+                (long) number,
+                "ratio",
+                0.5,
+                "data",
+                new byte[64]));
+    continueAfter(
+        number % WRITES_PER_READ == 0
+            ? write.thenCompose(_ -> client.query(TABLE, KeyRange.of(id), ReadOptions.STRONG))
+            : write,
+        () -> sendRequest(client));
+  }
+
+  private void startSwitchover(long epoch) {
+    var request =
+        Transition.forSwitchover(
+            "warm-up-" + epoch,
+            ScratchPair.CLUSTERS.get((int) (epoch % 2)),
+            TIMEOUT.toMillis(),
+            TIMEOUT.toMillis(),
+            false,
+            "warm-up",
+            0);
+    router.call(
+        Destination.ANY_SERVER,
+        new AdminRequest.StartTransition(request, epoch),
+        AdminRequest.TransitionResponse.class,
+        router.computeDeadline(TIMEOUT),
+        _ -> {},
+        result::completeExceptionally);
+  }
+
+  private void continueAfter(CompletableFuture<?> future, Runnable next) {
+    future
+        .thenRun(next)
+        .exceptionally(error -> {
+          result.completeExceptionally(error);
+          return null;
+        });
+  }
+}

@@ -1,0 +1,61 @@
+package io.batondb.server.warmup;
+
+import io.batondb.core.port.ServerLog;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeoutException;
+import java.util.function.BooleanSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs the {@link WarmUp} once, when the server first carries enough load for a cold write path to
+ * matter.
+ */
+public final class WarmUpTrigger {
+  private static final Logger LOGGER = LoggerFactory.getLogger(WarmUpTrigger.class);
+  private static final long MIN_LOG_BYTES = 100 << 20;
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
+
+  /** Enough for the optimizing compiler. */
+  private static final int STANDBY_WRITE_COUNT = 60_000;
+
+  /** An Active has a warm write path, and needs only the role changes. */
+  private static final int ACTIVE_WRITE_COUNT = 3000;
+
+  private WarmUpTrigger() {}
+
+  /**
+   * Returns the waiting thread, which an interrupt ends. {@code deleteDirectory} removes {@code
+   * directory}.
+   */
+  public static Thread start(
+      ServerLog log, BooleanSupplier isActive, Path directory, Runnable deleteDirectory) {
+    return Thread.ofPlatform()
+        .name("warm-up")
+        .daemon()
+        .start(() -> {
+          try {
+            while (log.getSizeBytes() < MIN_LOG_BYTES) {
+              Thread.sleep(POLL_INTERVAL);
+            }
+            deleteDirectory.run();
+            LOGGER.info(
+                "rehearsing a switchover on the scratch pair=warm-up, in directory={}", directory);
+            WarmUp.runRehearsal(
+                Files.createDirectories(directory),
+                isActive.getAsBoolean() ? ACTIVE_WRITE_COUNT : STANDBY_WRITE_COUNT);
+          } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+          } catch (IOException | ExecutionException | TimeoutException e) {
+            LOGGER.warn(
+                "the rehearsal failed, so the first switchover may be slower: {}", e.toString());
+          } finally {
+            deleteDirectory.run();
+          }
+        });
+  }
+}

@@ -1,0 +1,14 @@
+package io.batondb.server.warmup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class WarmUpTest {
+  @Test
+  void rehearsalSwitchesOverTwice(@TempDir Path directory) throws Exception {
+    assertThat(WarmUp.runRehearsal(directory, 3000)).isEqualTo(3);
+  }
+}
