@@ -18,5 +18,11 @@
       <groupId>org.hdrhistogram</groupId>
       <artifactId>HdrHistogram</artifactId>
     </dependency>
+    <dependency>
+      <!-- Only "baton ycsb" has YCSB and its old libraries on the class path. -->
+      <groupId>site.ycsb</groupId>
+      <artifactId>core</artifactId>
+      <scope>provided</scope>
+    </dependency>
   </dependencies>
 </project>

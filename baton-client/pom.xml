@@ -18,4 +18,22 @@
       <version>${project.version}</version>
     </dependency>
   </dependencies>
+  <profiles>
+    <profile>
+      <!-- A profile, so that the launcher's build does not download the plugin. -->
+      <id>javadoc</id>
+      <activation>
+        <property>
+          <name>!maven.javadoc.skip</name>
+        </property>
+      </activation>
+      <build>
+        <plugins>
+          <plugin>
+            <artifactId>maven-javadoc-plugin</artifactId>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
+  </profiles>
 </project>

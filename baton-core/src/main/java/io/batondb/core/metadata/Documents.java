@@ -16,6 +16,7 @@ import java.util.TreeMap;
 
 /** The paths of the role store's documents, and the transactions that create them. */
 public final class Documents {
+  public static final String FORMAT = "format";
   public static final String ROLES = "roles";
   public static final String TOPOLOGY = "topology";
   public static final String CATALOG = "catalog";
@@ -68,7 +69,8 @@ public final class Documents {
                     .toList())),
         put(TOPOLOGY, 0, topology),
         put(CATALOG, 0, new Catalog(pairId, 1, 1, List.of())),
-        put(LINKS, 0, new InboundLinks(pairId, 1, List.of())));
+        put(LINKS, 0, new InboundLinks(pairId, 1, List.of())),
+        put(FORMAT, 0, DocumentFormat.CURRENT));
   }
 
   /** Returns the operation that gives the new cluster {@code sourcePairId} its first link. */

@@ -51,6 +51,8 @@ public final class MetadataCache {
   private FailoverPolicy failoverPolicy = FailoverPolicy.MANUAL;
 
   public void watch(RoleStore store) {
+    watchDocuments(
+        store, Documents.FORMAT, DocumentFormat.class, (path, format) -> format.requireSupported());
     watchDocuments(store, Documents.LINKS, InboundLinks.class, (path, document) -> offer(document));
     watchDocuments(
         store,

@@ -138,6 +138,13 @@ public final class HttpApi implements AutoCloseable {
     new HistoryEndpoints(gateway.router()).addRoutes(routes);
   }
 
+  /** Returns the routes, which exist after {@link #connectToCluster}. */
+  List<Routes.Route> listRoutes() {
+    return CompletableFuture.supplyAsync(
+            () -> Objects.requireNonNull(routes).listRoutes(), runtime.getScheduler())
+        .join();
+  }
+
   private @Nullable PairView findView() {
     return router == null ? null : router.getView();
   }

@@ -16,7 +16,7 @@ final class Routes {
     CompletableFuture<Response> handle(Request request);
   }
 
-  private record Route(
+  record Route(
       HttpMethod method, List<String> pattern, List<String> parameters, Endpoint endpoint) {
     boolean matchesPath(List<String> segments) {
       boolean hasTail = pattern.getLast().endsWith("...");
@@ -53,6 +53,10 @@ final class Routes {
 
   void addRoute(HttpMethod method, String path, Endpoint endpoint) {
     addRoute(method, path, List.of(), endpoint);
+  }
+
+  List<Route> listRoutes() {
+    return List.copyOf(routes);
   }
 
   CompletableFuture<Response> dispatchRequest(Request request) {

@@ -50,12 +50,16 @@ final class TestPair implements AutoCloseable {
   private int tableCount;
 
   TestPair(Path directory) throws IOException, InterruptedException {
+    this(directory, List.of());
+  }
+
+  TestPair(Path directory, List<String> jvmOptions) throws IOException, InterruptedException {
     deployment =
         LocalDeployment.up(
             directory,
             LocalSettings.DEFAULT
                 .withServerCount(2)
-                .withPartitionCount(4)
+                .withPartitionCount(4).withJvmOptions(jvmOptions)
                 .withRoundTripTime(Duration.ofMillis(4))
                 .withBasePort(ports.getBasePort()));
     config = deployment.getClientConfig(Site.EAST);

@@ -1,0 +1,22 @@
+package io.batondb.cli.local;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+class NodeJvmOptionsTest {
+  @Test
+  void serverHasTheWholeMachineAndExitsWithoutMemory() {
+    assertThat(NodeJvmOptions.createOptions(ProcessKind.SERVER, List.of()))
+        .contains("-XX:+ExitOnOutOfMemoryError")
+        .anyMatch(option -> option.endsWith("GC"))
+        .noneMatch(option -> option.matches("-Xmx.*|.*ActiveProcessorCount.*|.*TieredStop.*"));
+  }
+
+  @Test
+  void collectorOfTheUserReplacesTheDefault() {
+    assertThat(NodeJvmOptions.createOptions(ProcessKind.SERVER, List.of("-XX:+UseParallelGC")))
+        .noneMatch(option -> option.matches("-XX:\\+Use\\w+GC"));
+  }
+}

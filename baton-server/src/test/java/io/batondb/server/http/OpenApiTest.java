@@ -1,0 +1,123 @@
+package io.batondb.server.http;
+
+import java.util.ArrayList;
+import io.batondb.protocol.schema.Column;
+import tools.jackson.databind.JsonNode;
+import java.util.List;
+import io.batondb.core.load.LoadProgress;
+import java.util.Map;
+import java.util.Optional;
+import java.nio.file.Path;
+import io.batondb.protocol.Receipt;
+import io.batondb.server.config.RoleStoreAccess;
+import io.batondb.server.config.ServerConfig;
+import io.batondb.protocol.cluster.ServerInfo;
+import java.util.stream.Stream;
+import io.batondb.protocol.schema.TableSchema;
+import org.junit.jupiter.api.Test;
+import io.batondb.protocol.net.TransportSecurity;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.batondb.server.TestAddresses;
+import java.lang.reflect.RecordComponent;
+import tools.jackson.dataformat.yaml.YAMLMapper;
+
+/** Compares {@code docs/openapi.yaml} with the server's routes under {@code /v1}. */
+class OpenApiTest {
+  private static final JsonNode DOCUMENT =
+      new YAMLMapper().readTree(Path.of("..", "docs", "openapi.yaml"));
+
+  private record Operation(String method, List<String> segments, List<String> queryParameters) {}
+
+  @Test
+  void operationsAreTheRoutesOfTheServer() {
+    List<Routes.Route> routes = listRoutes();
+    var describedRoutes = new ArrayList<Routes.Route>();
+    for (Operation operation : listOperations()) {
+      List<Routes.Route> matches =
+          routes.stream()
+              .filter(route -> route.method().name().equalsIgnoreCase(operation.method()))
+              .filter(route -> route.matchesPath(operation.segments()))
+              .toList();
+      assertThat(matches).as("the routes of %s", operation).hasSize(1);
+      assertThat(operation.queryParameters())
+          .as("the query parameters of %s", operation)
+          .containsExactlyInAnyOrderElementsOf(matches.getFirst().parameters());
+      describedRoutes.addAll(matches);
+    }
+    assertThat(describedRoutes).as("the routes in docs/openapi.yaml").containsAll(routes);
+  }
+
+  @Test
+  void schemasHaveTheFieldsOfTheBodies() {
+    Map<String, Class<?>> bodies =
+        Map.of(
+            "Error", ErrorRenderer.ErrorBody.class,
+            "Page", ReadEndpoints.PageBody.class,
+            "SavedChunk", LoadEndpoints.SavedChunk.class,
+            "LoadProgress", LoadProgress.class,
+            "Receipt", Receipt.class,
+            "Column", Column.class,
+            "TableSchema", TableSchema.class);
+    bodies.forEach((name, type) ->
+        assertThat(DOCUMENT.at("/components/schemas/" + name + "/properties").propertyNames())
+            .containsExactlyInAnyOrderElementsOf(
+                Stream.of(type.getRecordComponents()).map(RecordComponent::getName).toList()));
+  }
+
+  @Test
+  void referencesResolve() {
+    assertThat(DOCUMENT.findParents("$ref"))
+        .isNotEmpty()
+        .noneMatch(reference -> resolveReference(reference).isMissingNode());
+  }
+
+  private static JsonNode resolveReference(JsonNode node) {
+    return node.has("$ref") ? DOCUMENT.at(node.get("$ref").asString().substring(1)) : node;
+  }
+
+  private static List<Operation> listOperations() {
+    var operations = new ArrayList<Operation>();
+    for (Map.Entry<String, JsonNode> path : DOCUMENT.get("paths").properties()) {
+      List<String> segments = List.of(path.getKey().substring(1).split("/"));
+      path.getValue()
+          .propertyStream()
+          .filter(method -> !method.getKey().equals("parameters"))
+          .map(method ->
+              new Operation(method.getKey(), segments, listQueryParameters(method.getValue())))
+          .forEach(operations::add);
+    }
+    return operations;
+  }
+
+  private static List<String> listQueryParameters(JsonNode operation) {
+    return operation
+        .path("parameters")
+        .valueStream()
+        .map(OpenApiTest::resolveReference)
+        .filter(parameter -> parameter.get("in").asString().equals("query"))
+        .map(parameter -> parameter.get("name").asString())
+        .toList();
+  }
+
+  private static List<Routes.Route> listRoutes() {
+    String address = TestAddresses.allocateAddress();
+    var config =
+        new ServerConfig(
+            "east-1",
+            address,
+            TestAddresses.allocateAddress(),
+            Path.of("unused"),
+            new RoleStoreAccess(List.of(address), List.of(), "/unused"),
+            Map.of(),
+            0);
+    var health = new HttpApi.Health(Runnable::run, () -> true, () -> true, Optional::empty);
+    try (var api = HttpApi.start(config, TransportSecurity.create(null, false), health)) {
+      api.connectToCluster(new ServerInfo(1, "east-1", "east", "a", address, "http://unused"));
+      return api.listRoutes().stream()
+          .filter(route -> route.pattern().getFirst().equals("v1"))
+          .toList();
+    }
+  }
+}

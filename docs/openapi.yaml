@@ -1,0 +1,348 @@
+openapi: 3.1.0
+info:
+  title: BatonDB HTTP API
+  version: "1"
+  description: >-
+    Every server serves this API for its own cluster. http.md has the rules for retries and the limits.
+    Keys in a path are percent-encoded UTF-8.
+  license: {name: Apache-2.0, identifier: Apache-2.0}
+servers:
+  - {url: "http://127.0.0.1:7101", description: The first server of "baton local up"}
+security:
+  - {}
+  - clientCertificate: []
+paths:
+  /v1/tables:
+    get:
+      operationId: listTables
+      summary: Lists the tables.
+      responses:
+        "200":
+          description: All tables.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [tables]
+                properties:
+                  tables: {type: array, items: {$ref: "#/components/schemas/Table"}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/tables/{table}:
+    parameters:
+      - $ref: "#/components/parameters/table"
+    get:
+      operationId: getTable
+      summary: Describes a table.
+      responses:
+        "200": {$ref: "#/components/responses/Table"}
+        default: {$ref: "#/components/responses/Error"}
+    put:
+      operationId: createTable
+      summary: Creates a table, unless it exists with the same schema.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/TableSchema"}
+      responses:
+        "200": {$ref: "#/components/responses/Table"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/tables/{table}/rows:
+    parameters:
+      - $ref: "#/components/parameters/table"
+    get:
+      operationId: scanTable
+      summary: Reads a page of the whole table, in hash order.
+      parameters:
+        - $ref: "#/components/parameters/limit"
+        - $ref: "#/components/parameters/pageToken"
+        - $ref: "#/components/parameters/consistency"
+      responses:
+        "200": {$ref: "#/components/responses/Page"}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      operationId: putRows
+      summary: Replaces one row, or each row of an array. An array is not atomic.
+      parameters:
+        - $ref: "#/components/parameters/epoch"
+        - $ref: "#/components/parameters/producer"
+        - $ref: "#/components/parameters/sequence"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              oneOf:
+                - $ref: "#/components/schemas/Row"
+                - {type: array, maxItems: 100000, items: {$ref: "#/components/schemas/Row"}}
+      responses:
+        "200":
+          description: Every row is saved.
+          content:
+            application/json:
+              schema:
+                oneOf:
+                  - $ref: "#/components/schemas/Receipt"
+                  - {type: array, items: {$ref: "#/components/schemas/Receipt"}}
+        "207":
+          description: A receipt or an error for each row of the array.
+          content:
+            application/json:
+              schema:
+                type: array
+                items:
+                  oneOf:
+                    - $ref: "#/components/schemas/Receipt"
+                    - $ref: "#/components/schemas/Error"
+        default: {$ref: "#/components/responses/Error"}
+  /v1/tables/{table}/rows/{partitionKey}:
+    parameters:
+      - $ref: "#/components/parameters/table"
+      - $ref: "#/components/parameters/partitionKey"
+    get:
+      operationId: queryRows
+      summary: Reads a page of one partition key's rows, in sort key order.
+      parameters:
+        - name: from
+          in: query
+          description: The inclusive lower bound, with one value per leading sort key column.
+          schema: {type: array, items: {type: string}}
+        - name: to
+          in: query
+          description: The exclusive upper bound, with one value per leading sort key column.
+          schema: {type: array, items: {type: string}}
+        - {name: reverse, in: query, schema: {type: boolean, default: false}}
+        - $ref: "#/components/parameters/limit"
+        - $ref: "#/components/parameters/pageToken"
+        - $ref: "#/components/parameters/consistency"
+      responses:
+        "200": {$ref: "#/components/responses/Page"}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: deleteRowWithoutSortKey
+      summary: Deletes a row of a table that has no sort key.
+      parameters:
+        - $ref: "#/components/parameters/epoch"
+        - $ref: "#/components/parameters/producer"
+        - $ref: "#/components/parameters/sequence"
+      responses:
+        "200": {$ref: "#/components/responses/Receipt"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/tables/{table}/rows/{partitionKey}/{sortKey}:
+    parameters:
+      - $ref: "#/components/parameters/table"
+      - $ref: "#/components/parameters/partitionKey"
+      - name: sortKey
+        in: path
+        required: true
+        description: One path segment per sort key column, which OpenAPI cannot express for more than one.
+        schema: {type: string}
+    get:
+      operationId: getRow
+      summary: Reads a page with the row that has this key, or with none.
+      parameters:
+        - $ref: "#/components/parameters/consistency"
+      responses:
+        "200": {$ref: "#/components/responses/Page"}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: deleteRow
+      summary: Deletes a row.
+      parameters:
+        - $ref: "#/components/parameters/epoch"
+        - $ref: "#/components/parameters/producer"
+        - $ref: "#/components/parameters/sequence"
+      responses:
+        "200": {$ref: "#/components/responses/Receipt"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/tables/{table}/loads/{loadId}:
+    parameters:
+      - $ref: "#/components/parameters/table"
+      - $ref: "#/components/parameters/loadId"
+    get:
+      operationId: getLoadProgress
+      summary: Reports the saved and the replicated chunks of a load.
+      responses:
+        "200": {$ref: "#/components/responses/LoadProgress"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/tables/{table}/loads/{loadId}/chunks/{n}:
+    parameters:
+      - $ref: "#/components/parameters/table"
+      - $ref: "#/components/parameters/loadId"
+      - {name: n, in: path, required: true, schema: {type: integer, minimum: 1, maximum: 1000000}}
+    put:
+      operationId: putChunk
+      summary: Saves one chunk. The first opens the load. After SEQUENCE_GAP, continue from nextChunk.
+      parameters:
+        - $ref: "#/components/parameters/epoch"
+      requestBody:
+        required: true
+        content:
+          text/csv: {schema: {type: string}}
+          application/x-ndjson: {schema: {type: string}}
+      responses:
+        "200":
+          description: The whole chunk is saved.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/SavedChunk"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/tables/{table}/loads/{loadId}/complete:
+    parameters:
+      - $ref: "#/components/parameters/table"
+      - $ref: "#/components/parameters/loadId"
+    post:
+      operationId: completeLoad
+      summary: Closes a load. It does not wait for the Standby.
+      parameters:
+        - name: chunkCount
+          in: query
+          description: The number of chunks sent. A missing one gives SEQUENCE_GAP.
+          schema: {type: integer, minimum: 0, maximum: 1000000}
+        - $ref: "#/components/parameters/epoch"
+      responses:
+        "200": {$ref: "#/components/responses/LoadProgress"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/status:
+    get:
+      operationId: getStatus
+      summary: Reports the roles, servers, lag, links and loads, as "baton status --json" does.
+      responses:
+        "200":
+          description: The status. It has more fields than those listed.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [epoch, clusters, fenced, writable, lagMillis]
+                properties:
+                  epoch: {type: integer, format: int64}
+                  clusters:
+                    type: object
+                    additionalProperties: {type: object, properties: {role: {type: string}}}
+                  fenced: {type: boolean}
+                  writable: {type: boolean}
+                  lagMillis: {type: [integer, "null"], format: int64}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/health/active:
+    get:
+      operationId: checkActive
+      summary: The health check of a load balancer.
+      security: []
+      responses:
+        "200": {description: This server accepts writes.}
+        "503": {$ref: "#/components/responses/Error"}
+  /v1/health/ready:
+    get:
+      operationId: checkReady
+      summary: The health check of a rolling restart.
+      security: []
+      responses:
+        "200": {description: This server has caught up.}
+        "503": {$ref: "#/components/responses/Error"}
+components:
+  securitySchemes:
+    clientCertificate: {type: mutualTLS, description: Required if the servers use TLS.}
+  parameters:
+    table: {name: table, in: path, required: true, schema: {type: string}}
+    partitionKey: {name: partitionKey, in: path, required: true, schema: {type: string}}
+    loadId: {name: loadId, in: path, required: true, schema: {type: string}}
+    limit: {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 10000, default: 1000}}
+    pageToken: {name: pageToken, in: query, description: The previous page's nextPageToken., schema: {type: string}}
+    consistency: {name: consistency, in: query, schema: {type: string, enum: [strong, stale], default: strong}}
+    epoch:
+      name: Baton-Epoch
+      in: header
+      description: The write is applied only in this epoch.
+      schema: {type: integer, format: int64}
+    producer:
+      name: Baton-Producer
+      in: header
+      description: With Baton-Sequence, makes a retry of a single-row write take effect once.
+      schema: {type: string, maxLength: 256}
+    sequence:
+      name: Baton-Sequence
+      in: header
+      description: Increases with each new write of the producer.
+      schema: {type: integer, format: int64, minimum: 0}
+  responses:
+    Error:
+      description: The request failed.
+      content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
+    Table:
+      description: The table.
+      content: {application/json: {schema: {$ref: "#/components/schemas/Table"}}}
+    Page:
+      description: A page. It may be short or empty before the end.
+      content: {application/json: {schema: {$ref: "#/components/schemas/Page"}}}
+    Receipt:
+      description: The write is saved.
+      content: {application/json: {schema: {$ref: "#/components/schemas/Receipt"}}}
+    LoadProgress:
+      description: The progress of the load.
+      content: {application/json: {schema: {$ref: "#/components/schemas/LoadProgress"}}}
+  schemas:
+    Row:
+      type: object
+      description: Values by column name. A timestamp is ISO 8601, a blob is base64, and an absent column is null.
+      additionalProperties: {type: [string, number, boolean, "null"]}
+    Column:
+      type: object
+      required: [name, type]
+      properties:
+        name: {type: string}
+        type: {type: string, enum: [text, bigint, double, boolean, timestamp, blob]}
+    TableSchema:
+      type: object
+      required: [columns, partitionKey]
+      properties:
+        columns: {type: array, items: {$ref: "#/components/schemas/Column"}}
+        partitionKey: {type: string}
+        sortKey: {type: array, items: {type: string}}
+        ttl: {type: [string, "null"], examples: [30d]}
+        ttlColumn: {type: [string, "null"]}
+    Table:
+      allOf:
+        - $ref: "#/components/schemas/TableSchema"
+        - type: object
+          required: [name, id]
+          properties:
+            name: {type: string}
+            id: {type: integer}
+    Receipt:
+      type: object
+      required: [epoch, partition, position, version]
+      properties:
+        epoch: {type: integer, format: int64}
+        partition: {type: integer}
+        position: {type: integer, format: int64}
+        version: {type: integer, format: int64}
+    Page:
+      type: object
+      required: [rows, nextPageToken, stalenessMillis]
+      properties:
+        rows: {type: array, items: {$ref: "#/components/schemas/Row"}}
+        nextPageToken: {type: [string, "null"], description: Null on the last page.}
+        stalenessMillis: {type: integer, format: int64}
+    SavedChunk:
+      type: object
+      required: [nextChunk, rowCount]
+      properties:
+        nextChunk: {type: integer}
+        rowCount: {type: integer}
+    LoadProgress:
+      type: object
+      required: [nextChunk, replicatedChunk]
+      properties:
+        nextChunk: {type: integer}
+        replicatedChunk: {type: [integer, "null"], description: The last chunk that the Standby has.}
+    Error:
+      type: object
+      required: [error, message, retryable, epoch, active]
+      properties:
+        error: {type: string, description: One of the codes in http.md., examples: [NOT_ACTIVE, OUTCOME_UNKNOWN]}
+        message: {type: string}
+        retryable: {type: boolean}
+        epoch: {type: [integer, "null"], format: int64}
+        active: {type: [string, "null"], description: The Active cluster.}
+        nextChunk: {type: integer, description: Only with SEQUENCE_GAP.}
