@@ -224,6 +224,24 @@ paths:
                   writable: {type: boolean}
                   lagMillis: {type: [integer, "null"], format: int64}
         default: {$ref: "#/components/responses/Error"}
+  /v1/history:
+    get:
+      operationId: listRoleChanges
+      summary: Lists the role changes.
+      responses:
+        "200":
+          description: The JSON that the web console shows.
+          content: {application/json: {}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/loss-reports:
+    get:
+      operationId: listLossReports
+      summary: Lists the loss reports of forced failovers.
+      responses:
+        "200":
+          description: The JSON that the web console shows.
+          content: {application/json: {}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/health/active:
     get:
       operationId: checkActive
