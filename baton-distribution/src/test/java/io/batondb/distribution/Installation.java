@@ -1,22 +1,22 @@
 package io.batondb.distribution;
 
-import java.util.ArrayList;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.batondb.cli.ClientConfig;
-import io.batondb.verification.process.CommandResult;
 import io.batondb.cli.ExitStatus;
-import java.nio.file.Files;
+import io.batondb.cli.PairSession;
+import io.batondb.cli.Polling;
+import io.batondb.cli.admin.TransitionRunner;
+import io.batondb.protocol.cluster.RoleChange;
+import io.batondb.verification.process.CommandResult;
+import io.batondb.verification.process.PortRange;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import io.batondb.cli.PairSession;
-import java.nio.file.Path;
 import java.util.regex.Pattern;
-import io.batondb.cli.Polling;
-import io.batondb.verification.process.PortRange;
-import io.batondb.protocol.cluster.RoleChange;
-import io.batondb.cli.admin.TransitionRunner;
-
-import static org.assertj.core.api.Assertions.assertThat;
 
 /**
  * A pair that is set up as {@code docs/installation.md} says, from the release's sample files and
@@ -121,8 +121,8 @@ final class Installation implements AutoCloseable {
   String mapAddresses(String text) {
     return Pattern.compile("10(\\.0\\.\\d+\\.\\d+):(\\d+)")
         .matcher(text)
-        .replaceAll(match ->
-            "127$1:" + (ports.getBasePort() + 1 + SAMPLE_PORTS.indexOf(match.group(2))));
+        .replaceAll(
+            match -> "127$1:" + (ports.getBasePort() + 1 + SAMPLE_PORTS.indexOf(match.group(2))));
   }
 
   PairSession openSession() {

@@ -1,24 +1,22 @@
 package io.batondb.distribution;
 
-import java.util.ArrayList;
-import java.nio.file.Files;
-import java.io.IOException;
-import java.util.stream.IntStream;
-import io.batondb.protocol.Json;
-import java.util.List;
-import java.time.Duration;
-import java.util.concurrent.FutureTask;
-import java.util.Objects;
-import java.nio.file.Path;
-import io.batondb.cli.Polling;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.batondb.protocol.Json;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.FutureTask;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
 
 /**
  * Runs other programs against an installed release, each through a switchover. It needs HAProxy,
@@ -45,7 +43,8 @@ class InstallationIT {
 
   @Test
   void parcelTrackerBuildsAndRunsOnJava17() throws Exception {
-    String javaHome = Objects.requireNonNull(System.getenv("JAVA17_HOME"), "JAVA17_HOME is not set");
+    String javaHome =
+        Objects.requireNonNull(System.getenv("JAVA17_HOME"), "JAVA17_HOME is not set");
     assertThat(Path.of(javaHome, "release")).content().contains("JAVA_VERSION=\"17");
     buildParcelTracker(javaHome);
     ProcessBuilder command =
@@ -129,7 +128,11 @@ class InstallationIT {
   }
 
   private static List<String> exportRows(String table) throws Exception {
-    return release.runBaton("export " + table).lines().filter(line -> line.startsWith("{")).toList();
+    return release
+        .runBaton("export " + table)
+        .lines()
+        .filter(line -> line.startsWith("{"))
+        .toList();
   }
 
   /**

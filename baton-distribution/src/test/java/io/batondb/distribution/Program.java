@@ -1,17 +1,16 @@
 package io.batondb.distribution;
 
-import java.time.Duration;
-import java.nio.file.Files;
-import java.io.IOException;
-import java.nio.file.Path;
-import java.util.regex.Pattern;
-import io.batondb.cli.Polling;
-import io.batondb.cli.local.ProcessIdentity;
-import java.nio.charset.StandardCharsets;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.batondb.cli.Polling;
+import io.batondb.cli.local.ProcessIdentity;
 import io.batondb.cli.local.ProcessWatchdog;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.regex.Pattern;
 
 /** A child process whose standard output and error go to {@code outputFile}. */
 record Program(Process process, Path outputFile) implements AutoCloseable {

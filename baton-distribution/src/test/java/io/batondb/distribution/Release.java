@@ -1,7 +1,7 @@
 package io.batondb.distribution;
 
-import java.nio.file.Files;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.stream.Stream;
 
@@ -10,8 +10,7 @@ record Release(Path home) {
   static Release unpack(Path directory) throws IOException, InterruptedException {
     var release = new Release(Files.createDirectory(directory.resolve("batondb")));
     String tarball = System.getProperty("batondb.tarball");
-    Program.start(
-            "tar", release.createCommand("tar -C batondb --strip-components=1 -xzf", tarball))
+    Program.start("tar", release.createCommand("tar -C batondb --strip-components=1 -xzf", tarball))
         .waitForExit(0);
     return release;
   }
@@ -23,7 +22,9 @@ record Release(Path home) {
   /** Splits {@code commandLine} at spaces, and passes {@code arguments} as they are. */
   ProcessBuilder createCommand(String commandLine, String... arguments) {
     var builder =
-        new ProcessBuilder(Stream.concat(Stream.of(commandLine.split(" ")), Stream.of(arguments)).toArray(String[]::new))
+        new ProcessBuilder(
+                Stream.concat(Stream.of(commandLine.split(" ")), Stream.of(arguments))
+                    .toArray(String[]::new))
             .directory(getWorkingDirectory().toFile());
     builder.environment().put("BATON_JAVA_HOME", System.getProperty("java.home"));
     builder.environment().put("BATON_JAVA_OPTIONS", "-Xmx384m -XX:TieredStopAtLevel=1");

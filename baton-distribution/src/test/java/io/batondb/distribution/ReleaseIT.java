@@ -1,18 +1,17 @@
 package io.batondb.distribution;
 
-import io.batondb.cli.ExitStatus;
-import java.nio.file.Files;
-import java.io.IOException;
-import java.nio.file.Path;
-import io.batondb.verification.process.PortRange;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.batondb.cli.ExitStatus;
+import io.batondb.verification.process.PortRange;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.stream.Stream;
 import java.util.zip.ZipFile;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** Runs the tarball outside the checkout. */
 class ReleaseIT {

@@ -1,24 +1,23 @@
 package io.batondb.bench.ycsb;
 
+import io.batondb.cli.ClientConfig;
 import io.batondb.client.BatonClient;
 import io.batondb.protocol.BatonException;
-import java.util.stream.Collectors;
-import java.util.concurrent.CompletionException;
-import java.util.function.Function;
+import java.nio.file.Path;
 import java.util.HashMap;
-import java.util.stream.IntStream;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
 import java.util.Optional;
-import java.nio.file.Path;
-import java.util.Set;
-
-import io.batondb.cli.ClientConfig;
 import java.util.Properties;
+import java.util.Set;
 import java.util.Vector;
+import java.util.concurrent.CompletionException;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import site.ycsb.ByteArrayByteIterator;
 import site.ycsb.ByteIterator;
 import site.ycsb.DB;

@@ -1,23 +1,23 @@
 package io.batondb.bench.ycsb;
 
-import java.util.ArrayList;
 import io.batondb.client.BatonClient;
+import io.batondb.client.KeyRange;
+import io.batondb.client.ReadOptions;
 import io.batondb.protocol.BatonException;
+import io.batondb.protocol.Limits;
 import io.batondb.protocol.schema.Column;
 import io.batondb.protocol.schema.ColumnType;
+import io.batondb.protocol.schema.TableSchema;
+import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.concurrent.CompletableFuture;
 import java.util.HashMap;
-import java.util.stream.IntStream;
-import io.batondb.client.KeyRange;
-import io.batondb.protocol.Limits;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import java.util.Optional;
-import io.batondb.client.ReadOptions;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import io.batondb.protocol.schema.TableSchema;
+import org.jspecify.annotations.Nullable;
 
 /**
  * YCSB's records in tables with one blob column per field. A table is ordered only within a
@@ -83,7 +83,8 @@ record RecordTable(BatonClient client, List<String> fieldNames, int bucketCount)
             page.rows().size() == rowCount || page.nextPageToken() == null
                 ? CompletableFuture.completedFuture(page.rows())
                 : readBucket(table, range, rowCount - page.rows().size(), page.nextPageToken())
-                    .thenApply(rest -> Stream.concat(page.rows().stream(), rest.stream()).toList()));
+                    .thenApply(
+                        rest -> Stream.concat(page.rows().stream(), rest.stream()).toList()));
   }
 
   private Map<String, Object> createKey(String key) {

@@ -1,10 +1,10 @@
 package io.batondb.core.metadata;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import io.batondb.protocol.Json;
 import java.nio.charset.StandardCharsets;
 import org.junit.jupiter.api.Test;
-
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 class DocumentFormatTest {
   @Test

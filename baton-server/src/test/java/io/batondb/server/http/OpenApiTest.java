@@ -1,26 +1,25 @@
 package io.batondb.server.http;
 
-import java.util.ArrayList;
-import io.batondb.protocol.schema.Column;
-import tools.jackson.databind.JsonNode;
-import java.util.List;
-import io.batondb.core.load.LoadProgress;
-import java.util.Map;
-import java.util.Optional;
-import java.nio.file.Path;
-import io.batondb.protocol.Receipt;
-import io.batondb.server.config.RoleStoreAccess;
-import io.batondb.server.config.ServerConfig;
-import io.batondb.protocol.cluster.ServerInfo;
-import java.util.stream.Stream;
-import io.batondb.protocol.schema.TableSchema;
-import org.junit.jupiter.api.Test;
-import io.batondb.protocol.net.TransportSecurity;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.batondb.core.load.LoadProgress;
+import io.batondb.protocol.Receipt;
+import io.batondb.protocol.cluster.ServerInfo;
+import io.batondb.protocol.net.TransportSecurity;
+import io.batondb.protocol.schema.Column;
+import io.batondb.protocol.schema.TableSchema;
 import io.batondb.server.TestAddresses;
+import io.batondb.server.config.RoleStoreAccess;
+import io.batondb.server.config.ServerConfig;
 import java.lang.reflect.RecordComponent;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import tools.jackson.databind.JsonNode;
 import tools.jackson.dataformat.yaml.YAMLMapper;
 
 /** Compares {@code docs/openapi.yaml} with the server's routes under {@code /v1}. */

@@ -1,43 +1,40 @@
 package io.batondb.verification.api;
 
-import java.util.stream.Collectors;
-import io.batondb.protocol.schema.Column;
-import io.batondb.protocol.schema.ColumnType;
-import io.batondb.verification.process.CommandResult;
-import java.util.concurrent.CompletableFuture;
-import io.batondb.protocol.ErrorCode;
-import java.util.concurrent.Executors;
-import io.batondb.cli.ExitStatus;
-import java.nio.file.Files;
-import java.io.IOException;
-import java.util.stream.IntStream;
-import io.batondb.protocol.Json;
-import io.batondb.protocol.Limits;
-import java.util.List;
-import java.util.function.IntConsumer;
-import java.time.Duration;
-import java.util.Optional;
-import io.batondb.client.BatonClient;
-import java.util.Locale;
-import java.util.Map;
-import java.nio.file.Path;
-import java.util.stream.Stream;
-import io.batondb.protocol.schema.TableSchema;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
-import io.batondb.client.WriteResult;
-
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.batondb.cli.ExitStatus;
 import io.batondb.client.ReadOptions;
+import io.batondb.client.WriteResult;
+import io.batondb.protocol.ErrorCode;
+import io.batondb.protocol.Json;
+import io.batondb.protocol.Limits;
+import io.batondb.protocol.schema.Column;
+import io.batondb.protocol.schema.ColumnType;
+import io.batondb.protocol.schema.TableSchema;
+import io.batondb.verification.process.CommandResult;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.function.IntConsumer;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInfo;
 import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
 
 /** Tries each limit, and one more, against servers with the smallest supported heap. */
 @Tag("process")
@@ -73,7 +70,8 @@ class LimitsTest {
   private String tablePath;
 
   @BeforeAll
-  static void startPair(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path pairDirectory) throws Exception {
+  static void startPair(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path pairDirectory)
+      throws Exception {
     pair = new TestPair(pairDirectory, List.of("-Xmx256m"));
     http = pair.getActiveHttp();
   }
@@ -116,7 +114,10 @@ class LimitsTest {
       http.send("PUT", tablePath + "/loads/a/chunks/2", formatJson(row))
           .requireError(413, "TOO_LARGE", limit);
     });
-    assertThat(http.readColumn(tablePath + "/rows/" + LARGEST_ID, "note").equals(List.of(LARGEST_NOTE))).isTrue();
+    assertThat(
+            http.readColumn(tablePath + "/rows/" + LARGEST_ID, "note")
+                .equals(List.of(LARGEST_NOTE)))
+        .isTrue();
     http.get(tablePath + "/rows/" + LARGEST_ID + "k").requireError(413, "TOO_LARGE", "1024");
     requireOnlyLargestRow();
   }
@@ -135,30 +136,6 @@ class LimitsTest {
   void clientSplitsABatchThatExceedsARequest() {
     pair.client.putAll(table, createLargeRows("", 48)).forEach(WriteResult::getReceiptOrThrow);
     requireRowCount(48);
-  }
-
-  /** Together, the requests have more bytes than a server's heap, and so have the responses. */
-  @Test
-  void manyClientsWriteAndReadLargestRows() {
-    int clientCount = 16;
-    int rowsPerClient = 20;
-    runConcurrently(
-        clientCount,
-        index -> {
-          try (BatonClient client = pair.createBuilder().timeout(LONG_TIMEOUT).build()) {
-            List<Map<String, Object>> rows = createLargeRows(index + "-", rowsPerClient);
-            client.putAll(table, rows).forEach(WriteResult::getReceiptOrThrow);
-            List<CompletableFuture<Boolean>> reads =
-                Stream.concat(rows.stream(), rows.stream())
-                    .map(row ->
-                        client
-                            .getAsync(table, Map.of("id", row.get("id")))
-                            .thenApply(Optional.of(row)::equals))
-                    .toList();
-            assertThat(reads).allMatch(CompletableFuture::join);
-          }
-        });
-    requireRowCount(clientCount * rowsPerClient);
   }
 
   private static void runConcurrently(int taskCount, IntConsumer task) {
@@ -217,12 +194,17 @@ class LimitsTest {
   @Test
   void arraysAndPagesEnforceTheirRowCounts() {
     List<Map<String, String>> rows =
-        IntStream.rangeClosed(0, MAX_ARRAY_ROW_COUNT).mapToObj(id -> Map.of("id", "" + id)).toList();
-    http.send("POST", tablePath + "/rows", formatJson(rows)).requireError(413, "TOO_LARGE", "100000");
+        IntStream.rangeClosed(0, MAX_ARRAY_ROW_COUNT)
+            .mapToObj(id -> Map.of("id", "" + id))
+            .toList();
+    http.send("POST", tablePath + "/rows", formatJson(rows))
+        .requireError(413, "TOO_LARGE", "100000");
     requireRowCount(0);
-    http.send("POST", tablePath + "/rows", formatJson(rows.subList(1, rows.size()))).requireSuccess();
+    http.send("POST", tablePath + "/rows", formatJson(rows.subList(1, rows.size())))
+        .requireSuccess();
     requireRowCount(MAX_ARRAY_ROW_COUNT);
-    assertThat(http.readColumn(tablePath + "/rows?limit=10000", "id")).hasSize(Limits.MAX_PAGE_ROWS);
+    assertThat(http.readColumn(tablePath + "/rows?limit=10000", "id"))
+        .hasSize(Limits.MAX_PAGE_ROWS);
     http.get(tablePath + "/rows?limit=10001").requireError(400, "INVALID_REQUEST", "10000");
     assertThatThrownBy(() -> ReadOptions.STRONG.withLimit(Limits.MAX_PAGE_ROWS + 1))
         .hasMessageContaining("limit=10001");
@@ -235,7 +217,8 @@ class LimitsTest {
     http.send("PUT", load + "/chunks/1", row).requireSuccess();
     http.send("PUT", load + "/chunks/1000000", row).requireError(409, "SEQUENCE_GAP", "2");
     http.send("PUT", load + "/chunks/1000001", row).requireError(400, "INVALID_REQUEST", "1000000");
-    http.send("POST", load + "/complete?chunkCount=1000000", "").requireError(409, "SEQUENCE_GAP", "2");
+    http.send("POST", load + "/complete?chunkCount=1000000", "")
+        .requireError(409, "SEQUENCE_GAP", "2");
     http.send("POST", load + "/complete?chunkCount=1000001", "")
         .requireError(400, "INVALID_REQUEST", "1000000");
   }

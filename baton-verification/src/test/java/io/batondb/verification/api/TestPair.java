@@ -59,7 +59,8 @@ final class TestPair implements AutoCloseable {
             directory,
             LocalSettings.DEFAULT
                 .withServerCount(2)
-                .withPartitionCount(4).withJvmOptions(jvmOptions)
+                .withPartitionCount(4)
+                .withJvmOptions(jvmOptions)
                 .withRoundTripTime(Duration.ofMillis(4))
                 .withBasePort(ports.getBasePort()));
     config = deployment.getClientConfig(Site.EAST);

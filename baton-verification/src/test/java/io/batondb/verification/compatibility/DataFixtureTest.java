@@ -1,27 +1,26 @@
 package io.batondb.verification.compatibility;
 
-import java.nio.file.Files;
-import java.io.IOException;
-import java.util.stream.IntStream;
-import java.util.List;
-import java.util.Map;
-import org.junit.jupiter.params.provider.MethodSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.nio.file.Path;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.io.TempDir;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.nio.file.FileSystem;
-import java.io.File;
 import io.batondb.cli.Polling;
-import org.junit.jupiter.api.BeforeAll;
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /**
- * Opens the data directories that earlier releases wrote. {@code -Dbatondb.createFixture=NAME} first
- * adds one that this build writes. A released fixture is never changed or deleted.
+ * Opens the data directories that earlier releases wrote. {@code -Dbatondb.createFixture=NAME}
+ * first adds one that this build writes. A released fixture is never changed or deleted.
  */
 class DataFixtureTest {
   private static final Path FIXTURES = Path.of("src", "test", "fixtures");
@@ -67,14 +66,18 @@ class DataFixtureTest {
     Path file =
         Files.write(
             directory.resolve("rows.jsonl"),
-            IntStream.range(0, ROW_COUNT).mapToObj(step -> template.formatted(step % 20, step)).toList());
+            IntStream.range(0, ROW_COUNT)
+                .mapToObj(step -> template.formatted(step % 20, step))
+                .toList());
     pair.runCommand("load scans", file.toString());
     pair.runCommand("table add-column scans depot:text");
     pair.runCommand("put scans parcel=deleted step=1");
     pair.runCommand("delete scans deleted 1");
   }
 
-  /** Waits for the periodic save, so that the fixture has rows in both the row store and the log. */
+  /**
+   * Waits for the periodic save, so that the fixture has rows in both the row store and the log.
+   */
   private static void waitForRowFiles(Path data) throws IOException, InterruptedException {
     for (String cluster : FixturePair.CLUSTERS) {
       File rows = data.resolve(cluster + "-1").resolve("rows").toFile();

@@ -1,24 +1,23 @@
 package io.batondb.verification.compatibility;
 
-import java.util.ArrayList;
-import io.batondb.server.BatonServer;
-import io.batondb.verification.process.CommandResult;
-import java.time.Duration;
+import io.batondb.cli.ClientConfig;
 import io.batondb.cli.ExitStatus;
+import io.batondb.cli.Polling;
+import io.batondb.server.BatonServer;
+import io.batondb.server.config.PairConfig;
+import io.batondb.server.config.RoleStoreAccess;
+import io.batondb.server.config.RoleStoreConfig;
+import io.batondb.server.config.ServerConfig;
+import io.batondb.server.rolestore.RoleStoreAdmin;
+import io.batondb.server.rolestore.RoleStoreMember;
+import io.batondb.verification.process.CommandResult;
+import io.batondb.verification.process.PortRange;
 import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import io.batondb.server.config.PairConfig;
-import java.nio.file.Path;
-import io.batondb.cli.Polling;
-import io.batondb.verification.process.PortRange;
-import io.batondb.server.config.RoleStoreAccess;
-import io.batondb.server.rolestore.RoleStoreAdmin;
-import io.batondb.server.config.RoleStoreConfig;
-import io.batondb.server.rolestore.RoleStoreMember;
-import io.batondb.server.config.ServerConfig;
-
-import io.batondb.cli.ClientConfig;
 
 /**
  * One server per cluster and one role store member, in this process. The role store holds fixed
@@ -59,7 +58,11 @@ final class FixturePair implements AutoCloseable {
         CLUSTERS.stream()
             .map(cluster ->
                 new PairConfig.Server(
-                    cluster + "-1", cluster, null, cluster + ".invalid:7000", cluster + ".invalid:7001"))
+                    cluster + "-1",
+                    cluster,
+                    null,
+                    cluster + ".invalid:7000",
+                    cluster + ".invalid:7001"))
             .toList();
     var config = new PairConfig("fixture", "east", null, access, entries, Map.of());
     try (var admin = RoleStoreAdmin.connect(config, false, TIMEOUT)) {
@@ -79,7 +82,13 @@ final class FixturePair implements AutoCloseable {
       int index = CLUSTERS.indexOf(cluster);
       var config =
           new ServerConfig(
-              name, getAddress(4 + index), getAddress(6 + index), directory.resolve(name), access, addressMap, 0);
+              name,
+              getAddress(4 + index),
+              getAddress(6 + index),
+              directory.resolve(name),
+              access,
+              addressMap,
+              0);
       servers.add(BatonServer.start(config, false));
     }
     waitUntilHealthy();
@@ -87,7 +96,8 @@ final class FixturePair implements AutoCloseable {
 
   void waitUntilHealthy() throws IOException, InterruptedException {
     if (!Polling.waitUntil(
-        TIMEOUT, () -> runCommand("status --json").parseJson().get("switchoverBlockers").isEmpty())) {
+        TIMEOUT,
+        () -> runCommand("status --json").parseJson().get("switchoverBlockers").isEmpty())) {
       throw new AssertionError("the pair cannot switch over: " + runCommand("status").out());
     }
   }

@@ -59,7 +59,7 @@ final class HttpChunkWorkload extends HttpWorkload {
      * Repeats {@code attempt}, which needs the first {@code chunkCount} chunks, until it succeeds.
      */
     void sendAfterChunks(int chunkCount, HttpCaller.Attempt attempt) throws InterruptedException {
-      for (HttpCaller.Reply reply; !(reply = sendOnce(attempt)).isSuccess(); ) {
+      for (var reply = sendOnce(attempt); !reply.isSuccess(); reply = sendOnce(attempt)) {
         if (reply.getError().equals(ErrorCode.SEQUENCE_GAP.name())) {
           if (!deployment.getFailovers().hasBegunSince(openEpoch)) {
             throw new AssertionError(
