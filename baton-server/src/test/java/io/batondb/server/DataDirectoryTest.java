@@ -12,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -53,14 +54,19 @@ class DataDirectoryTest {
   }
 
   @Test
-  void refusesDamagedIdentityAndUnknownFormat() throws Exception {
+  void setsDataAsideAfterDamagedIdentityAndRefusesUnknownFormat() throws Exception {
     DataDirectory.open(directory, "east-1").claimForPair(createTopology("first"));
     Path file = directory.resolve("identity.json");
     String identity = Files.readString(file);
     for (String damaged : List.of("", "null", "{", identity.replace("first", "firsu"))) {
       Files.writeString(file, damaged);
-      assertThatThrownBy(() -> DataDirectory.open(directory, "east-1"))
-          .hasMessageContaining("is damaged");
+      Files.writeString(
+          Files.createDirectories(directory.resolve("log")).resolve("segment"), "old");
+
+      assertThat(DataDirectory.open(directory, "east-1").getLogDirectory()).doesNotExist();
+    }
+    try (Stream<Path> files = Files.walk(directory.resolve("set-aside"))) {
+      assertThat(files.filter(Files::isRegularFile)).hasSize(4);
     }
     Files.writeString(file, identity.replace("\"formatVersion\":1", "\"formatVersion\":2"));
     assertThatThrownBy(() -> DataDirectory.open(directory, "east-1"))

@@ -139,10 +139,15 @@ class FailoverRegressionTest {
     simulation
         .getNetwork()
         .addObserver((source, destination, message) -> {
-          if (message instanceof PeerMessage.RaftEnvelope envelope
-              && pair.findServer(source) instanceof SimulatedServer sender
-              && pair.findServer(destination) instanceof SimulatedServer receiver
-              && receiver.getDisk().getImage().findIdentity() instanceof DiskIdentity identity
+          if (!(message instanceof PeerMessage.RaftEnvelope envelope)) {
+            return;
+          }
+          SimulatedServer sender = pair.findServer(source);
+          SimulatedServer receiver = pair.findServer(destination);
+          DiskIdentity identity =
+              receiver == null ? null : receiver.getDisk().getImage().findIdentity();
+          if (sender != null
+              && identity != null
               && identity.generation() != sender.getGroup(envelope.partition()).generation()
               && identity.members().values().stream()
                   .anyMatch(member -> member.id() == envelope.toMemberId())) {

@@ -1,0 +1,21 @@
+# Baseline
+
+The tag `baseline` is commit `148b6b2`, the first with `demo` and `bench`. It already has failover and membership, and no
+speed work. Measured from a fresh checkout on a 32-vCPU AMD EPYC virtual machine that ran nothing else, on a shared host:
+
+```sh
+bin/baton local up
+bin/baton bench --clients 1000 --rate 50000 --bulk-rate 17000 --inbound-rate 8000 --read-rate 5000 \
+  --warmup 10s --duration 12s --switchover-every 4s
+```
+
+| run | longest write wait per switchover, ms | pauses, ms | server CPU per row | lost writes, wrong reads |
+| --- | --- | --- | --- | --- |
+| 1 | 771, 477, 433 | 274, 195, 251 | 141 µs | 0, 0 of 1,650,000 |
+| 2 | 664, 446, 442 | 272, 220, 244 | 137 µs | 0, 0 |
+| 3 | 796, 400, 385 | 287, 227, 243 | 143 µs | 0, 0 |
+
+At the full peak (4,000 clients, 200,000 writes/s) all three runs failed: the link process ran out of file descriptors, and
+the generator could not keep up.
+
+DEMO_RESULT
