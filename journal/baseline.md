@@ -18,4 +18,5 @@ bin/baton bench --clients 1000 --rate 50000 --bulk-rate 17000 --inbound-rate 800
 At the full peak (4,000 clients, 200,000 writes/s) all three runs failed: the link process ran out of file descriptors, and
 the generator could not keep up.
 
-DEMO_RESULT
+`bin/baton demo` from a fresh clone of the tag passed in 30 s, the build included, on a machine that was busy with other
+work: 17,200 writes checked, none lost, a pause of 377 ms and a longest wait of 565 ms.
