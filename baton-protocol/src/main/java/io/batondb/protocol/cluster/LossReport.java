@@ -41,7 +41,8 @@ public record LossReport(
    *     one
    * @param activationVersion above every version up to the cut, and below that of every later
    *     client write
-   * @param hasInboundLinks whether an inbound link was writing to the partition
+   * @param hasInboundLinks whether the partition had a cursor of an inbound link, or of an earlier
+   *     loss export or replay
    */
   public record Range(
       int partition,
