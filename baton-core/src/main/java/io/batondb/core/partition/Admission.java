@@ -26,6 +26,8 @@ import org.jspecify.annotations.Nullable;
  * record can only refuse more.
  */
 final class Admission {
+  private static final long MIN_PENDING_BYTES = 2 << 20;
+  private static final int CACHE_BYTES_PER_PENDING_BYTE = 16;
   private static final long MAX_PENDING_BYTES = 32 << 20;
   private static final long MAX_PENDING_BULK_BYTES = 8 << 20;
   private static final long MAX_UNSYNCED_BYTES = 64 << 20;
@@ -169,7 +171,7 @@ final class Admission {
     if (kind.isBulk() && context.metadata().getRoles().hasTransition(Transition.Kind.SWITCHOVER)) {
       return "loads and inbound links wait while the Standby catches up for a switchover";
     }
-    if (tail.getPendingBytes() > (kind.isBulk() ? MAX_PENDING_BULK_BYTES : MAX_PENDING_BYTES)) {
+    if (tail.getPendingBytes() > computePendingLimit(kind)) {
       return "partition="
           + log.getPartition()
           + " has "
@@ -192,5 +194,15 @@ final class Admission {
           + kind;
     }
     return null;
+  }
+
+  /** Follows the heap, which holds several copies of each pending row. Bulk rows yield first. */
+  private long computePendingLimit(ProducerId.Kind kind) {
+    long limit =
+        Math.clamp(
+            context.settings().cacheBytes() / CACHE_BYTES_PER_PENDING_BYTE,
+            MIN_PENDING_BYTES,
+            MAX_PENDING_BYTES);
+    return kind.isBulk() ? Math.min(limit / 2, MAX_PENDING_BULK_BYTES) : limit;
   }
 }

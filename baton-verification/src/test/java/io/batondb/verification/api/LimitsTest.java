@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.batondb.cli.ExitStatus;
+import io.batondb.client.BatonClient;
 import io.batondb.client.ReadOptions;
 import io.batondb.client.WriteResult;
 import io.batondb.protocol.ErrorCode;
@@ -20,6 +21,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.function.IntConsumer;
@@ -136,6 +138,31 @@ class LimitsTest {
   void clientSplitsABatchThatExceedsARequest() {
     pair.client.putAll(table, createLargeRows("", 48)).forEach(WriteResult::getReceiptOrThrow);
     requireRowCount(48);
+  }
+
+  /** Together, the requests have more bytes than a server's heap, and so have the responses. */
+  @Test
+  void manyClientsWriteAndReadLargestRows() {
+    int clientCount = 16;
+    int rowsPerClient = 20;
+    runConcurrently(
+        clientCount,
+        index -> {
+          try (BatonClient client = pair.createBuilder().timeout(LONG_TIMEOUT).build()) {
+            List<Map<String, Object>> rows = createLargeRows(index + "-", rowsPerClient);
+            client.putAll(table, rows).forEach(WriteResult::getReceiptOrThrow);
+            List<CompletableFuture<Boolean>> reads =
+                IntStream.range(0, 2 * rowsPerClient)
+                    .mapToObj(read -> rows.get(read % rowsPerClient))
+                    .map(row ->
+                        client
+                            .getAsync(table, Map.of("id", row.get("id")))
+                            .thenApply(Optional.of(row)::equals))
+                    .toList();
+            assertThat(reads).allMatch(CompletableFuture::join);
+          }
+        });
+    requireRowCount(clientCount * rowsPerClient);
   }
 
   private static void runConcurrently(int taskCount, IntConsumer task) {

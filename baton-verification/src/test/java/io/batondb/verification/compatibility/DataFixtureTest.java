@@ -61,14 +61,10 @@ class DataFixtureTest {
             + " --columns parcel:text,step:bigint,weight:double,fragile:boolean,at:timestamp,image:blob");
     pair.runCommand("table create expiring --partition-key id --columns id:bigint --ttl 36500d");
     pair.runCommand("put expiring id=1");
-    String template =
-        "{\"parcel\":\"P\\u00e4%d\",\"step\":%d,\"weight\":1.5,\"fragile\":true,\"at\":\"2027-01-08T09:30:00Z\",\"image\":\"AAH/\"}";
     Path file =
         Files.write(
             directory.resolve("rows.jsonl"),
-            IntStream.range(0, ROW_COUNT)
-                .mapToObj(step -> template.formatted(step % 20, step))
-                .toList());
+            IntStream.range(0, ROW_COUNT).mapToObj(DataFixtureTest::formatRow).toList());
     pair.runCommand("load scans", file.toString());
     pair.runCommand("table add-column scans depot:text");
     pair.runCommand("put scans parcel=deleted step=1");
@@ -85,6 +81,11 @@ class DataFixtureTest {
           () -> rows.list((_, name) -> name.endsWith(".sst")).length > TABLES.size() + 1;
       assertThat(Polling.waitUntil(FixturePair.TIMEOUT, hasFiles)).isTrue();
     }
+  }
+
+  private static String formatRow(int step) {
+    return "{\"parcel\":\"P\\u00e4%d\",\"step\":%d,\"weight\":1.5,\"fragile\":true,\"at\":\"2027-01-08T09:30:00Z\",\"image\":\"AAH/\"}"
+        .formatted(step % 20, step);
   }
 
   static List<String> listFixtures() {
