@@ -1,0 +1,53 @@
+# The independent audit
+
+The auditor wrote none of the product. It listed the promises (`docs/guarantees.md`), read admission, reads, leases, role
+changes, the disk check, loss export, rewind, snapshots, producers, loads and links against them, and recorded what
+clients sent and got back while real processes failed.
+
+## Findings
+
+| finding | how it showed | fix |
+| --- | --- | --- |
+| After a system suspend, a cut-off old Active answered strong reads although the other cluster had been promoted (P5, P7). | By reading: the lease must count pauses, but `System.nanoTime` omits a suspend. SIGSTOP and the simulator's pause both keep that clock running, so no test could see it. A new simulator outage, `SUSPENDED`, failed on all 3 seeds. | `Lease` drops every earlier proof when the wall clock steps forward against the monotonic one by over 100 ms. |
+| The undetected old disk, the clock assumptions and cursor expiry were missing from the documents, or scattered. Four server settings were not listed. | By reading | `docs/guarantees.md`, `docs/configuration.md` |
+
+The first version of the suspend scenario passed without the fix: the new role record waited in the servers' sockets.
+The cluster must be cut off for the whole suspend.
+
+For the lease, `CLOCK_BOOTTIME` would be exact, but needs a native call per platform. Measuring the lease on the wall clock
+alone would make it depend on backward steps. The chosen check can only shorten a lease, and a false alarm costs one renewal.
+No clock reveals a freeze that a hypervisor hides from the guest, so that stays a documented limit.
+
+## The random fault test
+
+- **Rounds, not independent fault threads.** A pair survives only one lost disk per partition at a time, and a round that ends
+  healthy gives each disk fault a known start. It also turns liveness into a check.
+- **No tolerated errors.** The clients' timeout exceeds every fault, so any error of a Java client or a started load fails the
+  run, in forced failovers too.
+- **Replay only in the second half.** The history does not know a replayed row's version, so from the first replay on it cannot
+  require that lost writes stay absent.
+- **Exports are checked against receipts.** Each lost receipt must be in the export with its position, key, version and value.
+  Rows of loads and links have no receipt of the pair, so only the simulator checks those one by one.
+- Disk faults spare the third cluster and the role store. A role store member with an empty disk is tested in
+  `ZooKeeperRoleStoreTest`.
+
+| commit | seed | TLS | time under faults | rounds | writes | key reads | result |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| a324490, before the lease fix | 7 | yes | 30 min 5 s | 119 | 845,982 | 321,219 | passed |
+
+That run had 34 forced failovers, of which 26 were promoted; all 16,085 lost receipts were in their exports. It was the first
+and only attempt with that seed, on a shared 32-core machine with a load average of 30 to 85. The load is about 470 rows per
+second: it exercises every path, but is far from the peak.
+
+The random runs found no fault in the product, so two patches in `baton-verification/mutations` check that the new tests can fail.
+With `lease-never-expires`, `FailoverProcessTest` fails for the paused and the cut-off Active. With `accept-old-disk`,
+`DiskProcessTest` fails.
+
+## Two earlier test corrections
+
+- `LoadCommandWorkload` reran `baton load` after a timeout before the load began. A load that had begun still had to succeed, but
+  the rerun also applied in tests without any fault, where it would have hidden a command that cannot connect during a
+  switchover. It now needs an injected fault.
+- The paused-leader test healed the links before it fetched the load's version. Its assertions were the same, but the load's
+  acknowledgement entered the history only after the healing, so reads in between were not held to it. The version is now fetched
+  before the cut, and the acknowledgement is recorded when the loader exits.
