@@ -13,16 +13,21 @@ on one thread. Every message passes through the real codec.
 
 | package | job |
 | --- | --- |
-| `runtime` | event queue, processes with pauses and clock offsets, TCP-like connections |
+| `runtime` | event queue, processes with pauses, clock offsets and rates, TCP-like connections |
 | `storage` | log store and row store that lose unsynced data, role store with stale reads and late commits |
 | `cluster` | the pair, and a third cluster with another partition count |
 | `workload` | clients, named producers, loaders, misrouted requests, checkpoint comparisons |
 | `fault`, `operator` | independent of the workloads; each run enables a random half of the fault kinds |
 | `check` | what needs a view of every disk and message |
 
-A seed draws the deployment and tiny limits (128-byte pushes, 256-byte caches), runs 20 s of faults and
-switchovers, heals everything, and then requires a completed switchover, a write in every partition, a
-drained link and equal replicas, each within 30 s. The history is checked last.
+A seed draws the deployment and tiny limits (128-byte pushes, 256-byte caches, 16 KiB log budgets), and runs 25 s of
+faults and commands: switchovers, failovers, aborts, `offline`, rejoins, replays and server changes. Three seeds in ten
+begin with a failover that loses a long tail. The run then heals everything and requires a rejoin, a switchover, a
+write in every partition, a drained link and equal replicas, each within 30 s. The history is checked last.
+
+Faults stay within what the design tolerates. A cluster loses a disk only while all its groups are intact, and an old
+copy is one that the role store's record exposes. Monotonic clocks differ by up to 4.9%. The third cluster has no lost
+disks and no log budget, because the checks expect each of its rows in the pair's stream, which a backfill does not give.
 
 ```
 mvn test -pl baton-verification -am -Dtest=RandomSimulationTest -Dsurefire.failIfNoSpecifiedTests=false \
@@ -43,7 +48,14 @@ mvn test -pl baton-verification -am -Dtest=RandomSimulationTest -Dsurefire.failI
 - **Scripts as regression tests, not seeds.** Any change to the code shifts the random numbers. Each
   script in `RegressionTest` was seen to fail with its fix removed.
 
-Measured on a shared 32-core machine: 2,000 seeds in 19 s on 20 threads, or 0.19 s of one thread per seed;
+- **One timeline per failover.** `History` checks the period between two failovers as a history of its own, without
+  the acknowledgements that a report has revoked. It cannot know the version of a replayed row, so it counts reads that
+  may show one as stale. `ReadCheck` closes that gap from the committed rows, which are keyed by epoch and position.
+- **Keep every member's log.** A majority is counted over the logs of all members that ever existed, with the entries
+  that a snapshot skipped copied in. A lost disk or a moved replica therefore hides nothing from the checks.
+
+With failovers, 1,000 seeds take 37 to 44 s on 10 threads. They have about 920 failovers, which lose 35,000 rows.
+Before that, measured on a shared 32-core machine: 2,000 seeds in 19 s on 20 threads, or 0.19 s of one thread per seed;
 0.27 s with leases and under other load. A seed has about 7 epoch changes, 1,100 acknowledged writes and
 1,300 key reads.
 
@@ -63,6 +75,47 @@ Two kinds of report were errors of the checks:
   seeds). The checks now read installed snapshots. Those runs also showed that a new leader with an old
   progress report offers a snapshot that nobody needs. The next report withdraws the offer, so only a
   partition small enough to be copied before then is affected.
+
+### Failovers, rejoins and disks
+
+The regression tests are in `FailoverRegressionTest` unless another is named.
+
+| bug | found by | fix |
+| --- | --- | --- |
+| A failover left a write unacknowledged, and the leader kept its sequence as pending. Active again later, it admitted a batch against that old cursor, and every replica halted on applying it. | 2 of the first 200 seeds | forget pending sequences when the other cluster's records arrive |
+| If the seal had reached the new Active, the export read on into the new stream, and listed live rows as lost. | 3 of 200 seeds | no export without a tail |
+| `knownPosition` could be a position of the new stream, which the old cluster already followed. | the log of those seeds | use only progress from before the new epoch |
+| After `rejoin --discard`, a server that had not learned of it took new replicas into its old Raft group. A rejoin could also end on the reports of servers that were about to erase their disks. | reading; the first also by 1 of 600 seeds | messages carry the disk's generation, and the rejoin checks the topology's version. The second race has a check in `PromotionCheck`, but no script. |
+| A replica that was filled from a snapshot exported the tail incompletely, although its followers had all of it. | reading | a follower with the whole tail asks for the leadership, and keeps it |
+| Such a leader also let its followers truncate rows that the Standby lacked. | the test of the next row | release nothing while the leader's log begins after the needed position |
+| The cursor of an incomplete export made a later, complete one skip rows, and the report claimed a complete export. | reading | one producer per start position |
+| A leader that was replaying its log sent a snapshot with later rows, so equal replicas differed at a checkpoint. | 1 of 2,500 seeds | the snapshot carries the index up to which that can happen |
+| A stale read of the loss report halted the server that was asked to start a role change. | 1 of 2,000 seeds | answer `UNAVAILABLE` |
+| A server that restarted with a stale catalog let its inbound link release rows that were never sent. `RegressionTest`. | 1 of 6,000 seeds | confirm the catalog at start-up |
+| A replica that was being deleted never answered its waiting reads. `RegressionTest`. | 1 of 7,000 seeds | fail them |
+| A slow read could be served after its keyspace was dropped, and then returned no rows. `RegressionTest`. | reading | fail a read whose keyspace is no longer live |
+| A slow scan of a link's cursors returned values that late writes had passed. The log was gone up to there, so the link began a needless backfill. It has no script. | 1 of 7,000 seeds | scan once more if the cursors are below what has been released |
+| A leader that alone could not renew its lease kept its partitions, and refused their writes indefinitely. `LeaseScenarioTest`. | the `client` scenario | hand over to a replica with a lease |
+| `listTables` and `dropTable` took a stale server's catalog over the client's newer one. `ClientScenarioTest`. | the `client` scenario | use the newer one |
+
+Errors of the simulator itself:
+
+- The first majority check rejected an entry on two of four voters. The leader had already removed one voter in memory,
+  and any quorum of the four has the entry, so half of an even number suffices.
+- Frames that were queued under a bandwidth limit kept their arrival times after it ended, which stalled one rejoin.
+- Random runs never failed over automatically at first: the server refused their policy, and a refused command is legal.
+
+## Scripted scenarios
+
+| kind of fault | tests |
+| --- | --- |
+| fence | `FenceScenarioTest` |
+| drain | `DrainScenarioTest`, `RollbackScenarioTest` |
+| failover | `FailoverScenarioTest`; `LeaseScenarioTest` for the faults that must not stop writes |
+| rejoin, log retention | `RejoinScenarioTest` |
+| bulk load, inbound order, retry | `ProducerScenarioTest` |
+| disk error, empty or old disk | `DiskScenarioTest` |
+| client, client storm | `ClientScenarioTest`. It has 4,000 clients at 1,000 requests/s, and cannot show CPU or memory limits. |
 
 ## Can it fail?
 
@@ -84,9 +137,17 @@ Each row removes one rule from the production code, and runs 200 seeds.
 | truncate the log before the row store is saved | 130 | a server halts |
 | truncate the log before the Standby has it (before snapshots existed) | 63 | progress |
 | truncate the source's log before the link's target has it | 108 | progress |
-| vote before the vote is durable | 0 | **not caught** |
+| vote before the vote is durable | 0, then 200 | `VoteCheck` |
+| promote a failover after 3 s | 4 | `AcknowledgementCheck`, misrouted reads |
+| acknowledge and read without a lease | 6 | misrouted reads, history |
+| accept an old disk | 2 | `CommittedRows`, `AcknowledgementCheck` |
+| a rewind keeps the tail's rows | 24 | equal replicas, checkpoints |
+| the new Active's progress confirms the old tail | 15 | `LossCheck` |
+| replay above the lost version | 25 | `LossCheck` |
+| a loader does not go back after a failover | 18 | progress, history |
 
 The wrong guess was that generic faults would reach the fence, the central rule. They never did: a server
 must miss the role record, lose its leadership, and regain it behind the fence while it still holds a lease.
 The second figures follow two faults built for this, `freezeBeforeFence` and `freezeAfterFence`. Voting twice
 needs a crash within one fsync of a vote and a second candidate in the same term, which these runs do not produce.
+`VoteCheck` therefore looks at the disk whenever a vote is sent.

@@ -200,6 +200,12 @@ final class TableLink implements RowSender.Listener {
     }
     long position = Math.max(CursorScan.getMinimumPosition(cursors), getPositionBeforeFirstRow());
     StreamReader reader = CursorScan.isComplete(cursors) ? log.openReader(position) : null;
+    if (reader == null && position < replicatedPosition) {
+      // Late writes may have advanced the cursors during the scan. Another scan costs less than a
+      // backfill.
+      replicatedPosition = 0;
+      return;
+    }
     needsBackfill = reader == null;
     if (needsBackfill) {
       confirmedPosition = null;

@@ -38,6 +38,7 @@ final class ReadPath {
   private final BooleanSupplier isCaughtUp;
   private final Deque<WaitingRead> waitingReads = new ArrayDeque<>();
   private int pendingReadCount;
+  private boolean closed;
 
   /** A strong read that continues once the entry at {@code index} is applied. */
   private record WaitingRead(long index, Read read) {}
@@ -77,18 +78,37 @@ final class ReadPath {
                       ? 0
                       : Math.max(
                           0, context.getScheduler().getWallMillis() - log.getHead().timeMillis());
-              context
-                  .environment()
-                  .rowStore()
-                  .read(
-                      log.getKeyspaces().getLive(),
-                      query.withRetention(
-                          new Retention(rule, log.getHead().timeMillis() * 1000, 0)),
-                      page -> {
-                        pendingReadCount--;
-                        responder.respond(new ReadResponse(page, stalenessMillis));
-                      });
+              readRows(
+                  query.withRetention(new Retention(rule, log.getHead().timeMillis() * 1000, 0)),
+                  stalenessMillis,
+                  responder);
             }));
+  }
+
+  /**
+   * The row store may serve a read after a later drop of its keyspace, by a snapshot or the
+   * replica's deletion.
+   */
+  private void readRows(RowQuery query, long stalenessMillis, Responder responder) {
+    int keyspace = log.getKeyspaces().getLive();
+    context
+        .environment()
+        .rowStore()
+        .read(
+            keyspace,
+            query,
+            page -> {
+              pendingReadCount--;
+              if (closed || keyspace != log.getKeyspaces().getLive()) {
+                responder.fail(
+                    ErrorCode.UNAVAILABLE,
+                    "the rows of partition="
+                        + log.getPartition()
+                        + " were replaced during the read");
+              } else {
+                responder.respond(new ReadResponse(page, stalenessMillis));
+              }
+            });
   }
 
   void handleLookup(LookupRequest request, Responder responder) {
@@ -204,6 +224,14 @@ final class ReadPath {
     } else {
       checkRoleAndAnswer(read);
     }
+  }
+
+  /** Fails the reads of a replica that applies nothing more. */
+  void close() {
+    closed = true;
+    waitingReads.forEach(
+        waiting -> waiting.read().responder().failNotLeader(log.getPartition(), 0));
+    waitingReads.clear();
   }
 
   /** Continues the reads whose index has been applied. */

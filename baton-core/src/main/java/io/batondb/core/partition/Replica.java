@@ -382,6 +382,9 @@ public final class Replica {
 
   /** Stops a dismissed replica, and returns the keyspaces that are left to drop. */
   Keyspaces close() {
+    // Fails the reads that have arrived in this iteration.
+    raft.flush();
+    readPath.close();
     closed = true;
     snapshotSender.close();
     snapshots.releaseAll();

@@ -1,9 +1,11 @@
 package io.batondb.verification.simulation;
 
 import static io.batondb.verification.simulation.Scenario.LONG_TIMEOUT;
+import static io.batondb.verification.simulation.cluster.Deployment.EAST;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.batondb.core.NodeSettings;
+import io.batondb.protocol.message.Message;
 import io.batondb.protocol.runtime.Lane;
 import io.batondb.protocol.runtime.Scheduler;
 import io.batondb.raft.RaftSettings;
@@ -15,7 +17,11 @@ import io.batondb.verification.simulation.cluster.SimulatedServer;
 import io.batondb.verification.simulation.runtime.EventQueue;
 import io.batondb.verification.simulation.runtime.PathFilter;
 import io.batondb.verification.simulation.workload.ClientWorkload;
+import io.batondb.verification.simulation.workload.MisroutedWorkload;
+import io.batondb.verification.simulation.workload.RowKey;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.stream.IntStream;
 
 /**
  * One scenario per bug that a random run has found. A seed stops reproducing its bug as soon as the
@@ -112,6 +118,52 @@ class RegressionTest {
         .allMatch(server -> server.getDisk().getImage().getLog(0).getBaseIndex() == 0);
     lag.cancel();
     cut.cancel();
+    simulation.finishAndVerify();
+  }
+
+  @SeededTest
+  void replicaAnswersEveryReadBeforeItIsDeleted(long seed) {
+    var simulation =
+        new Simulation(new EventQueue(seed), DeploymentSettings.DEFAULT.withServerCount(4));
+    MisroutedWorkload client = simulation.getWorkloads().addMisroutedClient(EAST);
+    SimulatedServer server = simulation.getPair().getReplicas(EAST, 0).getLast();
+    RowKey key = RowKey.listKeysByPartition(simulation.getPair().getPartitionCount()).getFirst();
+    simulation.awaitResult(simulation.getOperator().drainServer(server.toString()));
+    simulation.runUntil(
+        "the partition was placed elsewhere",
+        () -> !simulation.getPair().getReplicas(EAST, 0).contains(server));
+
+    // Every event loop iteration gets a read, the one that deletes the replica too.
+    for (int count = 0; count < 200_000 && server.findRows(0) != null; count++) {
+      client.readParcel(server, key, _ -> {});
+      simulation.runFor(Duration.ofNanos(20_000));
+    }
+    simulation.runUntil("every read had an answer", client::isIdle);
+
+    assertThat(server.findRows(0)).isNull();
+    simulation.finishAndVerify();
+  }
+
+  @SeededTest
+  void readThatOutlastsItsReplicaDoesNotReturnAnEmptyPage(long seed) {
+    var simulation =
+        new Simulation(new EventQueue(seed), DeploymentSettings.DEFAULT.withServerCount(4));
+    SimulatedPair pair = simulation.getPair();
+    MisroutedWorkload client = simulation.getWorkloads().addMisroutedClient(EAST);
+    Scenario.writeToEveryPartition(simulation);
+    SimulatedServer leader = pair.getReplicas(EAST, 0).getFirst();
+    RowKey key = RowKey.listKeysByPartition(pair.getPartitionCount()).getFirst();
+
+    Scheduler.Cancellable delay = leader.getDisk().addReadLatency(Duration.ofSeconds(15));
+    var responses = new ArrayList<Message>();
+    IntStream.range(0, 10).forEach(_ -> client.readParcel(leader, key, responses::add));
+    simulation.runFor(Duration.ofMillis(100));
+    delay.cancel();
+
+    simulation.awaitResult(simulation.getOperator().drainServer(leader.toString()));
+    simulation.runUntil("the replica was deleted", () -> leader.findRows(0) == null);
+
+    assertThat(responses).isEmpty();
     simulation.finishAndVerify();
   }
 }

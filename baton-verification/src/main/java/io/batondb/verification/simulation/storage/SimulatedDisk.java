@@ -17,6 +17,7 @@ public final class SimulatedDisk {
   private final EventQueue events;
   private DiskImage image = new DiskImage();
   private long extraLatencyNanos;
+  private Duration readLatency = Duration.ZERO;
   private final List<Long> usableByteLimits = new ArrayList<>(List.of(1L << 40));
   private @Nullable DiskImage backup;
   private boolean discardedEntries;
@@ -41,6 +42,22 @@ public final class SimulatedDisk {
   public Scheduler.Cancellable addLatency(Duration latency) {
     extraLatencyNanos += latency.toNanos();
     return () -> extraLatencyNanos -= latency.toNanos();
+  }
+
+  /**
+   * Delays every read of rows that starts before the result is cancelled, and no other operation.
+   */
+  public Scheduler.Cancellable addReadLatency(Duration latency) {
+    readLatency = readLatency.plus(latency);
+    return () -> readLatency = readLatency.minus(latency);
+  }
+
+  void startRead(SimulatedProcess process, Runnable completion) {
+    if (readLatency.isZero()) {
+      startOperation(process, completion);
+    } else {
+      events.schedule(readLatency, () -> startOperation(process, completion));
+    }
   }
 
   boolean isSlow() {

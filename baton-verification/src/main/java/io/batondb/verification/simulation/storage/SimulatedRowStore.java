@@ -111,7 +111,7 @@ public final class SimulatedRowStore implements RowStore {
   private void readPage(PartitionRows rows, RowQuery query, Consumer<RowPage> onRead) {
     // A read may be served before or after a later write.
     RowPage earlyResult = process.getRandom().nextBoolean() ? rows.readPage(query) : null;
-    disk.startOperation(
+    disk.startRead(
         process,
         () -> {
           RowPage page = earlyResult != null ? earlyResult : rows.readPage(query);
