@@ -34,8 +34,10 @@ No clock reveals a freeze that a hypervisor hides from the guest, so that stays 
 | commit | seed | TLS | time under faults | rounds | writes | key reads | result |
 | --- | --- | --- | --- | --- | --- | --- | --- |
 | a324490, before the lease fix | 7 | yes | 30 min 5 s | 119 | 845,982 | 321,219 | passed |
+| b76ef5c | 23 | yes | 16 min 16 s | 65 | 488,637 | 180,120 | passed |
+| a0eb80a | 31 | no | 3 min 2 s | 13 | 103,751 | 42,273 | passed |
 
-That run had 34 forced failovers, of which 26 were promoted; all 16,085 lost receipts were in their exports. It was the first
+The first run had 34 forced failovers, of which 26 were promoted; all 16,085 lost receipts were in their exports. It was the first
 and only attempt with that seed, on a shared 32-core machine with a load average of 30 to 85. The load is about 470 rows per
 second: it exercises every path, but is far from the peak.
 
