@@ -105,6 +105,29 @@ Errors of the simulator itself:
 - Frames that were queued under a bandwidth limit kept their arrival times after it ended, which stalled one rejoin.
 - Random runs never failed over automatically at first: the server refused their policy, and a refused command is legal.
 
+### A run of 100,280 seeds
+
+At commit e065920, 24 of 100,280 seeds failed: one wrong answer, 19 without progress in a final step or check, and four errors of
+the simulator. Each has a diagnosis. `SeedRegressionTest` runs all 24, and has scripts for the founders and the switchover.
+
+Seeds that passed on a later commit were run again at e065920 with only the files of the suspected fix replaced, since an
+unrelated change can shift a schedule. Seed 1006435 and the six of the second row pass with `ReadPath` and `Replica`, and the seven of
+the third row with `TableLink`. For the second and third rows, that is the only evidence: their traces were not read.
+
+| seeds | symptom | cause | fix |
+| --- | --- | --- | --- |
+| 1006435 | a strong read returned no row | west-3 accepted the read at 19.17 s with a disk delay of 2.5 s. Its replica was dismissed at 21.35 s, and it returned an empty page from the dropped keyspace at 21.69 s. | a0eb80a: fail such a read |
+| 1000760, 1007759, 1025530, 1027966, 1033613, 1034183 | a misrouted request had no answer | a deleted replica did not answer its waiting reads | a0eb80a |
+| 1013882, 1025896, 1032242, 1033154, 1049119, 1065918, 1085974 | the pair's stream lacked inbound rows | a needless backfill after a slow cursor scan; a backfill omits overwritten versions | a0eb80a |
+| 1052673 | the same | The source released its log by the Active's cursors during a rejoin of 15 s. A rejoin ends at positions from its beginning, so the new Standby lacked released rows, and a failover 1 s later forced a backfill. | release nothing during a rejoin |
+| 1013475, 1028306, 1083311, 1086118 | a rejoin never ended | `rejoin --discard` was aborted, and a drain moved a replica before two founders of another partition had restarted. Nobody founds a group after the first move, so that partition never had a leader. | the first move waits for a leader in every partition |
+| 1073564 | no switchover started | A drained server still led a partition, and got no progress reports, which go only to the placement. Leaderships did not move during a switchover, and the pauses between the attempts missed the balancing tick. | a leader outside the placement hands over during a switchover too |
+| 1015525, 1073483, 1085414, 1092531 | the simulator refused a machine's name | a late `AddServer` added a removed server again under a new id, which the product allows | the simulator restarts that machine under the new id |
+
+Two gaps remain. A cluster that is not Offline still makes its first move without every leader if a server has been dead for
+`rebuildDelay`, so a new pair in which two founders of one partition start that late leaves it without a leader. A link whose view
+of the target's roles misses a rejoin can still release rows too early, which costs a backfill.
+
 ## Scripted scenarios
 
 | kind of fault | tests |

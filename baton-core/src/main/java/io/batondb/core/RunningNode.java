@@ -141,9 +141,12 @@ final class RunningNode implements ReplicaSet.Listener {
       }
       // A leader without a lease answers nothing, and another replica may have one.
       boolean resigning = stopping || !context.lease().isValid();
-      if (resigning || !context.metadata().getRoles().hasTransition(Transition.Kind.SWITCHOVER)) {
-        replicas.getReplicas().forEach(replica -> replica.balanceLeadership(resigning));
-      }
+      boolean switching = context.metadata().getRoles().hasTransition(Transition.Kind.SWITCHOVER);
+      // The other cluster reports its progress only to the placement, so a leader outside it would
+      // stall the switchover.
+      replicas.getReplicas().stream()
+          .filter(replica -> resigning || !switching || !replica.isPlaced())
+          .forEach(replica -> replica.balanceLeadership(resigning));
     }
     tickCount++;
   }

@@ -10,6 +10,7 @@ import io.batondb.protocol.cluster.PairStatus;
 import io.batondb.protocol.cluster.PairView;
 import io.batondb.protocol.cluster.Role;
 import io.batondb.protocol.cluster.RoleRecord;
+import io.batondb.protocol.cluster.Transition;
 import io.batondb.protocol.message.Consistency;
 import io.batondb.protocol.message.ProducerId;
 import io.batondb.protocol.routing.Destination;
@@ -174,6 +175,10 @@ final class TableLink implements RowSender.Listener {
   private void readReplicatedPosition() {
     standbyScanDueNanos = computeDueNanos(SCAN_INTERVAL_MILLIS);
     RoleRecord roles = getTargetView().roles();
+    if (roles.hasTransition(Transition.Kind.REJOIN)) {
+      // A rejoin ends at positions from its beginning, so the new Standby may lack any later row.
+      return;
+    }
     String peer = roles.getPeer(roles.getOwner());
     standbyScan.start(
         new Destination.Leader(

@@ -411,6 +411,10 @@ public final class Replica {
     return !members.isPlaced() || (hasLeader() && isReadable());
   }
 
+  public boolean isPlaced() {
+    return members.isPlaced();
+  }
+
   public boolean isVoter() {
     return members.isVoter();
   }

@@ -5,6 +5,7 @@ import io.batondb.core.metadata.Documents;
 import io.batondb.core.peer.NodeContext;
 import io.batondb.core.port.RoleStore;
 import io.batondb.protocol.cluster.PairStatus;
+import io.batondb.protocol.cluster.Role;
 import io.batondb.protocol.cluster.RoleRecord;
 import io.batondb.protocol.cluster.ServerInfo;
 import io.batondb.protocol.cluster.Topology;
@@ -65,10 +66,7 @@ public final class Balancer {
         Set.copyOf(
             findServers(
                 topology,
-                serverId ->
-                    topology.drainingServerIds().contains(serverId)
-                        || getSilenceMillis(serverId)
-                            > context.settings().rebuildDelay().toMillis()));
+                serverId -> topology.drainingServerIds().contains(serverId) || isDead(serverId)));
     List<RoleRecord.Grantors> grantors = planGrantors(roles, usableIds, vacatedIds);
     List<Object> inputs = List.of(topology.version(), usableIds, vacatedIds);
     if (!grantors.equals(roles.grantors())) {
@@ -144,9 +142,7 @@ public final class Balancer {
       List<Integer> usableIds,
       Set<Integer> vacatedIds) {
     if (partitions.isEmpty()
-        || (partitions.size() < topology.partitionCount()
-            && !topology.rebalancedClusters().contains(context.getCluster())
-            && vacatedIds.isEmpty())) {
+        || (partitions.size() < topology.partitionCount() && mayAwaitFounders(topology))) {
       return true;
     }
     measureLoad(partitions);
@@ -184,6 +180,20 @@ public final class Balancer {
       return true;
     }
     return !joining.isEmpty();
+  }
+
+  /**
+   * Returns whether a partition without a leader may be waiting for its founders. No server founds
+   * a group after the generation's first move, so that move would leave it without a majority. Only
+   * a dead server of a cluster that is not Offline justifies the risk; a drain can wait.
+   */
+  private boolean mayAwaitFounders(Topology topology) {
+    return !topology.rebalancedClusters().contains(context.getCluster())
+        && (context.getRole() == Role.OFFLINE || findServers(topology, this::isDead).isEmpty());
+  }
+
+  private boolean isDead(int serverId) {
+    return getSilenceMillis(serverId) > context.settings().rebuildDelay().toMillis();
   }
 
   private void measureLoad(List<PairStatus.PartitionStatus> partitions) {

@@ -22,6 +22,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
@@ -44,8 +45,11 @@ public final class SimulatedPair {
   private final SimulatedRoleStore roleStore;
   private final DurableLogs logs = new DurableLogs();
 
-  /** In the order of their ids, removed servers included. */
+  /** In the order of their creation, removed servers included. */
   private final Map<Machine, SimulatedServer> serversByMachine = new LinkedHashMap<>();
+
+  /** The server with id {@code n} is at index {@code n - 1}. One that was added again repeats. */
+  private final List<SimulatedServer> serversById = new ArrayList<>();
 
   private final List<RowObserver> rowObservers = new ArrayList<>();
   private final List<BiConsumer<RoleRecord, RoleRecord>> roleObservers = new ArrayList<>();
@@ -98,7 +102,20 @@ public final class SimulatedPair {
             new SimulatedDisk(network.getEvents()),
             settings);
     serversByMachine.put(server.getMachine(), server);
+    serversById.add(server);
     return server;
+  }
+
+  /** A retried request may add a removed server again, which then has another id. */
+  private void startAddedServer(ServerInfo info) {
+    for (SimulatedServer removed : serversByMachine.values()) {
+      if (removed.getInfo().name().equals(info.name())) {
+        serversById.add(removed);
+        network.getEvents().schedule(Duration.ZERO, () -> removed.restartAs(info));
+        return;
+      }
+    }
+    network.getEvents().schedule(Duration.ZERO, createServer(info)::start);
   }
 
   private void recordDocument(RoleStore.Document document) {
@@ -107,6 +124,7 @@ public final class SimulatedPair {
       roles = Json.decode(document.data(), RoleRecord.class);
       roleObservers.forEach(observer -> observer.accept(previous, roles));
     } else if (document.path().equals(Documents.TOPOLOGY)) {
+      int previousServerId = topology.lastServerId();
       topology = Json.decode(document.data(), Topology.class);
       network
           .getEvents()
@@ -114,9 +132,8 @@ public final class SimulatedPair {
               "topology: %s generations=%s draining=%s"
                   .formatted(
                       topology.placement(), topology.generations(), topology.drainingServerIds()));
-      ServerInfo added = topology.findServer(serversByMachine.size() + 1);
-      if (added != null) {
-        network.getEvents().schedule(Duration.ZERO, createServer(added)::start);
+      if (topology.lastServerId() > previousServerId) {
+        startAddedServer(Objects.requireNonNull(topology.findServer(topology.lastServerId())));
       }
     } else if (document.path().startsWith(Documents.LOSSES)) {
       LossReport report = Json.decode(document.data(), LossReport.class);
@@ -223,9 +240,8 @@ public final class SimulatedPair {
    * first.
    */
   public List<SimulatedServer> getReplicas(String cluster, int partition) {
-    List<SimulatedServer> servers = List.copyOf(serversByMachine.values());
     return topology.getReplicas(cluster, partition).stream()
-        .map(id -> servers.get(id - 1))
+        .map(id -> serversById.get(id - 1))
         .toList();
   }
 

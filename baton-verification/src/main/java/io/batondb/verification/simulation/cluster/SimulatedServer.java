@@ -32,7 +32,7 @@ public final class SimulatedServer {
       SimulatedLogStore logStore,
       SimulatedRowStore rowStore) {}
 
-  private final ServerInfo info;
+  private ServerInfo info;
   private final Machine machine;
   private final SimulatedDisk disk;
   private final NodeSettings settings;
@@ -104,6 +104,13 @@ public final class SimulatedServer {
       incarnation.rowStore().crash();
       incarnation = null;
     }
+  }
+
+  /** Restarts a removed server that has been added again as {@code next}, on its old disk. */
+  void restartAs(ServerInfo next) {
+    kill();
+    info = next;
+    start();
   }
 
   /** Like {@link #kill}, but the peers only see silence. */
