@@ -53,3 +53,8 @@ With `lease-never-expires`, `FailoverProcessTest` fails for the paused and the c
 - The paused-leader test healed the links before it fetched the load's version. Its assertions were the same, but the load's
   acknowledgement entered the history only after the healing, so reads in between were not held to it. The version is now fetched
   before the cut, and the acknowledgement is recorded when the loader exits.
+
+## A corruption that damaged nothing
+
+The disk test inverted bytes 64 to 319 of each file. In the first segment of a new log those are padding, so the server kept
+its intact data and rightly answered, and the test failed. The damage now starts at byte 36, in the checkpoint's body.

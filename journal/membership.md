@@ -21,3 +21,7 @@ status.
 
 First run on real processes: removing three of six servers and adding them again, under 10,000 rows/s and three switchovers,
 took 7 to 11 s per server, and `verify` found no difference in 552,743 rows.
+
+**Ready too early.** A server with a replaced disk reported ready as soon as it voted. For 200 ms the group then had four
+voters, one of them its dead predecessor, and stopping another server in that window left no majority. The disk test on real
+processes hit it in a full run. A replica is now ready only once its predecessor has been removed.

@@ -174,3 +174,5 @@ must miss the role record, lose its leadership, and regain it behind the fence w
 The second figures follow two faults built for this, `freezeBeforeFence` and `freezeAfterFence`. Voting twice
 needs a crash within one fsync of a vote and a second candidate in the same term, which these runs do not produce.
 `VoteCheck` therefore looks at the disk whenever a vote is sent.
+
+A second run of the same 100,000 seeds, at 8df2e46, had no wrong answer and 10 of those failures. All 24 seeds pass from 57a6461 on.

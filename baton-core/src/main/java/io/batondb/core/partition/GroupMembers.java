@@ -43,6 +43,14 @@ final class GroupMembers {
     return raft.getMembership().isVoter(selfId);
   }
 
+  /**
+   * Returns whether this server's earlier replica still counts as a voter, so that the group
+   * tolerates no further failure.
+   */
+  boolean hasPredecessor() {
+    return getVoters(context.self().id()).anyMatch(memberId -> memberId != selfId);
+  }
+
   boolean isPlaced() {
     return getPlacement().contains(context.self().id());
   }

@@ -408,7 +408,7 @@ public final class Replica {
    * to be committed.
    */
   public boolean isCaughtUp() {
-    return !members.isPlaced() || (hasLeader() && isReadable());
+    return !members.isPlaced() || (hasLeader() && isReadable() && !members.hasPredecessor());
   }
 
   public boolean isPlaced() {

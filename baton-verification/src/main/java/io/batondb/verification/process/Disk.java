@@ -12,7 +12,9 @@ import java.util.stream.Stream;
 
 /** The data directory of one server, which must not be running when its files are changed. */
 public record Disk(ProcessDeployment deployment, String server) {
-  private static final int DAMAGE_OFFSET = 64;
+  /** The first byte of a log frame's body. A new log has only padding from byte 48 on. */
+  private static final int DAMAGE_OFFSET = 36;
+
   private static final int DAMAGE_BYTES = 256;
   private static final int BLOCK_BYTES = 4096;
   private static final int TORN_BYTES = 20;
