@@ -14,6 +14,7 @@ import io.batondb.core.metrics.HealthLog;
 import io.batondb.core.metrics.LogGrowth;
 import io.batondb.core.metrics.NodeMetrics;
 import io.batondb.core.metrics.RequestTracker;
+import io.batondb.core.partition.LeaderPolicy;
 import io.batondb.core.partition.Replica;
 import io.batondb.core.partition.ReplicaSet;
 import io.batondb.core.peer.Lease;
@@ -29,7 +30,6 @@ import io.batondb.protocol.cluster.PairStatus;
 import io.batondb.protocol.cluster.PairView;
 import io.batondb.protocol.cluster.Role;
 import io.batondb.protocol.cluster.ServerInfo;
-import io.batondb.protocol.cluster.Transition;
 import io.batondb.protocol.message.AdminRequest;
 import io.batondb.protocol.message.LeaderUpdate;
 import io.batondb.protocol.message.Message;
@@ -45,9 +45,7 @@ import org.jspecify.annotations.Nullable;
 final class RunningNode implements ReplicaSet.Listener {
   private static final Duration TICK_INTERVAL = Duration.ofMillis(50);
   private static final int MAINTENANCE_TICKS = 4;
-  private static final int HEARTBEAT_RECORD_TICKS = 20;
-  private static final long MAX_STOP_MILLIS = 3000;
-  private static final Duration STOP_POLL_INTERVAL = Duration.ofMillis(5);
+  private static final int TICKS_PER_SECOND = 20;
 
   /** Lets the last answers and the announcements of the new leaders reach the clients. */
   private static final Duration STOP_DELAY = Duration.ofMillis(150);
@@ -55,6 +53,7 @@ final class RunningNode implements ReplicaSet.Listener {
   private final NodeContext context;
   private final Subscriptions subscriptions;
   private final ReplicaSet replicas;
+  private final LeaderPolicy leaderPolicy;
   private final StatusCollector statusCollector;
   private final DrainTracker drainTracker = new DrainTracker();
   private final Controller controller;
@@ -68,7 +67,6 @@ final class RunningNode implements ReplicaSet.Listener {
   private final HealthLog healthLog;
   private long electionCount;
   private long tickCount;
-  private boolean stopping;
   private boolean setAsideDeleted;
 
   RunningNode(
@@ -95,6 +93,7 @@ final class RunningNode implements ReplicaSet.Listener {
             new Lease(self.cluster(), environment, metadata, peers),
             registration.getIdentity().generation());
     replicas = new ReplicaSet(context, registration.getIdentity(), this);
+    leaderPolicy = new LeaderPolicy(context, replicas);
     statusCollector = new StatusCollector(context, this::createReport);
     controller = new Controller(context, statusCollector, drainTracker);
     var transitions = new TransitionRequests(context, controller, statusCollector);
@@ -120,35 +119,42 @@ final class RunningNode implements ReplicaSet.Listener {
     subscriptions.publishDeferredRoles(context.metadata().getRoles());
     controller.advance();
     if (tickCount % MAINTENANCE_TICKS == 0) {
-      context.peers().sendHeartbeats(acceptsLeadership(), context.isDiskFull());
-      lossReporter.advance();
-      replicas.runMaintenance();
+      runMaintenance();
     }
-    if (tickCount % HEARTBEAT_RECORD_TICKS == 0) {
-      replicas.getReplicas().forEach(Replica::appendHeartbeat);
-      registration.updateRecord();
-      requests.adjustSampling();
-      healthLog.logChanges();
-      logGrowth.recordSize(context.environment().logStore().getSizeBytes());
-      automaticFailover.advance();
-      balancer.advance();
-      if (!setAsideDeleted
-          && (isReady()
-              || (context.isDiskFull()
-                  && replicas.getReplicas().stream().allMatch(Replica::hasLeader)))) {
-        setAsideDeleted = true;
-        context.environment().disk().deleteSetAside();
-      }
-      // A leader without a lease answers nothing, and another replica may have one.
-      boolean resigning = stopping || !context.lease().isValid();
-      boolean switching = context.metadata().getRoles().hasTransition(Transition.Kind.SWITCHOVER);
-      // The other cluster reports its progress only to the placement, so a leader outside it would
-      // stall the switchover.
-      replicas.getReplicas().stream()
-          .filter(replica -> resigning || !switching || !replica.isPlaced())
-          .forEach(replica -> replica.balanceLeadership(resigning));
+    if (tickCount % TICKS_PER_SECOND == 0) {
+      runPerSecondTasks();
     }
     tickCount++;
+  }
+
+  private void runMaintenance() {
+    leaderPolicy.sendHeartbeats();
+    lossReporter.advance();
+    replicas.runMaintenance();
+  }
+
+  private void runPerSecondTasks() {
+    replicas.getReplicas().forEach(Replica::appendHeartbeat);
+    registration.updateRecord();
+    requests.adjustSampling();
+    healthLog.logChanges();
+    logGrowth.recordSize(context.environment().logStore().getSizeBytes());
+    automaticFailover.advance();
+    balancer.advance();
+    deleteSetAsideIfDue();
+    leaderPolicy.balanceLeaders();
+  }
+
+  /**
+   * The old files go once the replicas have caught up, or earlier if they take the space that the
+   * catch-up needs and every group has a leader.
+   */
+  private void deleteSetAsideIfDue() {
+    if (!setAsideDeleted
+        && (isReady() || (context.isDiskFull() && replicas.countLeaderless() == 0))) {
+      setAsideDeleted = true;
+      context.environment().disk().deleteSetAside();
+    }
   }
 
   /** The replicas come first: a switchover waits for their role records. */
@@ -277,7 +283,7 @@ final class RunningNode implements ReplicaSet.Listener {
         context.lease().getRemainingNanos(),
         electionCount,
         replicas.getReplicas().size(),
-        replicas.getReplicas().stream().filter(replica -> !replica.hasLeader()).count(),
+        replicas.countLeaderless(),
         new NodeMetrics.Log(
             log.getSizeBytes(),
             budgetBytes,
@@ -287,36 +293,17 @@ final class RunningNode implements ReplicaSet.Listener {
   }
 
   boolean isActive() {
-    return !stopping && context.getRole() == Role.ACTIVE && context.lease().isValid();
-  }
-
-  /** A replica that is still being filled does not keep the others from leading. */
-  private boolean acceptsLeadership() {
-    return !stopping
-        && context.lease().isValid()
-        && replicas.getReplicas().stream().filter(Replica::isVoter).allMatch(Replica::isCaughtUp);
+    return !leaderPolicy.isStopping()
+        && context.getRole() == Role.ACTIVE
+        && context.lease().isValid();
   }
 
   boolean isReady() {
-    return !stopping && replicas.isCaughtUp();
+    return !leaderPolicy.isStopping() && replicas.isCaughtUp();
   }
 
   void stopGracefully(Runnable onStopped) {
-    stopping = true;
-    context.peers().sendHeartbeats(false, context.isDiskFull());
-    transferLeaderships(context.getNanoTime(), onStopped);
-  }
-
-  private void transferLeaderships(long startNanos, Runnable onStopped) {
-    boolean transferable = replicas.getReplicas().stream().anyMatch(Replica::hasSuccessor);
-    if (transferable && context.getElapsedMillis(startNanos) < MAX_STOP_MILLIS) {
-      replicas.getReplicas().forEach(replica -> replica.balanceLeadership(true));
-      context
-          .getScheduler()
-          .schedule(STOP_POLL_INTERVAL, () -> transferLeaderships(startNanos, onStopped));
-    } else {
-      context.getScheduler().schedule(STOP_DELAY, onStopped);
-    }
+    leaderPolicy.resignAll(() -> context.getScheduler().schedule(STOP_DELAY, onStopped));
   }
 
   @Nullable AppliedLog findLog(int partition) {

@@ -85,6 +85,11 @@ final class Admission {
     return tail.getRole().isOpen(epoch) ? Verdict.OPEN : Verdict.NOT_ACTIVE;
   }
 
+  /** Returns whether a write of the latest known epoch may be appended. */
+  boolean isOpen(@Nullable StreamTail tail) {
+    return checkRole(context.metadata().getRoles().epoch(), tail) == Verdict.OPEN;
+  }
+
   /**
    * Appends the batch of {@code request}, whose role check has passed, unless it is a duplicate or
    * is refused.
@@ -138,9 +143,7 @@ final class Admission {
    * Appends a horizon record if one is due and the partition is open. See {@link HorizonPlanner}.
    */
   void admitHorizon(StreamTail tail, long replicatedPosition) {
-    if (checkRole(context.metadata().getRoles().epoch(), tail) != Verdict.OPEN
-        || tail.hasPendingHorizon()
-        || !log.getHead().role().equals(tail.getRole())) {
+    if (!isOpen(tail) || tail.hasPendingHorizon() || !log.getHead().role().equals(tail.getRole())) {
       return;
     }
     List<HorizonChange> changes =

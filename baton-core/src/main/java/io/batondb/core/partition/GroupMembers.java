@@ -197,11 +197,19 @@ final class GroupMembers {
   /** Returns the first caught-up voter on one of {@code serverIds} that accepts the leadership. */
   Optional<Long> findSuccessor(List<Integer> serverIds) {
     return serverIds.stream()
-        .filter(serverId ->
-            serverId != context.self().id() && context.peers().acceptsLeadership(serverId))
+        .filter(this::isEligibleSuccessor)
         .flatMap(this::getVoters)
         .filter(raft::isCaughtUp)
         .findFirst();
+  }
+
+  /** Returns whether another server of the placement accepts the leadership. */
+  boolean hasEligibleSuccessor() {
+    return getPlacement().stream().anyMatch(this::isEligibleSuccessor);
+  }
+
+  private boolean isEligibleSuccessor(int serverId) {
+    return serverId != context.self().id() && context.peers().acceptsLeadership(serverId);
   }
 
   void reportUnreachable(int serverId) {

@@ -1,11 +1,11 @@
 package io.batondb.core.partition;
 
 import io.batondb.core.link.PartitionLinks;
-import io.batondb.core.link.RouterPool;
 import io.batondb.core.log.AppliedLog;
 import io.batondb.core.log.StreamTail;
 import io.batondb.core.loss.TailRecovery;
 import io.batondb.core.peer.NodeContext;
+import io.batondb.core.peer.PeerMessage;
 import io.batondb.core.replication.RemoteLeader;
 import io.batondb.core.replication.StreamReceiver;
 import io.batondb.core.replication.StreamSender;
@@ -16,18 +16,23 @@ import io.batondb.core.stream.StreamHead;
 import io.batondb.core.stream.StreamRecord;
 import io.batondb.protocol.cluster.LossReport;
 import io.batondb.protocol.cluster.PairStatus;
+import io.batondb.protocol.cluster.RoleChange;
 import io.batondb.protocol.cluster.Transition;
 import io.batondb.protocol.message.ProducerId;
 import io.batondb.raft.RaftNode;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a replica does only while it leads, for one term: role records, replication and inbound
- * links.
+ * What a replica does only while it leads, for one term: role records, replication, the drain,
+ * inbound links and the transfer to a successor.
  */
 final class Leadership {
   private final NodeContext context;
+  private final RaftNode raft;
   private final AppliedLog log;
+  private final GroupMembers members;
+  private final ReplicaHost host;
   private final StreamTail tail;
   private final StreamSender sender;
   private final StreamReceiver receiver;
@@ -35,38 +40,35 @@ final class Leadership {
   private final RemoteLeader remote;
   private final TailRecovery recovery;
   private final SnapshotFetcher snapshotFetcher;
+  private long drainedEpoch;
 
   Leadership(
-      NodeContext context, RaftNode raft, AppliedLog log, RemoteLeader remote, RouterPool routers) {
+      NodeContext context,
+      RaftNode raft,
+      AppliedLog log,
+      GroupMembers members,
+      RemoteLeader remote,
+      ReplicaHost host) {
     this.context = context;
+    this.raft = raft;
+    this.members = members;
+    this.host = host;
     this.log = log;
     tail = new StreamTail(raft, log, context);
     sender = new StreamSender(context, log, tail, remote);
     this.remote = remote;
-    recovery = new TailRecovery(context, log, tail, routers);
+    recovery = new TailRecovery(context, log, tail, host.getRouterPool());
     receiver = new StreamReceiver(context, log, tail, recovery::needsSnapshot);
     snapshotFetcher = SnapshotFetcher.forStandby(context, log, tail, recovery::needsSnapshot);
-    links = new PartitionLinks(context, log, routers);
+    links = new PartitionLinks(context, log, host.getRouterPool());
   }
 
   StreamTail getTail() {
     return tail;
   }
 
-  StreamSender getSender() {
-    return sender;
-  }
-
-  StreamReceiver getReceiver() {
-    return receiver;
-  }
-
   SnapshotFetcher getSnapshotFetcher() {
     return snapshotFetcher;
-  }
-
-  TailRecovery getRecovery() {
-    return recovery;
   }
 
   void tick() {
@@ -78,10 +80,6 @@ final class Leadership {
   void close() {
     links.close();
     recovery.close();
-  }
-
-  PartitionLinks getLinks() {
-    return links;
   }
 
   /**
@@ -97,11 +95,90 @@ final class Leadership {
     }
   }
 
+  /** Lets the senders and the drain see the entries that have just been applied. */
+  void onApplied() {
+    receiver.onApplied();
+    sender.onApplied();
+    requestShipping();
+    if (log.getHead().role().epoch() > drainedEpoch) {
+      reportDrain();
+    }
+  }
+
+  /** The drain criterion: this cluster has committed and applied the other cluster's fence. */
+  private void reportDrain() {
+    RoleEntry role = log.getHead().role();
+    if (role.fence()
+        && role.epoch() >= context.metadata().getRoles().epoch()
+        && !role.cluster().equals(context.getCluster())) {
+      drainedEpoch = role.epoch();
+      host.onDrained(role.epoch(), new RoleChange.Watermark(log.getPartition(), role.position()));
+    }
+  }
+
+  void shipRecords() {
+    sender.shipRecords();
+    requestShipping();
+  }
+
+  private void requestShipping() {
+    if (sender.hasUnsentRecords()) {
+      host.requestShipping();
+    }
+  }
+
+  void receivePush(int serverId, PeerMessage.StreamPush push) {
+    receiver.receivePush(serverId, push);
+  }
+
+  void announceProgress() {
+    receiver.announceProgress();
+  }
+
+  void onRemoteProgress(PeerMessage.StreamProgress progress) {
+    sender.onProgress(progress);
+    requestShipping();
+  }
+
+  /** See {@link StreamSender#getSnapshotReceiverId}. */
+  int getSnapshotReceiverId() {
+    return sender.getSnapshotReceiverId();
+  }
+
   /**
-   * Lets the log be truncated up to what the other cluster and every inbound link's target have.
+   * Repeats the messages that may have been lost, and lets the log be truncated up to what the
+   * other cluster and every inbound link's target have.
    */
-  void updateRetention() {
+  void runMaintenance() {
+    receiver.announceProgress();
+    sender.probeIfIdle();
     log.releaseUpTo(Math.min(getReplicatedPosition(), links.getReleasedPosition()));
+    reportDrain();
+  }
+
+  /**
+   * Passes the leadership to the preferred replica, or to any other one if {@code resigning}. A
+   * leader that has a lost tail stays unless it resigns.
+   */
+  void transferIfDue(boolean resigning) {
+    if (tail.canAppend() && (resigning || !TailRecovery.hasTail(context, log))) {
+      List<Integer> placement = members.getPlacement();
+      members
+          .findSuccessor(resigning || !members.isPlaced() ? placement : placement.subList(0, 1))
+          .ifPresent(this::transferTo);
+    }
+  }
+
+  /** Passes the leadership to a follower whose log has the lost tail that this one lacks. */
+  void receiveTailOffer(long memberId) {
+    if (recovery.acceptOffer() && raft.isCaughtUp(memberId)) {
+      transferTo(memberId);
+    }
+  }
+
+  private void transferTo(long memberId) {
+    tail.seal();
+    raft.transferLeadership(memberId);
   }
 
   /** Returns the position up to which neither the other cluster nor a link needs tombstones. */
@@ -115,7 +192,11 @@ final class Leadership {
     return paired ? sender.getReleasedPosition() : log.getHead().position();
   }
 
-  PairStatus.PartitionStatus getStatus(GroupMembers members) {
+  List<PairStatus.LinkStatus> getLinkStatuses() {
+    return links.getStatuses();
+  }
+
+  PairStatus.PartitionStatus getStatus() {
     StreamHead head = log.getHead();
     RoleEntry role = head.role();
     boolean hasRole = role.epoch() > 0;

@@ -1,21 +1,15 @@
 package io.batondb.core.partition;
 
 import io.batondb.core.disk.DiskIdentity;
-import io.batondb.core.disk.MemberIds;
-import io.batondb.core.link.RouterPool;
 import io.batondb.core.log.AppliedLog;
 import io.batondb.core.log.Keyspaces;
-import io.batondb.core.loss.TailRecovery;
 import io.batondb.core.peer.NodeContext;
 import io.batondb.core.peer.PeerMessage;
 import io.batondb.core.peer.Responder;
 import io.batondb.core.replication.RemoteLeader;
 import io.batondb.core.snapshot.SnapshotFetcher;
 import io.batondb.core.snapshot.SnapshotSender;
-import io.batondb.core.snapshot.SnapshotSlots;
-import io.batondb.core.stream.RoleEntry;
 import io.batondb.protocol.cluster.PairStatus;
-import io.batondb.protocol.cluster.RoleChange;
 import io.batondb.protocol.message.CheckpointRead;
 import io.batondb.protocol.message.CheckpointRequest;
 import io.batondb.protocol.message.CursorRequest;
@@ -24,14 +18,10 @@ import io.batondb.protocol.message.LookupRequest;
 import io.batondb.protocol.message.PartitionRequest;
 import io.batondb.protocol.message.ReadRequest;
 import io.batondb.protocol.message.WriteRequest;
-import io.batondb.protocol.runtime.Lane;
 import io.batondb.raft.Membership;
-import io.batondb.raft.RaftHost;
-import io.batondb.raft.RaftMessage;
 import io.batondb.raft.RaftNode;
 import java.util.List;
 import java.util.Map;
-import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,9 +29,12 @@ import org.jspecify.annotations.Nullable;
  * path and replication.
  */
 public final class Replica {
+  /** A replica with more committed entries left to apply answers no reads. */
+  private static final int MAX_READABLE_APPLY_LAG = 1000;
+
   private final int partition;
   private final NodeContext context;
-  private final Host host;
+  private final ReplicaHost host;
   private final RaftNode raft;
   private final AppliedLog log;
   private final WritePath writePath;
@@ -57,39 +50,12 @@ public final class Replica {
   private boolean flushRequested;
   private boolean closed;
   private long announcedTerm;
-  private long drainedEpoch;
 
-  /** The server-wide services that a replica uses. */
-  public interface Host {
-    /** Asks for {@link Replica#flush} at the end of this event loop iteration. */
-    void requestFlush(Replica replica);
-
-    /** Asks for {@link Replica#shipRecords} after the ship interval. */
-    void requestShipping();
-
-    void onElected(int partition, long term);
-
-    /**
-     * Called when a leader of the Standby has applied the fence of {@code epoch}, and again while
-     * it may matter.
-     */
-    void onDrained(long epoch, RoleChange.Watermark watermark);
-
-    RoleRecordCheck getRoleRecordCheck();
-
-    RouterPool getRouterPool();
-
-    SnapshotSlots getSnapshotSlots();
-
-    /** Saves the states of all replicas soon, and then runs {@code onSaved}. */
-    void requestSave(Runnable onSaved);
-  }
-
-  public Replica(int partition, DiskIdentity.Member member, NodeContext context, Host host) {
+  Replica(int partition, DiskIdentity.Member member, NodeContext context, ReplicaHost host) {
     this.partition = partition;
     this.context = context;
     this.host = host;
-    var callbacks = new Callbacks();
+
     memberId = member.id();
     groupId = member.groupId();
     raft =
@@ -99,8 +65,8 @@ public final class Replica {
             new Membership(member.founders(), List.of()),
             context.settings().raft(),
             context.environment().logStore(),
-            callbacks);
-    log = new AppliedLog(groupId, raft, context, callbacks);
+            new PeerRaftHost(context, partition, memberId, this::requestFlush));
+    log = new AppliedLog(groupId, raft, context, new LogListener());
     writePath = new WritePath(context, raft, log);
     readPath = new ReadPath(context, raft, log, host.getRoleRecordCheck(), this::isReadable);
     snapshots = new CheckpointSnapshots(context, log);
@@ -141,16 +107,18 @@ public final class Replica {
       }
       case PeerMessage.StreamPush push -> {
         if (leadership != null) {
-          leadership.getReceiver().receivePush(serverId, push);
+          leadership.receivePush(serverId, push);
         }
       }
-      case PeerMessage.StreamProgress progress -> receiveProgress(serverId, progress);
+      case PeerMessage.StreamProgress progress -> {
+        if (remoteLeader.recordProgress(serverId, progress) && leadership != null) {
+          leadership.onRemoteProgress(progress);
+        }
+      }
       case PeerMessage.JoinRequest join -> members.handleJoin(join.memberId());
       case PeerMessage.TailOffer offer -> {
-        if (leadership != null
-            && leadership.getRecovery().acceptOffer()
-            && raft.isCaughtUp(offer.memberId())) {
-          transferLeadership(leadership, offer.memberId());
+        if (leadership != null) {
+          leadership.receiveTailOffer(offer.memberId());
         }
       }
       case PeerMessage.Dismissal dismissal -> members.handleDismissal(dismissal);
@@ -173,25 +141,22 @@ public final class Replica {
     }
   }
 
-  private void receiveProgress(int serverId, PeerMessage.StreamProgress progress) {
-    if (remoteLeader.recordProgress(serverId, progress) && leadership != null) {
-      leadership.getSender().onProgress(progress);
-      requestShipping(leadership);
-    }
-  }
-
   public void reportUnreachable(int serverId) {
     members.reportUnreachable(serverId);
   }
 
   /** Reacts to a new role record or catalog. */
   public void onViewChanged() {
+    reconcileRole();
+    writePath.retryHeldWrites();
+    requestFlush();
+  }
+
+  private void reconcileRole() {
     updateLeadership();
     if (leadership != null) {
       leadership.reconcileRole();
     }
-    writePath.retryHeldWrites();
-    requestFlush();
   }
 
   private void requestFlush() {
@@ -231,9 +196,9 @@ public final class Replica {
       host.onElected(partition, announcedTerm);
     }
     if (leadership == null && raft.isLeader() && log.hasAppliedCurrentTerm()) {
-      leadership = new Leadership(context, raft, log, remoteLeader, host.getRouterPool());
+      leadership = new Leadership(context, raft, log, members, remoteLeader, host);
       writePath.setTail(leadership.getTail());
-      leadership.getReceiver().announceProgress();
+      leadership.announceProgress();
       onViewChanged();
     }
   }
@@ -243,43 +208,22 @@ public final class Replica {
     writePath.acknowledgeApplied();
     readPath.continueReads();
     if (leadership != null) {
-      leadership.getReceiver().onApplied();
-      leadership.getSender().onApplied();
-      requestShipping(leadership);
-      if (log.getHead().role().epoch() > drainedEpoch) {
-        reportDrain();
-      }
-    }
-  }
-
-  /** The drain criterion: this cluster has committed and applied the other cluster's fence. */
-  private void reportDrain() {
-    RoleEntry role = log.getHead().role();
-    if (role.fence()
-        && role.epoch() >= context.metadata().getRoles().epoch()
-        && !role.cluster().equals(context.getCluster())) {
-      drainedEpoch = role.epoch();
-      host.onDrained(role.epoch(), new RoleChange.Watermark(partition, role.position()));
-    }
-  }
-
-  private void requestShipping(Leadership current) {
-    if (current.getSender().hasUnsentRecords()) {
-      host.requestShipping();
+      leadership.onApplied();
     }
   }
 
   public void shipRecords() {
     if (leadership != null) {
-      leadership.getSender().shipRecords();
-      requestShipping(leadership);
+      leadership.shipRecords();
     }
   }
 
   /** Runs every 50 ms. */
   public void tick() {
     raft.tick();
-    onViewChanged();
+    reconcileRole();
+    writePath.retryHeldWritesIfDue();
+    requestFlush();
     snapshotFetcher.advance();
     if (leadership != null) {
       writePath.checkDisks();
@@ -294,15 +238,11 @@ public final class Replica {
   public void runMaintenance(long cacheBytes, long budgetIndex) {
     updateLeadership();
     if (leadership != null) {
-      leadership.getReceiver().announceProgress();
-      leadership.getSender().probeIfIdle();
-      leadership.updateRetention();
-      reportDrain();
+      leadership.runMaintenance();
     }
     members.reconcile();
     if (raft.isLeader()) {
-      snapshotSender.offerSnapshots(
-          leadership == null ? 0 : leadership.getSender().getSnapshotReceiverId());
+      snapshotSender.offerSnapshots(leadership == null ? 0 : leadership.getSnapshotReceiverId());
     } else {
       snapshotSender.close();
       members.offerTail(log);
@@ -326,34 +266,16 @@ public final class Replica {
     log.reclaimSpace();
   }
 
-  /**
-   * Passes the leadership to the preferred replica, or to any other one if {@code stopping}. A
-   * leader that has a lost tail stays.
-   */
-  public void balanceLeadership(boolean stopping) {
-    Leadership current = leadership;
-    if (current != null
-        && current.getTail().canAppend()
-        && (stopping || !TailRecovery.hasTail(context, log))) {
-      members
-          .findSuccessor(
-              stopping || !members.isPlaced()
-                  ? members.getPlacement()
-                  : members.getPlacement().subList(0, 1))
-          .ifPresent(successor -> transferLeadership(current, successor));
+  /** See {@link Leadership#transferIfDue}. */
+  void balanceLeadership(boolean resigning) {
+    if (leadership != null) {
+      leadership.transferIfDue(resigning);
     }
   }
 
-  private void transferLeadership(Leadership current, long successorId) {
-    current.getTail().seal();
-    raft.transferLeadership(successorId);
-  }
-
   /** Returns whether this replica leads, and another one could take over. */
-  public boolean hasSuccessor() {
-    return raft.isLeader()
-        && members.getPlacement().stream()
-            .anyMatch(id -> id != context.self().id() && context.peers().acceptsLeadership(id));
+  boolean hasSuccessor() {
+    return raft.isLeader() && members.hasEligibleSuccessor();
   }
 
   /** See {@link AppliedLog#prepareSave}. */
@@ -427,7 +349,7 @@ public final class Replica {
     return members.isVoter()
         && members.isPlaced()
         && log.hasAppliedCurrentTerm()
-        && raft.getCommitIndex() - log.getAppliedIndex() < 1000;
+        && raft.getCommitIndex() - log.getAppliedIndex() < MAX_READABLE_APPLY_LAG;
   }
 
   /**
@@ -436,42 +358,12 @@ public final class Replica {
   public void collectStatus(
       List<PairStatus.PartitionStatus> partitions, List<PairStatus.LinkStatus> links) {
     if (leadership != null && leadership.getTail().isCurrent() && raft.hasRecentQuorum()) {
-      partitions.add(leadership.getStatus(members));
-      links.addAll(leadership.getLinks().getStatuses());
+      partitions.add(leadership.getStatus());
+      links.addAll(leadership.getLinkStatuses());
     }
   }
 
-  private final class Callbacks implements RaftHost, AppliedLog.Listener {
-    @Override
-    public long getNanoTime() {
-      return context.getNanoTime();
-    }
-
-    @Override
-    public RandomGenerator getRandom() {
-      return context.getScheduler().getRandom();
-    }
-
-    @Override
-    public void sendMessage(long toMemberId, RaftMessage message) {
-      context
-          .peers()
-          .send(
-              MemberIds.getServerId(toMemberId),
-              Lane.RAFT,
-              new PeerMessage.RaftEnvelope(
-                  partition,
-                  memberId,
-                  toMemberId,
-                  context.environment().logStore().getDurableSequence(),
-                  message));
-    }
-
-    @Override
-    public void requestFlush() {
-      Replica.this.requestFlush();
-    }
-
+  private final class LogListener implements AppliedLog.Listener {
     @Override
     public void onCheckpoint(long position) {
       snapshots.openSnapshot(position);

@@ -26,7 +26,7 @@ final class ReplicaDirectory {
   private static final byte[] NO_STATE = {};
 
   private final NodeContext context;
-  private final Replica.Host host;
+  private final ReplicaHost host;
   private final @Nullable Replica[] replicasByPartition;
   private final Set<Integer> deletedStateKeys = new TreeSet<>();
   private List<Replica> replicas = List.of();
@@ -34,7 +34,7 @@ final class ReplicaDirectory {
   private long topologyVersion;
   private DiskIdentity identity;
 
-  ReplicaDirectory(NodeContext context, Replica.Host host, DiskIdentity identity) {
+  ReplicaDirectory(NodeContext context, ReplicaHost host, DiskIdentity identity) {
     this.context = context;
     this.host = host;
     this.identity = identity;

@@ -7,7 +7,6 @@ import io.batondb.core.peer.PeerMessage;
 import io.batondb.core.peer.Responder;
 import io.batondb.core.port.ServerLog;
 import io.batondb.core.snapshot.SnapshotSlots;
-import io.batondb.protocol.BatonException;
 import io.batondb.protocol.cluster.RoleChange;
 import io.batondb.protocol.message.LeaderUpdate;
 import io.batondb.protocol.message.PartitionRequest;
@@ -22,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * The replicas of one server. It batches their work per event loop iteration, and saves their state
  * together.
  */
-public final class ReplicaSet implements Replica.Host {
+public final class ReplicaSet implements ReplicaHost {
   private final NodeContext context;
   private final Listener listener;
   private final RoleRecordCheck roleRecordCheck;
@@ -65,6 +64,11 @@ public final class ReplicaSet implements Replica.Host {
     return directory.isComplete() && getReplicas().stream().allMatch(Replica::isCaughtUp);
   }
 
+  /** Returns the number of replicas that know of no leader. */
+  public long countLeaderless() {
+    return getReplicas().stream().filter(replica -> !replica.hasLeader()).count();
+  }
+
   public @Nullable Replica findReplica(int partition) {
     return directory.findReplica(partition);
   }
@@ -77,13 +81,9 @@ public final class ReplicaSet implements Replica.Host {
     Replica replica = findReplica(request.partition());
     if (replica != null) {
       replica.handleRequest(request, responder);
-    } else if (request.partition() >= 0
-        && request.partition() < context.metadata().getTopology().partitionCount()) {
-      responder.failNotLeader(request.partition(), 0);
     } else {
-      throw BatonException.invalid(
-          "partition=%d must be from 0 to %d",
-          request.partition(), context.metadata().getTopology().partitionCount() - 1);
+      context.metadata().getTopology().requirePartition(request.partition());
+      responder.failNotLeader(request.partition(), 0);
     }
   }
 

@@ -25,10 +25,6 @@ import org.jspecify.annotations.Nullable;
  * are committed.
  */
 final class WritePath {
-  private static final long MAX_HOLD_MILLIS = 500;
-  private static final long MAX_NEXT_EPOCH_HOLD_MILLIS = 2000;
-  private static final long MAX_HELD_BYTES = 8 << 20;
-  private static final int HELD_REQUEST_BYTES = 256;
   private static final int MAX_PENDING_WRITES = 1 << 17;
 
   private final NodeContext context;
@@ -37,26 +33,19 @@ final class WritePath {
   private final Admission admission;
   private final Deque<PendingWrite> pendingWrites = new ArrayDeque<>();
 
-  /**
-   * Requests that this leader expects to admit within milliseconds. A refusal would cost a round
-   * trip between regions.
-   */
-  private Deque<HeldWrite> heldWrites = new ArrayDeque<>();
-
-  private long heldBytes;
+  private final HeldWrites heldWrites;
 
   /** At most the epoch of every pending write. */
   private long pendingEpoch;
 
   private @Nullable StreamTail tail;
 
-  private record HeldWrite(WriteRequest request, Responder responder, long arrivedAtNanos) {}
-
   WritePath(NodeContext context, RaftNode raft, AppliedLog log) {
     this.context = context;
     this.raft = raft;
     this.log = log;
     admission = new Admission(context, log);
+    heldWrites = new HeldWrites(context);
   }
 
   /** Starts a term as leader, or ends it if {@code nextTail} is null. */
@@ -78,16 +67,9 @@ final class WritePath {
     }
     if (verdict == Admission.Verdict.OPEN) {
       admitWrite(request, responder);
-    } else if (verdict == Admission.Verdict.NOT_YET
-        && raft.isLeader()
-        && heldBytes < MAX_HELD_BYTES
-        && context.getElapsedMillis(arrivedAtNanos)
-            < (request.epoch() > context.metadata().getRoles().epoch()
-                ? MAX_NEXT_EPOCH_HOLD_MILLIS
-                : MAX_HOLD_MILLIS)) {
-      heldWrites.add(new HeldWrite(request, responder, arrivedAtNanos));
-      heldBytes += HELD_REQUEST_BYTES + request.batch().getEncodedSize();
-    } else {
+    } else if (verdict != Admission.Verdict.NOT_YET
+        || !raft.isLeader()
+        || !heldWrites.tryHold(new HeldWrites.Write(request, responder, arrivedAtNanos))) {
       refuse(verdict, request.epoch(), responder);
     }
   }
@@ -140,11 +122,8 @@ final class WritePath {
 
   /** Appends a heartbeat record if the partition is open and has nothing in progress. */
   void appendHeartbeat() {
-    long epoch = context.metadata().getRoles().epoch();
-    if (tail != null
-        && tail.getPendingBytes() == 0
-        && admission.checkRole(epoch, tail) == Admission.Verdict.OPEN) {
-      tail.appendControl(StreamRecord.Type.HEARTBEAT, epoch);
+    if (tail != null && tail.getPendingBytes() == 0 && admission.isOpen(tail)) {
+      tail.appendControl(StreamRecord.Type.HEARTBEAT, context.metadata().getRoles().epoch());
     }
   }
 
@@ -190,14 +169,20 @@ final class WritePath {
 
   /** Admits, refuses or holds again each held write. */
   void retryHeldWrites() {
-    if (heldWrites.isEmpty()) {
-      return;
+    heldWrites
+        .removeAll()
+        .forEach(write -> handleWrite(write.request(), write.responder(), write.arrivedAtNanos()));
+  }
+
+  /**
+   * Polls for the changes that raise no event: a timeout, a lost election, a renewed lease, an
+   * aborted leadership transfer.
+   */
+  void retryHeldWritesIfDue() {
+    if (!heldWrites.isEmpty()
+        && (heldWrites.hasExpiredWrite() || !raft.isLeader() || admission.isOpen(tail))) {
+      retryHeldWrites();
     }
-    Deque<HeldWrite> writes = heldWrites;
-    heldWrites = new ArrayDeque<>();
-    heldBytes = 0;
-    writes.forEach(
-        write -> handleWrite(write.request(), write.responder(), write.arrivedAtNanos()));
   }
 
   /**

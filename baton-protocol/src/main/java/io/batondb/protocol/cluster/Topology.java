@@ -1,5 +1,6 @@
 package io.batondb.protocol.cluster;
 
+import io.batondb.protocol.BatonException;
 import io.batondb.protocol.message.Message;
 import java.util.List;
 import java.util.Objects;
@@ -131,5 +132,15 @@ public record Topology(
         rebalancedClusters,
         nextDrainingIds,
         nextServers.stream().mapToInt(ServerInfo::id).reduce(lastServerId, Math::max));
+  }
+
+  /**
+   * @throws BatonException INVALID_REQUEST if there is no such partition
+   */
+  public void requirePartition(int partition) {
+    if (partition < 0 || partition >= partitionCount()) {
+      throw BatonException.invalid(
+          "partition=%d must be from 0 to %d", partition, partitionCount() - 1);
+    }
   }
 }

@@ -167,7 +167,7 @@ final class Call<T extends Message> implements Operation, Scheduler.Cancellable 
       BatonException cause = router.createTimeoutException(lastFailure);
       failCall(
           indeterminateCount > 0 && isMutation(request)
-              ? Router.createOutcomeUnknown(cause)
+              ? RoutingErrors.createOutcomeUnknown(cause)
               : cause);
     }
   }

@@ -49,7 +49,7 @@ final class PendingWrite {
 
   /** Returns {@code cause} if the write is certainly not applied, else OUTCOME_UNKNOWN. */
   BatonException qualifyFailure(BatonException cause) {
-    return mayBeApplied() ? Router.createOutcomeUnknown(cause) : cause;
+    return mayBeApplied() ? RoutingErrors.createOutcomeUnknown(cause) : cause;
   }
 
   PendingWrite copyWithoutAttempts() {

@@ -2,13 +2,10 @@ package io.batondb.protocol.routing;
 
 import io.batondb.protocol.BatonException;
 import io.batondb.protocol.ErrorCode;
-import io.batondb.protocol.OutcomeUnknownException;
 import io.batondb.protocol.cluster.PairView;
-import io.batondb.protocol.cluster.Role;
 import io.batondb.protocol.cluster.RoleRecord;
 import io.batondb.protocol.cluster.ServerInfo;
 import io.batondb.protocol.cluster.Topology;
-import io.batondb.protocol.cluster.Transition;
 import io.batondb.protocol.message.AdminRequest;
 import io.batondb.protocol.message.Failure;
 import io.batondb.protocol.message.LeaderUpdate;
@@ -40,7 +37,7 @@ public final class Router {
   public static final long NO_DEADLINE = Long.MAX_VALUE;
 
   private final List<String> seeds;
-  private final @Nullable String pinnedCluster;
+  private final RoutingRules rules;
   private final Scheduler scheduler;
   private final ViewTracker viewTracker = new ViewTracker();
   private final RoutingTable routingTable;
@@ -72,7 +69,7 @@ public final class Router {
       throw BatonException.invalid("seeds is empty; expected at least one host:port");
     }
     this.seeds = List.copyOf(seeds);
-    this.pinnedCluster = pinnedCluster;
+    rules = new RoutingRules(pinnedCluster);
     this.scheduler = scheduler;
     operations = new OperationSet(scheduler);
     var host = new ConnectionHost();
@@ -238,29 +235,11 @@ public final class Router {
    */
   public @Nullable BatonException findWriteRefusal(long requiredEpoch) {
     PairView view = getView();
-    if (view == null) {
-      return null;
-    }
-    RoleRecord roles = view.roles();
-    if (requiredEpoch != PartitionWrite.ANY_EPOCH && requiredEpoch < roles.epoch()) {
-      return new BatonException(
-          ErrorCode.STALE_EPOCH,
-          "epoch=%d is older than the current epoch=%d".formatted(requiredEpoch, roles.epoch()));
-    }
-    if (pinnedCluster != null && roles.getRole(pinnedCluster) != Role.ACTIVE) {
-      return createNotActive(pinnedCluster, roles);
-    }
-    if (requiredEpoch > roles.epoch()) {
-      return new BatonException(
-          ErrorCode.UNAVAILABLE,
-          "epoch=%d is newer than the latest known epoch=%d"
-              .formatted(requiredEpoch, roles.epoch()));
-    }
-    return null;
+    return view == null ? null : rules.findWriteRefusal(view.roles(), requiredEpoch);
   }
 
   boolean isPinned() {
-    return pinnedCluster != null;
+    return rules.pinnedCluster() != null;
   }
 
   /** Returns a number that changes whenever {@link #findWriteRoute} may give another result. */
@@ -282,54 +261,32 @@ public final class Router {
       Destination destination,
       Message request,
       Collection<ServerConnection> avoided) {
-    int partition = request instanceof PartitionRequest addressed ? addressed.partition() : 0;
-    if (partition < 0 || partition >= view.topology().partitionCount()) {
-      throw BatonException.invalid(
-          "partition=%d must be from 0 to %d", partition, view.topology().partitionCount() - 1);
-    }
-    if (destination instanceof Destination.Replica replica && replica.cluster() != null) {
-      routingTable.requireCluster(replica.cluster());
-    }
-    if (destination instanceof Destination.AnyServer server && server.cluster() != null) {
-      routingTable.requireCluster(server.cluster());
-    }
-    if (destination instanceof Destination.OwnerLeader
-        && pinnedCluster != null
-        && !pinnedCluster.equals(view.roles().getOwner())) {
-      throw createNotActive(pinnedCluster, view.roles());
-    }
+    int partition = getPartition(request);
+    rules.validateDestination(view, destination, partition);
     return closed ? null : routingTable.findRoute(view, destination, partition, avoided);
   }
 
   /**
-   * Returns the route to the Active's leader, or null if a write has nowhere to go at present.
-   * During the drain of a switchover, it is the route to the target's leader, which holds the write
-   * until it is promoted. That saves a remote client a round trip, and spreads the resends over the
-   * pause.
+   * Returns null if a write has nowhere to go at present. See {@link
+   * RoutingRules#findWriteDestination}.
    */
   @Nullable Route findWriteRoute(int partition) {
     PairView view = getView();
     if (closed || view == null) {
       return null;
     }
-    RoleRecord roles = view.roles();
-    String active = roles.getActive();
-    if (active != null) {
-      return pinnedCluster != null && !pinnedCluster.equals(active)
-          ? null
-          : routingTable.findRoute(view, Destination.OWNER_LEADER, partition, List.of());
-    }
-    Transition transition = roles.transition();
-    return pinnedCluster != null
-            || transition == null
-            || transition.kind() != Transition.Kind.SWITCHOVER
+    Destination destination = rules.findWriteDestination(view.roles());
+    return destination == null
         ? null
-        : routingTable.findRoute(
-            view, new Destination.Leader(transition.target()), partition, List.of());
+        : routingTable.findRoute(view, destination, partition, List.of());
+  }
+
+  private static int getPartition(Message request) {
+    return request instanceof PartitionRequest addressed ? addressed.partition() : 0;
   }
 
   void sendAttempt(Route route, Message request, Consumer<Message> onResponse) {
-    int partition = request instanceof PartitionRequest addressed ? addressed.partition() : 0;
+    int partition = getPartition(request);
     route
         .connection()
         .send(
@@ -349,36 +306,9 @@ public final class Router {
 
   /** Returns the error for a request that had no effect by its deadline. */
   public BatonException createTimeoutException(@Nullable Failure lastFailure) {
-    if (closed) {
-      return new BatonException(ErrorCode.UNAVAILABLE, "the client is closed");
-    }
-    var message = new StringBuilder("the deadline passed");
-    ErrorCode code = ErrorCode.UNAVAILABLE;
-    if (lastFailure != null) {
-      message.append("; last error: ").append(lastFailure.message());
-      if (lastFailure.code() == ErrorCode.NOT_ACTIVE
-          || lastFailure.code() == ErrorCode.OVERLOADED) {
-        code = lastFailure.code();
-      }
-    }
-    PairView view = getView();
-    if (view != null && view.roles().getActive() == null) {
-      code = ErrorCode.NOT_ACTIVE;
-      message.append("; no cluster is Active: roles=").append(view.roles().roles());
-    }
-    routingTable.describeProblems().forEach(problem -> message.append("; ").append(problem));
-    return new BatonException(code, message.toString());
-  }
-
-  static BatonException createOutcomeUnknown(BatonException cause) {
-    return new OutcomeUnknownException("the request may have been applied: " + cause.getMessage());
-  }
-
-  private static BatonException createNotActive(String cluster, RoleRecord roles) {
-    return new BatonException(
-        ErrorCode.NOT_ACTIVE,
-        "cluster=%s has role=%s at epoch=%d"
-            .formatted(cluster, roles.getRole(cluster), roles.epoch()));
+    return closed
+        ? new BatonException(ErrorCode.UNAVAILABLE, "the client is closed")
+        : RoutingErrors.createTimeout(lastFailure, getView(), describeProblems());
   }
 
   private void scheduleTick() {

@@ -118,7 +118,7 @@ final class RoutingTable {
     return Objects.requireNonNull(leaderTables.get(cluster));
   }
 
-  void requireCluster(String cluster) {
+  private void requireCluster(String cluster) {
     if (!leaderTables.containsKey(cluster)) {
       throw BatonException.invalid(
           "unknown cluster=%s; expected one of %s", cluster, leaderTables.keySet());
@@ -171,6 +171,9 @@ final class RoutingTable {
   }
 
   private Stream<String> listClusters(@Nullable String requestedCluster) {
+    if (requestedCluster != null) {
+      requireCluster(requestedCluster);
+    }
     String cluster = requestedCluster != null ? requestedCluster : pinnedCluster;
     return cluster != null ? Stream.of(cluster) : leaderTables.keySet().stream();
   }

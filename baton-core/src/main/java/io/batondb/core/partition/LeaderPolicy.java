@@ -1,0 +1,76 @@
+package io.batondb.core.partition;
+
+import io.batondb.core.peer.NodeContext;
+import io.batondb.protocol.cluster.Transition;
+import java.time.Duration;
+
+/** Decides when a server offers to lead partitions, and when it passes them to other replicas. */
+public final class LeaderPolicy {
+  private static final long MAX_RESIGN_MILLIS = 3000;
+  private static final Duration RESIGN_POLL_INTERVAL = Duration.ofMillis(5);
+
+  private final NodeContext context;
+  private final ReplicaSet replicas;
+  private boolean stopping;
+
+  public LeaderPolicy(NodeContext context, ReplicaSet replicas) {
+    this.context = context;
+    this.replicas = replicas;
+  }
+
+  /** Returns whether {@link #resignAll} has been called. */
+  public boolean isStopping() {
+    return stopping;
+  }
+
+  /** Sends the server's heartbeats, which say whether it accepts leaderships. */
+  public void sendHeartbeats() {
+    context.peers().sendHeartbeats(acceptsLeadership(), context.isDiskFull());
+  }
+
+  /** A replica that is still being filled does not keep the others from leading. */
+  private boolean acceptsLeadership() {
+    return !isResigning()
+        && replicas.getReplicas().stream().filter(Replica::isVoter).allMatch(Replica::isCaughtUp);
+  }
+
+  /** A leader without a lease answers nothing, and another replica may have one. */
+  private boolean isResigning() {
+    return stopping || !context.lease().isValid();
+  }
+
+  /**
+   * Returns partitions to their preferred leaders. During a switchover, only a leader outside the
+   * placement moves: the other cluster reports its progress only to the placement, so that leader
+   * would stall the drain.
+   */
+  public void balanceLeaders() {
+    boolean resigning = isResigning();
+    boolean switching = context.metadata().getRoles().hasTransition(Transition.Kind.SWITCHOVER);
+    replicas.getReplicas().stream()
+        .filter(replica -> resigning || !switching || !replica.isPlaced())
+        .forEach(replica -> replica.balanceLeadership(resigning));
+  }
+
+  /**
+   * Passes on every leadership for a shutdown. Runs {@code onResigned} once none can be passed on,
+   * or after a timeout.
+   */
+  public void resignAll(Runnable onResigned) {
+    stopping = true;
+    sendHeartbeats();
+    transferLeaderships(context.getNanoTime(), onResigned);
+  }
+
+  private void transferLeaderships(long startNanos, Runnable onResigned) {
+    boolean transferable = replicas.getReplicas().stream().anyMatch(Replica::hasSuccessor);
+    if (transferable && context.getElapsedMillis(startNanos) < MAX_RESIGN_MILLIS) {
+      balanceLeaders();
+      context
+          .getScheduler()
+          .schedule(RESIGN_POLL_INTERVAL, () -> transferLeaderships(startNanos, onResigned));
+    } else {
+      onResigned.run();
+    }
+  }
+}

@@ -1,0 +1,36 @@
+package io.batondb.core.partition;
+
+import io.batondb.core.disk.MemberIds;
+import io.batondb.core.peer.NodeContext;
+import io.batondb.core.peer.PeerMessage;
+import io.batondb.protocol.runtime.Lane;
+import io.batondb.raft.RaftHost;
+import io.batondb.raft.RaftMessage;
+import java.util.random.RandomGenerator;
+
+/** Connects one Raft member to the server's clock and peer network. */
+record PeerRaftHost(NodeContext context, int partition, long memberId, Runnable onFlushRequested)
+    implements RaftHost {
+  @Override
+  public long getNanoTime() {
+    return context.getNanoTime();
+  }
+
+  @Override
+  public RandomGenerator getRandom() {
+    return context.getScheduler().getRandom();
+  }
+
+  @Override
+  public void sendMessage(long toMemberId, RaftMessage message) {
+    long durableSequence = context.environment().logStore().getDurableSequence();
+    var envelope =
+        new PeerMessage.RaftEnvelope(partition, memberId, toMemberId, durableSequence, message);
+    context.peers().send(MemberIds.getServerId(toMemberId), Lane.RAFT, envelope);
+  }
+
+  @Override
+  public void requestFlush() {
+    onFlushRequested.run();
+  }
+}
