@@ -35,6 +35,23 @@ behind, so that the log can be released while the backfill waits for its turn.
   `--skip-before`. A first test expected a second backfill to pass by itself. In 6 of 20 seeds it met its own delivered
   tombstone, which the target had collected and the source had not.
 
+## A link that is dropped and created again
+
+Without a link, the source collected tombstones freely. A later link backfilled without them, and the target silently kept
+the deleted rows.
+
+| option | verdict |
+| --- | --- |
+| Compare the target's cursor with the position of the source's horizon | The cursor expires after 30 days, and then looks like that of a first link. A cursor inside a backfill does not say which tombstones arrived. |
+| Delete the target's rows that the snapshot lacks | The target does not know which rows came from the link. |
+| Keep the tombstones for ever | Unbounded. |
+| Refuse every second link | It also refuses tables without deletes, and a link that is dropped only to change its seeds. |
+| Record the dropped tables, hold their tombstones for a grace period, and record the first collection | Chosen. |
+
+The record of the collection and a new link are compare-and-sets of one document, so exactly one comes first, whatever the
+clocks say. A leader collects only once it has read that record. Without the hold, a table with steady deletes would be
+refused ten minutes after the drop, for tombstones that the target has had for a week.
+
 ## One document
 
 One document for each link could not tell a server that it had them all, so a new leader could truncate its log first.

@@ -6,13 +6,17 @@ import io.batondb.cli.OutputOptions;
 import io.batondb.cli.PairSession;
 import io.batondb.cli.SessionOptions;
 import io.batondb.cli.TextTable;
+import io.batondb.client.Page;
+import io.batondb.client.ReadOptions;
 import io.batondb.format.ValueText;
+import io.batondb.protocol.BatonException;
 import io.batondb.protocol.cluster.InboundLink;
 import io.batondb.protocol.cluster.InboundLinks;
 import io.batondb.protocol.cluster.LoadRecord;
 import io.batondb.protocol.cluster.PairStatus;
 import io.batondb.protocol.cluster.RoleRecord;
 import io.batondb.protocol.message.AdminRequest;
+import io.batondb.protocol.schema.Catalog;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -108,6 +112,14 @@ public final class InboundCommand {
         description = "Default: every table that both sides have, now or later.")
     List<String> tables = new ArrayList<>();
 
+    @Option(
+        names = "--accept-stale-rows",
+        paramLabel = "TABLE",
+        split = ",",
+        description =
+            "Links these tables again, although the target may keep rows that the source deleted while they had no link.")
+    List<String> acceptedTables = new ArrayList<>();
+
     @Mixin SkipOption skip = new SkipOption();
 
     @Override
@@ -117,22 +129,64 @@ public final class InboundCommand {
           "pass either --target-config or --target-seeds");
       long skipBeforeMicros = Objects.requireNonNullElse(skip.parseMicros(output), 0L);
       ClientConfig config = readTargetConfig();
-      RoleRecord target;
-      try (var session = new PairSession(config, sessionOptions.getTimeout())) {
-        target = session.getView().roles();
+      try (var target = new PairSession(config, sessionOptions.getTimeout())) {
+        RoleRecord roles = target.getView().roles();
+        var link =
+            new InboundLink(
+                name,
+                roles.pairId(),
+                config.seeds(),
+                tables.stream().distinct().sorted().toList(),
+                false,
+                skipBeforeMicros);
+        return applyChange(
+            new AdminRequest.CreateLink(link, listAcceptedTables(link, target)),
+            "Link %s pushes to pair %s. See 'baton inbound list' for its progress."
+                .formatted(name, roles.pairName()));
       }
-      var link =
-          new InboundLink(
-              name,
-              target.pairId(),
-              config.seeds(),
-              tables.stream().distinct().sorted().toList(),
-              false,
-              skipBeforeMicros);
-      return applyChange(
-          new AdminRequest.CreateLink(link),
-          "Link %s pushes to pair %s. See 'baton inbound list' for its progress."
-              .formatted(name, target.pairName()));
+    }
+
+    /** A table that has no rows in the target cannot keep a deleted one. */
+    private List<String> listAcceptedTables(InboundLink link, PairSession target)
+        throws InterruptedException {
+      var accepted = new ArrayList<>(acceptedTables);
+      try (PairSession source = sessionOptions.openSession()) {
+        source.getView();
+        for (String table :
+            source
+                .call(new AdminRequest.GetLinks(), InboundLinks.class)
+                .listTablesWithMissedDeletes(
+                    link, source.call(new AdminRequest.GetCatalog(), Catalog.class))) {
+          if (!accepted.contains(table) && isEmptyOrAbsent(target, table)) {
+            accepted.add(table);
+          }
+        }
+      }
+      return accepted;
+    }
+
+    /** Returns false if the caller may not read {@code table}. */
+    private static boolean isEmptyOrAbsent(PairSession target, String table)
+        throws InterruptedException {
+      try {
+        target.resolveTable(table);
+        String pageToken = null;
+        do {
+          ReadOptions options = ReadOptions.STRONG.withLimit(1).withPageToken(pageToken);
+          Page page = target.call(client -> client.scan(table, options));
+          if (!page.rows().isEmpty()) {
+            return false;
+          }
+          pageToken = page.nextPageToken();
+        } while (pageToken != null);
+        return true;
+      } catch (BatonException exception) {
+        return switch (exception.getCode()) {
+          case NOT_FOUND -> true;
+          case FORBIDDEN -> false;
+          default -> throw exception;
+        };
+      }
     }
 
     private ClientConfig readTargetConfig() {

@@ -104,11 +104,16 @@ public final class AdminService {
       case AdminRequest.CreateLink create ->
           changeLinks(
               responder,
-              links -> LinkChanges.createLink(links, context.metadata().getRoles(), create.link()));
+              (links, catalog) ->
+                  LinkChanges.createLink(links, catalog, context.metadata().getRoles(), create));
       case AdminRequest.UpdateLink update ->
-          changeLinks(responder, links -> LinkChanges.updateLink(links, update));
+          changeLinks(responder, (links, _) -> LinkChanges.updateLink(links, update));
       case AdminRequest.DropLink drop ->
-          changeLinks(responder, links -> LinkChanges.dropLink(links, drop.name()));
+          changeLinks(
+              responder,
+              (links, catalog) ->
+                  LinkChanges.dropLink(
+                      links, catalog, drop.name(), context.getScheduler().getWallMicros()));
       case AdminRequest.OpenLoad open -> loads.openLoad(open, responder);
       case AdminRequest.GetLoad get -> loads.getLoad(get, responder);
       case AdminRequest.CompleteLoad complete -> loads.completeLoad(complete, responder);
@@ -128,22 +133,36 @@ public final class AdminService {
   }
 
   private void changeCatalog(Responder responder, UnaryOperator<Catalog> change) {
-    changeDocument(responder, Documents.CATALOG, Catalog.class, change);
+    changeDocument(
+        responder,
+        List.of(Documents.CATALOG),
+        Catalog.class,
+        (catalog, _) -> change.apply(catalog));
   }
 
-  private void changeLinks(Responder responder, UnaryOperator<InboundLinks> change) {
-    changeDocument(responder, Documents.LINKS, InboundLinks.class, change);
+  private void changeLinks(
+      Responder responder, BiFunction<InboundLinks, Catalog, InboundLinks> change) {
+    changeDocument(
+        responder,
+        List.of(Documents.LINKS, Documents.CATALOG),
+        InboundLinks.class,
+        (links, update) -> change.apply(links, update.get(Documents.CATALOG, Catalog.class)));
   }
 
+  /** Changes the first of {@code paths}. {@code change} may read the others. */
   private <T extends Message> void changeDocument(
-      Responder responder, String path, Class<T> type, UnaryOperator<T> change) {
+      Responder responder,
+      List<String> paths,
+      Class<T> type,
+      BiFunction<T, DocumentUpdate, T> change) {
+    String path = paths.getFirst();
     DocumentUpdate.run(
         context,
         responder,
-        List.of(path),
+        paths,
         update -> {
           T stored = update.get(path, type);
-          T next = change.apply(stored);
+          T next = change.apply(stored, update);
           if (!next.equals(stored)) {
             update.put(path, next);
           }

@@ -6,10 +6,17 @@ import io.batondb.protocol.Names;
 import io.batondb.protocol.cluster.InboundLink;
 import io.batondb.protocol.cluster.InboundLinks;
 import io.batondb.protocol.cluster.RoleRecord;
+import io.batondb.protocol.cluster.UnlinkedTable;
 import io.batondb.protocol.message.AdminRequest;
 import io.batondb.protocol.net.Address;
+import io.batondb.protocol.schema.Catalog;
+import io.batondb.protocol.schema.Table;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** The changes of a source's inbound links. Each returns its argument if there is nothing to do. */
@@ -17,9 +24,14 @@ final class LinkChanges {
   private static final int MAX_LINK_COUNT = 16;
   private static final int MAX_LIST_SIZE = 1024;
 
+  /** Keeps the document within the role store's limit of 1 MB. */
+  private static final int MAX_UNLINKED_TABLE_COUNT = 4096;
+
   private LinkChanges() {}
 
-  static InboundLinks createLink(InboundLinks stored, RoleRecord roles, InboundLink link) {
+  static InboundLinks createLink(
+      InboundLinks stored, Catalog catalog, RoleRecord roles, AdminRequest.CreateLink request) {
+    InboundLink link = request.link();
     validateLink(link, roles);
     InboundLink existing = stored.findLink(link.name());
     if (existing != null) {
@@ -46,7 +58,36 @@ final class LinkChanges {
     if (stored.links().size() >= MAX_LINK_COUNT) {
       throw BatonException.invalid("the source has reached the limit of %d links", MAX_LINK_COUNT);
     }
-    return replaceLinks(stored, Stream.concat(stored.links().stream(), Stream.of(link)));
+    requireNoMissedDeletes(stored, catalog, request);
+    Set<Integer> linkedIds = collectTableIds(catalog, link::includesTable);
+    return stored.withContents(
+        Stream.concat(stored.links().stream(), Stream.of(link)).toList(),
+        stored.unlinkedTables().stream()
+            .filter(table ->
+                !table.targetPairId().equals(link.targetPairId())
+                    || !linkedIds.contains(table.tableId()))
+            .toList());
+  }
+
+  private static void requireNoMissedDeletes(
+      InboundLinks stored, Catalog catalog, AdminRequest.CreateLink request) {
+    List<String> tables =
+        stored.listTablesWithMissedDeletes(request.link(), catalog).stream()
+            .filter(table -> !request.acceptedTables().contains(table))
+            .toList();
+    if (!tables.isEmpty()) {
+      throw new BatonException(
+          ErrorCode.CONFLICT,
+          "the source has collected tombstones of tables=%s since their last link to targetPairId=%s was dropped, so the target could keep rows that the source has deleted; drop these tables in the target and create them again, or pass --accept-stale-rows %s"
+              .formatted(tables, request.link().targetPairId(), String.join(",", tables)));
+    }
+  }
+
+  private static Set<Integer> collectTableIds(Catalog catalog, Predicate<String> includesName) {
+    return catalog.tables().stream()
+        .filter(table -> includesName.test(table.name()))
+        .map(Table::id)
+        .collect(Collectors.toCollection(TreeSet::new));
   }
 
   private static void validateLink(InboundLink link, RoleRecord roles) {
@@ -81,18 +122,32 @@ final class LinkChanges {
         link.withState(
             update.paused(),
             Objects.requireNonNullElse(update.skipBeforeMicros(), link.skipBeforeMicros()));
-    return replaceLinks(
-        stored, stored.links().stream().map(other -> other.equals(link) ? next : other));
+    return stored.withContents(
+        stored.links().stream().map(other -> other.equals(link) ? next : other).toList(),
+        stored.unlinkedTables());
   }
 
-  static InboundLinks dropLink(InboundLinks stored, String name) {
-    return replaceLinks(stored, stored.links().stream().filter(link -> !link.name().equals(name)));
-  }
-
-  private static InboundLinks replaceLinks(InboundLinks stored, Stream<InboundLink> links) {
-    List<InboundLink> next = links.toList();
-    return next.equals(stored.links())
-        ? stored
-        : new InboundLinks(stored.pairId(), stored.version() + 1, next);
+  /** Records the link's tables as unlinked, and forgets those that the source has dropped. */
+  static InboundLinks dropLink(InboundLinks stored, Catalog catalog, String name, long nowMicros) {
+    InboundLink link = stored.findLink(name);
+    if (link == null) {
+      return stored;
+    }
+    Set<Integer> existingIds = collectTableIds(catalog, _ -> true);
+    List<UnlinkedTable> unlinkedTables =
+        Stream.concat(
+                stored.unlinkedTables().stream()
+                    .filter(table -> existingIds.contains(table.tableId())),
+                collectTableIds(catalog, link::includesTable).stream()
+                    .map(tableId ->
+                        new UnlinkedTable(link.targetPairId(), tableId, nowMicros, false)))
+            .toList();
+    if (unlinkedTables.size() > MAX_UNLINKED_TABLE_COUNT) {
+      throw BatonException.invalid(
+          "dropping link=%s would leave %d tables of dropped links, above the limit of %d; pause it, or drop unused tables",
+          name, unlinkedTables.size(), MAX_UNLINKED_TABLE_COUNT);
+    }
+    return stored.withContents(
+        stored.links().stream().filter(other -> !other.equals(link)).toList(), unlinkedTables);
   }
 }

@@ -69,13 +69,13 @@ public final class Documents {
                     .toList())),
         put(TOPOLOGY, 0, topology),
         put(CATALOG, 0, new Catalog(pairId, 1, 1, List.of())),
-        put(LINKS, 0, new InboundLinks(pairId, 1, List.of())),
+        put(LINKS, 0, new InboundLinks(pairId, 1, List.of(), List.of())),
         put(FORMAT, 0, DocumentFormat.CURRENT));
   }
 
   /** Returns the operation that gives the new cluster {@code sourcePairId} its first link. */
   public static RoleStore.Operation createFirstLink(String sourcePairId, InboundLink link) {
-    return put(LINKS, 1, new InboundLinks(sourcePairId, 2, List.of(link)));
+    return put(LINKS, 1, new InboundLinks(sourcePairId, 2, List.of(link), List.of()));
   }
 
   public static RoleStore.Put put(String path, long expectedVersion, Object document) {

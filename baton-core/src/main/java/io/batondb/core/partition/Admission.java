@@ -1,5 +1,6 @@
 package io.batondb.core.partition;
 
+import io.batondb.core.link.TombstoneHold;
 import io.batondb.core.log.AppliedLog;
 import io.batondb.core.log.StreamTail;
 import io.batondb.core.peer.NodeContext;
@@ -151,7 +152,8 @@ final class Admission {
                 context.metadata(),
                 context.settings().tombstoneGrace(),
                 log.getState(),
-                replicatedPosition)
+                replicatedPosition,
+                tableId -> TombstoneHold.tryRelease(context, tableId))
             .planChanges();
     if (!changes.isEmpty()) {
       tail.appendHorizon(changes);

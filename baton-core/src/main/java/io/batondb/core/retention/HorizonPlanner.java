@@ -10,6 +10,7 @@ import io.batondb.protocol.schema.ExpiryRule;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** Decides how far a leader moves the horizons of its partition's tables. */
@@ -27,14 +28,21 @@ public final class HorizonPlanner {
   private final long graceMillis;
   private final PartitionState state;
   private final long replicatedPosition;
+  private final IntPredicate tryReleaseTombstones;
 
   /**
    * Plans from the applied {@code state}, which must have every earlier horizon record.
    *
    * @param replicatedPosition the position up to which no failover can cut the stream
+   * @param tryReleaseTombstones whether more tombstones of a table id may be collected
    */
   public HorizonPlanner(
-      MetadataCache metadata, Duration gracePeriod, PartitionState state, long replicatedPosition) {
+      MetadataCache metadata,
+      Duration gracePeriod,
+      PartitionState state,
+      long replicatedPosition,
+      IntPredicate tryReleaseTombstones) {
+    this.tryReleaseTombstones = tryReleaseTombstones;
     this.metadata = metadata;
     this.state = state;
     this.replicatedPosition = replicatedPosition;
@@ -66,6 +74,7 @@ public final class HorizonPlanner {
     long reclaimTimeMillis =
         Math.max(current.reclaimTimeMillis(), rule == null ? 0 : computeReclaimTime(rule));
     return table.getHorizonPosition() > replicatedPosition
+            || (current.version() > current.reclaimVersion() && !tryReleaseTombstones.test(tableId))
         ? new TableHorizon(current.version(), current.reclaimVersion(), reclaimTimeMillis)
         : new TableHorizon(
             computeVersion(tableId, table, rule), current.version(), reclaimTimeMillis);

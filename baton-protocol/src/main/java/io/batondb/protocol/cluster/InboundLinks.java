@@ -1,17 +1,50 @@
 package io.batondb.protocol.cluster;
 
 import io.batondb.protocol.message.Message;
+import io.batondb.protocol.schema.Catalog;
+import io.batondb.protocol.schema.Table;
 import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
  * All links of a source. They share one document, so a server knows when it has them all.
  *
  * @param version the role store's version of this document
+ * @param unlinkedTables the tables of dropped links that no new link has taken over
  */
-public record InboundLinks(String pairId, long version, List<InboundLink> links)
+public record InboundLinks(
+    String pairId, long version, List<InboundLink> links, List<UnlinkedTable> unlinkedTables)
     implements Message {
+  /** An older document has no {@code unlinkedTables}. */
+  public InboundLinks {
+    unlinkedTables = Objects.requireNonNullElse(unlinkedTables, List.of());
+  }
+
   public @Nullable InboundLink findLink(String name) {
     return links.stream().filter(link -> link.name().equals(name)).findFirst().orElse(null);
+  }
+
+  /** Returns the next version of this document, or this one if nothing differs. */
+  public InboundLinks withContents(List<InboundLink> nextLinks, List<UnlinkedTable> nextUnlinked) {
+    return nextLinks.equals(links) && nextUnlinked.equals(unlinkedTables)
+        ? this
+        : new InboundLinks(pairId, version + 1, nextLinks, nextUnlinked);
+  }
+
+  /** Returns the names of the tables for which the new {@code link} could miss deletes. */
+  public List<String> listTablesWithMissedDeletes(InboundLink link, Catalog sourceCatalog) {
+    Set<Integer> tableIds =
+        unlinkedTables.stream()
+            .filter(table ->
+                table.tombstonesCollected() && table.targetPairId().equals(link.targetPairId()))
+            .map(UnlinkedTable::tableId)
+            .collect(Collectors.toSet());
+    return sourceCatalog.tables().stream()
+        .filter(table -> tableIds.contains(table.id()) && link.includesTable(table.name()))
+        .map(Table::name)
+        .toList();
   }
 }

@@ -14,6 +14,8 @@ import io.batondb.protocol.cluster.Transition;
 import io.batondb.protocol.schema.Catalog;
 import io.batondb.protocol.schema.Column;
 import io.batondb.protocol.schema.TableSchema;
+import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -101,9 +103,19 @@ public sealed interface AdminRequest extends Message {
 
   /**
    * Returns the {@link InboundLinks} with the link. CONFLICT if its name, or one of its tables and
-   * its target, are taken.
+   * its target, are taken, or if it could miss deletes of a table that is not in {@code
+   * acceptedTables}; see {@link InboundLinks#listTablesWithMissedDeletes}.
    */
-  record CreateLink(InboundLink link) implements AdminRequest {}
+  record CreateLink(InboundLink link, List<String> acceptedTables) implements AdminRequest {
+    /** An older command sends no {@code acceptedTables}. */
+    public CreateLink {
+      acceptedTables = Objects.requireNonNullElse(acceptedTables, List.of());
+    }
+
+    public CreateLink(InboundLink link) {
+      this(link, List.of());
+    }
+  }
 
   /**
    * Pauses or resumes a link, and returns the {@link InboundLinks}. A null {@code skipBeforeMicros}

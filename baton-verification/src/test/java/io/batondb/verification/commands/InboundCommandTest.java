@@ -3,14 +3,19 @@ package io.batondb.verification.commands;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.batondb.cli.ExitStatus;
+import io.batondb.cli.PairSession;
 import io.batondb.cli.Polling;
 import io.batondb.cli.local.LocalDeployment;
 import io.batondb.cli.local.LocalSettings;
 import io.batondb.core.NodeSettings;
+import io.batondb.protocol.cluster.InboundLinks;
+import io.batondb.protocol.cluster.UnlinkedTable;
+import io.batondb.protocol.message.AdminRequest;
 import io.batondb.verification.process.PortRange;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Predicate;
@@ -31,14 +36,7 @@ final class InboundCommandTest {
   @Test
   void linkIsCreatedWithABackfillPausedResumedAndDropped() throws Exception {
     try (PortRange ports = PortRange.reserve();
-        LocalDeployment deployment =
-            LocalDeployment.up(
-                directory,
-                LocalSettings.DEFAULT
-                    .withServerCount(1)
-                    .withPartitionCount(4)
-                    .withRoundTripTime(Duration.ofMillis(10))
-                    .withBasePort(ports.getBasePort()))) {
+        LocalDeployment deployment = startDeployment(ports)) {
       var commands = new CommandRunner(directory);
       String source = " --config " + deployment.getThirdClientConfigFile();
       String create =
@@ -81,6 +79,78 @@ final class InboundCommandTest {
       commands.expectSuccess("inbound drop feed" + source);
       assertThat(commands.runForJson("inbound list" + source)).isEmpty();
     }
+  }
+
+  @Test
+  void linkThatWouldMissDeletesNeedsAnEmptyTableOrAcceptance() throws Exception {
+    try (PortRange ports = PortRange.reserve();
+        LocalDeployment deployment = startDeployment(ports)) {
+      deployment.stop("third-1");
+      Files.writeString(
+          Path.of(deployment.getProcess("third-1").dataDirectory()).resolveSibling("config.yaml"),
+          "tombstoneGraceSeconds: 1\n",
+          StandardOpenOption.APPEND);
+      deployment.start("third-1");
+      var commands = new CommandRunner(directory);
+      String source = " --config " + deployment.getThirdClientConfigFile();
+      String columns = " --columns id:text --partition-key id";
+      List<String> tables = List.of("kept", "renewed", "absent");
+      for (String table : tables) {
+        commands.expectSuccess("table create " + table + columns);
+        commands.expectSuccess("table create " + table + columns + source);
+        commands.expectSuccess("put " + table + " id=deleted" + source);
+        assertThat(
+                Polling.waitUntil(
+                    CommandRunner.TIMEOUT,
+                    () -> commands.expectSuccess("export " + table).out().contains("deleted")))
+            .isTrue();
+      }
+      commands.expectSuccess("inbound drop to-pair" + source);
+      for (String table : tables) {
+        commands.expectSuccess("delete " + table + " deleted" + source);
+      }
+      waitForCollection(deployment, tables.size());
+      String create =
+          "inbound create feed --target-config " + directory.resolve("client.yaml") + source;
+
+      assertThat(commands.expectStatus(ExitStatus.FAILED, create).err())
+          .contains("--accept-stale-rows kept,renewed,absent");
+      commands.expectSuccess("table drop renewed --confirm renewed");
+      commands.expectSuccess("table create renewed" + columns);
+      commands.expectSuccess("table drop absent --confirm absent");
+      assertThat(commands.expectStatus(ExitStatus.FAILED, create).err()).contains("tables=[kept]");
+      commands.expectSuccess(create + " --accept-stale-rows kept");
+      waitForLink(commands, source, link -> link.get("pendingPositions").asLong(-1) == 0);
+    }
+  }
+
+  private static void waitForCollection(LocalDeployment deployment, int tableCount)
+      throws IOException, InterruptedException {
+    try (var session = new PairSession(deployment.getThirdClientConfig(), CommandRunner.TIMEOUT)) {
+      assertThat(
+              Polling.waitUntil(
+                  CommandRunner.TIMEOUT,
+                  () ->
+                      session
+                              .call(new AdminRequest.GetLinks(), InboundLinks.class)
+                              .unlinkedTables()
+                              .stream()
+                              .filter(UnlinkedTable::tombstonesCollected)
+                              .count()
+                          == tableCount))
+          .isTrue();
+    }
+  }
+
+  private LocalDeployment startDeployment(PortRange ports)
+      throws IOException, InterruptedException {
+    return LocalDeployment.up(
+        directory,
+        LocalSettings.DEFAULT
+            .withServerCount(1)
+            .withPartitionCount(4)
+            .withRoundTripTime(Duration.ofMillis(10))
+            .withBasePort(ports.getBasePort()));
   }
 
   private Path writeRows() throws IOException {

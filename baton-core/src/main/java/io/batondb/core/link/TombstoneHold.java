@@ -1,0 +1,56 @@
+package io.batondb.core.link;
+
+import io.batondb.core.metadata.Documents;
+import io.batondb.core.peer.NodeContext;
+import io.batondb.core.port.RoleStore;
+import io.batondb.protocol.cluster.InboundLinks;
+import io.batondb.protocol.cluster.UnlinkedTable;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
+
+/**
+ * Keeps the tombstones of a dropped link's tables for one grace period, so that a new link still
+ * delivers every delete. Before the first of them is collected, the role store records it, and from
+ * then on a new link is refused. The clock only decides when that compare-and-set is tried.
+ */
+public final class TombstoneHold {
+  private TombstoneHold() {}
+
+  /**
+   * Returns whether no dropped link holds the tombstones of {@code tableId}. It starts to end the
+   * holds that are over, so call it only if there are tombstones to collect.
+   */
+  public static boolean tryRelease(NodeContext context, int tableId) {
+    if (context.metadata().getRoles().roles().size() > 1) {
+      return true;
+    }
+    if (context.metadata().isAwaitingLinks()) {
+      return false;
+    }
+    InboundLinks stored = context.metadata().getLinksDocument();
+    Predicate<UnlinkedTable> isHeld =
+        table -> table.tableId() == tableId && !table.tombstonesCollected();
+    if (stored.unlinkedTables().stream().noneMatch(isHeld)) {
+      return true;
+    }
+    long limitMicros =
+        context.getScheduler().getWallMicros()
+            - TimeUnit.MICROSECONDS.convert(context.settings().tombstoneGrace());
+    InboundLinks next =
+        stored.withContents(
+            stored.links(),
+            stored.unlinkedTables().stream()
+                .map(table ->
+                    isHeld.test(table) && table.droppedAtMicros() < limitMicros
+                        ? table.markCollected()
+                        : table)
+                .toList());
+    RoleStore store = context.environment().roleStore();
+    if (next.version() != stored.version() && store.isConnected()) {
+      // The watch delivers the result. After a conflict, the next heartbeat tries again.
+      store.commit(List.of(Documents.put(Documents.LINKS, stored.version(), next)), _ -> {});
+    }
+    return false;
+  }
+}
