@@ -8,9 +8,9 @@ import io.batondb.cli.OutputOptions;
 import io.batondb.cli.ShutdownInterrupt;
 import io.batondb.cli.Subcommand;
 import io.batondb.cli.local.LocalDeployment;
-import io.batondb.cli.local.LocalFiles;
 import io.batondb.cli.local.LocalSettings;
 import io.batondb.cli.local.Site;
+import io.batondb.storage.files.FileTrees;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -65,7 +65,7 @@ public final class DemoCommand implements Subcommand {
       try (var deployment = LocalDeployment.up(directory, settings)) {
         report = runWorkload(deployment);
       } finally {
-        LocalFiles.deleteTree(directory);
+        FileTrees.deleteTree(directory);
       }
     }
     boolean passed =

@@ -20,6 +20,12 @@ public class BatonException extends RuntimeException {
     return new BatonException(ErrorCode.INVALID_REQUEST, format.formatted(arguments));
   }
 
+  /** Returns an {@link ErrorCode#CONFLICT} with a formatted message. */
+  @SuppressWarnings("AnnotateFormatMethod")
+  public static BatonException conflict(String format, @Nullable Object... arguments) {
+    return new BatonException(ErrorCode.CONFLICT, format.formatted(arguments));
+  }
+
   public ErrorCode getCode() {
     return code;
   }

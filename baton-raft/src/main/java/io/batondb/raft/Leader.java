@@ -35,7 +35,6 @@ final class Leader {
   private long heartbeatNanos;
   private long heartbeatCommitIndex;
   private long retentionLimit;
-  private long compactionFloor;
   private @Nullable FollowerProgress transferTarget;
   private long transferStartNanos;
   private boolean timeoutNowDue;
@@ -277,15 +276,11 @@ final class Leader {
     retentionLimit = index;
   }
 
-  void setCompactionFloor(long index) {
-    compactionFloor = index;
-  }
-
   long getCompactableIndex() {
     long index = Math.min(retentionLimit, log.getDurableIndex());
     for (FollowerProgress progress : followers) {
       index = Math.min(index, progress.getMatchIndex());
     }
-    return Math.max(compactionFloor, index);
+    return index;
   }
 }

@@ -249,16 +249,8 @@ public final class RaftNode {
   }
 
   /**
-   * Raises {@link #getCompactableIndex} to {@code index}. Only a leader has a floor, which is 0 at
-   * the start of its term.
-   */
-  public void setCompactionFloor(long index) {
-    runOnLeader(leader -> leader.setCompactionFloor(index));
-  }
-
-  /**
-   * Returns max(compaction floor, min(retention limit, all members' match indexes)), as last
-   * announced by the leader. It can decrease, and can exceed the local commit index.
+   * Returns min(retention limit, all members' match indexes), as last announced by the leader. It
+   * can decrease, and can exceed the local commit index.
    */
   public long getCompactableIndex() {
     return roles.getCompactableIndex();

@@ -105,7 +105,10 @@ final class RandomizedRaftTest {
     switch (group.random.nextInt(5)) {
       case 0 -> raft.evictCache(raft.getLastIndex() - group.random.nextInt(5));
       case 1 -> raft.setRetentionLimit(member.getAppliedIndex());
-      case 2 -> raft.setCompactionFloor(member.getAppliedIndex() - group.random.nextInt(10));
+      case 2 ->
+          member.compactLog(
+              Math.min(
+                  raft.getDurableIndex(), member.getAppliedIndex() - group.random.nextInt(10)));
       default -> member.compactLog();
     }
   }

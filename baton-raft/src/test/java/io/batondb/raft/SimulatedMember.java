@@ -129,11 +129,14 @@ final class SimulatedMember implements RaftHost {
     });
   }
 
-  /** Saves the state machine, and discards as much of the log as the leader allows. */
   void compactLog() {
+    compactLog(raft.getCompactableIndex());
+  }
+
+  /** Compacts whatever the other members lack, as a server does whose log exceeds its budget. */
+  void compactLog(long maxIndex) {
     snapshot = createSnapshot();
-    raft.compactLog(
-        Math.min(Math.min(appliedIndex, raft.getCommitIndex()), raft.getCompactableIndex()));
+    raft.compactLog(Math.min(Math.min(appliedIndex, raft.getCommitIndex()), maxIndex));
   }
 
   /** Returns the state machine's state. After a restart the log can end before it. */

@@ -27,14 +27,14 @@ final class SnapshotTest {
   }
 
   @Test
-  void compactionFloorOverridesALaggingFollower() {
+  void laggingFollowerLimitsTheAnnouncedCompactableIndex() {
     var node = createLeaderWithLaggingFollower();
     assertThat(node.raft.getCompactableIndex()).isZero();
     node.raft.setRetentionLimit(3);
     assertThat(node.raft.getCompactableIndex()).isEqualTo(1);
-    node.raft.setCompactionFloor(2);
+
     node.runTicks(2);
-    assertThat(node.takeAppendsTo(2).getLast().compactableIndex()).isEqualTo(2);
+    assertThat(node.takeAppendsTo(2).getLast().compactableIndex()).isEqualTo(1);
   }
 
   @Test

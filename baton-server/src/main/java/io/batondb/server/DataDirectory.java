@@ -4,14 +4,13 @@ import io.batondb.protocol.BatonException;
 import io.batondb.protocol.Json;
 import io.batondb.protocol.cluster.ServerInfo;
 import io.batondb.protocol.cluster.Topology;
+import io.batondb.storage.files.FileTrees;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -167,8 +166,8 @@ final class DataDirectory {
     for (Path source : List.of(getRowDirectory(), getLogDirectory())) {
       if (Files.exists(source)) {
         Files.move(source, target.resolve(source.getFileName()));
-        syncFile(target);
-        syncFile(path);
+        FileTrees.syncPath(target);
+        FileTrees.syncPath(path);
       }
     }
   }
@@ -178,17 +177,16 @@ final class DataDirectory {
   }
 
   void deleteSetAside() {
-    deleteTree(path.resolve(SET_ASIDE_DIRECTORY));
+    tryDeleteTree(path.resolve(SET_ASIDE_DIRECTORY));
   }
 
-  static void deleteTree(Path directory) {
+  /** Logs a failure instead of throwing it, since the files only take space. */
+  static void tryDeleteTree(Path directory) {
     if (!Files.exists(directory)) {
       return;
     }
-    try (Stream<Path> files = Files.walk(directory)) {
-      for (Path file : files.toList().reversed()) {
-        Files.delete(file);
-      }
+    try {
+      FileTrees.deleteTree(directory);
       LOGGER.info("deleted directory={}", directory);
     } catch (IOException e) {
       LOGGER.warn("cannot delete directory={}: {}", directory, e.toString());
@@ -198,15 +196,9 @@ final class DataDirectory {
   private void writeIdentity() throws IOException {
     Path temporary =
         Files.write(path.resolve(TEMPORARY_FILE), Json.encode(Identity.create(pairId, serverName)));
-    syncFile(temporary);
+    FileTrees.syncPath(temporary);
     Files.move(temporary, path.resolve(IDENTITY_FILE), StandardCopyOption.ATOMIC_MOVE);
-    syncFile(path);
-    syncFile(Objects.requireNonNullElse(path.getParent(), path));
-  }
-
-  private static void syncFile(Path file) throws IOException {
-    try (var channel = FileChannel.open(file, StandardOpenOption.READ)) {
-      channel.force(true);
-    }
+    FileTrees.syncPath(path);
+    FileTrees.syncPath(Objects.requireNonNullElse(path.getParent(), path));
   }
 }

@@ -128,7 +128,7 @@ final class ServerInstance implements Disk {
               log,
               () -> active,
               scratchDirectory,
-              () -> DataDirectory.deleteTree(scratchDirectory));
+              () -> DataDirectory.tryDeleteTree(scratchDirectory));
     }
   }
 

@@ -1,7 +1,6 @@
 package io.batondb.cli.certs;
 
 import io.batondb.protocol.BatonException;
-import io.batondb.protocol.ErrorCode;
 import io.batondb.protocol.Names;
 import io.batondb.protocol.security.Credential;
 import io.batondb.protocol.security.Identity;
@@ -80,8 +79,7 @@ public final class CertificateAuthority {
     if (Stream.of(KEY_FILE, Credential.AUTHORITY_FILE)
         .map(directory::resolve)
         .anyMatch(Files::exists)) {
-      throw new BatonException(
-          ErrorCode.CONFLICT, "directory=%s already holds an authority".formatted(directory));
+      throw BatonException.conflict("directory=%s already holds an authority", directory);
     }
     createPrivateDirectory(directory);
     try {

@@ -3,17 +3,14 @@ package io.batondb.cli.local;
 import io.batondb.protocol.Json;
 import java.io.IOException;
 import java.io.InputStream;
-import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.util.Comparator;
-import java.util.stream.Stream;
 import tools.jackson.core.JacksonException;
 
 /** File operations of a local deployment. */
-public final class LocalFiles {
+final class LocalFiles {
   private static final int TAIL_BYTES = 4096;
 
   private LocalFiles() {}
@@ -40,22 +37,6 @@ public final class LocalFiles {
       input.skipNBytes(offset);
       String text = new String(input.readNBytes(TAIL_BYTES), StandardCharsets.UTF_8);
       return text.substring(offset > startOffset ? text.indexOf('\n') + 1 : 0).strip();
-    }
-  }
-
-  static void syncDirectory(Path directory) throws IOException {
-    try (FileChannel channel = FileChannel.open(directory)) {
-      channel.force(true);
-    }
-  }
-
-  public static void deleteTree(Path root) throws IOException {
-    if (Files.exists(root)) {
-      try (Stream<Path> paths = Files.walk(root)) {
-        for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {
-          Files.delete(path);
-        }
-      }
     }
   }
 }

@@ -11,6 +11,7 @@ import io.batondb.protocol.cluster.InboundLink;
 import io.batondb.protocol.cluster.PairStatus;
 import io.batondb.server.config.PairConfig;
 import io.batondb.server.rolestore.RoleStoreAdmin;
+import io.batondb.storage.files.FileTrees;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -105,10 +106,10 @@ final class Startup {
       ProcessGroup previous = LocalDeployment.open(directory).getProcesses();
       previous.kill();
       for (LocalProcess process : previous.processes()) {
-        LocalFiles.deleteTree(process.getDirectory());
+        FileTrees.deleteTree(process.getDirectory());
       }
       if (LocalDeployment.open(directory).getSettings().tls()) {
-        LocalFiles.deleteTree(deployment.getAuthorityDirectory());
+        FileTrees.deleteTree(deployment.getAuthorityDirectory());
       }
       Files.delete(directory.resolve(LocalDeployment.SETTINGS_FILE));
     }
@@ -183,7 +184,7 @@ final class Startup {
         });
     PairSession.await(creation);
     Files.delete(directory.resolve(INCOMPLETE_FILE));
-    LocalFiles.syncDirectory(directory);
+    FileTrees.syncPath(directory);
   }
 
   /** Returns the new pairId. {@code getLink} returns null for a cluster without a link. */

@@ -27,9 +27,8 @@ final class CatalogChanges {
           catalog, table.id() + 1, Stream.concat(catalog.tables().stream(), Stream.of(table)));
     }
     if (!existing.schema().equals(schema)) {
-      throw new BatonException(
-          ErrorCode.CONFLICT,
-          "table=%s exists with another schema: %s".formatted(name, existing.schema()));
+      throw BatonException.conflict(
+          "table=%s exists with another schema: %s", name, existing.schema());
     }
     return catalog;
   }
@@ -46,10 +45,9 @@ final class CatalogChanges {
       return catalog;
     }
     if (schema.columns().stream().anyMatch(existing -> existing.name().equals(column.name()))) {
-      throw new BatonException(
-          ErrorCode.CONFLICT,
-          "table=%s has column=%s with another type than %s"
-              .formatted(table.name(), column.name(), column.type()));
+      throw BatonException.conflict(
+          "table=%s has column=%s with another type than %s",
+          table.name(), column.name(), column.type());
     }
     var codec =
         new RowCodec(

@@ -36,9 +36,8 @@ final class LinkChanges {
     InboundLink existing = stored.findLink(link.name());
     if (existing != null) {
       if (!existing.withState(link.paused(), existing.skipBeforeMicros()).equals(link)) {
-        throw new BatonException(
-            ErrorCode.CONFLICT,
-            "link=%s exists with other settings: %s".formatted(link.name(), existing));
+        throw BatonException.conflict(
+            "link=%s exists with other settings: %s", link.name(), existing);
       }
       return stored;
     }
@@ -46,13 +45,9 @@ final class LinkChanges {
       // Two links of one table and target would share their producers.
       if (other.targetPairId().equals(link.targetPairId())
           && (link.tables().isEmpty() || link.tables().stream().anyMatch(other::includesTable))) {
-        throw new BatonException(
-            ErrorCode.CONFLICT,
-            "link=%s already pushes tables=%s to targetPairId=%s; a table can have one link to a target"
-                .formatted(
-                    other.name(),
-                    other.tables().isEmpty() ? "all" : other.tables(),
-                    other.targetPairId()));
+        throw BatonException.conflict(
+            "link=%s already pushes tables=%s to targetPairId=%s; a table can have one link to a target",
+            other.name(), other.tables().isEmpty() ? "all" : other.tables(), other.targetPairId());
       }
     }
     if (stored.links().size() >= MAX_LINK_COUNT) {

@@ -175,18 +175,16 @@ public final class Controller {
     committing = true;
     var operations = new ArrayList<>(otherOperations);
     operations.addFirst(Documents.put(Documents.ROLES, next.version() - 1, next));
-    context
-        .environment()
-        .roleStore()
-        .commit(
-            operations,
-            outcome -> {
-              committing = false;
-              LOGGER.debug("change of the role record to version={}: {}", next.version(), outcome);
-              if (outcome == RoleStore.Outcome.COMMITTED) {
-                context.peers().publish(next);
-              }
-            });
+    context.commitAndPublish(
+        operations,
+        List.of(next),
+        outcome -> {
+          committing = false;
+          LOGGER.debug("change of the role record to version={}: {}", next.version(), outcome);
+          if (outcome == RoleStore.Outcome.COMMITTED) {
+            advance();
+          }
+        });
   }
 
   /** Returns for how long this server has seen writes refused during transition {@code id}. */

@@ -45,18 +45,17 @@ final class TransitionRules {
                 && request.forced()
                 && roles.hasTransition(Transition.Kind.REJOIN));
     if (current != null && !replaces) {
-      throw createConflict(
-          "%s id=%s for cluster=%s is in progress"
-              .formatted(current.kind(), current.id(), current.target()));
+      throw BatonException.conflict(
+          "%s id=%s for cluster=%s is in progress", current.kind(), current.id(), current.target());
     }
     if (roles.epoch() != expectedEpoch) {
-      throw createConflict("epoch=%d, expected %d".formatted(roles.epoch(), expectedEpoch));
+      throw BatonException.conflict("epoch=%d, expected %d", roles.epoch(), expectedEpoch);
     }
     Role expectedRole = request.kind() == Transition.Kind.REJOIN ? Role.OFFLINE : Role.STANDBY;
     if (roles.getRole(request.target()) != expectedRole) {
-      throw createConflict(
-          "cluster=%s is %s, not %s"
-              .formatted(request.target(), roles.getRole(request.target()), expectedRole));
+      throw BatonException.conflict(
+          "cluster=%s is %s, not %s",
+          request.target(), roles.getRole(request.target()), expectedRole);
     }
   }
 
@@ -73,12 +72,8 @@ final class TransitionRules {
       throw new BatonException(ErrorCode.UNAVAILABLE, String.join("; ", status.failoverBlockers()));
     }
     if (!request.forced() && status.isReplicating()) {
-      throw createConflict(
+      throw BatonException.conflict(
           "the Active is healthy and replicating, so a switchover would lose nothing; a failover needs --force");
     }
-  }
-
-  private static BatonException createConflict(String message) {
-    return new BatonException(ErrorCode.CONFLICT, message);
   }
 }

@@ -115,10 +115,9 @@ final class ChunkWriter {
     Long chunkCount = load.chunkCount();
     if (chunkCount != null && chunkNumber > chunkCount) {
       fail(
-          new BatonException(
-              ErrorCode.CONFLICT,
-              "loadId=%s is complete with chunkCount=%d, so it cannot take chunk=%d"
-                  .formatted(target.loadId(), chunkCount, chunkNumber)));
+          BatonException.conflict(
+              "loadId=%s is complete with chunkCount=%d, so it cannot take chunk=%d",
+              target.loadId(), chunkCount, chunkNumber));
     } else if (chunkNumber > Limits.MAX_CHUNK_COUNT) {
       fail(
           new BatonException(

@@ -1,7 +1,6 @@
 package io.batondb.core.load;
 
 import io.batondb.protocol.BatonException;
-import io.batondb.protocol.ErrorCode;
 import io.batondb.protocol.cluster.LoadRecord;
 import io.batondb.protocol.cluster.PairView;
 import io.batondb.protocol.cluster.Role;
@@ -145,13 +144,11 @@ final class LoadCalls {
         load -> {
           if (asOfMicros != null && load.rowVersion() != asOfMicros) {
             fail(
-                new BatonException(
-                    ErrorCode.CONFLICT,
-                    "loadId=%s was opened as of %s, not asOf=%s"
-                        .formatted(
-                            target.loadId(),
-                            LoadRecord.toInstant(load.rowVersion()),
-                            LoadRecord.toInstant(asOfMicros))));
+                BatonException.conflict(
+                    "loadId=%s was opened as of %s, not asOf=%s",
+                    target.loadId(),
+                    LoadRecord.toInstant(load.rowVersion()),
+                    LoadRecord.toInstant(asOfMicros)));
           } else {
             onLoad.accept(load);
           }

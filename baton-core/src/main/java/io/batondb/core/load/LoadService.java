@@ -1,7 +1,6 @@
 package io.batondb.core.load;
 
 import io.batondb.protocol.BatonException;
-import io.batondb.protocol.ErrorCode;
 import io.batondb.protocol.Limits;
 import io.batondb.protocol.routing.Destination;
 import io.batondb.protocol.routing.PartitionWrite;
@@ -140,10 +139,9 @@ public final class LoadService {
               long chunkCount = Objects.requireNonNullElse(expectedChunkCount, savedCount);
               if (chunkCount < savedCount) {
                 onFailure.accept(
-                    new BatonException(
-                        ErrorCode.CONFLICT,
-                        "loadId=%s has %d chunks, not chunkCount=%d"
-                            .formatted(target.loadId(), savedCount, chunkCount)));
+                    BatonException.conflict(
+                        "loadId=%s has %d chunks, not chunkCount=%d",
+                        target.loadId(), savedCount, chunkCount));
               } else if (cursors.getNextChunk() <= chunkCount) {
                 onFailure.accept(new ChunkGapException(target.loadId(), cursors.getNextChunk()));
               } else {

@@ -67,17 +67,15 @@ public final class BatchValidator {
       version = Math.min(version, row.getVersion(RowBlock.NO_VERSION));
     }
     if (version < horizon) {
-      throw new BatonException(
-          ErrorCode.CONFLICT,
-          "rows of time=%s are below horizon=%s of tableId=%d in partition=%d: tombstones up to the horizon are collected, so they could undo a delete; %s"
-              .formatted(
-                  LoadRecord.toInstant(version),
-                  LoadRecord.toInstant(horizon),
-                  batch.tableId(),
-                  request.partition(),
-                  load
-                      ? "cancel this load, and use a new load id with a later --as-of or none"
-                      : "an inbound link or a loss replay cannot deliver them; export them, and write those that are still valid as new rows; a link continues after 'baton inbound resume --skip-before TIME'"));
+      throw BatonException.conflict(
+          "rows of time=%s are below horizon=%s of tableId=%d in partition=%d: tombstones up to the horizon are collected, so they could undo a delete; %s",
+          LoadRecord.toInstant(version),
+          LoadRecord.toInstant(horizon),
+          batch.tableId(),
+          request.partition(),
+          load
+              ? "cancel this load, and use a new load id with a later --as-of or none"
+              : "an inbound link or a loss replay cannot deliver them; export them, and write those that are still valid as new rows; a link continues after 'baton inbound resume --skip-before TIME'");
     }
   }
 

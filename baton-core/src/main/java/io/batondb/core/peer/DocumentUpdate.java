@@ -161,28 +161,26 @@ public final class DocumentUpdate {
   }
 
   private void commitOperations(List<RoleStore.Operation> operations, Runnable onCommitted) {
-    context
-        .environment()
-        .roleStore()
-        .commit(
-            operations,
-            outcome -> {
-              switch (outcome) {
-                case COMMITTED -> {
-                  changes.values().stream()
-                      .filter(Message.class::isInstance)
-                      .forEach(document -> context.peers().publish((Message) document));
-                  onCommitted.run();
-                }
-                case CONFLICT ->
-                    context
-                        .getScheduler()
-                        .schedule(RETRY_DELAY.multipliedBy(attemptCount - 1), this::startAttempt);
-                case UNKNOWN ->
-                    responder.fail(
-                        changes.isEmpty() ? ErrorCode.UNAVAILABLE : ErrorCode.OUTCOME_UNKNOWN,
-                        "the role store did not answer");
-              }
-            });
+    List<Message> messages =
+        changes.values().stream()
+            .filter(Message.class::isInstance)
+            .map(Message.class::cast)
+            .toList();
+    context.commitAndPublish(
+        operations,
+        messages,
+        outcome -> {
+          switch (outcome) {
+            case COMMITTED -> onCommitted.run();
+            case CONFLICT ->
+                context
+                    .getScheduler()
+                    .schedule(RETRY_DELAY.multipliedBy(attemptCount - 1), this::startAttempt);
+            case UNKNOWN ->
+                responder.fail(
+                    changes.isEmpty() ? ErrorCode.UNAVAILABLE : ErrorCode.OUTCOME_UNKNOWN,
+                    "the role store did not answer");
+          }
+        });
   }
 }

@@ -3,11 +3,15 @@ package io.batondb.core.peer;
 import io.batondb.core.NodeSettings;
 import io.batondb.core.metadata.MetadataCache;
 import io.batondb.core.port.NodeEnvironment;
+import io.batondb.core.port.RoleStore;
 import io.batondb.core.port.ServerLog;
 import io.batondb.protocol.cluster.Role;
 import io.batondb.protocol.cluster.ServerInfo;
+import io.batondb.protocol.message.Message;
 import io.batondb.protocol.runtime.Scheduler;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 
 /**
  * The services that all parts of a running server share. {@code generation} is that of its disk.
@@ -53,6 +57,26 @@ public record NodeContext(
    */
   public boolean isAuthoritative(long streamEpoch) {
     return lease.isValid() && !metadata.getRoles().isAbandoned(self.cluster(), streamEpoch);
+  }
+
+  /**
+   * Commits {@code operations} to the role store. If they commit, {@code documents} go to all
+   * servers, this one included, before {@code onOutcome} runs.
+   */
+  public void commitAndPublish(
+      List<RoleStore.Operation> operations,
+      List<? extends Message> documents,
+      Consumer<RoleStore.Outcome> onOutcome) {
+    environment
+        .roleStore()
+        .commit(
+            operations,
+            outcome -> {
+              if (outcome == RoleStore.Outcome.COMMITTED) {
+                documents.forEach(peers::publish);
+              }
+              onOutcome.accept(outcome);
+            });
   }
 
   /**

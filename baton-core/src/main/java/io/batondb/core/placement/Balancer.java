@@ -3,7 +3,6 @@ package io.batondb.core.placement;
 import io.batondb.core.control.StatusCollector;
 import io.batondb.core.metadata.Documents;
 import io.batondb.core.peer.NodeContext;
-import io.batondb.core.port.RoleStore;
 import io.batondb.protocol.cluster.PairStatus;
 import io.batondb.protocol.cluster.Role;
 import io.batondb.protocol.cluster.RoleRecord;
@@ -220,16 +219,9 @@ public final class Balancer {
 
   private void commit(String path, long expectedVersion, Message document) {
     running = true;
-    context
-        .environment()
-        .roleStore()
-        .commit(
-            List.of(Documents.put(path, expectedVersion, document)),
-            outcome -> {
-              running = false;
-              if (outcome == RoleStore.Outcome.COMMITTED) {
-                context.peers().publish(document);
-              }
-            });
+    context.commitAndPublish(
+        List.of(Documents.put(path, expectedVersion, document)),
+        List.of(document),
+        _ -> running = false);
   }
 }

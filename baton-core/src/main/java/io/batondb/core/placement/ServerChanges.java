@@ -36,9 +36,9 @@ public final class ServerChanges {
         return setDraining(topology, other, false);
       }
       if (other.name().equals(server.name()) || other.address().equals(server.address())) {
-        throw createConflict(
-            "server=%s exists with address=%s, zone=%s in cluster=%s"
-                .formatted(other.name(), other.address(), other.zone(), other.cluster()));
+        throw BatonException.conflict(
+            "server=%s exists with address=%s, zone=%s in cluster=%s",
+            other.name(), other.address(), other.zone(), other.cluster());
       }
     }
     if (topology.servers().size() >= MAX_SERVER_COUNT) {
@@ -65,9 +65,9 @@ public final class ServerChanges {
                 other.id() != server.id() && !topology.drainingServerIds().contains(other.id()))
             .count();
     if (remainingCount < replicaCount) {
-      throw createConflict(
-          "cluster=%s would have %d servers left for %d replicas of each partition; add a server first"
-              .formatted(server.cluster(), remainingCount, replicaCount));
+      throw BatonException.conflict(
+          "cluster=%s would have %d servers left for %d replicas of each partition; add a server first",
+          server.cluster(), remainingCount, replicaCount);
     }
     return setDraining(topology, server, true);
   }
@@ -85,7 +85,7 @@ public final class ServerChanges {
         || partitions.size() < topology.partitionCount()
         || partitions.stream().anyMatch(partition -> partition.voterIds().contains(server.id()))
         || roles.getGrantors(server.cluster()).getLast().serverIds().contains(server.id())) {
-      throw createConflict("server=%s has not been drained completely".formatted(name));
+      throw BatonException.conflict("server=%s has not been drained completely", name);
     }
     return topology.withServers(
         topology.servers().stream().filter(other -> other.id() != server.id()).toList(),
@@ -105,9 +105,5 @@ public final class ServerChanges {
 
   private static Stream<Integer> getOtherDrainingIds(Topology topology, ServerInfo server) {
     return topology.drainingServerIds().stream().filter(serverId -> serverId != server.id());
-  }
-
-  private static BatonException createConflict(String message) {
-    return new BatonException(ErrorCode.CONFLICT, message);
   }
 }

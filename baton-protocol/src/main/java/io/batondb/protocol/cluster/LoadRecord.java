@@ -1,7 +1,6 @@
 package io.batondb.protocol.cluster;
 
 import io.batondb.protocol.BatonException;
-import io.batondb.protocol.ErrorCode;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import org.jspecify.annotations.Nullable;
@@ -34,10 +33,9 @@ public record LoadRecord(
   public LoadRecord complete(long finalChunkCount) {
     requireNotCancelled();
     if (chunkCount != null && chunkCount != finalChunkCount) {
-      throw new BatonException(
-          ErrorCode.CONFLICT,
-          "loadId=%s was completed with chunkCount=%d, not %d"
-              .formatted(loadId, chunkCount, finalChunkCount));
+      throw BatonException.conflict(
+          "loadId=%s was completed with chunkCount=%d, not %d",
+          loadId, chunkCount, finalChunkCount);
     }
     return new LoadRecord(tableId, loadId, rowVersion, openedAtMillis, finalChunkCount, false);
   }
@@ -45,9 +43,8 @@ public record LoadRecord(
   /** Returns the record of the cancelled load, or throws CONFLICT if it is complete. */
   public LoadRecord cancel() {
     if (chunkCount != null) {
-      throw new BatonException(
-          ErrorCode.CONFLICT,
-          "loadId=%s is already complete with chunkCount=%d".formatted(loadId, chunkCount));
+      throw BatonException.conflict(
+          "loadId=%s is already complete with chunkCount=%d", loadId, chunkCount);
     }
     return new LoadRecord(tableId, loadId, rowVersion, openedAtMillis, null, true);
   }
@@ -55,8 +52,7 @@ public record LoadRecord(
   /** Throws CONFLICT if the load is cancelled. */
   public void requireNotCancelled() {
     if (cancelled) {
-      throw new BatonException(
-          ErrorCode.CONFLICT, "loadId=%s was cancelled; use another id".formatted(loadId));
+      throw BatonException.conflict("loadId=%s was cancelled; use another id", loadId);
     }
   }
 }

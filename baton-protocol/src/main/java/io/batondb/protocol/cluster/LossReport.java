@@ -2,7 +2,6 @@ package io.batondb.protocol.cluster;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
 import io.batondb.protocol.BatonException;
-import io.batondb.protocol.ErrorCode;
 import io.batondb.protocol.Receipt;
 import io.batondb.protocol.message.Message;
 import java.util.Comparator;
@@ -79,10 +78,9 @@ public record LossReport(
   /** Throws CONFLICT unless the lost rows have been exported. */
   public void requireFinal() {
     if (!isFinal) {
-      throw new BatonException(
-          ErrorCode.CONFLICT,
-          "the loss report of epoch=%d is not final: cluster=%s has not exported its lost rows yet"
-              .formatted(epoch, cluster));
+      throw BatonException.conflict(
+          "the loss report of epoch=%d is not final: cluster=%s has not exported its lost rows yet",
+          epoch, cluster);
     }
   }
 

@@ -3,7 +3,6 @@ package io.batondb.server.http;
 import io.batondb.client.Mutation;
 import io.batondb.protocol.BatonException;
 import io.batondb.protocol.Diagnostics;
-import io.batondb.protocol.ErrorCode;
 import io.batondb.protocol.Receipt;
 import io.batondb.protocol.message.Batch;
 import io.batondb.protocol.message.ProducerId;
@@ -71,11 +70,9 @@ record NamedProducer(String name, long sequence) {
    */
   private Receipt getReceipt(WriteResponse response) {
     if (response.duplicate() && response.receipt().position() == 0) {
-      throw new BatonException(
-          ErrorCode.CONFLICT,
-          "%s=%d is below a sequence that %s=%s has already used, and has no receipt, so this request was ignored; sequences must increase"
-              .formatted(
-                  SEQUENCE_HEADER, sequence, PRODUCER_HEADER, Diagnostics.describeValue(name)));
+      throw BatonException.conflict(
+          "%s=%d is below a sequence that %s=%s has already used, and has no receipt, so this request was ignored; sequences must increase",
+          SEQUENCE_HEADER, sequence, PRODUCER_HEADER, Diagnostics.describeValue(name));
     }
     return response.receipt();
   }

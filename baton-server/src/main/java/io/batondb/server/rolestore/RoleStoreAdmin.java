@@ -91,9 +91,7 @@ public final class RoleStoreAdmin implements AutoCloseable {
               .formatted(access.members(), timeout));
     }
     if (!result) {
-      throw new BatonException(
-          ErrorCode.CONFLICT,
-          "rootPath=%s already holds %s".formatted(access.rootPath(), description));
+      throw BatonException.conflict("rootPath=%s already holds %s", access.rootPath(), description);
     }
   }
 

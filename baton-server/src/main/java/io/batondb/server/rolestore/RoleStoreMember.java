@@ -1,7 +1,6 @@
 package io.batondb.server.rolestore;
 
 import io.batondb.protocol.BatonException;
-import io.batondb.protocol.ErrorCode;
 import io.batondb.protocol.net.Address;
 import io.batondb.protocol.net.TransportSecurity;
 import io.batondb.server.config.ListenAddresses;
@@ -78,8 +77,7 @@ public final class RoleStoreMember implements AutoCloseable {
     Path directory = config.dataDirectory();
     try {
       if (hasDatabase(directory)) {
-        throw new BatonException(
-            ErrorCode.CONFLICT, "dataDirectory=%s already holds a role store".formatted(directory));
+        throw BatonException.conflict("dataDirectory=%s already holds a role store", directory);
       }
       Files.write(Files.createDirectories(directory).resolve(INITIALIZE_FILE), new byte[0]);
     } catch (IOException e) {

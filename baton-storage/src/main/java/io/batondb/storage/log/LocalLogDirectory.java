@@ -4,6 +4,7 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import io.batondb.storage.files.FileTrees;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -65,7 +66,7 @@ final class LocalLogDirectory implements LogDirectory {
       createDirectories(parent);
     }
     Files.createDirectories(path);
-    syncDirectory(parent);
+    FileTrees.syncPath(parent);
   }
 
   private static FileChannel lockDirectory(Path path) throws IOException {
@@ -98,12 +99,6 @@ final class LocalLogDirectory implements LogDirectory {
       LOGGER.info(
           "Using buffered writes: direct I/O in directory={} failed with {}", path, e.toString());
       return BUFFERED_OPTIONS;
-    }
-  }
-
-  private static void syncDirectory(Path path) throws IOException {
-    try (FileChannel channel = FileChannel.open(path, READ)) {
-      channel.force(true);
     }
   }
 
@@ -141,7 +136,7 @@ final class LocalLogDirectory implements LogDirectory {
 
   @Override
   public void sync() throws IOException {
-    syncDirectory(path);
+    FileTrees.syncPath(path);
   }
 
   @Override

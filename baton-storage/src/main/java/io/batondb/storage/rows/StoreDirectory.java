@@ -1,7 +1,7 @@
 package io.batondb.storage.rows;
 
+import io.batondb.storage.files.FileTrees;
 import java.io.IOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.stream.Stream;
@@ -23,9 +23,7 @@ record StoreDirectory(Path path) {
    */
   void prepareForOpen() throws IOException {
     Files.createDirectories(path);
-    try (FileChannel parent = FileChannel.open(path.toAbsolutePath().resolve(".."))) {
-      parent.force(true);
-    }
+    FileTrees.syncPath(path.toAbsolutePath().resolve(".."));
     Path marker = path.resolve(CORRUPTION_MARKER);
     if (Files.exists(marker)) {
       throw new CorruptRowStoreException(

@@ -1,5 +1,6 @@
 package io.batondb.verification.process;
 
+import io.batondb.storage.files.FileTrees;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -25,20 +26,20 @@ public record Disk(ProcessDeployment deployment, String server) {
 
   public void erase() throws IOException {
     deployment.logEvent("erasing the disk of " + server);
-    deleteTree(getPath());
+    FileTrees.deleteTree(getPath());
   }
 
   /** Copies the directory for {@link #restoreBackup}. */
   public void createBackup() throws IOException {
     Path source = getPath();
-    for (Path file : listTree(source)) {
+    for (Path file : FileTrees.listTree(source)) {
       Files.copy(file, getBackupPath().resolve(source.relativize(file)));
     }
   }
 
   public void restoreBackup() throws IOException {
     deployment.logEvent("restoring the old disk of " + server);
-    deleteTree(getPath());
+    FileTrees.deleteTree(getPath());
     Files.move(getBackupPath(), getPath());
   }
 
@@ -106,7 +107,7 @@ public record Disk(ProcessDeployment deployment, String server) {
 
   /** Returns the files of {@code subdirectory}, sorted by name. */
   private List<Path> listFiles(String subdirectory) throws IOException {
-    return listTree(getPath().resolve(subdirectory)).stream()
+    return FileTrees.listTree(getPath().resolve(subdirectory)).stream()
         .filter(Files::isRegularFile)
         .sorted()
         .toList();
@@ -114,17 +115,5 @@ public record Disk(ProcessDeployment deployment, String server) {
 
   private Path getBackupPath() throws IOException {
     return getPath().resolveSibling("backup");
-  }
-
-  private static void deleteTree(Path directory) throws IOException {
-    for (Path file : listTree(directory).reversed()) {
-      Files.delete(file);
-    }
-  }
-
-  private static List<Path> listTree(Path directory) throws IOException {
-    try (Stream<Path> files = Files.walk(directory)) {
-      return files.toList();
-    }
   }
 }

@@ -1,6 +1,7 @@
 package io.batondb.verification.process;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import org.jspecify.annotations.Nullable;
@@ -19,18 +20,22 @@ public final class PortRange implements AutoCloseable {
   }
 
   /** Reserves a range for a deployment of up to 3 servers per cluster. */
-  public static PortRange reserve() throws IOException {
-    for (int index = 0; index < RANGE_COUNT; index++) {
-      int basePort = FIRST_BASE_PORT + index * PORT_COUNT;
-      ServerSocket lock = tryBind(basePort);
-      if (lock != null) {
-        if (hasFreePorts(basePort)) {
-          return new PortRange(lock);
+  public static PortRange reserve() {
+    try {
+      for (int index = 0; index < RANGE_COUNT; index++) {
+        int basePort = FIRST_BASE_PORT + index * PORT_COUNT;
+        ServerSocket lock = tryBind(basePort);
+        if (lock != null) {
+          if (hasFreePorts(basePort)) {
+            return new PortRange(lock);
+          }
+          lock.close();
         }
-        lock.close();
       }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
-    throw new IOException(
+    throw new IllegalStateException(
         "none of the %d ranges from batondb.firstTestPort=%d is free"
             .formatted(RANGE_COUNT, FIRST_BASE_PORT));
   }

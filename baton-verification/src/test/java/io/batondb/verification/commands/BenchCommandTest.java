@@ -9,6 +9,7 @@ import io.batondb.cli.local.LocalSettings;
 import io.batondb.cli.local.Site;
 import io.batondb.client.BatonClient;
 import io.batondb.client.ReadOptions;
+import io.batondb.verification.process.PortRange;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -16,6 +17,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -25,6 +27,7 @@ import tools.jackson.databind.JsonNode;
 
 /** Runs {@code baton bench} against real processes. */
 class BenchCommandTest {
+  @AutoClose private static final PortRange PORTS = PortRange.reserve();
   private static final String SMALL_RUN =
       "bench --clients 4 --rate 200 --bulk-rate 200 --inbound-rate 50 --read-rate 50 --warmup 1s ";
 
@@ -38,7 +41,7 @@ class BenchCommandTest {
         LocalDeployment.up(
             directory,
             LocalSettings.DEFAULT
-                .withBasePort(CommandRunner.findBasePort())
+                .withBasePort(PORTS.getBasePort())
                 .withServerCount(1)
                 .withPartitionCount(4));
     runner = new CommandRunner(directory);

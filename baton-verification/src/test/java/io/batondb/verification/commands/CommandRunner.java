@@ -9,54 +9,20 @@ import io.batondb.protocol.Json;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Predicate;
-import java.util.stream.IntStream;
 import tools.jackson.databind.JsonNode;
 
 /** Runs commands in this JVM against the local deployment in one directory. */
 record CommandRunner(Path directory) {
   static final Duration TIMEOUT = Duration.ofMinutes(2);
 
-  private static final int FIRST_BASE_PORT = 14_000;
-  private static final int PORTS_PER_DEPLOYMENT = 100;
-  private static final int BASE_PORT_COUNT = 20;
-
   record Result(int exitStatus, String out, String err) {
     JsonNode parseJson() {
       return Json.MAPPER.readTree(out);
-    }
-  }
-
-  /**
-   * Returns a base port whose range is free, searching from a random one so that concurrent builds
-   * rarely meet.
-   */
-  static int findBasePort() {
-    return findBasePort(FIRST_BASE_PORT, BASE_PORT_COUNT);
-  }
-
-  static int findBasePort(int firstPort, int rangeCount) {
-    int offset = ThreadLocalRandom.current().nextInt(rangeCount);
-    return IntStream.range(offset, offset + rangeCount)
-        .map(index -> firstPort + index % rangeCount * PORTS_PER_DEPLOYMENT)
-        .filter(base ->
-            IntStream.range(base, base + PORTS_PER_DEPLOYMENT).allMatch(CommandRunner::isFree))
-        .findFirst()
-        .orElseThrow();
-  }
-
-  private static boolean isFree(int port) {
-    try (var _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
-      return true;
-    } catch (IOException _) {
-      return false;
     }
   }
 

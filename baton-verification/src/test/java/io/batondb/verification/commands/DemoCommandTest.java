@@ -4,12 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.batondb.cli.ExitStatus;
 import io.batondb.cli.Main;
+import io.batondb.verification.process.PortRange;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.util.List;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
 class DemoCommandTest {
+  @AutoClose private static final PortRange PORTS = PortRange.reserve();
+
   @Test
   void demoPassesAndLeavesNoProcess() {
     List<ProcessHandle> childrenBefore = ProcessHandle.current().children().toList();
@@ -21,7 +25,7 @@ class DemoCommandTest {
             new PrintWriter(err),
             "demo",
             "--base-port",
-            Integer.toString(CommandRunner.findBasePort()));
+            Integer.toString(PORTS.getBasePort()));
     assertThat(exitStatus).as("%s%s", err, out).isEqualTo(ExitStatus.OK);
     assertThat(out.toString())
         .contains(

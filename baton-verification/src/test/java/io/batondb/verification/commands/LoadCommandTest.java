@@ -8,6 +8,7 @@ import io.batondb.cli.load.RejectedRow;
 import io.batondb.cli.local.LocalDeployment;
 import io.batondb.cli.local.LocalSettings;
 import io.batondb.protocol.Json;
+import io.batondb.verification.process.PortRange;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -20,6 +21,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
@@ -33,6 +35,7 @@ import tools.jackson.databind.JsonNode;
 @Timeout(600)
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 final class LoadCommandTest {
+  @AutoClose private static final PortRange PORTS = PortRange.reserve();
   private final Path directory;
   private final CommandRunner commands;
   private @Nullable LocalDeployment deployment;
@@ -51,7 +54,7 @@ final class LoadCommandTest {
                 .withServerCount(1)
                 .withPartitionCount(4)
                 .withRoundTripTime(Duration.ofMillis(10))
-                .withBasePort(CommandRunner.findBasePort()));
+                .withBasePort(PORTS.getBasePort()));
   }
 
   @AfterAll

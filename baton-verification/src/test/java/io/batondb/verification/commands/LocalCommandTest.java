@@ -5,12 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.batondb.cli.ExitStatus;
 import io.batondb.cli.local.LocalDeployment;
 import io.batondb.cli.local.ProcessStatus;
+import io.batondb.verification.process.PortRange;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -19,7 +21,8 @@ import tools.jackson.databind.JsonNode;
 /** The life cycle of a local deployment. */
 @Timeout(600)
 final class LocalCommandTest {
-  private final int basePort = CommandRunner.findBasePort();
+  @AutoClose private static final PortRange PORTS = PortRange.reserve();
+  private final int basePort = PORTS.getBasePort();
   private final String upCommand =
       "local up --servers 1 --partitions 2 --rtt 10ms --base-port " + basePort;
   private final Path directory;

@@ -15,6 +15,7 @@ import io.batondb.protocol.schema.RowCodec;
 import io.batondb.protocol.schema.RowKeys;
 import io.batondb.protocol.schema.TableSchema;
 import io.batondb.storage.rows.RocksRowStore;
+import io.batondb.verification.process.PortRange;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -27,6 +28,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -37,6 +39,7 @@ import tools.jackson.databind.JsonNode;
 /** The commands that connect to a pair, against real processes. Each test has its own table. */
 @Timeout(600)
 final class PairCommandsTest {
+  @AutoClose private static final PortRange PORTS = PortRange.reserve();
   private static final int PARTITION_COUNT = 2;
 
   private static LocalDeployment deployment;
@@ -54,7 +57,7 @@ final class PairCommandsTest {
             LocalSettings.DEFAULT
                 .withPartitionCount(PARTITION_COUNT)
                 .withRoundTripTime(Duration.ofMillis(10))
-                .withBasePort(CommandRunner.findBasePort()));
+                .withBasePort(PORTS.getBasePort()));
     commands = new CommandRunner(directory);
   }
 

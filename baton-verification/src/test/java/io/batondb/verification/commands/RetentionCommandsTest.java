@@ -9,6 +9,7 @@ import io.batondb.cli.local.LocalSettings;
 import io.batondb.cli.local.ProcessKind;
 import io.batondb.cli.local.Site;
 import io.batondb.client.BatonClient;
+import io.batondb.verification.process.PortRange;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -19,6 +20,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -26,6 +28,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** The disk use of real servers under a time to live, and after a drop. */
 @Timeout(900)
 final class RetentionCommandsTest {
+  @AutoClose private static final PortRange PORTS = PortRange.reserve();
   private static final int VALUE_BYTES = 64 << 10;
   private static final int ROWS_PER_ROUND = 128;
   private static final long ROUND_BYTES = (long) VALUE_BYTES * ROWS_PER_ROUND;
@@ -47,7 +50,7 @@ final class RetentionCommandsTest {
             .withPartitionCount(2)
             .withRoundTripTime(Duration.ofMillis(10))
             .withJvmOptions(List.of("-Xms128m", "-Xmx192m"))
-            .withBasePort(CommandRunner.findBasePort());
+            .withBasePort(PORTS.getBasePort());
     try (LocalDeployment deployment = LocalDeployment.up(directory, settings)) {
       var commands = new CommandRunner(directory);
       assertThat(

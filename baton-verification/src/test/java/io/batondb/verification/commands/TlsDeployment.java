@@ -17,6 +17,7 @@ import io.batondb.protocol.security.TlsDirectory;
 import io.batondb.server.config.ConfigFiles;
 import io.batondb.server.config.RoleStoreConfig;
 import io.batondb.server.config.ServerConfig;
+import io.batondb.verification.process.PortRange;
 import java.io.IOException;
 import java.net.Socket;
 import java.nio.file.Files;
@@ -31,11 +32,9 @@ import java.util.List;
 final class TlsDeployment implements AutoCloseable {
   static final String TABLE_OPTIONS = "--columns id:text --partition-key id";
 
-  private static final int FIRST_BASE_PORT = 20_100;
-  private static final int BASE_PORT_COUNT = 8;
-
   final LocalDeployment local;
   final CommandRunner commands;
+  private final PortRange ports = PortRange.reserve();
 
   TlsDeployment(Path directory) throws IOException, InterruptedException {
     local =
@@ -46,7 +45,7 @@ final class TlsDeployment implements AutoCloseable {
                 .withServerCount(2)
                 .withPartitionCount(2)
                 .withRoundTripTime(Duration.ofMillis(10))
-                .withBasePort(CommandRunner.findBasePort(FIRST_BASE_PORT, BASE_PORT_COUNT)));
+                .withBasePort(ports.getBasePort()));
     commands = new CommandRunner(directory);
   }
 
@@ -149,6 +148,8 @@ final class TlsDeployment implements AutoCloseable {
 
   @Override
   public void close() throws IOException {
-    local.close();
+    try (ports) {
+      local.close();
+    }
   }
 }
