@@ -21,6 +21,7 @@ import java.time.Duration;
  * @param rebuildDelay how long a server must have been dead before its replicas are rebuilt
  *     elsewhere
  * @param tombstoneGrace how far the horizon trails the clock and every inbound link
+ * @param snapshotBytesPerSecond the most snapshot rows that a server sends to each cluster
  */
 public record NodeSettings(
     RaftSettings raft,
@@ -32,7 +33,8 @@ public record NodeSettings(
     long logBudgetBytes,
     long diskReserveBytes,
     Duration rebuildDelay,
-    Duration tombstoneGrace) {
+    Duration tombstoneGrace,
+    long snapshotBytesPerSecond) {
   public static final NodeSettings DEFAULT = forHeap(1L << 30);
 
   public static NodeSettings forHeap(long heapBytes) {
@@ -46,7 +48,8 @@ public record NodeSettings(
         Long.MAX_VALUE,
         512 << 20,
         Duration.ofMinutes(10),
-        Duration.ofDays(7));
+        Duration.ofDays(7),
+        64 << 20);
   }
 
   public NodeSettings withDiskLimits(long budgetBytes, long reserveBytes) {
@@ -60,7 +63,8 @@ public record NodeSettings(
         budgetBytes,
         reserveBytes,
         rebuildDelay,
-        tombstoneGrace);
+        tombstoneGrace,
+        snapshotBytesPerSecond);
   }
 
   public NodeSettings withRebuildDelay(Duration delay) {
@@ -74,7 +78,8 @@ public record NodeSettings(
         logBudgetBytes,
         diskReserveBytes,
         delay,
-        tombstoneGrace);
+        tombstoneGrace,
+        snapshotBytesPerSecond);
   }
 
   public NodeSettings withTombstoneGrace(Duration grace) {
@@ -88,6 +93,22 @@ public record NodeSettings(
         logBudgetBytes,
         diskReserveBytes,
         rebuildDelay,
-        grace);
+        grace,
+        snapshotBytesPerSecond);
+  }
+
+  public NodeSettings withSnapshotRate(long bytesPerSecond) {
+    return new NodeSettings(
+        raft,
+        saveInterval,
+        cacheBytes,
+        shipInterval,
+        maxPushBytes,
+        streamWindowBytes,
+        logBudgetBytes,
+        diskReserveBytes,
+        rebuildDelay,
+        tombstoneGrace,
+        bytesPerSecond);
   }
 }

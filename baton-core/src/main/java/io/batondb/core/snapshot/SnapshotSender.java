@@ -14,6 +14,7 @@ import io.batondb.protocol.schema.RowBlock;
 import io.batondb.protocol.schema.RowPage;
 import io.batondb.protocol.schema.RowRange;
 import io.batondb.raft.RaftNode;
+import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -43,16 +44,20 @@ public final class SnapshotSender {
 
   private static final class Session {
     final long id;
+    final boolean remote;
     final SnapshotHeader header;
     final long position;
     final Horizons horizons;
     final RowStore.Snapshot liveRows;
     final RowStore.Snapshot stagedRows;
     long usedAtNanos;
+
+    /** Whether a page is being read, or waits for the rate. */
     boolean reading;
 
-    Session(NodeContext context, SnapshotHeader header, AppliedLog log) {
+    Session(NodeContext context, SnapshotHeader header, AppliedLog log, boolean remote) {
       this.header = header;
+      this.remote = remote;
       id = context.getScheduler().getRandom().nextLong();
       position = log.getHead().position();
       horizons = log.getState().copyHorizons();
@@ -94,7 +99,8 @@ public final class SnapshotSender {
             log.getPartition(),
             log.getHead().position(),
             receiver.serverId());
-        sessions.put(receiver, new Session(context, createHeader(receiver), log));
+        sessions.put(
+            receiver, new Session(context, createHeader(receiver), log, receiver.isRemote()));
       }
     }
     sessions.forEach((receiver, session) ->
@@ -157,10 +163,28 @@ public final class SnapshotSender {
     (staged ? session.stagedRows : session.liveRows)
         .read(
             new RowQuery(tableId, range, PAGE_ROWS, true, retention),
-            page -> {
-              session.reading = false;
-              sendPage(serverId, request, new byte[0], page);
-            });
+            page ->
+                sendWithinRate(
+                    session,
+                    page.rows().length(),
+                    () -> {
+                      session.reading = false;
+                      sendPage(serverId, request, new byte[0], page);
+                    }));
+  }
+
+  private void sendWithinRate(Session session, int byteCount, Runnable send) {
+    Duration delay =
+        slots.reservePage(
+            session.remote,
+            byteCount,
+            context.settings().snapshotBytesPerSecond(),
+            context.getNanoTime());
+    if (delay.isZero()) {
+      send.run();
+    } else {
+      context.getScheduler().schedule(delay, send);
+    }
   }
 
   private void sendPage(

@@ -1,8 +1,11 @@
 package io.batondb.core.snapshot;
 
+import java.time.Duration;
+import java.util.concurrent.TimeUnit;
+
 /**
- * Limits the snapshots that a server sends at a time. Few and fast is what converges: a snapshot is
- * of use only if the log still reaches back to it when it ends.
+ * Limits the snapshots that a server sends at a time, and their bytes per second. Few and fast is
+ * what converges: a snapshot is of use only if the log still reaches back to it when it ends.
  */
 public final class SnapshotSlots {
   private static final int SLOTS_PER_KIND = 2;
@@ -12,6 +15,11 @@ public final class SnapshotSlots {
    * inside the cluster.
    */
   private final int[] usedCounts = new int[2];
+
+  /**
+   * When the pages that have been reserved so far fit the rate. Indexed like {@link #usedCounts}.
+   */
+  private final long[] availableAtNanos = {Long.MIN_VALUE, Long.MIN_VALUE};
 
   boolean tryAcquire(boolean remote) {
     if (usedCounts[remote ? 1 : 0] == SLOTS_PER_KIND) {
@@ -23,5 +31,16 @@ public final class SnapshotSlots {
 
   void release(boolean remote) {
     usedCounts[remote ? 1 : 0]--;
+  }
+
+  /**
+   * Reserves {@code byteCount} of the rate, and returns how long the page must wait. An idle period
+   * earns no credit, so the rate is never exceeded by more than one page.
+   */
+  Duration reservePage(boolean remote, int byteCount, long bytesPerSecond, long nowNanos) {
+    int kind = remote ? 1 : 0;
+    long sendAtNanos = Math.max(nowNanos, availableAtNanos[kind]);
+    availableAtNanos[kind] = sendAtNanos + TimeUnit.SECONDS.toNanos(byteCount) / bytesPerSecond;
+    return Duration.ofNanos(sendAtNanos - nowNanos);
   }
 }

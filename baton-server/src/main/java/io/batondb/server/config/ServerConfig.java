@@ -2,6 +2,7 @@ package io.batondb.server.config;
 
 import io.batondb.core.NodeSettings;
 import io.batondb.protocol.BatonException;
+import io.batondb.protocol.Limits;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
@@ -28,6 +29,8 @@ import org.jspecify.annotations.Nullable;
  *     null for false
  * @param tombstoneGraceSeconds how long a tombstone is kept at least, by the partitions that this
  *     server leads; null for 7 days
+ * @param snapshotBytesPerSecond the most snapshot rows that this server sends to each cluster; null
+ *     for 64 MiB
  */
 public record ServerConfig(
     String name,
@@ -42,7 +45,8 @@ public record ServerConfig(
     @Nullable Integer rebuildDelaySeconds,
     @Nullable Path tlsDirectory,
     @Nullable Boolean anonymousMonitoring,
-    @Nullable Integer tombstoneGraceSeconds) {
+    @Nullable Integer tombstoneGraceSeconds,
+    @Nullable Long snapshotBytesPerSecond) {
   private static final int MAX_IO_THREADS = 256;
   private static final int CORES_PER_IO_THREAD = 3;
 
@@ -60,6 +64,11 @@ public record ServerConfig(
     if (tombstoneGraceSeconds != null) {
       ConfigChecks.requireRange(
           "tombstoneGraceSeconds", tombstoneGraceSeconds, 1, Integer.MAX_VALUE);
+    }
+    if (snapshotBytesPerSecond != null && snapshotBytesPerSecond < Limits.MAX_PAGE_BYTES) {
+      throw BatonException.invalid(
+          "snapshotBytesPerSecond=%d must be at least %d",
+          snapshotBytesPerSecond, Limits.MAX_PAGE_BYTES);
     }
     if (rebuildDelaySeconds != null) {
       ConfigChecks.requireRange("rebuildDelaySeconds", rebuildDelaySeconds, 2, Integer.MAX_VALUE);
@@ -94,6 +103,7 @@ public record ServerConfig(
         null,
         null,
         null,
+        null,
         null);
   }
 
@@ -111,7 +121,8 @@ public record ServerConfig(
         rebuildDelaySeconds,
         directory,
         anonymousMonitoring,
-        tombstoneGraceSeconds);
+        tombstoneGraceSeconds,
+        snapshotBytesPerSecond);
   }
 
   public NodeSettings createNodeSettings(long heapBytes) {
@@ -120,6 +131,8 @@ public record ServerConfig(
         .withDiskLimits(
             Objects.requireNonNullElse(logBudgetBytes, defaults.logBudgetBytes()),
             Objects.requireNonNullElse(diskReserveBytes, defaults.diskReserveBytes()))
+        .withSnapshotRate(
+            Objects.requireNonNullElse(snapshotBytesPerSecond, defaults.snapshotBytesPerSecond()))
         .withTombstoneGrace(
             tombstoneGraceSeconds == null
                 ? defaults.tombstoneGrace()

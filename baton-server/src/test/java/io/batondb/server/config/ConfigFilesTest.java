@@ -76,6 +76,7 @@ class ConfigFilesTest {
           orders              | orders;ioThreads: -1            | ioThreads=-1 must be from 0
           orders              | orders;ioThreads: many          | ioThreads: .*"many"
           orders              | orders;ioThreads: 1.5           | ioThreads: .*1.5
+          orders              | 'orders;snapshotBytesPerSecond: 9' | snapshotBytesPerSecond=9 must be at least 1048576
           orders              | orders;name: other              | Duplicate.*name
           orders              | 'orders;addressMap: {a:1: b}'   | addressMap\\[a:1]=b
           """)

@@ -43,7 +43,8 @@ class RegressionTest {
             Long.MAX_VALUE,
             1 << 20,
             NodeSettings.DEFAULT.rebuildDelay(),
-            NodeSettings.DEFAULT.tombstoneGrace());
+            NodeSettings.DEFAULT.tombstoneGrace(),
+            NodeSettings.DEFAULT.snapshotBytesPerSecond());
     var simulation =
         new Simulation(
             new EventQueue(seed),

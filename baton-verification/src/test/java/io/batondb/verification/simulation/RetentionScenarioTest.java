@@ -100,7 +100,8 @@ final class RetentionScenarioTest {
             defaults.logBudgetBytes(),
             defaults.diskReserveBytes(),
             defaults.rebuildDelay(),
-            GRACE);
+            GRACE,
+            defaults.snapshotBytesPerSecond());
     simulation =
         new Simulation(
             new EventQueue(seed),

@@ -177,6 +177,7 @@ final class Scenario {
         defaults.logBudgetBytes(),
         defaults.diskReserveBytes(),
         defaults.rebuildDelay(),
-        defaults.tombstoneGrace());
+        defaults.tombstoneGrace(),
+        defaults.snapshotBytesPerSecond());
   }
 }

@@ -49,7 +49,9 @@ public record DeploymentSettings(
             events.drawChance(0.4)
                 ? events.drawDuration(2000, 8000)
                 : NodeSettings.DEFAULT.rebuildDelay(),
-            NodeSettings.DEFAULT.tombstoneGrace());
+            NodeSettings.DEFAULT.tombstoneGrace(),
+            // Derived, so that existing seeds keep their draws.
+            (long) raft.maxInflightBytes() << 6);
     return new DeploymentSettings(
         events.drawElement(List.of(3, 3, 4, 5)),
         partitionCount,

@@ -1,0 +1,67 @@
+package io.batondb.verification.simulation;
+
+import static io.batondb.verification.simulation.cluster.Deployment.EAST;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.batondb.core.peer.PeerMessage;
+import io.batondb.verification.simulation.Scenario.SeededTest;
+import io.batondb.verification.simulation.cluster.DeploymentSettings;
+import io.batondb.verification.simulation.cluster.SimulatedServer;
+import io.batondb.verification.simulation.runtime.EventQueue;
+import io.batondb.verification.simulation.runtime.Machine;
+import io.batondb.verification.simulation.storage.DiskImage;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+
+/** The rate of snapshots. Every test also runs the checks of {@link Simulation}. */
+class SnapshotRateScenarioTest {
+  private static final long BYTES_PER_SECOND = 300;
+
+  private record SentPage(long sentAtNanos, int byteCount) {}
+
+  @SeededTest
+  void rebuildUnderLoadStaysWithinTheRateOfEachSender(long seed) {
+    var events = new EventQueue(seed);
+    var simulation =
+        new Simulation(
+            events,
+            DeploymentSettings.DEFAULT.withNode(
+                Scenario.saveEvery(Duration.ofSeconds(1)).withSnapshotRate(BYTES_PER_SECOND)));
+    var pagesBySender = new HashMap<Machine, List<SentPage>>();
+    simulation
+        .getNetwork()
+        .addObserver((source, _, message) -> {
+          if (message instanceof PeerMessage.SnapshotPage page && page.page().rows().length() > 0) {
+            pagesBySender
+                .computeIfAbsent(source, _ -> new ArrayList<>())
+                .add(new SentPage(events.getNanoTime(), page.page().rows().length()));
+          }
+        });
+    Scenario.startLoad(simulation);
+    simulation.runFor(Duration.ofSeconds(3));
+    SimulatedServer replaced = simulation.getPair().getServers(EAST).getLast();
+
+    replaced.kill();
+    replaced.getDisk().restoreImage(new DiskImage());
+    replaced.start();
+    simulation.runUntil("the server was rebuilt", replaced::isReady);
+
+    assertThat(pagesBySender.values()).anyMatch(pages -> pages.size() > 1);
+    pagesBySender.values().forEach(SnapshotRateScenarioTest::assertWithinRate);
+    simulation.finishAndVerify();
+    Scenario.assertNoApplicationErrors(simulation);
+  }
+
+  private static void assertWithinRate(List<SentPage> pages) {
+    long byteCount = 0;
+    for (SentPage page : pages) {
+      double elapsedSeconds = (page.sentAtNanos() - pages.getFirst().sentAtNanos()) / 1e9;
+      assertThat((double) byteCount)
+          .as("the bytes before %s", page)
+          .isLessThanOrEqualTo(1.05 * BYTES_PER_SECOND * elapsedSeconds);
+      byteCount += page.byteCount();
+    }
+  }
+}
