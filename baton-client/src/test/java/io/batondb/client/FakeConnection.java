@@ -68,6 +68,11 @@ final class FakeConnection implements Connection {
   }
 
   @Override
+  public long getQueuedBytes() {
+    return 0;
+  }
+
+  @Override
   public boolean isWritable() {
     return !closed;
   }

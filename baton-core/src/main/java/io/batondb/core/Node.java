@@ -16,8 +16,10 @@ import io.batondb.protocol.cluster.PairView;
 import io.batondb.protocol.cluster.ServerInfo;
 import io.batondb.protocol.message.Envelope;
 import io.batondb.protocol.message.Failure;
+import io.batondb.protocol.message.LookupRequest;
 import io.batondb.protocol.message.Message;
 import io.batondb.protocol.message.Ping;
+import io.batondb.protocol.message.ReadRequest;
 import io.batondb.protocol.message.Subscribe;
 import io.batondb.protocol.runtime.Connection;
 import io.batondb.protocol.runtime.ConnectionListener;
@@ -44,6 +46,7 @@ public final class Node implements ConnectionListener {
   private final Subscriptions subscriptions = new Subscriptions();
   private final Map<Connection, PeerMessage.Hello> peersByConnection = new HashMap<>();
   private final RequestTracker requests;
+  private final ResponseBudget responseBudget;
   private @Nullable RunningNode running;
   private boolean checkingDisk;
 
@@ -51,6 +54,7 @@ public final class Node implements ConnectionListener {
     this.serverName = serverName;
     this.settings = settings;
     this.environment = environment;
+    responseBudget = new ResponseBudget(settings.cacheBytes());
     requests = new RequestTracker(environment.scheduler()::getNanoTime);
   }
 
@@ -165,7 +169,10 @@ public final class Node implements ConnectionListener {
   }
 
   private Responder createResponder(Connection connection, Envelope request) {
-    return new Responder(requests.trackRequest(connection, request), metadata);
+    var responder = new Responder(requests.trackRequest(connection, request), metadata);
+    return request.body() instanceof ReadRequest || request.body() instanceof LookupRequest
+        ? responseBudget.limitResponder(connection, responder)
+        : responder;
   }
 
   private void handleRequest(Message request, Responder responder) {
@@ -218,6 +225,7 @@ public final class Node implements ConnectionListener {
   @Override
   public void onClose(Connection connection) {
     peersByConnection.remove(connection);
+    responseBudget.removeConnection(connection);
     subscriptions.removeSubscription(connection);
   }
 }

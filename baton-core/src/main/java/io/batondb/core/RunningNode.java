@@ -18,6 +18,7 @@ import io.batondb.core.partition.LeaderPolicy;
 import io.batondb.core.partition.Replica;
 import io.batondb.core.partition.ReplicaSet;
 import io.batondb.core.peer.Lease;
+import io.batondb.core.peer.MemoryLimits;
 import io.batondb.core.peer.NodeContext;
 import io.batondb.core.peer.PeerMessage;
 import io.batondb.core.peer.PeerNetwork;
@@ -91,6 +92,7 @@ final class RunningNode implements ReplicaSet.Listener {
             metadata,
             peers,
             new Lease(self.cluster(), environment, metadata, peers),
+            new MemoryLimits(settings, environment.logStore()),
             registration.getIdentity().generation());
     replicas = new ReplicaSet(context, registration.getIdentity(), this);
     leaderPolicy = new LeaderPolicy(context, replicas);

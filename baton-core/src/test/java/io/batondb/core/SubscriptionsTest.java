@@ -7,13 +7,9 @@ import io.batondb.protocol.cluster.Role;
 import io.batondb.protocol.cluster.RoleRecord;
 import io.batondb.protocol.cluster.Topology;
 import io.batondb.protocol.message.LeaderUpdate;
-import io.batondb.protocol.message.Message;
 import io.batondb.protocol.message.Subscribe;
 import io.batondb.protocol.message.TopologyNotice;
-import io.batondb.protocol.runtime.Connection;
 import io.batondb.protocol.schema.Catalog;
-import io.batondb.protocol.security.Caller;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -25,30 +21,6 @@ class SubscriptionsTest {
   private static final PairView FIRST_VIEW = createView(1, 1);
 
   private final Subscriptions subscriptions = new Subscriptions();
-
-  private static final class RecordingConnection implements Connection {
-    final List<Message> messages = new ArrayList<>();
-
-    @Override
-    public void send(Message message) {
-      messages.add(message);
-    }
-
-    @Override
-    public boolean isWritable() {
-      return true;
-    }
-
-    @Override
-    public Caller getCaller() {
-      return Caller.UNRESTRICTED;
-    }
-
-    @Override
-    public void close() {
-      throw new AssertionError("unexpected close");
-    }
-  }
 
   private static PairView createView(long roleVersion, long topologyVersion) {
     return new PairView(

@@ -9,6 +9,7 @@ final class RaftContext {
   final long maxElectionNanos;
   private final RaftHost host;
   private final long startNanos;
+  private boolean retryScheduled;
   private boolean flushRequested;
 
   RaftContext(long selfId, RaftSettings settings, RaftHost host) {
@@ -43,6 +44,21 @@ final class RaftContext {
 
   void sendMessage(long toMemberId, RaftMessage message) {
     host.sendMessage(toMemberId, message);
+  }
+
+  /**
+   * Returns whether entries for {@code toMemberId} must wait, and if so, arranges a later flush.
+   */
+  boolean deferIfCongested(long toMemberId) {
+    boolean congested = host.isCongested(toMemberId);
+    if (congested && !retryScheduled) {
+      retryScheduled = true;
+      host.scheduleRetry(() -> {
+        retryScheduled = false;
+        requestFlush();
+      });
+    }
+    return congested;
   }
 
   void requestFlush() {

@@ -15,6 +15,15 @@ public interface RaftHost {
   /** Sends {@code message}, which may be lost, duplicated, delayed or reordered. */
   void sendMessage(long toMemberId, RaftMessage message);
 
+  /**
+   * Returns whether the messages of all groups to {@code toMemberId} have filled a send queue. The
+   * leader then sends it only empty appends.
+   */
+  boolean isCongested(long toMemberId);
+
+  /** Runs {@code retry} after a delay in which a congested queue may have drained. */
+  void scheduleRetry(Runnable retry);
+
   /** Asks for a later call of {@link RaftNode#flush}. It may be called during a flush. */
   void requestFlush();
 }

@@ -56,7 +56,8 @@ final class Replicator {
   private boolean hasSendableEntries(FollowerProgress progress) {
     return progress.getNextIndex() <= log.getLastIndex()
         && !progress.needsSnapshot(log.getBaseIndex())
-        && progress.hasWindow(context.settings.maxInflightBytes());
+        && progress.hasWindow(context.settings.maxInflightBytes())
+        && !context.deferIfCongested(progress.memberId);
   }
 
   /**

@@ -204,6 +204,16 @@ final class ScriptedNode implements RaftHost {
   }
 
   @Override
+  public boolean isCongested(long toMemberId) {
+    return false;
+  }
+
+  @Override
+  public void scheduleRetry(Runnable retry) {
+    throw new AssertionError("no member is congested");
+  }
+
+  @Override
   public void requestFlush() {
     flushRequested = true;
   }

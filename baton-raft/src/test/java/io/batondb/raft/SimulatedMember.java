@@ -208,6 +208,16 @@ final class SimulatedMember implements RaftHost {
   }
 
   @Override
+  public boolean isCongested(long toMemberId) {
+    return false;
+  }
+
+  @Override
+  public void scheduleRetry(Runnable retry) {
+    throw new AssertionError("no member is congested");
+  }
+
+  @Override
   public void requestFlush() {
     if (!flushScheduled) {
       flushScheduled = true;

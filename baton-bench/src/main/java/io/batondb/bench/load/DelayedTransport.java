@@ -76,6 +76,11 @@ final class DelayedTransport implements Transport {
     }
 
     @Override
+    public long getQueuedBytes() {
+      return connection.getQueuedBytes();
+    }
+
+    @Override
     public boolean isWritable() {
       return connection.isWritable();
     }

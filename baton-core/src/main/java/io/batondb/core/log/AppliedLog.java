@@ -53,6 +53,7 @@ public final class AppliedLog {
   private long appliedTerm;
   private long savedIndex;
   private long evictableIndex;
+  private long countedCacheBytes;
   private long installCount;
   private long savedInstallCount;
   private boolean applyPending;
@@ -307,6 +308,14 @@ public final class AppliedLog {
   public void releaseMemory(long cacheBytes) {
     raft.evictCache(raft.getCachedBytes() > cacheBytes ? raft.getLastIndex() : evictableIndex);
     evictableIndex = appliedIndex;
+    countedCacheBytes = raft.getCachedBytes();
+  }
+
+  /** Returns by how much the cached entries have grown since the last call or eviction. */
+  public long takeCacheGrowth() {
+    long growthBytes = raft.getCachedBytes() - countedCacheBytes;
+    countedCacheBytes += growthBytes;
+    return growthBytes;
   }
 
   /**

@@ -31,7 +31,6 @@ final class Admission {
   private static final int CACHE_BYTES_PER_PENDING_BYTE = 16;
   private static final long MAX_PENDING_BYTES = 32 << 20;
   private static final long MAX_PENDING_BULK_BYTES = 8 << 20;
-  private static final long MAX_UNSYNCED_BYTES = 64 << 20;
   private static final int MAX_PRODUCERS_PER_KIND = 100_000;
 
   private final NodeContext context;
@@ -101,6 +100,13 @@ final class Admission {
   @Nullable PendingWrite admitBatch(WriteRequest request, StreamTail tail, Responder responder) {
     Batch batch = request.batch();
     long suppliedVersion = BatchValidator.validate(request, context);
+    // A duplicate stays in memory too, until the original is applied.
+    if (!context.memory().canAdmit(batch)) {
+      responder.fail(
+          ErrorCode.OVERLOADED,
+          "server=" + context.self().name() + " has too many bytes waiting to be saved");
+      return null;
+    }
     long timeMillis = tail.advanceTime();
     long cursor = tail.getSequence(batch.producer());
     if (batch.sequence() <= cursor) {
@@ -125,7 +131,7 @@ final class Admission {
     if (batch.producer().kind().isBulk()) {
       BatchValidator.validateHorizon(request, tail.getHorizon(batch.tableId()));
     }
-    String overload = findOverload(batch.producer().kind(), cursor == 0, tail);
+    String overload = findOverload(batch, cursor == 0, tail);
     if (overload != null) {
       responder.fail(ErrorCode.OVERLOADED, overload);
       return null;
@@ -171,8 +177,8 @@ final class Admission {
    * Returns why a batch must wait, or null. Loads and links reach their limits before applications
    * do.
    */
-  private @Nullable String findOverload(
-      ProducerId.Kind kind, boolean newProducer, StreamTail tail) {
+  private @Nullable String findOverload(Batch batch, boolean newProducer, StreamTail tail) {
+    ProducerId.Kind kind = batch.producer().kind();
     if (kind.isBulk() && context.metadata().getRoles().hasTransition(Transition.Kind.SWITCHOVER)) {
       return "loads and inbound links wait while the Standby catches up for a switchover";
     }
@@ -183,8 +189,7 @@ final class Admission {
           + tail.getPendingBytes()
           + " bytes waiting to be saved";
     }
-    if (context.environment().logStore().getPendingBytes()
-        > (kind.isBulk() ? MAX_UNSYNCED_BYTES / 2 : MAX_UNSYNCED_BYTES)) {
+    if (context.memory().isLogBehind(batch)) {
       return "the write-ahead log of server=" + context.self().name() + " is behind";
     }
     if (diskFull) {

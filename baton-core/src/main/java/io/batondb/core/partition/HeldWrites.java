@@ -1,5 +1,6 @@
 package io.batondb.core.partition;
 
+import io.batondb.core.peer.MemoryLimits;
 import io.batondb.core.peer.NodeContext;
 import io.batondb.core.peer.Responder;
 import io.batondb.protocol.message.WriteRequest;
@@ -15,7 +16,6 @@ final class HeldWrites {
   private static final long MAX_HOLD_NANOS = Duration.ofMillis(500).toNanos();
   private static final long MAX_NEXT_EPOCH_HOLD_NANOS = Duration.ofSeconds(2).toNanos();
   private static final long MAX_HELD_BYTES = 8 << 20;
-  private static final int REQUEST_OVERHEAD_BYTES = 256;
 
   private final NodeContext context;
   private List<Write> writes = new ArrayList<>();
@@ -33,14 +33,21 @@ final class HeldWrites {
     boolean nextEpoch = write.request().epoch() > context.metadata().getRoles().epoch();
     long deadlineNanos =
         write.arrivedAtNanos() + (nextEpoch ? MAX_NEXT_EPOCH_HOLD_NANOS : MAX_HOLD_NANOS);
-    if (heldBytes >= MAX_HELD_BYTES || context.getNanoTime() >= deadlineNanos) {
+    if (heldBytes >= MAX_HELD_BYTES
+        || !context.memory().canHold(write.request().batch())
+        || context.getNanoTime() >= deadlineNanos) {
       return false;
     }
     firstDeadlineNanos =
         writes.isEmpty() ? deadlineNanos : Math.min(firstDeadlineNanos, deadlineNanos);
     writes.add(write);
-    heldBytes += REQUEST_OVERHEAD_BYTES + write.request().batch().getEncodedSize();
+    addHeldBytes(MemoryLimits.estimateBytes(write.request().batch()));
     return true;
+  }
+
+  private void addHeldBytes(long byteCount) {
+    heldBytes += byteCount;
+    context.memory().addHeldBytes(byteCount);
   }
 
   boolean isEmpty() {
@@ -57,7 +64,7 @@ final class HeldWrites {
     }
     List<Write> removed = writes;
     writes = new ArrayList<>();
-    heldBytes = 0;
+    addHeldBytes(-heldBytes);
     return removed;
   }
 }

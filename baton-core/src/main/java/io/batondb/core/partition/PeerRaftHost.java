@@ -6,11 +6,14 @@ import io.batondb.core.peer.PeerMessage;
 import io.batondb.protocol.runtime.Lane;
 import io.batondb.raft.RaftHost;
 import io.batondb.raft.RaftMessage;
+import java.time.Duration;
 import java.util.random.RandomGenerator;
 
 /** Connects one Raft member to the server's clock and peer network. */
 record PeerRaftHost(NodeContext context, int partition, long memberId, Runnable onFlushRequested)
     implements RaftHost {
+  private static final Duration CONGESTION_RETRY_DELAY = Duration.ofMillis(2);
+
   @Override
   public long getNanoTime() {
     return context.getNanoTime();
@@ -27,6 +30,16 @@ record PeerRaftHost(NodeContext context, int partition, long memberId, Runnable 
     var envelope =
         new PeerMessage.RaftEnvelope(partition, memberId, toMemberId, durableSequence, message);
     context.peers().send(MemberIds.getServerId(toMemberId), Lane.RAFT, envelope);
+  }
+
+  @Override
+  public boolean isCongested(long toMemberId) {
+    return context.peers().isCongested(MemberIds.getServerId(toMemberId), Lane.RAFT);
+  }
+
+  @Override
+  public void scheduleRetry(Runnable retry) {
+    context.getScheduler().schedule(CONGESTION_RETRY_DELAY, retry);
   }
 
   @Override

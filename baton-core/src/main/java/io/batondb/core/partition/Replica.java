@@ -101,7 +101,7 @@ public final class Replica {
   public void receive(int serverId, PeerMessage.ForPartition message) {
     switch (message) {
       case PeerMessage.RaftEnvelope envelope -> {
-        if (envelope.toMemberId() == memberId) {
+        if (envelope.toMemberId() == memberId && context.memory().canReceive(envelope.message())) {
           raft.receive(envelope.fromMemberId(), envelope.message());
         }
       }
@@ -307,6 +307,7 @@ public final class Replica {
     // Fails the reads that have arrived in this iteration.
     raft.flush();
     readPath.close();
+    writePath.retryHeldWrites();
     closed = true;
     snapshotSender.close();
     snapshots.releaseAll();

@@ -22,6 +22,8 @@ import org.jspecify.annotations.Nullable;
  * together.
  */
 public final class ReplicaSet implements ReplicaHost {
+  private static final long MIN_CACHE_GROWTH_BYTES = 4 << 20;
+
   private final NodeContext context;
   private final Listener listener;
   private final RoleRecordCheck roleRecordCheck;
@@ -36,6 +38,7 @@ public final class ReplicaSet implements ReplicaHost {
   private final SnapshotSlots snapshotSlots = new SnapshotSlots();
   private final List<Runnable> saveRequests = new ArrayList<>();
   private long savedAtNanos;
+  private long cacheGrowthBytes;
 
   /** Learns of the events of one iteration. */
   public interface Listener {
@@ -105,6 +108,7 @@ public final class ReplicaSet implements ReplicaHost {
 
   public void runMaintenance() {
     directory.reconcile();
+    cacheGrowthBytes = 0;
     ServerLog logStore = context.environment().logStore();
     long budgetBytes = context.getLogBudgetBytes();
     Map<Integer, Long> targets =
@@ -114,8 +118,11 @@ public final class ReplicaSet implements ReplicaHost {
     getReplicas()
         .forEach(replica ->
             replica.runMaintenance(
-                context.settings().cacheBytes() / getReplicas().size(),
-                targets.getOrDefault(replica.getGroupId(), 0L)));
+                getCacheShare(), targets.getOrDefault(replica.getGroupId(), 0L)));
+  }
+
+  private long getCacheShare() {
+    return context.settings().cacheBytes() / getReplicas().size();
   }
 
   private void saveStatesIfDue() {
@@ -163,7 +170,15 @@ public final class ReplicaSet implements ReplicaHost {
     flushScheduled = false;
     List<Replica> batch = unflushedReplicas;
     unflushedReplicas = new ArrayList<>();
-    batch.forEach(Replica::flush);
+    for (Replica replica : batch) {
+      replica.flush();
+      cacheGrowthBytes += replica.getLog().takeCacheGrowth();
+    }
+    // Large rows can fill a small heap between two runs of the maintenance.
+    if (cacheGrowthBytes > Math.max(MIN_CACHE_GROWTH_BYTES, context.settings().cacheBytes() / 2)) {
+      cacheGrowthBytes = 0;
+      getReplicas().forEach(replica -> replica.getLog().releaseMemory(getCacheShare()));
+    }
     if (!elections.isEmpty()) {
       listener.onElected(new LeaderUpdate(context.self().id(), List.copyOf(elections)));
       elections.clear();

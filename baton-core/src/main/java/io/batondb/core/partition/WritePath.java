@@ -2,6 +2,7 @@ package io.batondb.core.partition;
 
 import io.batondb.core.log.AppliedLog;
 import io.batondb.core.log.StreamTail;
+import io.batondb.core.peer.MemoryLimits;
 import io.batondb.core.peer.NodeContext;
 import io.batondb.core.peer.Responder;
 import io.batondb.core.stream.CursorTable;
@@ -55,8 +56,9 @@ final class WritePath {
   }
 
   private void failPendingWrites(String cause) {
-    pendingWrites.forEach(write -> write.responder().fail(ErrorCode.OUTCOME_UNKNOWN, cause));
-    pendingWrites.clear();
+    while (!pendingWrites.isEmpty()) {
+      removePendingWrite().responder().fail(ErrorCode.OUTCOME_UNKNOWN, cause);
+    }
   }
 
   void handleWrite(WriteRequest request, Responder responder, long arrivedAtNanos) {
@@ -91,6 +93,13 @@ final class WritePath {
       pendingEpoch = epoch;
     }
     pendingWrites.add(write);
+    context.memory().addPendingBytes(MemoryLimits.estimateBytes(write.batch()));
+  }
+
+  private PendingWrite removePendingWrite() {
+    PendingWrite write = pendingWrites.removeFirst();
+    context.memory().addPendingBytes(-MemoryLimits.estimateBytes(write.batch()));
+    return write;
   }
 
   private void requireCapacity() {
@@ -198,7 +207,7 @@ final class WritePath {
     }
     long position = context.isAuthoritative(pendingEpoch) ? log.getHead().position() : -1;
     while (!pendingWrites.isEmpty() && pendingWrites.getFirst().endPosition() <= position) {
-      PendingWrite write = pendingWrites.removeFirst();
+      PendingWrite write = removePendingWrite();
       Batch batch = write.batch();
       if (write.receipt() == null) {
         acknowledgeDuplicate(Objects.requireNonNull(batch), write.responder());

@@ -23,6 +23,7 @@ public record NodeContext(
     MetadataCache metadata,
     PeerNetwork peers,
     Lease lease,
+    MemoryLimits memory,
     long generation) {
   public String getCluster() {
     return self.cluster();

@@ -70,6 +70,12 @@ final class Peer {
     }
   }
 
+  /** Returns whether the connection of {@code lane} is open, and its send queue is full. */
+  boolean isCongested(Lane lane) {
+    Connection connection = channels.get(lane.ordinal()).connection;
+    return connection != null && !connection.isWritable();
+  }
+
   boolean isWritable(Lane lane) {
     Connection connection = channels.get(lane.ordinal()).getConnection();
     return connection != null && connection.isWritable();

@@ -101,6 +101,11 @@ public final class PeerNetwork {
     }
   }
 
+  public boolean isCongested(int serverId, Lane lane) {
+    Peer peer = peers.get(serverId);
+    return peer != null && peer.isCongested(lane);
+  }
+
   public boolean isWritable(int serverId, Lane lane) {
     Peer peer = peers.get(serverId);
     return peer != null && peer.isWritable(lane);

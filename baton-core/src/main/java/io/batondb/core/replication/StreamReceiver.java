@@ -49,7 +49,9 @@ public final class StreamReceiver {
     }
     List<StreamRecord> records = StreamRecord.parseAll(push.records());
     records.removeIf(record -> record.getEndPosition() <= tail.getPosition());
-    if (records.isEmpty() || context.isDiskFull(log.getPartition())) {
+    if (records.isEmpty()
+        || context.isDiskFull(log.getPartition())
+        || context.memory().isLogFull()) {
       return;
     }
     if (tail.appendReceived(records)) {

@@ -9,4 +9,9 @@ import io.batondb.protocol.schema.RowPage;
  * @param page has no rows unless they were asked for
  */
 public record CheckpointPage(int rowCount, int byteCount, long digest, RowPage page)
-    implements Message {}
+    implements Message {
+  @Override
+  public int countPageBytes() {
+    return page.rows().length();
+  }
+}

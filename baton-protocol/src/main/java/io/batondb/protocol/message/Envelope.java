@@ -7,4 +7,9 @@ package io.batondb.protocol.message;
  *
  * @param requestId unique per connection
  */
-public record Envelope(long requestId, Message body) implements Message {}
+public record Envelope(long requestId, Message body) implements Message {
+  @Override
+  public int countPageBytes() {
+    return body.countPageBytes();
+  }
+}

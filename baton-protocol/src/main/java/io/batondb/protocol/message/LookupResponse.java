@@ -9,4 +9,9 @@ import io.batondb.protocol.schema.RowBlock;
  * @param rows in the order of the keys, each with its version; none for a key that was never
  *     written
  */
-public record LookupResponse(int keyCount, RowBlock rows) implements Message {}
+public record LookupResponse(int keyCount, RowBlock rows) implements Message {
+  @Override
+  public int countPageBytes() {
+    return rows.length();
+  }
+}

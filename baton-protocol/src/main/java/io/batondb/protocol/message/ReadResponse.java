@@ -8,4 +8,9 @@ import io.batondb.protocol.schema.RowPage;
  * @param stalenessMillis 0 for a strong read, else the age of the newest stream record that the
  *     replica has applied
  */
-public record ReadResponse(RowPage page, long stalenessMillis) implements Message {}
+public record ReadResponse(RowPage page, long stalenessMillis) implements Message {
+  @Override
+  public int countPageBytes() {
+    return page.rows().length();
+  }
+}

@@ -43,6 +43,7 @@ final class FrameChannel extends ByteToMessageDecoder {
   private final boolean accepted;
   private final IoWorker worker;
   private final FrameCodec frames;
+  private final FrameGate gate;
   private final AtomicLong queuedBytes = new AtomicLong();
   private @Nullable SocketChannel socket;
   private int writesInFlight;
@@ -56,6 +57,9 @@ final class FrameChannel extends ByteToMessageDecoder {
     this.accepted = accepted;
     this.worker = worker;
     this.frames = frames;
+    gate =
+        new FrameGate(
+            worker.getFrameBudget(), worker.getLoop(), this::updateAutoRead, this::handleError);
   }
 
   /** Returns whether messages on {@code lane} bypass the I/O loops and the inbox. */
@@ -78,6 +82,7 @@ final class FrameChannel extends ByteToMessageDecoder {
         .closeFuture()
         .addListener(future -> {
           closing = true;
+          gate.releaseFrame();
           // TLS closes the socket first, and then reports the reason.
           worker.getLoop().executeUnlessShutDown(this::reportClose);
         });
@@ -155,6 +160,7 @@ final class FrameChannel extends ByteToMessageDecoder {
       return;
     }
     closing = true;
+    gate.releaseFrame();
     reportClose();
     if (socket == null
         || (writesInFlight == 0 && !socket.isActive())
@@ -208,11 +214,33 @@ final class FrameChannel extends ByteToMessageDecoder {
       int start = input.readerIndex();
       Message message = frames.decode(input, lane);
       if (message == null) {
+        reserveFrame(FrameCodec.peekLength(input));
         return;
       }
       deliverMessage(message, input.readerIndex() - start);
+      if (!paused) {
+        releaseFrame();
+      }
     }
     input.skipBytes(input.readableBytes());
+  }
+
+  private void reserveFrame(long frameBytes) {
+    if (accepted && lane == Lane.CLIENT && !paused) {
+      gate.reserveFrame(frameBytes);
+      if (gate.isWaiting()) {
+        updateAutoRead();
+      }
+    }
+  }
+
+  /** A decoded frame keeps its reservation until the inbox has capacity for it. */
+  private void releaseFrame() {
+    boolean wasWaiting = gate.isWaiting();
+    gate.releaseFrame();
+    if (wasWaiting) {
+      updateAutoRead();
+    }
   }
 
   private void deliverMessage(Message message, int frameBytes) {
@@ -230,6 +258,7 @@ final class FrameChannel extends ByteToMessageDecoder {
 
   void resumeReading() {
     paused = false;
+    gate.releaseFrame();
     updateAutoRead();
   }
 
@@ -250,7 +279,7 @@ final class FrameChannel extends ByteToMessageDecoder {
       // A client that does not read its responses gets no more requests served. Only one side of
       // a connection may apply this rule, or both could wait for each other.
       boolean clientBehind = accepted && lane == Lane.CLIENT && !socket.isWritable();
-      socket.config().setAutoRead(closing || !(paused || clientBehind));
+      socket.config().setAutoRead(closing || !(paused || clientBehind || gate.isWaiting()));
     }
   }
 

@@ -67,6 +67,14 @@ final class FrameCodec {
     return codec.decode(buffer.skipBytes(HEADER_BYTES).readSlice((int) length));
   }
 
+  /**
+   * Returns the body length of the frame that {@link #decode} found incomplete, or 0 if it is
+   * unknown.
+   */
+  static long peekLength(ByteBuf buffer) {
+    return buffer.isReadable(HEADER_BYTES) ? buffer.getUnsignedInt(buffer.readerIndex()) : 0;
+  }
+
   private static int computeChecksum(ByteBuf buffer, int index, int length) {
     var checksum = new CRC32C();
     checksum.update(buffer.nioBuffer(index, length));

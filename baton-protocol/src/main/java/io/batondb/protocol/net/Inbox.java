@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * per loop iteration, so that its timers and its RAFT and CONTROL sockets are served in between.
  *
  * <p>While the inbox is full, a socket that delivers a message stops reading. The inbox therefore
- * holds at most {@link #CAPACITY_BYTES} and one read per socket.
+ * holds at most {@link #CAPACITY_BYTES}, the {@link FrameBudget} and one read per socket.
  */
 final class Inbox {
   /** What a message costs beyond its size, so that the number of messages is bounded too. */
@@ -28,6 +28,10 @@ final class Inbox {
 
   private record EventBatch(ArrayDeque<Event> events, long bytes) {}
 
+  private static final int HEAP_BYTES_PER_FRAME_BYTE = 16;
+
+  private final FrameBudget frameBudget =
+      new FrameBudget(Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_FRAME_BYTE);
   private final LoopScheduler owner;
   private final Queue<EventBatch> batches = new ConcurrentLinkedQueue<>();
   private final Queue<Runnable> capacityListeners = new ConcurrentLinkedQueue<>();
@@ -36,6 +40,10 @@ final class Inbox {
 
   Inbox(LoopScheduler owner) {
     this.owner = owner;
+  }
+
+  FrameBudget getFrameBudget() {
+    return frameBudget;
   }
 
   boolean hasCapacity(long bytes) {

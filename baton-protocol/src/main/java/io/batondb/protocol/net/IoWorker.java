@@ -36,6 +36,10 @@ final class IoWorker {
     return owner;
   }
 
+  FrameBudget getFrameBudget() {
+    return inbox.getFrameBudget();
+  }
+
   boolean isOwnerLoop() {
     return loop.equals(owner.getLoop());
   }

@@ -85,7 +85,7 @@ final class NettyConnection implements Connection {
         pendingMessages = new ArrayList<>(2);
       }
       pendingMessages.add(message);
-      pendingBytes += ESTIMATED_MESSAGE_BYTES;
+      pendingBytes += ESTIMATED_MESSAGE_BYTES + message.countPageBytes();
     } else {
       if (pendingFrames == null) {
         pendingFrames = ByteBufAllocator.DEFAULT.ioBuffer();
@@ -114,7 +114,8 @@ final class NettyConnection implements Connection {
     }
   }
 
-  private long getQueuedBytes() {
+  @Override
+  public long getQueuedBytes() {
     return pendingBytes + channel.getQueuedBytes();
   }
 

@@ -21,6 +21,9 @@ public interface Connection {
    */
   boolean isWritable();
 
+  /** Returns the approximate size of the send queue. */
+  long getQueuedBytes();
+
   /**
    * Returns who has opened an accepted connection, and {@link Caller#ANONYMOUS} for a dialed one.
    */

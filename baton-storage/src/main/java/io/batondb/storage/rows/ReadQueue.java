@@ -1,10 +1,13 @@
 package io.batondb.storage.rows;
 
 import io.batondb.core.port.RowQuery;
+import io.batondb.protocol.Limits;
 import io.batondb.protocol.schema.RowPage;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.rocksdb.RocksDBException;
 
@@ -13,6 +16,12 @@ import org.rocksdb.RocksDBException;
  * as a look-up.
  */
 final class ReadQueue {
+  /** The size of the pages that the owner has not taken, at which the readers wait. */
+  private static final int MAX_UNDELIVERED_BYTES = 8 << 20;
+
+  private static final long STOP_POLL_MILLIS = 100;
+
+  private final Semaphore deliverableBytes = new Semaphore(MAX_UNDELIVERED_BYTES);
   private final Workers workers;
   private final Executor pool;
   private final int maxBatchSize;
@@ -55,14 +64,32 @@ final class ReadQueue {
     }
   }
 
-  private void readPages(List<Read> reads) throws RocksDBException {
+  private void readPages(List<Read> reads) throws RocksDBException, InterruptedException {
     List<RowPage> pages = new ArrayList<>(reads.size());
-    for (Read read : reads) {
+    int byteCount = 0;
+    for (int end = 1; end <= reads.size(); end++) {
+      Read read = reads.get(end - 1);
       pages.add(
           PageReader.readPage(
               read.segment().get().getId(), read.files().get(), read.buffers(), read.query()));
+      byteCount += pages.getLast().rows().length();
+      if (byteCount >= Limits.MAX_PAGE_BYTES || end == reads.size()) {
+        deliverPages(reads.subList(end - pages.size(), end), pages, byteCount);
+        pages = new ArrayList<>(reads.size() - end);
+        byteCount = 0;
+      }
+    }
+  }
+
+  private void deliverPages(List<Read> reads, List<RowPage> pages, int byteCount)
+      throws InterruptedException {
+    while (!deliverableBytes.tryAcquire(byteCount, STOP_POLL_MILLIS, TimeUnit.MILLISECONDS)) {
+      if (workers.isStopped()) {
+        return;
+      }
     }
     workers.runOnOwner(() -> {
+      deliverableBytes.release(byteCount);
       for (int index = 0; index < reads.size(); index++) {
         Read read = reads.get(index);
         read.files().release();

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.batondb.cli.ExitStatus;
-import io.batondb.client.BatonClient;
 import io.batondb.client.ReadOptions;
 import io.batondb.client.WriteResult;
 import io.batondb.protocol.ErrorCode;
@@ -21,7 +20,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.function.IntConsumer;
@@ -41,7 +39,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** Tries each limit, and one more, against servers with the smallest supported heap. */
 @Tag("process")
 class LimitsTest {
-  private static final TableSchema SCHEMA =
+  static final TableSchema SCHEMA =
       new TableSchema(
           List.of(new Column("id", ColumnType.TEXT), new Column("note", ColumnType.TEXT)),
           "id",
@@ -50,7 +48,7 @@ class LimitsTest {
   /** The encoding adds 2 bytes to this key and 3 bytes to this value. */
   private static final String LARGEST_ID = "k".repeat(Limits.MAX_KEY_BYTES - 2);
 
-  private static final String LARGEST_NOTE = "v".repeat(Limits.MAX_ROW_BYTES - 3);
+  static final String LARGEST_NOTE = "v".repeat(Limits.MAX_ROW_BYTES - 3);
   private static final Map<String, Object> LARGEST_ROW =
       Map.of("id", LARGEST_ID, "note", LARGEST_NOTE);
 
@@ -60,7 +58,7 @@ class LimitsTest {
           "1024", Map.of("id", LARGEST_ID + "k"),
           "1048576", Map.of("id", "a", "note", LARGEST_NOTE + "v"));
 
-  private static final Duration LONG_TIMEOUT = Duration.ofMinutes(5);
+  static final Duration LONG_TIMEOUT = Duration.ofMinutes(5);
   private static final int LARGE_ROW_COUNT = 100;
   private static final int MAX_ARRAY_ROW_COUNT = 100_000;
 
@@ -74,7 +72,7 @@ class LimitsTest {
   @BeforeAll
   static void startPair(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path pairDirectory)
       throws Exception {
-    pair = new TestPair(pairDirectory, List.of("-Xmx256m"));
+    pair = new TestPair(pairDirectory, TestPair.SETTINGS.withJvmOptions(List.of("-Xmx256m")));
     http = pair.getActiveHttp();
   }
 
@@ -140,32 +138,7 @@ class LimitsTest {
     requireRowCount(48);
   }
 
-  /** Together, the requests have more bytes than a server's heap, and so have the responses. */
-  @Test
-  void manyClientsWriteAndReadLargestRows() {
-    int clientCount = 16;
-    int rowsPerClient = 20;
-    runConcurrently(
-        clientCount,
-        index -> {
-          try (BatonClient client = pair.createBuilder().timeout(LONG_TIMEOUT).build()) {
-            List<Map<String, Object>> rows = createLargeRows(index + "-", rowsPerClient);
-            client.putAll(table, rows).forEach(WriteResult::getReceiptOrThrow);
-            List<CompletableFuture<Boolean>> reads =
-                IntStream.range(0, 2 * rowsPerClient)
-                    .mapToObj(read -> rows.get(read % rowsPerClient))
-                    .map(row ->
-                        client
-                            .getAsync(table, Map.of("id", row.get("id")))
-                            .thenApply(Optional.of(row)::equals))
-                    .toList();
-            assertThat(reads).allMatch(CompletableFuture::join);
-          }
-        });
-    requireRowCount(clientCount * rowsPerClient);
-  }
-
-  private static void runConcurrently(int taskCount, IntConsumer task) {
+  static void runConcurrently(int taskCount, IntConsumer task) {
     try (var executor = Executors.newVirtualThreadPerTaskExecutor()) {
       IntStream.range(0, taskCount)
           .mapToObj(index -> CompletableFuture.runAsync(() -> task.accept(index), executor))
@@ -272,7 +245,7 @@ class LimitsTest {
     return CommandResult.execute(Stream.concat(Stream.of(arguments), Stream.of(config)).toList());
   }
 
-  private static List<Map<String, Object>> createLargeRows(String idPrefix, int rowCount) {
+  static List<Map<String, Object>> createLargeRows(String idPrefix, int rowCount) {
     return IntStream.range(0, rowCount)
         .mapToObj(index -> Map.<String, Object>of("id", idPrefix + index, "note", LARGEST_NOTE))
         .toList();

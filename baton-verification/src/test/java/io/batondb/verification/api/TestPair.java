@@ -26,6 +26,11 @@ import java.util.List;
 /** A small deployment. Each test uses its own table, and may find either cluster Active. */
 final class TestPair implements AutoCloseable {
   static final Duration TIMEOUT = Duration.ofSeconds(60);
+  static final LocalSettings SETTINGS =
+      LocalSettings.DEFAULT
+          .withServerCount(2)
+          .withPartitionCount(4)
+          .withRoundTripTime(Duration.ofMillis(4));
   static final TableSchema SCHEMA =
       new TableSchema(
           List.of(
@@ -50,19 +55,11 @@ final class TestPair implements AutoCloseable {
   private int tableCount;
 
   TestPair(Path directory) throws IOException, InterruptedException {
-    this(directory, List.of());
+    this(directory, SETTINGS);
   }
 
-  TestPair(Path directory, List<String> jvmOptions) throws IOException, InterruptedException {
-    deployment =
-        LocalDeployment.up(
-            directory,
-            LocalSettings.DEFAULT
-                .withServerCount(2)
-                .withPartitionCount(4)
-                .withJvmOptions(jvmOptions)
-                .withRoundTripTime(Duration.ofMillis(4))
-                .withBasePort(ports.getBasePort()));
+  TestPair(Path directory, LocalSettings settings) throws IOException, InterruptedException {
+    deployment = LocalDeployment.up(directory, settings.withBasePort(ports.getBasePort()));
     config = deployment.getClientConfig(Site.EAST);
     client = createBuilder().build();
   }

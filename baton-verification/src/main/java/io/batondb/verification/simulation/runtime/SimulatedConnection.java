@@ -96,6 +96,11 @@ public final class SimulatedConnection implements Connection {
   }
 
   @Override
+  public long getQueuedBytes() {
+    return queuedBytes;
+  }
+
+  @Override
   public boolean isWritable() {
     return !closed && queuedBytes <= network.getHighWatermarkBytes();
   }

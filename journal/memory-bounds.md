@@ -1,0 +1,39 @@
+# Memory bounds
+
+## Problem
+
+Every queue had a limit, but per partition or per connection, so the sum had none. `MemoryBoundsTest` starts 3 + 3 servers
+with `-Xmx256m` and 64 partitions, and sends rows of 1 MiB. On the code before this entry, a server ended with
+`OutOfMemoryError: Java heap space`. With 4 partitions, as in `LimitsTest`, the same rows had passed.
+
+| where | bound before | now |
+| --- | --- | --- |
+| partial frames, and one decoded request per paused socket | 17 MiB per connection | `FrameBudget`: the socket waits after the header |
+| admitted writes | 1/128 of the heap per partition; duplicates were not counted | `MemoryLimits` |
+| held writes | 8 MiB per partition | `MemoryLimits` |
+| Raft's entry cache | evicted every 200 ms, whatever had arrived | also evicted after it has grown by half its size |
+| Raft's send queue | 4 MiB per partition and follower | no entries while the connection is over its watermark |
+| unsynced entries on followers and the Standby | 4 or 8 MiB per partition | dropped above 1/8 of the heap |
+| pages between the readers and the owner | 8,192 per partition | the readers wait at 8 MiB |
+| pages in send queues | 128 MiB per connection, counted as 256 bytes each until encoded | `ResponseBudget` |
+
+## Options
+
+**Reads.** Reserving the largest page (2 MiB) for each read before it starts would allow 16 reads at a time in a small heap,
+although a usual page has 2 KiB. So the read runs, and a page that does not fit is refused afterwards. That wastes the read,
+but only above the limit, and the client backs off. A fixed share per connection either wastes the budget or lets a few
+stalled clients take all of it; the dynamic threshold of shared switch buffers (queue < free space) does neither. Neither
+alternative was built.
+
+**Raft's send queue.** The first attempt lowered the size at which the transport closes a peer's connection, from 128 MiB to
+32 MiB. It failed: when the paused follower resumed, 21 partitions filled the queue at once, the connection was closed, and
+each closed connection kept its buffers while it lingered. Three servers ran out of direct memory, after 16 and 24 closes on
+two of them. Back pressure replaced it, and the test passes.
+
+**Large frames.** Refusing after the decode is too late, because the frame is then in memory. Waiting costs nothing but
+allows a stalled sender to keep a reservation, hence the timeout, which applies only while another socket waits.
+
+## Cost
+
+A small write adds two additions and three comparisons on the owner thread, and a small read one wrapper and one volatile
+read. Only frames over 64 KiB take a lock. The limits were added together, and the test was not run with each one removed.
