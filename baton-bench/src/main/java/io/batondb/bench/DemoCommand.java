@@ -10,11 +10,10 @@ import io.batondb.cli.Subcommand;
 import io.batondb.cli.local.LocalDeployment;
 import io.batondb.cli.local.LocalSettings;
 import io.batondb.cli.local.Site;
+import io.batondb.protocol.net.Address;
+import io.batondb.server.config.ListenAddresses;
 import io.batondb.storage.files.FileTrees;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -108,9 +107,8 @@ public final class DemoCommand implements Subcommand {
   }
 
   private static boolean isPortFree(int port) {
-    try (var socket = new ServerSocket()) {
-      socket.setReuseAddress(true);
-      socket.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), port));
+    try {
+      ListenAddresses.requireBindable(new Address("127.0.0.1", port));
       return true;
     } catch (IOException _) {
       return false;

@@ -7,20 +7,16 @@ import io.batondb.protocol.cluster.PairStatus;
 import io.batondb.protocol.cluster.PairView;
 import io.batondb.protocol.cluster.RoleRecord;
 import io.batondb.protocol.message.AdminRequest;
-import io.batondb.protocol.message.Message;
-import io.batondb.protocol.routing.Destination;
 import io.batondb.protocol.routing.Router;
 import io.batondb.protocol.runtime.Scheduler;
 import io.batondb.protocol.schema.Catalog;
 import io.batondb.protocol.schema.Column;
 import io.batondb.protocol.schema.RowCodec;
-import io.batondb.protocol.schema.RowKeys;
 import io.batondb.protocol.schema.RowRange;
 import io.batondb.protocol.schema.Table;
 import io.batondb.protocol.schema.TableSchema;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -146,17 +142,9 @@ public final class ClientCore {
     return readPage(
             table,
             key.keySet(),
-            codec -> createPointRange(codec.encodeKey(key)),
+            codec -> RowRange.forKey(codec.encodeKey(key)),
             options.withLimit(1).withPageToken(null))
         .thenApply(page -> new Page(page.rows(), null, page.stalenessMillis()));
-  }
-
-  private static RowRange createPointRange(byte[] key) {
-    return new RowRange(
-        Arrays.copyOf(key, RowKeys.getPrefixLength(key, 0)),
-        key,
-        Arrays.copyOf(key, key.length + 1),
-        false);
   }
 
   public CompletableFuture<Page> query(String table, KeyRange range, ReadOptions options) {
@@ -224,7 +212,8 @@ public final class ClientCore {
     long deadlineNanos = router.computeDeadline(timeout);
     return fetchTable(table, deadlineNanos)
         .thenCompose(found ->
-            callAdmin(new AdminRequest.DropTable(found.id()), Catalog.class, deadlineNanos)
+            Futures.callAdmin(
+                    router, new AdminRequest.DropTable(found.id()), Catalog.class, deadlineNanos)
                 .thenApply(catalog -> found));
   }
 
@@ -241,12 +230,13 @@ public final class ClientCore {
    * client's.
    */
   private CompletableFuture<Catalog> fetchCatalog(long deadlineNanos) {
-    return callAdmin(new AdminRequest.GetCatalog(), Catalog.class, deadlineNanos)
+    return Futures.callAdmin(router, new AdminRequest.GetCatalog(), Catalog.class, deadlineNanos)
         .thenApply(response -> Objects.requireNonNull(router.getView()).catalog());
   }
 
   public CompletableFuture<PairStatus> getStatus() {
-    return callAdmin(
+    return Futures.callAdmin(
+            router,
             new AdminRequest.GetStatus(),
             AdminRequest.StatusResponse.class,
             router.computeDeadline(timeout))
@@ -295,30 +285,12 @@ public final class ClientCore {
    * name.
    */
   private CompletableFuture<Table> fetchTable(String name, long deadlineNanos) {
-    return fetchCatalog(deadlineNanos).thenApply(catalog -> requireTable(catalog, name));
+    return fetchCatalog(deadlineNanos).thenApply(catalog -> catalog.getTable(name));
   }
 
   private CompletableFuture<Table> callForTable(
       String name, AdminRequest request, long deadlineNanos) {
-    return callAdmin(request, Catalog.class, deadlineNanos)
-        .thenApply(catalog -> requireTable(catalog, name));
-  }
-
-  private static Table requireTable(Catalog catalog, String name) {
-    return Optional.ofNullable(catalog.findTable(name))
-        .orElseThrow(() -> TableResolver.createNotFound(name));
-  }
-
-  private <T extends Message> CompletableFuture<T> callAdmin(
-      AdminRequest request, Class<T> responseType, long deadlineNanos) {
-    var result = new CompletableFuture<T>();
-    router.call(
-        Destination.ANY_SERVER,
-        request,
-        responseType,
-        deadlineNanos,
-        result::complete,
-        result::completeExceptionally);
-    return result;
+    return Futures.callAdmin(router, request, Catalog.class, deadlineNanos)
+        .thenApply(catalog -> catalog.getTable(name));
   }
 }

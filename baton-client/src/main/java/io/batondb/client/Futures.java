@@ -2,6 +2,10 @@ package io.batondb.client;
 
 import io.batondb.protocol.BatonException;
 import io.batondb.protocol.Receipt;
+import io.batondb.protocol.message.AdminRequest;
+import io.batondb.protocol.message.Message;
+import io.batondb.protocol.routing.Destination;
+import io.batondb.protocol.routing.Router;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -16,6 +20,20 @@ public final class Futures {
     return failure instanceof CompletionException && failure.getCause() != null
         ? failure.getCause()
         : failure;
+  }
+
+  /** Like {@link Router#call} to any server, with the outcome as a future. */
+  public static <T extends Message> CompletableFuture<T> callAdmin(
+      Router router, AdminRequest request, Class<T> responseType, long deadlineNanos) {
+    var result = new CompletableFuture<T>();
+    router.call(
+        Destination.ANY_SERVER,
+        request,
+        responseType,
+        deadlineNanos,
+        result::complete,
+        result::completeExceptionally);
+    return result;
   }
 
   /** Waits for all {@code receipts}, and returns their outcomes in the same order. */

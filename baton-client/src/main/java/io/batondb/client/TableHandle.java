@@ -1,5 +1,6 @@
 package io.batondb.client;
 
+import io.batondb.protocol.BatonException;
 import io.batondb.protocol.routing.PartitionWrite;
 import io.batondb.protocol.schema.RowBlock;
 import io.batondb.protocol.schema.RowCodec;
@@ -33,9 +34,9 @@ public record TableHandle(Table table, long catalogVersion, int partitionCount, 
   }
 
   private Mutation createMutation(byte[] key, byte @Nullable [] value) {
-    var rows = new RowBlock.Builder();
-    rows.add(key, value, RowBlock.NO_VERSION);
+
     return new Mutation(
-        getPartition(key), new PartitionWrite(table.id(), catalogVersion, rows.build()));
+        getPartition(key),
+        new PartitionWrite(table.id(), catalogVersion, RowBlock.forMutation(key, value)));
   }
 }

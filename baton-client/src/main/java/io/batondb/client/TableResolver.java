@@ -1,8 +1,6 @@
 package io.batondb.client;
 
 import io.batondb.protocol.BatonException;
-import io.batondb.protocol.Diagnostics;
-import io.batondb.protocol.ErrorCode;
 import io.batondb.protocol.cluster.PairView;
 import io.batondb.protocol.message.AdminRequest;
 import io.batondb.protocol.routing.Destination;
@@ -78,11 +76,6 @@ final class TableResolver {
     return entry != null && entry.handle().table().id() == handle.table().id()
         ? entry.handle()
         : handle;
-  }
-
-  static BatonException createNotFound(String table) {
-    return new BatonException(
-        ErrorCode.NOT_FOUND, "table %s does not exist".formatted(Diagnostics.describeValue(table)));
   }
 
   private boolean tryResolve(Lookup lookup) {
@@ -164,7 +157,7 @@ final class TableResolver {
       if (index < coveredCount) {
         Entry entry = findEntry(table);
         if (entry == null) {
-          lookup.onFailure().accept(createNotFound(table));
+          lookup.onFailure().accept(Catalog.createNotFound(table));
         } else {
           lookup.onResolved().accept(entry.handle());
         }

@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.batondb.protocol.BatonException;
 import io.batondb.protocol.ErrorCode;
 import io.batondb.protocol.Receipt;
+import io.batondb.protocol.cluster.InboundLinks;
 import io.batondb.protocol.cluster.PairStatus;
 import io.batondb.protocol.cluster.PairView;
+import io.batondb.protocol.message.AdminRequest;
 import io.batondb.protocol.message.Failure;
 import io.batondb.protocol.message.LeaderUpdate;
 import io.batondb.protocol.message.Ping;
@@ -202,6 +204,18 @@ class RouterTest {
     assertThat(fixture.awaitFailure(fixture.putValue(2))).hasMessage("the client is closed");
     fixture.scheduler.runFor(Duration.ofSeconds(1));
     assertThat(fixture.scheduler.getPendingEventCount()).isZero();
+  }
+
+  @Test
+  void unansweredQueryFailsAsUnavailable() {
+    pair.servers.forEach(server -> server.setPaused(true));
+    CompletableFuture<InboundLinks> links =
+        Futures.callAdmin(
+            fixture.router,
+            new AdminRequest.GetLinks(),
+            InboundLinks.class,
+            fixture.router.computeDeadline(Duration.ofSeconds(1)));
+    assertThat(fixture.awaitFailure(links).getCode()).isEqualTo(ErrorCode.UNAVAILABLE);
   }
 
   @Test

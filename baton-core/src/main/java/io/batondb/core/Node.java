@@ -162,7 +162,7 @@ public final class Node implements ConnectionListener {
     if (message instanceof Envelope envelope) {
       createResponder(connection, envelope).fail(refusal);
     } else {
-      connection.send(new Failure(refusal.getCode(), refusal.getMessage(), 0, 0));
+      connection.send(Failure.fromException(refusal));
       connection.close();
     }
     return false;
@@ -218,7 +218,7 @@ public final class Node implements ConnectionListener {
   }
 
   private static void refuseConnection(Connection connection, String cause) {
-    connection.send(new Failure(ErrorCode.INVALID_REQUEST, cause, 0, 0));
+    connection.send(new Failure(ErrorCode.INVALID_REQUEST, cause));
     connection.close();
   }
 

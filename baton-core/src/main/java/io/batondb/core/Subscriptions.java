@@ -54,9 +54,7 @@ final class Subscriptions {
             new Failure(
                 ErrorCode.INVALID_REQUEST,
                 "this server belongs to pairId=%s, not %s"
-                    .formatted(pairId, Diagnostics.describeValue(subscription.pairId())),
-                0,
-                0));
+                    .formatted(pairId, Diagnostics.describeValue(subscription.pairId()))));
         connection.close();
       }
     });

@@ -13,7 +13,7 @@ import org.junit.jupiter.api.Test;
 final class AccessRulesTest {
   @Test
   void everyAdminRequestHasARuleOtherThanTheDefault() throws ReflectiveOperationException {
-    for (Class<?> type : AdminRequest.class.getPermittedSubclasses()) {
+    for (Class<?> type : listRecordTypes(AdminRequest.class).toList()) {
       assertThat(AccessRules.getRequiredPermission(createRequest(type)))
           .as("AccessRules for %s", type.getSimpleName())
           .isNotEqualTo(Permission.SERVER);
@@ -24,6 +24,12 @@ final class AccessRulesTest {
   void unknownMessageNeedsServer() {
     record Unknown() implements Message {}
     assertThat(AccessRules.getRequiredPermission(new Unknown())).isEqualTo(Permission.SERVER);
+  }
+
+  private static Stream<Class<?>> listRecordTypes(Class<?> type) {
+    return type.isSealed()
+        ? Stream.of(type.getPermittedSubclasses()).flatMap(AccessRulesTest::listRecordTypes)
+        : Stream.of(type);
   }
 
   /** Returns a record whose components are all null or zero. */

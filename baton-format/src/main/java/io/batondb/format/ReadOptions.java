@@ -1,7 +1,6 @@
 package io.batondb.format;
 
 import java.nio.charset.Charset;
-import java.nio.charset.StandardCharsets;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -29,10 +28,9 @@ public record ReadOptions(
     ValueOptions values) {
   private static final Pattern JSON_LINES_NAME = Pattern.compile("(?i)\\.(jsonl|ndjson)(\\.gz)?$");
 
-  /** Returns the default options for {@code format}. */
-  public static ReadOptions forFormat(@Nullable TextFormat format) {
-    return new ReadOptions(
-        format, StandardCharsets.UTF_8, 0, null, "", false, false, false, ValueOptions.DEFAULT);
+  /** Returns the default options for {@code format} and {@code charset}. */
+  public static ReadOptions forFormat(@Nullable TextFormat format, Charset charset) {
+    return new ReadOptions(format, charset, 0, null, "", false, false, false, ValueOptions.DEFAULT);
   }
 
   /** Returns these options with the format that {@code fileName} implies, unless they have one. */

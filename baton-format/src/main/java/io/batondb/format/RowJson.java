@@ -17,7 +17,6 @@ import tools.jackson.core.JsonToken;
 import tools.jackson.core.ObjectReadContext;
 import tools.jackson.core.json.JsonFactory;
 import tools.jackson.core.util.JsonRecyclerPools;
-import tools.jackson.databind.JsonNode;
 
 /**
  * Converts the rows of one table to and from JSON objects. Immutable and thread-safe.
@@ -75,14 +74,7 @@ public final class RowJson {
     return codec.toMap(parseValues(json));
   }
 
-  /** Converts a row object that is part of a parsed document. Absent columns are null. */
-  public Map<String, @Nullable Object> parseRow(JsonNode node) {
-    try (JsonParser parser = Json.MAPPER.treeAsTokens(node)) {
-      return codec.toMap(readValues(parser));
-    }
-  }
-
-  /** Like {@link #parseRow(String)}, but returns the values by column index. */
+  /** Like {@link #parseRow}, but returns the values by column index. */
   public @Nullable Object[] parseValues(String json) {
     try (JsonParser parser = PARSERS.createParser(ObjectReadContext.empty(), json)) {
       @Nullable Object[] values = readValues(parser);

@@ -1,6 +1,7 @@
 package io.batondb.format;
 
 import io.batondb.protocol.BatonException;
+import io.batondb.protocol.Timestamps;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.time.DateTimeException;
@@ -15,7 +16,6 @@ import java.time.format.DateTimeFormatterBuilder;
 import java.time.format.DateTimeParseException;
 import java.time.format.ResolverStyle;
 import java.time.temporal.ChronoField;
-import java.time.temporal.ChronoUnit;
 import java.time.temporal.TemporalAccessor;
 import java.time.temporal.TemporalQueries;
 import java.util.Arrays;
@@ -162,7 +162,7 @@ final class TimestampParser {
     }
     BigDecimal micros =
         new BigDecimal(text).scaleByPowerOfTen(6 - 3 * unit).setScale(0, RoundingMode.FLOOR);
-    return Instant.EPOCH.plus(micros.longValueExact(), ChronoUnit.MICROS);
+    return Timestamps.toInstant(micros.longValueExact());
   }
 
   private Instant resolveInstant(TemporalAccessor parsed) {

@@ -3,10 +3,13 @@ package io.batondb.format;
 import io.batondb.protocol.BatonException;
 import io.batondb.protocol.Diagnostics;
 import io.batondb.protocol.schema.Column;
+import io.batondb.protocol.schema.RowCodec;
 import java.time.Instant;
 import java.util.Base64;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
@@ -80,6 +83,20 @@ public final class ValueText {
     return IntStream.range(0, texts.size())
         .mapToObj(index -> parse(columns.get(index), texts.get(index)))
         .toList();
+  }
+
+  /** Parses one value for each key column, the partition key first. */
+  public Map<String, Object> parseKey(RowCodec codec, List<String> texts) {
+    List<Column> columns = codec.getKeyColumns();
+    if (texts.size() != columns.size()) {
+      throw BatonException.invalid(
+          "expected one value for each of the key columns %s, found %d",
+          columns.stream().map(Column::name).toList(), texts.size());
+    }
+    List<Object> values = parseAll(columns, texts);
+    return IntStream.range(0, columns.size())
+        .boxed()
+        .collect(Collectors.toMap(index -> columns.get(index).name(), values::get));
   }
 
   static BatonException createError(Column column, String text, String reason) {

@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.batondb.protocol.BatonException;
-import io.batondb.protocol.Json;
 import io.batondb.protocol.Limits;
 import io.batondb.protocol.schema.Column;
 import io.batondb.protocol.schema.ColumnType;
@@ -20,6 +19,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.StringWriter;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
@@ -36,7 +36,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class RowReaderTest {
-  private static final ReadOptions DEFAULT = ReadOptions.forFormat(null);
+  private static final ReadOptions DEFAULT = ReadOptions.forFormat(null, StandardCharsets.UTF_8);
   private static final RowCodec CODEC =
       new RowCodec(
           new TableSchema(
@@ -135,7 +135,10 @@ class RowReaderTest {
   void fileNameSelectsJsonLinesUnlessAFormatIsGiven() {
     assertThat(DEFAULT.forFileName("a.NDJSON.gz").format()).isEqualTo(TextFormat.JSONL);
     assertThat(DEFAULT.forFileName("a.jsonl.csv").format()).isNull();
-    assertThat(ReadOptions.forFormat(TextFormat.CSV).forFileName("a.jsonl").format())
+    assertThat(
+            ReadOptions.forFormat(TextFormat.CSV, StandardCharsets.UTF_8)
+                .forFileName("a.jsonl")
+                .format())
         .isEqualTo(TextFormat.CSV);
   }
 
@@ -211,14 +214,13 @@ class RowReaderTest {
   }
 
   @Test
-  void jsonTreeAndJsonTextGiveEqualRows() {
+  void formattedJsonRowParsesToAnEqualRow() {
     var rowJson = new RowJson(CODEC);
     for (int trial = 0; trial < 1000; trial++) {
       String json = RowJson.formatRow(generateRow());
-      assertThat(RowJson.formatRow(rowJson.parseRow(Json.MAPPER.readTree(json)))).isEqualTo(json);
+      assertThat(RowJson.formatRow(rowJson.parseRow(json))).isEqualTo(json);
     }
-    assertThatThrownBy(() -> rowJson.parseRow(Json.MAPPER.readTree("7")))
-        .hasMessageContaining("found '7'");
+    assertThatThrownBy(() -> rowJson.parseRow("7")).hasMessageContaining("found '7'");
     assertThatThrownBy(() -> rowJson.parseRow("")).isInstanceOf(BatonException.class);
   }
 

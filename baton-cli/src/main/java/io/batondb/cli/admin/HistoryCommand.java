@@ -6,14 +6,16 @@ import io.batondb.cli.PairSession;
 import io.batondb.cli.SessionOptions;
 import io.batondb.cli.Subcommand;
 import io.batondb.cli.TextTable;
+import io.batondb.client.RoleHistory;
 import io.batondb.protocol.BatonException;
 import io.batondb.protocol.ErrorCode;
 import io.batondb.protocol.Json;
 import io.batondb.protocol.cluster.PairStatus;
 import io.batondb.protocol.cluster.RoleChange;
+import io.batondb.protocol.cluster.RoleRecord;
 import io.batondb.protocol.cluster.Transition;
-import io.batondb.protocol.message.AdminRequest;
 import io.batondb.protocol.routing.Destination;
+import io.batondb.protocol.routing.Router;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
@@ -73,21 +75,12 @@ public final class HistoryCommand implements Subcommand {
       throw new BatonException(
           ErrorCode.UNAVAILABLE, "no server reaches the role store, which has the history");
     }
-    var changes = new ArrayList<RoleChange>();
-    String id = session.getView().roles().lastTransitionId();
-    while (id != null && changes.size() < limit) {
-      RoleChange change =
-          session
-              .call(new AdminRequest.AwaitTransition(id), AdminRequest.TransitionResponse.class)
-              .result();
-      if (change == null) {
-        throw new BatonException(
-            ErrorCode.UNAVAILABLE,
-            "the role store has not returned role change id=" + id + "; see 'baton status'");
-      }
-      changes.add(change);
-      id = change.previousId();
-    }
-    return changes.reversed();
+    Router router = session.getRouter();
+    RoleRecord roles = session.getView().roles();
+    return session
+        .call(_ ->
+            RoleHistory.fetchChanges(
+                router, roles, limit, () -> router.computeDeadline(session.getTimeout())))
+        .reversed();
   }
 }

@@ -10,21 +10,18 @@ import io.batondb.client.Page;
 import io.batondb.client.ReadOptions;
 import io.batondb.format.ValueText;
 import io.batondb.protocol.BatonException;
+import io.batondb.protocol.Timestamps;
 import io.batondb.protocol.cluster.InboundLink;
 import io.batondb.protocol.cluster.InboundLinks;
-import io.batondb.protocol.cluster.LoadRecord;
 import io.batondb.protocol.cluster.PairStatus;
 import io.batondb.protocol.cluster.RoleRecord;
 import io.batondb.protocol.message.AdminRequest;
 import io.batondb.protocol.schema.Catalog;
 import java.nio.file.Path;
-import java.time.Duration;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Callable;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -80,10 +77,8 @@ public final class InboundCommand {
       String text = time;
       return text == null
           ? null
-          : output.parseUsage(() ->
-              TimeUnit.MICROSECONDS.convert(
-                  Duration.between(
-                      Instant.EPOCH, ValueText.DEFAULT.parseTimestamp("--skip-before", text))));
+          : output.parseUsage(
+              () -> Timestamps.toMicros(ValueText.DEFAULT.parseTimestamp("--skip-before", text)));
     }
   }
 
@@ -255,7 +250,7 @@ public final class InboundCommand {
           link.tables(),
           link.skipBeforeMicros() == 0
               ? null
-              : LoadRecord.toInstant(link.skipBeforeMicros()).toString(),
+              : Timestamps.toInstant(link.skipBeforeMicros()).toString(),
           status.pendingPositions(),
           status.backfillCount(),
           status.backfilledRowCount(),

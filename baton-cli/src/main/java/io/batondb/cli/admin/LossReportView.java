@@ -34,11 +34,8 @@ record LossReportView(LossReport report, Catalog catalog) {
   }
 
   private @Nullable String findTableName(int tableId) {
-    return catalog.tables().stream()
-        .filter(table -> table.id() == tableId)
-        .map(Table::name)
-        .findAny()
-        .orElse(null);
+    Table table = catalog.findTable(tableId);
+    return table == null ? null : table.name();
   }
 
   String formatSummary() {

@@ -6,7 +6,6 @@ import io.batondb.core.loss.MarkedRow;
 import io.batondb.format.RowJson;
 import io.batondb.protocol.BatonException;
 import io.batondb.protocol.Json;
-import io.batondb.protocol.schema.RowBlock;
 import io.batondb.protocol.schema.RowCodec;
 import io.batondb.protocol.schema.Table;
 import java.io.IOException;
@@ -17,7 +16,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
@@ -84,20 +82,10 @@ final class LostRowCollector implements LossScan.Listener {
     return line;
   }
 
-  /** Returns only the key columns of a delete. */
   private Map<String, @Nullable Object> decodeRow(Table table, LostRow row) {
-    RowCodec codec = codecsByTable.computeIfAbsent(table, _ -> new RowCodec(table.schema()));
-    var builder = new RowBlock.Builder();
-    builder.add(row.key(), row.value(), RowBlock.NO_VERSION);
-    RowBlock block = builder.build();
-    RowBlock.Reader reader = block.createReader();
-    reader.advance();
-    var columns =
-        new LinkedHashMap<String, @Nullable Object>(codec.decodeRow(block.data(), reader));
-    if (row.value() == null) {
-      columns.values().removeIf(Objects::isNull);
-    }
-    return columns;
+    return codecsByTable
+        .computeIfAbsent(table, _ -> new RowCodec(table.schema()))
+        .decodeMutation(row.key(), row.value());
   }
 
   @Override

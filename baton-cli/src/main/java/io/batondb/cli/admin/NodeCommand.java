@@ -142,7 +142,8 @@ public final class NodeCommand {
       throws InterruptedException {
     try (PairSession session = connection.openSession()) {
       ServerInventory inventory = readInventory(session);
-      List<String> blockers = inventory.findStopBlockers(inventory.getServer(name));
+      List<String> blockers =
+          inventory.findStopBlockers(inventory.view().topology().getServer(name));
       output.printResult(
           new StopAdvice(blockers.isEmpty(), blockers),
           blockers.isEmpty()
@@ -159,7 +160,7 @@ public final class NodeCommand {
     long reportedCount = -1;
     while (true) {
       ServerInventory inventory = readInventory(session);
-      ServerInfo server = inventory.getServer(name);
+      ServerInfo server = inventory.view().topology().getServer(name);
       ServerInventory.Entry entry = inventory.describeServer(server);
       if (!waits || inventory.isDrained(server)) {
         return entry;

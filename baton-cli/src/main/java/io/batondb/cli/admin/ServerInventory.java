@@ -1,8 +1,5 @@
 package io.batondb.cli.admin;
 
-import io.batondb.protocol.BatonException;
-import io.batondb.protocol.Diagnostics;
-import io.batondb.protocol.ErrorCode;
 import io.batondb.protocol.cluster.PairStatus;
 import io.batondb.protocol.cluster.PairView;
 import io.batondb.protocol.cluster.RoleRecord;
@@ -49,16 +46,6 @@ record ServerInventory(PairView view, PairStatus status) {
             .count(),
         view.topology().getPartitions(server).size(),
         report.map(PairStatus.ServerStatus::leaderCount).orElse(0));
-  }
-
-  ServerInfo getServer(String name) {
-    ServerInfo server = view.topology().findServer(name);
-    if (server == null) {
-      throw new BatonException(
-          ErrorCode.NOT_FOUND,
-          "server=%s does not exist".formatted(Diagnostics.describeValue(name)));
-    }
-    return server;
   }
 
   /** Returns whether nothing depends on {@code server} any more. */

@@ -1,12 +1,12 @@
 package io.batondb.cli.admin;
 
-import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import io.batondb.cli.Durations;
 import io.batondb.cli.OutputOptions;
 import io.batondb.cli.PairSession;
 import io.batondb.cli.SessionOptions;
 import io.batondb.cli.TextTable;
 import io.batondb.client.ClientCore;
+import io.batondb.format.TableDescription;
 import io.batondb.protocol.Diagnostics;
 import io.batondb.protocol.Names;
 import io.batondb.protocol.schema.Column;
@@ -89,13 +89,6 @@ public final class TableCommand {
       throw new TypeConversionException(
           "'%s' is not NAME:TYPE with a type from %s"
               .formatted(text, List.of(ColumnType.values())));
-    }
-  }
-
-  /** A table in JSON output, with the fields of the HTTP request that creates it. */
-  record TableDescription(String name, int id, @JsonUnwrapped TableSchema schema) {
-    TableDescription(Table table) {
-      this(table.name(), table.id(), table.schema());
     }
   }
 

@@ -6,8 +6,10 @@ import io.batondb.protocol.security.Credential;
 import io.batondb.protocol.security.Identity;
 import io.batondb.protocol.security.PemFiles;
 import io.batondb.protocol.security.Permission;
+import io.batondb.storage.files.FileTrees;
 import io.netty.util.NetUtil;
 import java.io.IOException;
+import java.io.StringWriter;
 import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -23,7 +25,6 @@ import java.security.SecureRandom;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.Base64;
 import java.util.Date;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -40,6 +41,8 @@ import org.bouncycastle.cert.jcajce.JcaX509ExtensionUtils;
 import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
 import org.bouncycastle.operator.OperatorCreationException;
 import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
+import org.bouncycastle.util.io.pem.PemObject;
+import org.bouncycastle.util.io.pem.PemWriter;
 
 /**
  * A directory with an authority's key and certificate, and a TLS directory for each certificate
@@ -51,7 +54,6 @@ public final class CertificateAuthority {
   private static final String PUBLIC_MODE = "rw-r--r--";
   private static final int KEY_BITS = 256;
   private static final int SERIAL_NUMBER_BITS = 127;
-  private static final int PEM_LINE_LENGTH = 64;
   private static final SecureRandom RANDOM = new SecureRandom();
   private static final Pattern HOST_NAME =
       Pattern.compile("(\\*\\.)?[A-Za-z0-9-]+(\\.[A-Za-z0-9-]+)*");
@@ -228,12 +230,12 @@ public final class CertificateAuthority {
             .getEncoded());
   }
 
-  private static String encodePem(String label, byte[] content) {
-    return "-----BEGIN %s-----\n%s\n-----END %s-----\n"
-        .formatted(
-            label,
-            Base64.getMimeEncoder(PEM_LINE_LENGTH, new byte[] {'\n'}).encodeToString(content),
-            label);
+  private static String encodePem(String label, byte[] content) throws IOException {
+    var text = new StringWriter();
+    try (var writer = new PemWriter(text)) {
+      writer.writeObject(new PemObject(label, content));
+    }
+    return text.toString();
   }
 
   private static void createPrivateDirectory(Path path) throws IOException {
@@ -255,5 +257,6 @@ public final class CertificateAuthority {
             PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString(mode)));
     Files.writeString(partialFile, content, StandardOpenOption.WRITE, StandardOpenOption.SYNC);
     Files.move(partialFile, file, StandardCopyOption.ATOMIC_MOVE);
+    FileTrees.syncPath(file.resolveSibling("."));
   }
 }

@@ -1,6 +1,7 @@
 package io.batondb.cli.data;
 
 import io.batondb.cli.PairSession;
+import io.batondb.format.ValueText;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -19,6 +20,6 @@ final class KeyArguments {
   List<String> values = new ArrayList<>();
 
   Map<String, Object> resolveKey(PairSession session) throws InterruptedException {
-    return RowArguments.parseKey(session.resolveTable(table).codec(), values);
+    return ValueText.DEFAULT.parseKey(session.resolveTable(table).codec(), values);
   }
 }

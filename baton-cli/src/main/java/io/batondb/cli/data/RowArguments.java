@@ -9,8 +9,6 @@ import io.batondb.protocol.schema.RowCodec;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Converts command-line arguments to rows and keys. Failures are {@link BatonException}s. */
@@ -36,19 +34,5 @@ final class RowArguments {
       }
     }
     return row;
-  }
-
-  /** Parses one value for each key column, the partition key first. */
-  static Map<String, Object> parseKey(RowCodec codec, List<String> arguments) {
-    List<Column> columns = codec.getKeyColumns();
-    if (arguments.size() != columns.size()) {
-      throw BatonException.invalid(
-          "expected one value for each of the key columns %s, found %d",
-          columns.stream().map(Column::name).toList(), arguments.size());
-    }
-    List<Object> values = ValueText.DEFAULT.parseAll(columns, arguments);
-    return IntStream.range(0, columns.size())
-        .boxed()
-        .collect(Collectors.toMap(index -> columns.get(index).name(), values::get));
   }
 }

@@ -19,7 +19,7 @@ import org.slf4j.LoggerFactory;
  * content.
  */
 public final class LinkProcess {
-  private static final Logger LOG = LoggerFactory.getLogger(LinkProcess.class);
+  private static final Logger LOGGER = LoggerFactory.getLogger(LinkProcess.class);
   private static final int CONTROL_TIMEOUT_MILLIS = 30_000;
   private static final long MEMORY_BUDGET_BYTES = 256L << 20;
 
@@ -38,10 +38,10 @@ public final class LinkProcess {
         try (Socket socket = control.accept()) {
           LinkSettings settings = readSettings(settingsFile);
           proxy.applySettings(settings);
-          LOG.info("applied {}", settings);
+          LOGGER.info("applied {}", settings);
           socket.getOutputStream().write(Json.encode(settings));
         } catch (IOException | RuntimeException exception) {
-          LOG.warn("cannot apply {}", settingsFile, exception);
+          LOGGER.warn("cannot apply {}", settingsFile, exception);
           // The cause may be a lack of file descriptors, which fails every accept at once.
           LockSupport.parkNanos(TimeUnit.SECONDS.toNanos(1));
         }

@@ -15,7 +15,7 @@ import org.slf4j.LoggerFactory;
  * no half-close. Confined to the thread of its {@link LinkWorker}.
  */
 final class ProxyConnection {
-  private static final Logger LOG = LoggerFactory.getLogger(ProxyConnection.class);
+  private static final Logger LOGGER = LoggerFactory.getLogger(ProxyConnection.class);
 
   /** A target sees a connection after SYN, SYN-ACK and ACK have crossed the link. */
   private static final int HANDSHAKE_PACKET_COUNT = 3;
@@ -94,7 +94,7 @@ final class ProxyConnection {
         toClient.setSource(connecting.channel());
         toTarget.setDestination(connecting.channel());
       } else {
-        LOG.debug("cannot connect to the target of {}", client, connecting.cause());
+        LOGGER.debug("cannot connect to the target of {}", client, connecting.cause());
         onChannelClose(toClient);
       }
     });
@@ -146,7 +146,7 @@ final class ProxyConnection {
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
       if (!(cause instanceof IOException)) {
-        LOG.warn("closing {}", context.channel(), cause);
+        LOGGER.warn("closing {}", context.channel(), cause);
       }
       context.close();
     }

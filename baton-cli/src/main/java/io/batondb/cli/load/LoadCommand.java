@@ -10,6 +10,7 @@ import io.batondb.core.load.LoadSettings;
 import io.batondb.format.ValueText;
 import io.batondb.protocol.BatonException;
 import io.batondb.protocol.Names;
+import io.batondb.protocol.Timestamps;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -153,8 +154,7 @@ public final class LoadCommand implements Subcommand {
   private @Nullable Long parseAsOfMicros() {
     return asOf == null
         ? null
-        : TimeUnit.MICROSECONDS.convert(
-            Duration.between(Instant.EPOCH, ValueText.DEFAULT.parseTimestamp("--as-of", asOf)));
+        : Timestamps.toMicros(ValueText.DEFAULT.parseTimestamp("--as-of", asOf));
   }
 
   private int validateFiles(FileChunkSource source, RejectLog rejects) throws InterruptedException {

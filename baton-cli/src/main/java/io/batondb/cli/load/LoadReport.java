@@ -1,6 +1,7 @@
 package io.batondb.cli.load;
 
 import io.batondb.core.load.LoadProgress;
+import io.batondb.protocol.Timestamps;
 import io.batondb.protocol.cluster.LoadRecord;
 import java.util.Locale;
 import java.util.Objects;
@@ -39,7 +40,7 @@ record LoadReport(
         progress.nextChunk() - 1,
         progress.replicatedChunk(),
         state.hasStandby() ? progress.hasStandbyCaughtUp() : null,
-        LoadRecord.toInstant(load.rowVersion()).toString(),
+        Timestamps.toInstant(load.rowVersion()).toString(),
         elapsedMillis);
   }
 

@@ -6,11 +6,8 @@ import io.batondb.core.load.ChunkSource;
 import io.batondb.core.load.LoadSettings;
 import io.batondb.core.load.LoadTarget;
 import io.batondb.protocol.BatonException;
-import io.batondb.protocol.Diagnostics;
-import io.batondb.protocol.ErrorCode;
 import io.batondb.protocol.message.AdminRequest;
 import io.batondb.protocol.schema.Catalog;
-import io.batondb.protocol.schema.Table;
 
 /**
  * A connection to both clusters of a pair that runs bulk loads. Their rows go straight to the
@@ -48,13 +45,7 @@ public final class Loader implements AutoCloseable {
   static LoadTable fetchTable(PairSession session, String name) throws InterruptedException {
     int partitionCount = session.getView().topology().partitionCount();
     Catalog catalog = session.call(new AdminRequest.GetCatalog(), Catalog.class);
-    Table table = catalog.findTable(name);
-    if (table == null) {
-      throw new BatonException(
-          ErrorCode.NOT_FOUND,
-          "table %s does not exist".formatted(Diagnostics.describeValue(name)));
-    }
-    return new LoadTable(table, catalog.version(), partitionCount);
+    return new LoadTable(catalog.getTable(name), catalog.version(), partitionCount);
   }
 
   /**

@@ -10,6 +10,7 @@ import io.batondb.core.load.LoadService;
 import io.batondb.core.load.LoadTarget;
 import io.batondb.protocol.BatonException;
 import io.batondb.protocol.ErrorCode;
+import io.batondb.protocol.Timestamps;
 import io.batondb.protocol.cluster.LoadRecord;
 import io.batondb.protocol.message.AdminRequest;
 import io.batondb.protocol.routing.Router;
@@ -113,7 +114,7 @@ public final class LoadsCommand {
           table.name(),
           load.loadId(),
           Instant.ofEpochMilli(load.openedAtMillis()).toString(),
-          LoadRecord.toInstant(load.rowVersion()).toString(),
+          Timestamps.toInstant(load.rowVersion()).toString(),
           progress == null ? null : progress.nextChunk(),
           progress == null ? null : progress.replicatedChunk());
     }

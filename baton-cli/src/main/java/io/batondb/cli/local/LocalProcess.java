@@ -6,6 +6,7 @@ import io.batondb.cli.link.LinkProcess;
 import io.batondb.cli.link.LinkSettings;
 import io.batondb.protocol.net.Address;
 import io.batondb.server.config.ConfigFiles;
+import io.batondb.server.config.ListenAddresses;
 import io.batondb.server.config.PairConfig;
 import io.batondb.server.config.RoleStoreConfig;
 import io.batondb.server.config.ServerConfig;
@@ -13,7 +14,6 @@ import io.batondb.server.rolestore.RoleStoreMember;
 import java.io.File;
 import java.io.IOException;
 import java.net.BindException;
-import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -78,9 +78,8 @@ final class LocalProcess {
 
   void requireFreePorts() throws IOException {
     for (int port : plan.ports()) {
-      try (var socket = new ServerSocket()) {
-        socket.setReuseAddress(true);
-        socket.bind(new Address(Layout.HOST, port).resolve());
+      try {
+        ListenAddresses.requireBindable(new Address(Layout.HOST, port));
       } catch (BindException exception) {
         throw new IOException(
             "%s cannot listen on port %d: %s; stop the process that uses it, or create the deployment with another --base-port"
@@ -179,11 +178,11 @@ final class LocalProcess {
     }
   }
 
-  /** Changes a link's settings. A link that is not running applies them when it starts. */
   LinkSettings readLink() throws IOException {
     return LocalFiles.readJson(linkSettingsFile, LinkSettings.class);
   }
 
+  /** Changes a link's settings. A link that is not running applies them when it starts. */
   LinkSettings updateLink(UnaryOperator<LinkSettings> change) throws IOException {
     LinkSettings settings = change.apply(readLink());
     LocalFiles.writeJson(linkSettingsFile, settings);
@@ -214,9 +213,7 @@ final class LocalProcess {
             : null,
         directory.resolve(Layout.DATA_DIRECTORY).toString(),
         logFile.toString(),
-        Files.exists(linkSettingsFile)
-            ? LocalFiles.readJson(linkSettingsFile, LinkSettings.class)
-            : null);
+        Files.exists(linkSettingsFile) ? readLink() : null);
   }
 
   private static String getAbsoluteClassPath() {

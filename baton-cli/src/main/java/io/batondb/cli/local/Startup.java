@@ -30,7 +30,7 @@ import org.slf4j.LoggerFactory;
  * waits until it is writable.
  */
 final class Startup {
-  private static final Logger LOG = LoggerFactory.getLogger(Startup.class);
+  private static final Logger LOGGER = LoggerFactory.getLogger(Startup.class);
 
   /**
    * Exists until the role stores hold both clusters. A deployment with this file has no data, and
@@ -226,7 +226,7 @@ final class Startup {
           && !Polling.waitUntil(
               STANDBY_TIMEOUT,
               () -> checkStatus(session, status -> status.switchoverBlockers().isEmpty()))) {
-        LOG.warn("the pair is writable, but cannot switch over: {}", lastProblem);
+        LOGGER.warn("the pair is writable, but cannot switch over: {}", lastProblem);
       }
     }
   }

@@ -11,7 +11,6 @@ import io.batondb.protocol.message.CheckpointRead;
 import io.batondb.protocol.message.CheckpointRequest;
 import io.batondb.protocol.message.WriteResponse;
 import io.batondb.protocol.routing.Destination;
-import io.batondb.protocol.schema.RowBlock;
 import io.batondb.protocol.schema.RowCodec;
 import io.batondb.protocol.schema.RowPage;
 import io.batondb.protocol.schema.RowRange;
@@ -23,11 +22,9 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
 
 /** Compares the snapshots that the replicas of one partition keep at one checkpoint. */
 final class PartitionVerifier {
@@ -98,7 +95,7 @@ final class PartitionVerifier {
             findings.addDifference(
                 new VerifyReport.Difference(
                     table.name(),
-                    decodeKey(codec, difference.key()),
+                    RowJson.toJsonObject(codec.decodeMutation(difference.key(), null)),
                     partition,
                     position,
                     difference.replicas())));
@@ -160,16 +157,5 @@ final class PartitionVerifier {
         && left.rowCount() == right.rowCount()
         && left.byteCount() == right.byteCount()
         && Arrays.equals(left.page().lastKey(), right.page().lastKey());
-  }
-
-  private static Map<String, @Nullable Object> decodeKey(RowCodec codec, byte[] key) {
-    var builder = new RowBlock.Builder();
-    builder.add(key, null, RowBlock.NO_VERSION);
-    RowBlock tombstone = builder.build();
-    RowBlock.Reader reader = tombstone.createReader();
-    reader.advance();
-    Map<String, @Nullable Object> row = codec.decodeRow(tombstone.data(), reader);
-    row.values().removeIf(Objects::isNull);
-    return RowJson.toJsonObject(row);
   }
 }

@@ -166,7 +166,9 @@ class FileChunkSourceTest {
 
   private static FileChunkSource createSource(Consumer<RejectedRow> onRejectedRow, Path... paths) {
     return new FileChunkSource(
-        new InputFiles(List.of(paths), ReadOptions.forFormat(null)), TABLE, onRejectedRow);
+        new InputFiles(List.of(paths), ReadOptions.forFormat(null, StandardCharsets.UTF_8)),
+        TABLE,
+        onRejectedRow);
   }
 
   private List<LoadChunk> readAllChunks(Path... paths) throws InterruptedException {

@@ -34,12 +34,7 @@ final class CatalogChanges {
   }
 
   static Catalog addColumn(Catalog catalog, int tableId, Column column) {
-    Table table =
-        catalog.tables().stream()
-            .filter(candidate -> candidate.id() == tableId)
-            .findFirst()
-            .orElseThrow(() ->
-                new BatonException(ErrorCode.NOT_FOUND, "tableId=" + tableId + " does not exist"));
+    Table table = catalog.getTable(tableId);
     TableSchema schema = table.schema();
     if (schema.columns().contains(column)) {
       return catalog;
@@ -65,7 +60,7 @@ final class CatalogChanges {
   }
 
   static Catalog dropTable(Catalog catalog, int tableId) {
-    return catalog.tables().stream().noneMatch(table -> table.id() == tableId)
+    return catalog.findTable(tableId) == null
         ? catalog
         : createNext(
             catalog,

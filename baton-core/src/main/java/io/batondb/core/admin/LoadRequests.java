@@ -90,10 +90,7 @@ final class LoadRequests {
         responder,
         List.of(Documents.CATALOG, path),
         update -> {
-          if (update.get(Documents.CATALOG, Catalog.class).tables().stream()
-              .noneMatch(table -> table.id() == tableId)) {
-            throw new BatonException(ErrorCode.NOT_FOUND, "tableId=" + tableId + " does not exist");
-          }
+          var _ = update.get(Documents.CATALOG, Catalog.class).getTable(tableId);
           LoadRecord stored =
               update.getVersion(path) == 0 ? null : update.get(path, LoadRecord.class);
           LoadRecord next = change.apply(stored);

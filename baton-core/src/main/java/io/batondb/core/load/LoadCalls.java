@@ -1,6 +1,7 @@
 package io.batondb.core.load;
 
 import io.batondb.protocol.BatonException;
+import io.batondb.protocol.Timestamps;
 import io.batondb.protocol.cluster.LoadRecord;
 import io.batondb.protocol.cluster.PairView;
 import io.batondb.protocol.cluster.Role;
@@ -131,7 +132,7 @@ final class LoadCalls {
       fail(
           BatonException.invalid(
               "asOf=%s must be after 1970 and not after the cluster's time=%s",
-              LoadRecord.toInstant(asOfMicros), LoadRecord.toInstant(cursors.getMaxClock())));
+              Timestamps.toInstant(asOfMicros), Timestamps.toInstant(cursors.getMaxClock())));
       return;
     }
     long rowVersion = asOfMicros != null ? asOfMicros : cursors.getMaxClock() + 1;
@@ -147,8 +148,8 @@ final class LoadCalls {
                 BatonException.conflict(
                     "loadId=%s was opened as of %s, not asOf=%s",
                     target.loadId(),
-                    LoadRecord.toInstant(load.rowVersion()),
-                    LoadRecord.toInstant(asOfMicros)));
+                    Timestamps.toInstant(load.rowVersion()),
+                    Timestamps.toInstant(asOfMicros)));
           } else {
             onLoad.accept(load);
           }

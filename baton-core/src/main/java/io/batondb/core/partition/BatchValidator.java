@@ -6,7 +6,7 @@ import io.batondb.core.peer.NodeContext;
 import io.batondb.protocol.BatonException;
 import io.batondb.protocol.ErrorCode;
 import io.batondb.protocol.Limits;
-import io.batondb.protocol.cluster.LoadRecord;
+import io.batondb.protocol.Timestamps;
 import io.batondb.protocol.message.Batch;
 import io.batondb.protocol.message.ProducerId;
 import io.batondb.protocol.message.WriteRequest;
@@ -69,8 +69,8 @@ public final class BatchValidator {
     if (version < horizon) {
       throw BatonException.conflict(
           "rows of time=%s are below horizon=%s of tableId=%d in partition=%d: tombstones up to the horizon are collected, so they could undo a delete; %s",
-          LoadRecord.toInstant(version),
-          LoadRecord.toInstant(horizon),
+          Timestamps.toInstant(version),
+          Timestamps.toInstant(horizon),
           batch.tableId(),
           request.partition(),
           load

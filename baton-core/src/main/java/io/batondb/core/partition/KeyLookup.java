@@ -8,10 +8,8 @@ import io.batondb.protocol.Limits;
 import io.batondb.protocol.message.LookupRequest;
 import io.batondb.protocol.message.LookupResponse;
 import io.batondb.protocol.schema.RowBlock;
-import io.batondb.protocol.schema.RowKeys;
 import io.batondb.protocol.schema.RowPage;
 import io.batondb.protocol.schema.RowRange;
-import java.util.Arrays;
 import java.util.function.Consumer;
 
 /**
@@ -61,13 +59,7 @@ final class KeyLookup {
     pendingCount = pages.length;
     for (int index = 0; index < pages.length; index++) {
       int pageIndex = index;
-      byte[] key = request.keys().get(keyCount + index);
-      var range =
-          new RowRange(
-              Arrays.copyOf(key, RowKeys.getPrefixLength(key, 0)),
-              key,
-              Arrays.copyOf(key, key.length + 1),
-              false);
+      RowRange range = RowRange.forKey(request.keys().get(keyCount + index));
       snapshot.read(
           new RowQuery(request.tableId(), range, 1, true, retention),
           page -> {

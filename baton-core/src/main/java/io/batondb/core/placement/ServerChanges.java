@@ -53,11 +53,7 @@ public final class ServerChanges {
   }
 
   public static Topology drainServer(Topology topology, String name) {
-    ServerInfo server = topology.findServer(name);
-    if (server == null) {
-      throw new BatonException(
-          ErrorCode.NOT_FOUND, "server=" + Diagnostics.describeValue(name) + " does not exist");
-    }
+    ServerInfo server = topology.getServer(name);
     int replicaCount = topology.getReplicas(server.cluster(), 0).size();
     long remainingCount =
         topology.getServers(server.cluster()).stream()

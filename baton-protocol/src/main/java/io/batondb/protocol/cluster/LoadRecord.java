@@ -1,8 +1,6 @@
 package io.batondb.protocol.cluster;
 
 import io.batondb.protocol.BatonException;
-import java.time.Instant;
-import java.time.temporal.ChronoUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,11 +20,6 @@ public record LoadRecord(
   /** Creates the record of an open load. */
   public LoadRecord(int tableId, String loadId, long rowVersion, long openedAtMillis) {
     this(tableId, loadId, rowVersion, openedAtMillis, null, false);
-  }
-
-  /** Returns the time that the row version {@code micros} stands for. */
-  public static Instant toInstant(long micros) {
-    return Instant.EPOCH.plus(micros, ChronoUnit.MICROS);
   }
 
   /** Returns the record of the complete load, or throws CONFLICT if it has ended in another way. */

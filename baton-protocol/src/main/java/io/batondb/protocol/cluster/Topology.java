@@ -1,6 +1,8 @@
 package io.batondb.protocol.cluster;
 
 import io.batondb.protocol.BatonException;
+import io.batondb.protocol.Diagnostics;
+import io.batondb.protocol.ErrorCode;
 import io.batondb.protocol.message.Message;
 import java.util.List;
 import java.util.Objects;
@@ -74,6 +76,17 @@ public record Topology(
 
   public @Nullable ServerInfo findServer(String name) {
     return servers.stream().filter(server -> server.name().equals(name)).findFirst().orElse(null);
+  }
+
+  /** Returns the server {@code name}, or throws NOT_FOUND. */
+  public ServerInfo getServer(String name) {
+    ServerInfo server = findServer(name);
+    if (server == null) {
+      throw new BatonException(
+          ErrorCode.NOT_FOUND,
+          "server=%s does not exist".formatted(Diagnostics.describeValue(name)));
+    }
+    return server;
   }
 
   public long getGeneration(String cluster) {

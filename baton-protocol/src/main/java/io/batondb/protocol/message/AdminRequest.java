@@ -23,11 +23,14 @@ import org.jspecify.annotations.Nullable;
  * another server.
  */
 public sealed interface AdminRequest extends Message {
+  /** A request that changes nothing, so its outcome is never unknown. */
+  sealed interface Query extends AdminRequest {}
+
   /**
    * Returns the {@link Catalog} from the role store, or the server's copy if the role store is
    * unreachable.
    */
-  record GetCatalog() implements AdminRequest {}
+  record GetCatalog() implements Query {}
 
   /** Returns the {@link Catalog} with the table. CONFLICT if it exists with another schema. */
   record CreateTable(String name, TableSchema schema) implements AdminRequest {}
@@ -42,7 +45,7 @@ public sealed interface AdminRequest extends Message {
    * Returns a {@link StatusResponse}. Takes up to a second if a server is silent. Needs no role
    * store.
    */
-  record GetStatus() implements AdminRequest {}
+  record GetStatus() implements Query {}
 
   /**
    * Records the role change in the role record and returns a {@link TransitionResponse}. The
@@ -55,7 +58,7 @@ public sealed interface AdminRequest extends Message {
    * Returns a {@link TransitionResponse} as soon as the role change has an outcome, or after a
    * second without one.
    */
-  record AwaitTransition(String transitionId) implements AdminRequest {}
+  record AwaitTransition(String transitionId) implements Query {}
 
   /**
    * Ends the role change unless it has an outcome already, and returns a {@link TransitionResponse}
@@ -69,7 +72,7 @@ public sealed interface AdminRequest extends Message {
   record OpenLoad(int tableId, String loadId, long rowVersion) implements AdminRequest {}
 
   /** Returns a {@link LoadResponse}, or NOT_FOUND. */
-  record GetLoad(int tableId, String loadId) implements AdminRequest {}
+  record GetLoad(int tableId, String loadId) implements Query {}
 
   /**
    * Closes the load and returns a {@link LoadResponse}. CONFLICT if it was closed with another
@@ -84,7 +87,7 @@ public sealed interface AdminRequest extends Message {
   record CancelLoad(int tableId, String loadId) implements AdminRequest {}
 
   /** Returns the {@link LossReport} of an epoch in {@link RoleRecord#lossEpochs}, or NOT_FOUND. */
-  record GetLossReport(long epoch) implements AdminRequest {}
+  record GetLossReport(long epoch) implements Query {}
 
   /** Stores and returns {@code policy}. */
   record SetFailoverPolicy(FailoverPolicy policy) implements AdminRequest {}
@@ -99,7 +102,7 @@ public sealed interface AdminRequest extends Message {
   record RemoveServer(String name) implements AdminRequest {}
 
   /** Returns the server's copy of the {@link InboundLinks} that start at this cluster. */
-  record GetLinks() implements AdminRequest {}
+  record GetLinks() implements Query {}
 
   /**
    * Returns the {@link InboundLinks} with the link. CONFLICT if its name, or one of its tables and

@@ -13,6 +13,18 @@ import io.batondb.protocol.ErrorCode;
  *     can use; else 0
  */
 public record Failure(ErrorCode code, String message, long epoch, long detail) implements Message {
+  /**
+   * Creates a failure that no server's state machine has produced, so it has no epoch and no
+   * detail.
+   */
+  public Failure(ErrorCode code, String message) {
+    this(code, message, 0, 0);
+  }
+
+  public static Failure fromException(BatonException exception) {
+    return new Failure(exception.getCode(), exception.getMessage());
+  }
+
   public BatonException toException() {
     return new BatonException(code, message);
   }

@@ -173,12 +173,7 @@ final class Call<T extends Message> implements Operation, Scheduler.Cancellable 
   }
 
   private static boolean isMutation(@Nullable Message message) {
-    return message instanceof AdminRequest
-        && !(message instanceof AdminRequest.GetCatalog
-            || message instanceof AdminRequest.GetStatus
-            || message instanceof AdminRequest.GetLoad
-            || message instanceof AdminRequest.GetLossReport
-            || message instanceof AdminRequest.AwaitTransition);
+    return message instanceof AdminRequest && !(message instanceof AdminRequest.Query);
   }
 
   private void failCall(BatonException exception) {

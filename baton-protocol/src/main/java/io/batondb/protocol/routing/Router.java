@@ -43,7 +43,6 @@ public final class Router {
   private final RoutingTable routingTable;
   private final OperationSet operations;
   private final List<Consumer<PairView>> viewListeners = new CopyOnWriteArrayList<>();
-  private final List<Runnable> routeListeners = new CopyOnWriteArrayList<>();
   private Scheduler.@Nullable Cancellable tickTimer;
   private long routeVersion;
   private boolean closed;
@@ -147,15 +146,6 @@ public final class Router {
   }
 
   /**
-   * Runs {@code listener} after each new view, leader announcement or change of a connection's
-   * state.
-   */
-  public Scheduler.Cancellable addRouteListener(Runnable listener) {
-    routeListeners.add(listener);
-    return () -> routeListeners.remove(listener);
-  }
-
-  /**
    * Returns the connected server that most likely leads {@code partition} in {@code cluster}, or
    * null.
    */
@@ -184,7 +174,7 @@ public final class Router {
       }
       sendAttempt(route, request, onResponse);
     } catch (BatonException e) {
-      scheduler.execute(() -> onResponse.accept(new Failure(e.getCode(), e.getMessage(), 0, 0)));
+      scheduler.execute(() -> onResponse.accept(Failure.fromException(e)));
     }
   }
 
@@ -365,7 +355,6 @@ public final class Router {
       routeVersion++;
       if (!closed) {
         operations.notifyRouteChange();
-        routeListeners.forEach(Runnable::run);
       }
     }
   }

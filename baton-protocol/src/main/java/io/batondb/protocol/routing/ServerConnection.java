@@ -304,7 +304,7 @@ final class ServerConnection implements ConnectionListener {
     host.onDisconnect();
     List<Attempt> lostAttempts = List.copyOf(attempts.values());
     attempts.clear();
-    var failure = new Failure(ErrorCode.OUTCOME_UNKNOWN, describeProblem(), 0, 0);
+    var failure = new Failure(ErrorCode.OUTCOME_UNKNOWN, describeProblem());
     lostAttempts.forEach(attempt -> attempt.onResponse().accept(failure));
     if (wasEstablished) {
       host.onStateChange();

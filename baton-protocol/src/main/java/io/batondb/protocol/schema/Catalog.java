@@ -1,7 +1,11 @@
 package io.batondb.protocol.schema;
 
+import io.batondb.protocol.BatonException;
+import io.batondb.protocol.Diagnostics;
+import io.batondb.protocol.ErrorCode;
 import io.batondb.protocol.message.Message;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,5 +17,26 @@ public record Catalog(String pairId, long version, int nextTableId, List<Table> 
     implements Message {
   public @Nullable Table findTable(String name) {
     return tables.stream().filter(table -> table.name().equals(name)).findFirst().orElse(null);
+  }
+
+  public @Nullable Table findTable(int id) {
+    return tables.stream().filter(table -> table.id() == id).findFirst().orElse(null);
+  }
+
+  /** Returns the table {@code name}, or throws NOT_FOUND. */
+  public Table getTable(String name) {
+    return Optional.ofNullable(findTable(name)).orElseThrow(() -> createNotFound(name));
+  }
+
+  /** Returns the table {@code id}, or throws NOT_FOUND. */
+  public Table getTable(int id) {
+    return Optional.ofNullable(findTable(id))
+        .orElseThrow(
+            () -> new BatonException(ErrorCode.NOT_FOUND, "tableId=" + id + " does not exist"));
+  }
+
+  public static BatonException createNotFound(String name) {
+    return new BatonException(
+        ErrorCode.NOT_FOUND, "table %s does not exist".formatted(Diagnostics.describeValue(name)));
   }
 }

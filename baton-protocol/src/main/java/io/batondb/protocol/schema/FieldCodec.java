@@ -2,6 +2,7 @@ package io.batondb.protocol.schema;
 
 import io.batondb.protocol.BatonException;
 import io.batondb.protocol.Diagnostics;
+import io.batondb.protocol.Timestamps;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
@@ -9,7 +10,6 @@ import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.time.OffsetDateTime;
 import java.time.ZonedDateTime;
-import java.time.temporal.ChronoUnit;
 import java.util.Arrays;
 
 /**
@@ -22,8 +22,8 @@ final class FieldCodec {
   private static final VarHandle LONGS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
   private static final long MICROS_PER_SECOND = 1_000_000;
-  private static final Instant MIN_TIMESTAMP = toInstant(Long.MIN_VALUE);
-  private static final Instant MAX_TIMESTAMP = toInstant(Long.MAX_VALUE);
+  private static final Instant MIN_TIMESTAMP = Timestamps.toInstant(Long.MIN_VALUE);
+  private static final Instant MAX_TIMESTAMP = Timestamps.toInstant(Long.MAX_VALUE);
   private static final long MAX_EXACT_DOUBLE = 1L << 53;
 
   private FieldCodec() {}
@@ -56,7 +56,7 @@ final class FieldCodec {
       case BLOB -> Arrays.copyOfRange(data, start, end);
       case BOOLEAN -> data[start] != 0;
       case BIGINT -> decodeLong(data, start);
-      case TIMESTAMP -> toInstant(decodeLong(data, start));
+      case TIMESTAMP -> Timestamps.toInstant(decodeLong(data, start));
       case DOUBLE -> fromOrderedBits(decodeLong(data, start));
     };
   }
@@ -141,10 +141,6 @@ final class FieldCodec {
     }
     // Near the minimum the product overflows, and the sum wraps back to the exact result.
     return instant.getEpochSecond() * MICROS_PER_SECOND + instant.getNano() / 1000;
-  }
-
-  private static Instant toInstant(long micros) {
-    return Instant.EPOCH.plus(micros, ChronoUnit.MICROS);
   }
 
   private static <T> T castValue(Column column, Object value, Class<T> expectedClass) {

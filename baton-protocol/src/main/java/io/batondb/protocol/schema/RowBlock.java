@@ -25,6 +25,15 @@ public record RowBlock(byte[] data, int offset, int length, int rowCount) {
   private static final int VERSION_FLAG = 2;
   private static final int HEADER_BYTES = 7;
 
+  /**
+   * Returns a block of one mutation without a version: a put, or a delete if {@code value} is null.
+   */
+  public static RowBlock forMutation(byte[] key, byte @Nullable [] value) {
+    var builder = new Builder();
+    builder.add(key, value, NO_VERSION);
+    return builder.build();
+  }
+
   public Reader createReader() {
     return new Reader(this);
   }

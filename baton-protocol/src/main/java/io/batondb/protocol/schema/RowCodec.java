@@ -5,6 +5,7 @@ import io.batondb.protocol.Limits;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -109,6 +110,21 @@ public final class RowCodec {
   /** Returns {@link #decodeValues} as a new map with every column, in schema order. */
   public Map<String, @Nullable Object> decodeRow(byte[] data, RowBlock.Reader reader) {
     return toMap(decodeValues(data, reader));
+  }
+
+  /**
+   * Like {@link #decodeRow}, for one mutation. A delete, whose {@code value} is null, has only its
+   * key columns.
+   */
+  public Map<String, @Nullable Object> decodeMutation(byte[] key, byte @Nullable [] value) {
+    RowBlock block = RowBlock.forMutation(key, value);
+    RowBlock.Reader reader = block.createReader();
+    reader.advance();
+    Map<String, @Nullable Object> row = decodeRow(block.data(), reader);
+    if (value == null) {
+      row.values().removeIf(Objects::isNull);
+    }
+    return row;
   }
 
   /**

@@ -21,6 +21,15 @@ public record RowRange(
     boolean reverse) {
   public static final RowRange ALL = new RowRange(null, null, null, false);
 
+  /** Returns the range that holds only {@code key}. */
+  public static RowRange forKey(byte[] key) {
+    return new RowRange(
+        Arrays.copyOf(key, RowKeys.getPrefixLength(key, 0)),
+        key,
+        Arrays.copyOf(key, key.length + 1),
+        false);
+  }
+
   /** Returns the part of this range that follows {@code lastKey}. */
   public RowRange resumeAfter(byte[] lastKey) {
     return reverse

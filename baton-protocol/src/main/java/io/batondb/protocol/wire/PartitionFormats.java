@@ -119,8 +119,6 @@ final class PartitionFormats {
         buffer.readInt(), buffer.readInt(), buffer.readLong(), WireFields.readPage(buffer));
   }
 
-  // The rows come last, so that the buffer grows once, to its final size.
-
   private static void writeKey(byte @Nullable [] key, ByteBuf buffer) {
     writeNullable(key, buffer, WireFields::writeBytes);
   }

@@ -104,6 +104,7 @@ public final class WireFields {
     return new RowBlock(data, 0, data.length, rowCount);
   }
 
+  /** The rows come last, so that the buffer grows once, to its final size. */
   public static void writePage(RowPage page, ByteBuf buffer) {
     writeNullable(page.lastKey(), buffer, WireFields::writeBytes);
     writeRows(page.rows(), buffer);

@@ -3,10 +3,20 @@ package io.batondb.server.config;
 import io.batondb.protocol.BatonException;
 import io.batondb.protocol.net.Address;
 import io.batondb.protocol.net.TransportSecurity;
+import java.io.IOException;
+import java.net.ServerSocket;
 
 /** Guards the addresses that a process binds. */
 public final class ListenAddresses {
   private ListenAddresses() {}
+
+  /** Binds {@code address} and releases it, so that the exception says why a listener could not. */
+  public static void requireBindable(Address address) throws IOException {
+    try (var socket = new ServerSocket()) {
+      socket.setReuseAddress(true);
+      socket.bind(address.resolve());
+    }
+  }
 
   /**
    * Refuses an unknown host, and an address that {@code security} does not allow.

@@ -8,7 +8,6 @@ import io.batondb.core.load.LoadTarget;
 import io.batondb.format.ReadOptions;
 import io.batondb.format.RowReader;
 import io.batondb.format.TextFormat;
-import io.batondb.format.ValueOptions;
 import io.batondb.protocol.Diagnostics;
 import io.batondb.protocol.Limits;
 import io.batondb.protocol.Names;
@@ -102,8 +101,7 @@ final class LoadEndpoints {
                   "Content-Type=%s must be text/csv or application/x-ndjson"
                       .formatted(Diagnostics.describeValue(contentType)));
         };
-    return new ReadOptions(
-        format, parseCharset(contentType), 0, null, "", false, false, false, ValueOptions.DEFAULT);
+    return ReadOptions.forFormat(format, parseCharset(contentType));
   }
 
   private static Charset parseCharset(String contentType) {

@@ -75,7 +75,7 @@ final class ReadEndpoints {
                 .core()
                 .getPage(
                     table.table().name(),
-                    WriteEndpoints.parseKey(table, request.getItemSegments()),
+                    ValueText.DEFAULT.parseKey(table.codec(), request.getItemSegments()),
                     options))
         .thenApply(page -> renderPage(request, page));
   }

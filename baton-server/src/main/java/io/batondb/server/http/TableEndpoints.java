@@ -1,7 +1,7 @@
 package io.batondb.server.http;
 
-import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import io.batondb.client.ClientCore;
+import io.batondb.format.TableDescription;
 import io.batondb.protocol.BatonException;
 import io.batondb.protocol.Diagnostics;
 import io.batondb.protocol.DurationFormat;
@@ -25,13 +25,6 @@ final class TableEndpoints {
       List.of("columns", "partitionKey", "sortKey", "ttl", "ttlColumn");
   private static final List<String> COLUMN_FIELDS = List.of("name", "type");
 
-  /** The JSON form of a table. */
-  record TableBody(String name, int id, @JsonUnwrapped TableSchema schema) {
-    TableBody(Table table) {
-      this(table.name(), table.id(), table.schema());
-    }
-  }
-
   private final Gateway gateway;
 
   TableEndpoints(Gateway gateway) {
@@ -47,7 +40,7 @@ final class TableEndpoints {
             core.listTables()
                 .thenApply(tables ->
                     Response.ofJson(
-                        Map.of("tables", tables.stream().map(TableBody::new).toList()))));
+                        Map.of("tables", tables.stream().map(TableDescription::new).toList()))));
     routes.addRoute(
         HttpMethod.GET,
         "/v1/tables/{table}",
@@ -61,7 +54,7 @@ final class TableEndpoints {
   }
 
   private static Response renderTable(Table table) {
-    return Response.ofJson(new TableBody(table));
+    return Response.ofJson(new TableDescription(table));
   }
 
   /**

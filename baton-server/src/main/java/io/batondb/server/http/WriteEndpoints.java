@@ -2,18 +2,14 @@ package io.batondb.server.http;
 
 import io.batondb.client.Futures;
 import io.batondb.client.Mutation;
-import io.batondb.client.TableHandle;
 import io.batondb.client.WriteResult;
 import io.batondb.format.ValueText;
 import io.batondb.protocol.BatonException;
 import io.batondb.protocol.Receipt;
-import io.batondb.protocol.schema.Column;
 import io.netty.handler.codec.http.HttpMethod;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -69,26 +65,10 @@ final class WriteEndpoints {
         .thenCompose(table ->
             writeRow(
                 table
-                    .encodeDelete(parseKey(table, request.getItemSegments()))
+                    .encodeDelete(
+                        ValueText.DEFAULT.parseKey(table.codec(), request.getItemSegments()))
                     .withRequiredEpoch(requiredEpoch),
                 producer));
-  }
-
-  /** Parses {@code segments} as the values of all key columns of {@code table}. */
-  static Map<String, Object> parseKey(TableHandle table, List<String> segments) {
-    List<Column> columns = table.codec().getKeyColumns();
-    if (segments.size() != columns.size()) {
-      throw BatonException.invalid(
-          "the path has %d key values, but the whole key is %s",
-          segments.size(), columns.stream().map(Column::name).toList());
-    }
-    var key = new HashMap<String, Object>();
-    for (int index = 0; index < columns.size(); index++) {
-      key.put(
-          columns.get(index).name(),
-          ValueText.DEFAULT.parse(columns.get(index), segments.get(index)));
-    }
-    return key;
   }
 
   private CompletableFuture<Response> writeRow(

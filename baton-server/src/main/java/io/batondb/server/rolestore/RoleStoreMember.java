@@ -9,7 +9,6 @@ import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.BindException;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -123,9 +122,8 @@ public final class RoleStoreMember implements AutoCloseable {
 
   /** ZooKeeper binds this port in the background, and its logger for that is off. */
   private static void requireBindable(String electionAddress) {
-    try (var socket = new ServerSocket()) {
-      socket.setReuseAddress(true);
-      socket.bind(Address.parse("electionAddress", electionAddress).resolve());
+    try {
+      ListenAddresses.requireBindable(Address.parse("electionAddress", electionAddress));
     } catch (IOException e) {
       throw new UncheckedIOException(
           "cannot listen on electionAddress=%s: %s".formatted(electionAddress, e.getMessage()), e);
