@@ -18,6 +18,12 @@ status.
   partition count, so the controller began to move replicas right after `init`. The simulator showed that in 118 of 300 seeds.
 - **Founding needs an unchanged placement.** The first rule was "topology version unchanged", under which a change in one
   cluster would have kept the other from ever starting.
+- **Then the topology kept the founding placement.** With the rule above, two founders of a partition that started after the
+  first move left it without a leader for good. Delaying the first move until every partition has a leader closed that for
+  drains, but cannot apply to a dead server: one partition without a majority would stop the rebuild of all others. Reading
+  the servers' records to see who has founded would work too, but still fails if one founder is late and another then dies.
+  A late founder is now the same as one that founded in time and paused, which Raft handles. It costs a second copy of the
+  placement in the topology, about 10 KB for each cluster with 1,024 partitions.
 
 First run on real processes: removing three of six servers and adding them again, under 10,000 rows/s and three switchovers,
 took 7 to 11 s per server, and `verify` found no difference in 552,743 rows.

@@ -62,21 +62,25 @@ public record DiskIdentity(
 
   /**
    * Returns the identity of an empty disk. A server founds groups at most once per generation,
-   * because it may have voted in them, and only with the placement that all founders use.
+   * because it may have voted in them, and only with the placement that all founders use. One that
+   * starts after the placement has changed is like one that founded in time and then paused.
    */
   static DiskIdentity create(
       ServerInfo self, Topology topology, @Nullable ServerRecord previous, RandomGenerator random) {
     long generation = topology.getGeneration(self.cluster());
     var members = new TreeMap<Integer, Member>();
-    if ((previous == null || previous.generation() < generation)
-        && !topology.rebalancedClusters().contains(self.cluster())) {
-      for (int partition : topology.getPartitions(self)) {
+    List<List<Integer>> founders =
+        previous == null || previous.generation() < generation
+            ? topology.getFounders(self.cluster())
+            : List.of();
+    for (int partition = 0; partition < founders.size(); partition++) {
+      if (founders.get(partition).contains(self.id())) {
         members.put(
             partition,
             new Member(
                 MemberIds.forFounder(self.id(), generation),
                 partition,
-                topology.getReplicas(self.cluster(), partition).stream()
+                founders.get(partition).stream()
                     .map(id -> MemberIds.forFounder(id, generation))
                     .toList()));
       }

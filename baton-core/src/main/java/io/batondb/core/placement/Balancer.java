@@ -4,7 +4,6 @@ import io.batondb.core.control.StatusCollector;
 import io.batondb.core.metadata.Documents;
 import io.batondb.core.peer.NodeContext;
 import io.batondb.protocol.cluster.PairStatus;
-import io.batondb.protocol.cluster.Role;
 import io.batondb.protocol.cluster.RoleRecord;
 import io.batondb.protocol.cluster.ServerInfo;
 import io.batondb.protocol.cluster.Topology;
@@ -132,16 +131,15 @@ public final class Balancer {
   }
 
   /**
-   * Returns whether there is more to do. Nothing moves while a partition has no leader, which could
-   * not complete a move.
+   * Returns whether there is more to do. A partition without a leader stays, because it could not
+   * complete a move.
    */
   private boolean planMoves(
       Topology topology,
       List<PairStatus.PartitionStatus> partitions,
       List<Integer> usableIds,
       Set<Integer> vacatedIds) {
-    if (partitions.isEmpty()
-        || (partitions.size() < topology.partitionCount() && mayAwaitFounders(topology))) {
+    if (partitions.isEmpty()) {
       return true;
     }
     measureLoad(partitions);
@@ -179,16 +177,6 @@ public final class Balancer {
       return true;
     }
     return !joining.isEmpty();
-  }
-
-  /**
-   * Returns whether a partition without a leader may be waiting for its founders. No server founds
-   * a group after the generation's first move, so that move would leave it without a majority. Only
-   * a dead server of a cluster that is not Offline justifies the risk; a drain can wait.
-   */
-  private boolean mayAwaitFounders(Topology topology) {
-    return !topology.rebalancedClusters().contains(context.getCluster())
-        && (context.getRole() == Role.OFFLINE || findServers(topology, this::isDead).isEmpty());
   }
 
   private boolean isDead(int serverId) {

@@ -22,6 +22,8 @@ import org.jspecify.annotations.Nullable;
  *     replica, preferred leader first
  * @param generations for each cluster, the version of this document at which its data began
  * @param rebalancedClusters the clusters whose placement has changed in their current generation
+ * @param foundingPlacement for each of the {@code rebalancedClusters}, the placement with which its
+ *     generation began; an older document has none
  * @param drainingServerIds the servers whose replicas are being moved away
  * @param lastServerId the highest id that was ever given to a server
  */
@@ -33,9 +35,14 @@ public record Topology(
     SortedMap<String, List<List<Integer>>> placement,
     SortedMap<String, Long> generations,
     List<String> rebalancedClusters,
+    SortedMap<String, List<List<Integer>>> foundingPlacement,
     List<Integer> drainingServerIds,
     int lastServerId)
     implements Message {
+
+  public Topology {
+    foundingPlacement = Objects.requireNonNullElseGet(foundingPlacement, TreeMap::new);
+  }
 
   /** Creates a topology whose clusters have never been changed. */
   public Topology(
@@ -54,6 +61,7 @@ public record Topology(
             placement.keySet().stream()
                 .collect(Collectors.toMap(cluster -> cluster, cluster -> 1L))),
         List.of(),
+        new TreeMap<>(),
         List.of(),
         servers.stream().mapToInt(ServerInfo::id).max().orElse(0));
   }
@@ -64,6 +72,16 @@ public record Topology(
 
   public List<List<Integer>> getPlacement(String cluster) {
     return Objects.requireNonNull(placement.get(cluster), cluster);
+  }
+
+  /**
+   * Returns, for each partition, the ids of the servers that found its group in the current
+   * generation of {@code cluster}. It is empty if an older release has not recorded them.
+   */
+  public List<List<Integer>> getFounders(String cluster) {
+    return rebalancedClusters.contains(cluster)
+        ? foundingPlacement.getOrDefault(cluster, List.of())
+        : getPlacement(cluster);
   }
 
   public List<ServerInfo> getServers(String cluster) {
@@ -105,6 +123,8 @@ public record Topology(
   public Topology withNewGeneration(String cluster) {
     var next = new TreeMap<>(generations);
     next.put(cluster, version + 1);
+    var nextFounding = new TreeMap<>(foundingPlacement);
+    nextFounding.remove(cluster);
     return new Topology(
         pairId,
         version + 1,
@@ -113,6 +133,7 @@ public record Topology(
         placement,
         next,
         rebalancedClusters.stream().filter(name -> !name.equals(cluster)).toList(),
+        nextFounding,
         drainingServerIds,
         lastServerId);
   }
@@ -121,6 +142,8 @@ public record Topology(
   public Topology withPlacement(String cluster, List<List<Integer>> replicas) {
     var next = new TreeMap<>(placement);
     next.put(cluster, replicas);
+    var nextFounding = new TreeMap<>(foundingPlacement);
+    nextFounding.put(cluster, getFounders(cluster));
     return new Topology(
         pairId,
         version + 1,
@@ -129,6 +152,7 @@ public record Topology(
         next,
         generations,
         Stream.concat(rebalancedClusters.stream(), Stream.of(cluster)).distinct().toList(),
+        nextFounding,
         drainingServerIds,
         lastServerId);
   }
@@ -143,6 +167,7 @@ public record Topology(
         placement,
         generations,
         rebalancedClusters,
+        foundingPlacement,
         nextDrainingIds,
         nextServers.stream().mapToInt(ServerInfo::id).reduce(lastServerId, Math::max));
   }

@@ -32,6 +32,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 
 /**
  * A running deployment with its table, an operator and all checks. Time passes only in the {@code
@@ -64,6 +65,12 @@ public final class Simulation {
 
   /** Starts all servers, and returns once they are ready and have the table. */
   public Simulation(EventQueue events, DeploymentSettings settings) {
+    this(events, settings, _ -> {});
+  }
+
+  /** Calls {@code beforeStart} once the checks are installed. It may start some servers early. */
+  public Simulation(
+      EventQueue events, DeploymentSettings settings, Consumer<Deployment> beforeStart) {
     this.events = events;
     events.logEvent(settings.toString());
     deployment = new Deployment(events, settings);
@@ -93,6 +100,7 @@ public final class Simulation {
               events.logEvent(source + " -> " + destination + " " + message));
     }
 
+    beforeStart.accept(deployment);
     deployment.getServers().forEach(SimulatedServer::start);
     operator = new Operator(pair, deployment.addClientMachine("operator", "office"), history);
     thirdOperator =

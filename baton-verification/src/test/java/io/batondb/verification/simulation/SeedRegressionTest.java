@@ -35,7 +35,7 @@ class SeedRegressionTest {
   }
 
   @SeededTest
-  void drainWaitsUntilEveryGroupOfANewGenerationIsFounded(long seed) {
+  void groupOfANewGenerationIsFoundedAfterADrain(long seed) {
     var simulation =
         new Simulation(new EventQueue(seed), DeploymentSettings.DEFAULT.withServerCount(5));
     SimulatedPair pair = simulation.getPair();
