@@ -69,6 +69,10 @@ the last position alone would be wrong, because a late bulk row can follow a new
 effect. `isLost` does a strong read first, and counts a failover whose report is not stored yet; the client's own role
 record could otherwise answer "not lost" for a lost write.
 
+A lost row that had passed its time to live stayed `missing` after every replay, because the Active forgets it. It is now
+`expired`, by the Active's stream time: the command's own clock could be ahead, and skip a live row. Skipping every expired
+row would be wrong too. With a time to live from a non-key column, it must still replace an older row that has not expired.
+
 ## Bugs found
 
 On real processes:

@@ -116,11 +116,12 @@ public final class LossReportCommand implements Subcommand {
     ObjectNode json = view.toJson().setAll(Json.MAPPER.<ObjectNode>valueToTree(totals));
     String text =
         view.formatText()
-            + "\nRows: %d missing, %d recovered, %d superseded, %d of dropped tables.\n"
+            + "\nRows: %d missing, %d recovered, %d superseded, %d expired, %d of dropped tables.\n"
                 .formatted(
                     totals.missingRowCount(),
                     totals.recoveredRowCount(),
                     totals.supersededRowCount(),
+                    totals.expiredRowCount(),
                     totals.droppedTableRowCount());
     if (replay) {
       json.put("replayedRowCount", dryRun ? 0 : totals.missingRowCount());

@@ -33,6 +33,7 @@ final class LostRowCollector implements LossScan.Listener {
       long missingRowCount,
       long recoveredRowCount,
       long supersededRowCount,
+      long expiredRowCount,
       long droppedTableRowCount) {}
 
   /** Only counts if {@code writer} is null. */
@@ -95,6 +96,7 @@ final class LostRowCollector implements LossScan.Listener {
             countsByState.getOrDefault(MarkedRow.State.MISSING, 0L),
             countsByState.getOrDefault(MarkedRow.State.RECOVERED, 0L),
             countsByState.getOrDefault(MarkedRow.State.SUPERSEDED, 0L),
+            countsByState.getOrDefault(MarkedRow.State.EXPIRED, 0L),
             droppedTableRowCount));
   }
 

@@ -12,7 +12,9 @@ import io.batondb.protocol.message.ReadResponse;
 import io.batondb.protocol.routing.Destination;
 import io.batondb.protocol.routing.Router;
 import io.batondb.protocol.schema.Catalog;
+import io.batondb.protocol.schema.ExpiryRule;
 import io.batondb.protocol.schema.RowBlock;
+import io.batondb.protocol.schema.RowCodec;
 import io.batondb.protocol.schema.RowPage;
 import io.batondb.protocol.schema.RowRange;
 import io.batondb.protocol.schema.Table;
@@ -40,23 +42,27 @@ final class LossReader {
   private final Catalog catalog;
   private final LossReport.Range range;
   private final int exportTableId;
+  private final long streamTimeMicros;
   private final Duration timeout;
   private final Consumer<BatonException> onFailure;
   private final Map<Integer, Table> tablesById = new HashMap<>();
   private @Nullable RowRange remainingRange = RowRange.ALL;
   private @Nullable LostRow heldRow;
 
+  /** {@code streamTimeMillis} is a time that the partition has reached in the Active. */
   LossReader(
       Router router,
       Catalog catalog,
       LossReport report,
       int partition,
+      long streamTimeMillis,
       Duration timeout,
       Consumer<BatonException> onFailure) {
     this.router = router;
     this.catalog = catalog;
     this.timeout = timeout;
     this.onFailure = onFailure;
+    streamTimeMicros = streamTimeMillis * 1000;
     range = report.partitions().get(partition);
     exportTableId = LostRow.getExportTableId(report.epoch());
     catalog.tables().forEach(table -> tablesById.put(table.id(), table));
@@ -135,29 +141,49 @@ final class LossReader {
         LookupResponse.class,
         response -> {
           int endIndex = startIndex + response.keyCount();
+          Table table = tablesById.get(tableId);
+          ExpiryRule rule = table == null ? null : new RowCodec(table.schema()).findExpiryRule();
           RowBlock.Reader current = response.rows().createReader();
           boolean hasCurrent = current.advance();
           for (LostRow row : candidates.subList(startIndex, endIndex)) {
             if (hasCurrent && Arrays.equals(current.copyKey(), row.key())) {
-              markedRows.add(markRow(row, compareRows(row, current)));
+              markedRows.add(markRow(row, compareRows(row, current, rule)));
               hasCurrent = current.advance();
             } else {
-              markedRows.add(markRow(row, MarkedRow.State.MISSING));
+              markedRows.add(markRow(row, classifyWithoutLiveRow(row, rule)));
             }
           }
           lookUpRows(candidates, endIndex, markedRows, onRows);
         });
   }
 
-  private MarkedRow.State compareRows(LostRow row, RowBlock.Reader current) {
+  private MarkedRow.State compareRows(
+      LostRow row, RowBlock.Reader current, @Nullable ExpiryRule rule) {
     long currentVersion = current.getVersion(RowBlock.NO_VERSION);
     if (currentVersion >= getReplayVersion(row)
         && Arrays.equals(current.copyValue(), row.value())) {
       return MarkedRow.State.RECOVERED;
     }
-    return currentVersion <= getReplayVersion(row)
-        ? MarkedRow.State.MISSING
-        : MarkedRow.State.SUPERSEDED;
+    if (currentVersion > getReplayVersion(row)) {
+      return MarkedRow.State.SUPERSEDED;
+    }
+    // An expired row still acts as a delete, so it is missing while an older row is visible.
+    return current.isDelete() || hasExpired(rule, currentVersion, row.key(), current.copyValue())
+        ? classifyWithoutLiveRow(row, rule)
+        : MarkedRow.State.MISSING;
+  }
+
+  private MarkedRow.State classifyWithoutLiveRow(LostRow row, @Nullable ExpiryRule rule) {
+    return hasExpired(rule, getReplayVersion(row), row.key(), row.value())
+        ? MarkedRow.State.EXPIRED
+        : MarkedRow.State.MISSING;
+  }
+
+  private boolean hasExpired(
+      @Nullable ExpiryRule rule, long version, byte[] key, byte @Nullable [] value) {
+    byte[] data = value == null ? new byte[0] : value;
+    return rule != null
+        && rule.getExpiryMicros(version, key, 0, data, 0, data.length) <= streamTimeMicros;
   }
 
   private MarkedRow markRow(LostRow row, MarkedRow.State state) {

@@ -12,8 +12,10 @@ import io.batondb.protocol.routing.Router;
 import io.batondb.protocol.schema.Catalog;
 import io.batondb.protocol.schema.RowBlock;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
@@ -28,12 +30,14 @@ import java.util.random.RandomGenerator;
  */
 public final class LossScan {
   private static final int CONCURRENT_PARTITION_COUNT = 16;
+  private static final Duration STATUS_RETRY_DELAY = Duration.ofMillis(250);
 
   private final Router router;
   private final LossReport report;
   private final boolean replay;
   private final Duration timeout;
   private final Listener listener;
+  private final Map<Integer, Long> streamTimesByPartition = new HashMap<>();
   private int startedPartitionCount;
   private int finishedPartitionCount;
   private boolean failed;
@@ -63,6 +67,46 @@ public final class LossScan {
   }
 
   public void start() {
+    readStreamTimes(router.computeDeadline(timeout));
+  }
+
+  /** Rows expire by the Active's stream time, from which this machine's clock may differ. */
+  private void readStreamTimes(long deadlineNanos) {
+    router.call(
+        Destination.ANY_SERVER,
+        new AdminRequest.GetStatus(),
+        AdminRequest.StatusResponse.class,
+        deadlineNanos,
+        response -> {
+          String owner = Objects.requireNonNull(router.getView()).roles().getOwner();
+          response
+              .status()
+              .getCluster(owner)
+              .partitions()
+              .forEach(
+                  status -> streamTimesByPartition.put(status.partition(), status.timeMillis()));
+          if (streamTimesByPartition.size() == report.partitions().size()) {
+            startPartitions();
+          } else if (router.getScheduler().getNanoTime() >= deadlineNanos) {
+            fail(
+                new BatonException(
+                    ErrorCode.UNAVAILABLE,
+                    "only %d of %d partitions of cluster=%s reported a leader within timeout=%s"
+                        .formatted(
+                            streamTimesByPartition.size(),
+                            report.partitions().size(),
+                            owner,
+                            timeout)));
+          } else {
+            router
+                .getScheduler()
+                .schedule(STATUS_RETRY_DELAY, () -> readStreamTimes(deadlineNanos));
+          }
+        },
+        this::fail);
+  }
+
+  private void startPartitions() {
     router.call(
         Destination.ANY_SERVER,
         new AdminRequest.GetCatalog(),
@@ -97,7 +141,15 @@ public final class LossScan {
 
     PartitionScan(Catalog catalog, int partition) {
       this.catalog = catalog;
-      reader = new LossReader(router, catalog, report, partition, timeout, LossScan.this::fail);
+      reader =
+          new LossReader(
+              router,
+              catalog,
+              report,
+              partition,
+              Objects.requireNonNull(streamTimesByPartition.get(partition)),
+              timeout,
+              LossScan.this::fail);
       RandomGenerator random = router.getScheduler().getRandom();
       var producer = new ProducerId(ProducerId.Kind.INBOUND, random.nextLong(), random.nextLong());
       pipeline =

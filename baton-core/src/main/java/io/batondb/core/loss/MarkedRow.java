@@ -20,7 +20,9 @@ public record MarkedRow(int partition, @Nullable Table table, LostRow row, State
      */
     RECOVERED,
     /** Another lost mutation or the Active's current row outranks the mutation. */
-    SUPERSEDED
+    SUPERSEDED,
+    /** The mutation is past its time to live, and the Active has no row that it would hide. */
+    EXPIRED
   }
 
   /** Returns whether a replay writes this row. */

@@ -14,6 +14,9 @@ import io.batondb.protocol.cluster.Transition;
 import io.batondb.protocol.message.AdminRequest;
 import io.batondb.protocol.routing.Destination;
 import io.batondb.protocol.routing.Router;
+import io.batondb.protocol.schema.Column;
+import io.batondb.protocol.schema.ColumnType;
+import io.batondb.protocol.schema.TableSchema;
 import io.batondb.verification.simulation.cluster.Deployment;
 import io.batondb.verification.simulation.cluster.DeploymentSettings;
 import io.batondb.verification.simulation.cluster.SimulatedPair;
@@ -21,18 +24,22 @@ import io.batondb.verification.simulation.cluster.SimulatedServer;
 import io.batondb.verification.simulation.runtime.EventQueue;
 import io.batondb.verification.simulation.workload.RowKey;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /** Compares the scan and the replay of a random lost tail with a model. */
 final class LossScanTest {
   private static final Duration TIMEOUT = Duration.ofSeconds(60);
+  private static final Duration TTL = Duration.ofSeconds(60);
   private static final int KEY_COUNT = 40;
   private static final int TAIL_WRITE_COUNT = 300;
 
@@ -69,14 +76,10 @@ final class LossScanTest {
       assertThat(awaitResult(client.isLost(putRow(key)))).isFalse();
       lastLostWrites.remove(key);
     }
-    pair.getServers(Deployment.EAST).forEach(SimulatedServer::start);
-    runUntil(() -> awaitResult(client.getLossReports()).getFirst().isFinal());
-    LossReport report = awaitResult(client.getLossReports()).getFirst();
+    LossReport report = awaitFinalReport();
+    assertThat(report.lostRowCount()).isEqualTo(TAIL_WRITE_COUNT);
 
-    List<String> expectedRows =
-        lastLostWrites.values().stream()
-            .map(receipt -> receipt.partition() + "/" + receipt.position())
-            .toList();
+    List<String> expectedRows = formatPositions(lastLostWrites.values().toArray(Receipt[]::new));
     assertThat(selectRows(scanRows(report, false), MarkedRow.State.MISSING))
         .containsExactlyInAnyOrderElementsOf(expectedRows);
     assertThat(selectRows(scanRows(report, true), MarkedRow.State.MISSING))
@@ -92,6 +95,57 @@ final class LossScanTest {
           .as("key=%d", key)
           .isEqualTo(Optional.ofNullable(expectedValues.get(key)));
     }
+  }
+
+  @Scenario.SeededTest
+  void expiredRowIsMissingOnlyWhileItWouldHideAnOlderRow(long seed) {
+    startPair(seed);
+    var schema =
+        new TableSchema(
+            List.of(new Column("id", ColumnType.TEXT), new Column("at", ColumnType.TIMESTAMP)),
+            "id",
+            List.of());
+    awaitResult(client.createTable("by_write", schema.withTtl(TTL)));
+    awaitResult(client.createTable("by_column", schema.withTtl(TTL, "at")));
+    Instant now = Instant.ofEpochMilli(router.getScheduler().getWallMillis());
+    Instant future = now.plus(Duration.ofDays(1));
+    awaitResult(client.put("by_column", Map.of("id", "replaced", "at", future)));
+    events.runFor(Duration.ofSeconds(2));
+    pair.getServers(Deployment.WEST).forEach(SimulatedServer::kill);
+    List<String> expiredRows =
+        formatPositions(
+            awaitResult(client.put("by_write", Map.of("id", "put"))),
+            awaitResult(client.delete("by_write", Map.of("id", "deleted"))),
+            awaitResult(client.put("by_column", Map.of("id", "new", "at", now))));
+    Receipt replacing = awaitResult(client.put("by_column", Map.of("id", "replaced", "at", now)));
+    Receipt live = awaitResult(client.put("by_column", Map.of("id", "live", "at", future)));
+    failOverToWest();
+    LossReport report = awaitFinalReport();
+    assertThat(scanRows(report, false)).hasSize(5).allMatch(MarkedRow::isReplayable);
+    events.runFor(TTL.multipliedBy(2));
+
+    List<MarkedRow> rows = scanRows(report, true);
+
+    assertThat(selectRows(rows, MarkedRow.State.EXPIRED)).hasSameElementsAs(expiredRows);
+    assertThat(selectRows(rows, MarkedRow.State.MISSING))
+        .hasSameElementsAs(formatPositions(replacing, live));
+    assertThat(awaitResult(client.scan("by_column", ReadOptions.STRONG)).rows())
+        .extracting(row -> row.get("id"))
+        .containsExactly("live");
+    assertThat(scanRows(report, false)).hasSize(5).noneMatch(MarkedRow::isReplayable);
+  }
+
+  private LossReport awaitFinalReport() {
+    runUntil(() -> !awaitResult(client.getLossReports()).isEmpty());
+    pair.getServers(Deployment.EAST).forEach(SimulatedServer::start);
+    runUntil(() -> awaitResult(client.getLossReports()).getFirst().isFinal());
+    return awaitResult(client.getLossReports()).getFirst();
+  }
+
+  private static List<String> formatPositions(Receipt... receipts) {
+    return Stream.of(receipts)
+        .map(receipt -> receipt.partition() + "/" + receipt.position())
+        .toList();
   }
 
   private void startPair(long seed) {
@@ -159,7 +213,8 @@ final class LossScanTest {
           }
         };
     new LossScan(router, report, replay, TIMEOUT, listener).start();
-    assertThat(awaitResult(result)).hasSize(TAIL_WRITE_COUNT);
+    assertThat(awaitResult(result))
+        .hasSize(Math.toIntExact(Objects.requireNonNull(report.lostRowCount())));
     return rows;
   }
 
