@@ -1,0 +1,73 @@
+package io.batondb.storage.rows;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.SplittableRandom;
+import java.util.concurrent.FutureTask;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.rocksdb.FlushOptions;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.WriteOptions;
+
+@Timeout(120)
+final class RowFilesTest {
+  /** Fewer than start a compaction by themselves. */
+  private static final int SORTED_RUN_COUNT = 2;
+
+  private static final int ROWS_PER_RUN = 100_000;
+
+  @TempDir Path directory;
+
+  @Test
+  void familyThatIsDroppedDuringItsCompactionIsNoFailure() throws Exception {
+    RocksLibrary.loadLibrary();
+    try (var files =
+        new RowFiles(new StoreDirectory(directory), new RowStoreSettings(1 << 20, 8 << 20, 2, 2))) {
+      Family family = files.getOrCreateFamily(FamilyName.forPermanentRows(0));
+      writeOverlappingRuns(files.getDatabase(), family);
+      var compaction =
+          new FutureTask<>(() -> {
+            files.compactFamily(family);
+            return null;
+          });
+      Thread thread = Thread.ofPlatform().start(compaction);
+      try {
+        while (!compaction.isDone()
+            && files.getDatabase().getLongProperty("rocksdb.num-running-compactions") == 0) {
+          Thread.onSpinWait();
+        }
+        files.dropFamily(family);
+      } finally {
+        thread.join();
+      }
+
+      assertThat(compaction).succeedsWithin(Duration.ZERO);
+      assertThat(files.listFamilies()).isEmpty();
+    }
+  }
+
+  private static void writeOverlappingRuns(RocksDB database, Family family)
+      throws RocksDBException {
+    var random = new SplittableRandom(1);
+    var key = new byte[32];
+    var value = new byte[100];
+    try (var writeOptions = new WriteOptions();
+        var flushOptions = new FlushOptions()) {
+      writeOptions.setDisableWAL(true);
+      for (int run = 0; run < SORTED_RUN_COUNT; run++) {
+        for (int index = 0; index < ROWS_PER_RUN; index++) {
+          random.nextBytes(value);
+          ByteBuffer.wrap(key).putLong(0).put(StoreDriver.createKey(random.nextInt(), index));
+          database.put(family.getHandle(), writeOptions, key, value);
+        }
+        database.flush(flushOptions, family.getHandle());
+      }
+    }
+  }
+}
