@@ -2,10 +2,15 @@ package io.batondb.server.rolestore;
 
 import io.batondb.protocol.net.Address;
 import io.batondb.server.config.RoleStoreConfig;
+import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.HashMap;
 import java.util.Map;
 import javax.security.sasl.SaslException;
+import org.apache.zookeeper.common.X509Exception;
+import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
+import org.apache.zookeeper.server.quorum.Follower;
+import org.apache.zookeeper.server.quorum.Leader;
 import org.apache.zookeeper.server.quorum.MultipleAddresses;
 import org.apache.zookeeper.server.quorum.QuorumCnxManager;
 import org.apache.zookeeper.server.quorum.QuorumPeer;
@@ -15,9 +20,23 @@ import org.apache.zookeeper.server.quorum.flexible.QuorumMaj;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** A ZooKeeper member that dials its peers through the address map and logs its state changes. */
+/**
+ * A ZooKeeper member that dials its peers through the address map, has a sync limit for each role,
+ * and logs its state changes.
+ */
 final class MappedQuorumPeer extends QuorumPeer {
   private static final Logger LOGGER = LoggerFactory.getLogger(RoleStoreMember.class);
+
+  private static final int TICK_MILLIS = 500;
+
+  /** How long a leader waits for a follower's acknowledgement, which includes an fsync. */
+  private static final int LEADER_SYNC_LIMIT_TICKS = 8;
+
+  /**
+   * How long a follower waits for any packet. The leader pings twice a tick without touching its
+   * disk. A failover from the leader's site waits this long; see journal/leases-and-failover.md.
+   */
+  private static final int FOLLOWER_SYNC_LIMIT_TICKS = 2;
 
   private final RoleStoreConfig config;
   private final Map<Long, Address> electionAddresses = new HashMap<>();
@@ -36,6 +55,20 @@ final class MappedQuorumPeer extends QuorumPeer {
     }
     setMyid(config.id());
     setQuorumVerifier(new QuorumMaj(servers), false);
+    setTickTime(TICK_MILLIS);
+    setSyncLimit(LEADER_SYNC_LIMIT_TICKS);
+  }
+
+  @Override
+  protected Follower makeFollower(FileTxnSnapLog log) throws IOException {
+    setSyncLimit(FOLLOWER_SYNC_LIMIT_TICKS);
+    return super.makeFollower(log);
+  }
+
+  @Override
+  protected Leader makeLeader(FileTxnSnapLog log) throws IOException, X509Exception {
+    setSyncLimit(LEADER_SYNC_LIMIT_TICKS);
+    return super.makeLeader(log);
   }
 
   @Override
@@ -46,7 +79,7 @@ final class MappedQuorumPeer extends QuorumPeer {
         getView(),
         new NullQuorumAuthServer(),
         new NullQuorumAuthLearner(),
-        getTickTime() * getSyncLimit(),
+        TICK_MILLIS * LEADER_SYNC_LIMIT_TICKS,
         false,
         quorumCnxnThreadsSize,
         false) {

@@ -35,8 +35,6 @@ public final class RoleStoreMember implements AutoCloseable {
   private static final String INITIALIZE_FILE = "initialize";
   private static final String DATABASE_DIRECTORY = "version-2";
   private static final int FAST_LEADER_ELECTION = 3;
-  private static final int TICK_MILLIS = 500;
-  private static final int SYNC_LIMIT_TICKS = 8;
   private static final int INIT_LIMIT_TICKS = 20;
   private static final int UNLIMITED_CONNECTIONS = 0;
   private static final int DEFAULT_BACKLOG = -1;
@@ -182,8 +180,6 @@ public final class RoleStoreMember implements AutoCloseable {
     peer.setZKDatabase(new ZKDatabase(peer.getTxnFactory()));
     peer.initConfigInZKDatabase();
     peer.setElectionType(FAST_LEADER_ELECTION);
-    peer.setTickTime(TICK_MILLIS);
-    peer.setSyncLimit(SYNC_LIMIT_TICKS);
     peer.setInitLimit(INIT_LIMIT_TICKS);
     peer.setMultiAddressEnabled(false);
     boolean secure = config.tlsDirectory() != null;
