@@ -101,7 +101,10 @@ The regression tests are in `FailoverRegressionTest` unless another is named.
 Errors of the simulator itself:
 
 - The first majority check rejected an entry on two of four voters. The leader had already removed one voter in memory,
-  and any quorum of the four has the entry, so half of an even number suffices.
+  and any quorum of the four has the entry, so half of an even number was accepted. That would also have hidden a wrong
+  quorum size. The check now needs more than half, and sees a membership as soon as a server submits it to its log.
+- The scenario of every client call skipped the final checks. They expected the rows of its dropped table; they now require
+  those to be gone from every replica.
 - Frames that were queued under a bandwidth limit kept their arrival times after it ended, which stalled one rejoin.
 - Random runs never failed over automatically at first: the server refused their policy, and a refused command is legal.
 
@@ -124,8 +127,7 @@ the third row with `TableLink`. For the second and third rows, that is the only 
 | 1073564 | no switchover started | A drained server still led a partition, and got no progress reports, which go only to the placement. Leaderships did not move during a switchover, and the pauses between the attempts missed the balancing tick. | a leader outside the placement hands over during a switchover too |
 | 1015525, 1073483, 1085414, 1092531 | the simulator refused a machine's name | a late `AddServer` added a removed server again under a new id, which the product allows | the simulator restarts that machine under the new id |
 
-Two gaps remain. A cluster that is not Offline still makes its first move without every leader if a server has been dead for
-`rebuildDelay`, so a new pair in which two founders of one partition start that late leaves it without a leader. A link whose view
+The wait for every leader was later replaced; see [membership](membership.md). One gap remains. A link whose view
 of the target's roles misses a rejoin can still release rows too early, which costs a backfill.
 
 ## Scripted scenarios

@@ -13,7 +13,11 @@ import java.util.stream.Stream;
 
 /** The data directory of one server, which must not be running when its files are changed. */
 public record Disk(ProcessDeployment deployment, String server) {
-  /** The first byte of a log frame's body. A new log has only padding from byte 48 on. */
+  /**
+   * The size of a log frame's header. The damage then begins in the checksummed body of a segment's
+   * first frame, which may have as few as 12 bytes; the padding behind it is not checked. A file of
+   * the row store is damaged at the same offset.
+   */
   private static final int DAMAGE_OFFSET = 36;
 
   private static final int DAMAGE_BYTES = 256;

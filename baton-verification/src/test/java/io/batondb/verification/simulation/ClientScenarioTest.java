@@ -61,6 +61,7 @@ class ClientScenarioTest {
     assertThat(stale.findView().roles().epoch()).isEqualTo(1);
     assertThat(epochs).isSorted().endsWith(2L);
     freeze.cancel();
+    simulation.finishAndVerify();
   }
 
   /** Uses a table of its own, which the history does not describe. */

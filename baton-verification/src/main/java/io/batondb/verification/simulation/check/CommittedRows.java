@@ -87,9 +87,11 @@ public final class CommittedRows {
         .toList();
   }
 
-  /** Returns the rows that no failover has lost. */
+  /** Returns the rows that no failover has lost, of the tables that still exist. */
   List<StreamRow> getSurvivingRows() {
-    return getTimeline(Long.MAX_VALUE);
+    return getTimeline(Long.MAX_VALUE).stream()
+        .filter(row -> !pair.isDropped(row.row().tableId()))
+        .toList();
   }
 
   List<StreamRow> getLostRows(LossReport report) {

@@ -1,16 +1,22 @@
 package io.batondb.verification.simulation.cluster;
 
 import io.batondb.core.disk.DiskIdentity;
+import io.batondb.raft.LogEntry;
 import io.batondb.raft.LogPoint;
+import io.batondb.raft.LogWrite;
 import io.batondb.raft.Membership;
 import io.batondb.verification.simulation.storage.DiskImage;
 import io.batondb.verification.simulation.storage.GroupLog;
+import java.nio.ByteBuffer;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,7 +33,29 @@ public final class DurableLogs {
     }
   }
 
+  private record AppendedMembership(LogPoint point, Membership membership) {}
+
   private final Map<Group, Map<Long, Member>> membersByGroup = new HashMap<>();
+
+  /** Raft uses a membership from the moment that it is appended, before any disk has it. */
+  private final Map<Group, Set<AppendedMembership>> appendedByGroup = new HashMap<>();
+
+  /** Records the memberships in a write that {@code server} has submitted. */
+  void recordSubmission(SimulatedServer server, LogWrite write) {
+    for (LogEntry entry : write.entries()) {
+      if (entry.type() == LogEntry.Type.MEMBERSHIP) {
+        getAppended(server.getGroup(DiskIdentity.getPartition(write.groupId())))
+            .add(
+                new AppendedMembership(
+                    new LogPoint(entry.index(), entry.term()),
+                    Membership.readFrom(ByteBuffer.wrap(entry.payload()))));
+      }
+    }
+  }
+
+  private Set<AppendedMembership> getAppended(Group group) {
+    return appendedByGroup.computeIfAbsent(group, _ -> new HashSet<>());
+  }
 
   /** Records that {@code server} has made a write to {@code groupId} durable. */
   void recordWrite(SimulatedServer server, int groupId) {
@@ -70,7 +98,7 @@ public final class DurableLogs {
       DurableRange range = DurableRange.find(member.log(), position);
       if (range != null
           && condition.test(range)
-          && member.log().getMembershipsFrom(range.point().index()).stream()
+          && streamMembershipsFrom(group, member.log(), range.point())
               .anyMatch(membership -> hasMajority(group, membership, range.point()))) {
         return range;
       }
@@ -78,16 +106,21 @@ public final class DurableLogs {
     return null;
   }
 
-  /**
-   * Half of an even number of voters suffices: every quorum then has the entry, and the leader may
-   * have just removed one.
-   */
+  private Stream<Membership> streamMembershipsFrom(Group group, GroupLog log, LogPoint point) {
+    return Stream.concat(
+        log.getMembershipsFrom(point.index()).stream(),
+        getAppended(group).stream()
+            .filter(appended ->
+                appended.point().index() > point.index() && appended.point().term() >= point.term())
+            .map(AppendedMembership::membership));
+  }
+
   private boolean hasMajority(Group group, Membership membership, LogPoint point) {
     return membership.voters().stream()
             .map(memberId -> findLog(group, memberId))
             .filter(log -> log != null && log.hasEntry(point))
             .count()
-        >= (membership.voters().size() + 1) / 2;
+        > membership.voters().size() / 2;
   }
 
   /**

@@ -11,6 +11,7 @@ import io.batondb.protocol.cluster.ServerInfo;
 import io.batondb.protocol.cluster.Topology;
 import io.batondb.protocol.cluster.Transition;
 import io.batondb.protocol.routing.Router;
+import io.batondb.protocol.schema.Catalog;
 import io.batondb.verification.simulation.runtime.Machine;
 import io.batondb.verification.simulation.runtime.Network;
 import io.batondb.verification.simulation.runtime.SimulatedProcess;
@@ -19,14 +20,17 @@ import io.batondb.verification.simulation.storage.SimulatedRoleStore;
 import io.batondb.verification.simulation.storage.StoredRow;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,6 +55,7 @@ public final class SimulatedPair {
   /** The server with id {@code n} is at index {@code n - 1}. One that was added again repeats. */
   private final List<SimulatedServer> serversById = new ArrayList<>();
 
+  private final Set<Integer> droppedTableIds = new HashSet<>();
   private final List<RowObserver> rowObservers = new ArrayList<>();
   private final List<BiConsumer<RoleRecord, RoleRecord>> roleObservers = new ArrayList<>();
   private final List<Consumer<LossReport>> lossObservers = new ArrayList<>();
@@ -135,6 +140,11 @@ public final class SimulatedPair {
       if (topology.lastServerId() > previousServerId) {
         startAddedServer(Objects.requireNonNull(topology.findServer(topology.lastServerId())));
       }
+    } else if (document.path().equals(Documents.CATALOG)) {
+      Catalog catalog = Json.decode(document.data(), Catalog.class);
+      IntStream.range(1, catalog.nextTableId())
+          .filter(tableId -> catalog.tables().stream().noneMatch(table -> table.id() == tableId))
+          .forEach(droppedTableIds::add);
     } else if (document.path().startsWith(Documents.LOSSES)) {
       LossReport report = Json.decode(document.data(), LossReport.class);
       network.getEvents().logEvent(report.toString());
@@ -202,6 +212,10 @@ public final class SimulatedPair {
   /** Returns the loss reports in the order of their epochs. */
   public List<LossReport> getLossReports() {
     return List.copyOf(lossReports.values());
+  }
+
+  public boolean isDropped(int tableId) {
+    return droppedTableIds.contains(tableId);
   }
 
   public Topology getTopology() {

@@ -71,7 +71,11 @@ public final class SimulatedServer {
     }
     SimulatedProcess process = machine.startProcess();
     var logStore =
-        new SimulatedLogStore(process, disk, groupId -> pair.getLogs().recordWrite(this, groupId));
+        new SimulatedLogStore(
+            process,
+            disk,
+            write -> pair.getLogs().recordSubmission(this, write),
+            groupId -> pair.getLogs().recordWrite(this, groupId));
     var rowStore =
         new SimulatedRowStore(
             process, disk, (partition, row) -> pair.notifyRowObservers(this, partition, row));

@@ -19,13 +19,22 @@ public final class SimulatedLogStore implements ServerLog {
 
   private final SimulatedProcess process;
   private final SimulatedDisk disk;
+  private final Consumer<LogWrite> onSubmitted;
   private final IntConsumer onPersisted;
   private final DiskImage imageAtStart;
   private final Queue<UnsyncedWrite> unsyncedWrites = new ArrayDeque<>();
   private long pendingBytes;
 
-  /** {@code onPersisted} gets the group of each write that reaches the disk. */
-  public SimulatedLogStore(SimulatedProcess process, SimulatedDisk disk, IntConsumer onPersisted) {
+  /**
+   * {@code onSubmitted} gets each write at once. {@code onPersisted} gets the group of each write
+   * that reaches the disk.
+   */
+  public SimulatedLogStore(
+      SimulatedProcess process,
+      SimulatedDisk disk,
+      Consumer<LogWrite> onSubmitted,
+      IntConsumer onPersisted) {
+    this.onSubmitted = onSubmitted;
     this.onPersisted = onPersisted;
     this.process = process;
     this.disk = disk;
@@ -39,6 +48,7 @@ public final class SimulatedLogStore implements ServerLog {
 
   @Override
   public void write(LogWrite write, Runnable onDurable) {
+    onSubmitted.accept(write);
     long byteCount = write.entries().stream().mapToLong(entry -> entry.payload().length).sum();
     pendingBytes += byteCount;
     unsyncedWrites.add(new UnsyncedWrite(write, onDurable, byteCount));
