@@ -34,6 +34,7 @@ final class FlushPipeline {
   private final Workers workers;
   private final ScheduledExecutorService flushThread;
   private final SpaceReclaimer reclaimer;
+  private final ChunkPool chunkPool;
   private final long bufferBytes;
 
   /**
@@ -61,6 +62,7 @@ final class FlushPipeline {
     this.files = files;
     this.workers = workers;
     this.bufferBytes = bufferBytes;
+    chunkPool = new ChunkPool(OVERLOAD_BUFFER_COUNT * bufferBytes);
     flushThread = workers.createPool("rows-flush", 1);
     flushThread.execute(workers.guardTask(BackgroundPriority::lowerCurrentThread));
     reclaimer = new SpaceReclaimer(files, workers, () -> publishView(() -> {}));
@@ -116,7 +118,8 @@ final class FlushPipeline {
   }
 
   private SegmentBuffer openBuffer(Segment segment) {
-    var buffer = new SegmentBuffer(Math.max(firstOpenNumber, segment.getLastFlushNumber() + 1));
+    var buffer =
+        new SegmentBuffer(Math.max(firstOpenNumber, segment.getLastFlushNumber() + 1), chunkPool);
     Flush flush = getFlush(buffer.getFlushNumber());
     flush.buffersBySegment.put(segment, buffer);
     segment.addBuffer(buffer);

@@ -38,7 +38,7 @@ final class PageReader {
    * first.
    */
   static RowPage readPage(
-      long segmentId, FileView files, List<SegmentBuffer> buffers, RowQuery query)
+      long segmentId, FileView files, List<Shared<SegmentBuffer>> buffers, RowQuery query)
       throws RocksDBException {
     KeyInterval interval = KeyInterval.from(query.range());
     List<Family> families = new ArrayList<>(files.getFamilies(segmentId));
@@ -50,8 +50,8 @@ final class PageReader {
         iterators.add(files.acquireIterator(family, interval));
         sources.add(new FileCursor(iterators.getLast(), segmentId, interval));
       }
-      for (SegmentBuffer buffer : buffers) {
-        buffer.addCursors(interval, sources);
+      for (Shared<SegmentBuffer> buffer : buffers) {
+        buffer.get().addCursors(interval, sources);
       }
       return new PageReader(sources, interval.reverse()).collectRows(query);
     } finally {

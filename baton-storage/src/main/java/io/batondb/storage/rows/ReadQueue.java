@@ -27,11 +27,14 @@ final class ReadQueue {
   private final int maxBatchSize;
   private List<Read> batch = new ArrayList<>();
 
-  /** A read that holds a reference to {@code segment} and {@code files} until its callback. */
+  /**
+   * A read that holds a reference to {@code segment}, {@code files} and {@code buffers} until its
+   * callback.
+   */
   record Read(
       Shared<Segment> segment,
       Shared<FileView> files,
-      List<SegmentBuffer> buffers,
+      List<Shared<SegmentBuffer>> buffers,
       RowQuery query,
       Consumer<RowPage> onRead) {}
 
@@ -48,6 +51,7 @@ final class ReadQueue {
   void submitRead(Read read) {
     read.segment().retain();
     read.files().retain();
+    read.buffers().forEach(Shared::retain);
     batch.add(read);
     if (batch.size() == maxBatchSize) {
       dispatchBatch();
@@ -92,6 +96,7 @@ final class ReadQueue {
       deliverableBytes.release(byteCount);
       for (int index = 0; index < reads.size(); index++) {
         Read read = reads.get(index);
+        read.buffers().forEach(Shared::release);
         read.files().release();
         read.segment().release();
         read.onRead().accept(pages.get(index));

@@ -5,6 +5,7 @@ import io.batondb.protocol.schema.RowKeys;
 import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicIntegerArray;
+import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,8 +15,8 @@ import org.jspecify.annotations.Nullable;
  * {@code rowCount} or its bucket publishes it, and an array that grows is replaced by a copy.
  */
 final class RowArena {
-  private static final int CHUNK_BITS = 16;
-  private static final int MAX_CHUNK_BYTES = 1 << CHUNK_BITS;
+  private static final int CHUNK_BITS = ChunkPool.CHUNK_BITS;
+  private static final int MAX_CHUNK_BYTES = ChunkPool.CHUNK_BYTES;
   private static final int MIN_CHUNK_BYTES = 512;
   private static final int INITIAL_ROW_CAPACITY = 16;
 
@@ -25,6 +26,12 @@ final class RowArena {
   /** Each row starts with the lengths of its ordered key and its value, 32 bits each. */
   private static final int LENGTHS_BYTES = Long.BYTES;
 
+  private static final int CACHE_LINE_BYTES = 64;
+
+  /** The processor's own prefetcher takes over in a longer row. */
+  private static final int PREFETCH_BYTES = 5 * CACHE_LINE_BYTES;
+
+  private final ChunkPool pool;
   private final AtomicInteger rowCount = new AtomicInteger();
   private volatile Index index =
       new Index(new long[INITIAL_ROW_CAPACITY], new int[INITIAL_ROW_CAPACITY]);
@@ -33,6 +40,10 @@ final class RowArena {
   private int chunkOffset;
   private long chunkBytes;
   private long maxVersion;
+
+  /** Keeps the compiler from eliminating the loads of {@link #prefetchRows}. Races are harmless. */
+  @SuppressWarnings("UnusedVariable")
+  private int prefetchedSum;
 
   /** Arrays by row number. Each bucket is a list from its newest row to its oldest. */
   private record Index(
@@ -53,6 +64,10 @@ final class RowArena {
       previousRows[row] = buckets.getPlain(bucket) - 1;
       buckets.setRelease(bucket, row + 1);
     }
+  }
+
+  RowArena(ChunkPool pool) {
+    this.pool = pool;
   }
 
   /** Appends the mutation at {@code reader}, which reads {@code source}. */
@@ -102,7 +117,8 @@ final class RowArena {
       byte[][] extended =
           chunkCount < chunks.length ? chunks : Arrays.copyOf(chunks, chunkCount * 2);
       byte[] chunk =
-          new byte[Math.max(byteCount, Math.clamp(chunkBytes, MIN_CHUNK_BYTES, MAX_CHUNK_BYTES))];
+          pool.acquireChunk(
+              Math.max(byteCount, Math.clamp(chunkBytes, MIN_CHUNK_BYTES, MAX_CHUNK_BYTES)));
       extended[chunkCount++] = chunk;
       chunks = extended;
       chunkBytes += chunk.length;
@@ -131,6 +147,13 @@ final class RowArena {
     rowCount.setRelease(row + 1);
   }
 
+  /** Recycles the chunks. The owner thread calls this once no other thread uses the arena. */
+  void releaseChunks() {
+    byte[][] released = chunks;
+    chunks = new byte[0][];
+    Arrays.stream(released, 0, chunkCount).forEach(pool::releaseChunk);
+  }
+
   /** Returns the heap memory in use. Only the owner thread calls this. */
   long getMemoryBytes() {
     return chunkBytes + (long) index.hashes.length * INDEX_BYTES_PER_ROW;
@@ -142,6 +165,26 @@ final class RowArena {
 
   long getHash(int row) {
     return index.hashes[row];
+  }
+
+  /**
+   * Loads the rows {@code getRow(start)} to {@code getRow(end - 1)} into the processor's cache. Key
+   * order is random order in memory, and these loads do not depend on each other, so their cache
+   * misses overlap.
+   */
+  void prefetchRows(IntUnaryOperator getRow, int start, int end) {
+    int[] addresses = index.addresses;
+    byte[][] currentChunks = chunks;
+    int sum = 0;
+    for (int position = start; position < end; position++) {
+      int address = addresses[getRow.applyAsInt(position)];
+      byte[] chunk = currentChunks[address >>> CHUNK_BITS];
+      int rowOffset = address & (MAX_CHUNK_BYTES - 1);
+      for (int offset = 0; offset < PREFETCH_BYTES; offset += CACHE_LINE_BYTES) {
+        sum += chunk[Math.min(rowOffset + offset, chunk.length - 1)];
+      }
+    }
+    prefetchedSum = sum;
   }
 
   /** Points {@code target} at {@code row}, and returns it. */

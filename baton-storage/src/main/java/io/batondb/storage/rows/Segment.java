@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 final class Segment {
   private final long id;
   private Retention retention;
-  private List<SegmentBuffer> buffers = List.of();
+  private List<Shared<SegmentBuffer>> buffers = List.of();
   private @Nullable SegmentBuffer writableBuffer;
 
   Segment(long id, Retention retention) {
@@ -32,8 +32,11 @@ final class Segment {
     return id;
   }
 
-  /** Returns an immutable list of the buffers that are not yet in the files, the oldest first. */
-  List<SegmentBuffer> getBuffers() {
+  /**
+   * Returns an immutable list of the buffers that are not yet in the files, the oldest first. A
+   * reader must retain them, because their memory is recycled.
+   */
+  List<Shared<SegmentBuffer>> getBuffers() {
     return buffers;
   }
 
@@ -43,11 +46,12 @@ final class Segment {
 
   /** Returns the flush number of the newest buffer, or 0 if all rows are in the files. */
   long getLastFlushNumber() {
-    return buffers.isEmpty() ? 0 : buffers.getLast().getFlushNumber();
+    return buffers.isEmpty() ? 0 : buffers.getLast().get().getFlushNumber();
   }
 
   void addBuffer(SegmentBuffer buffer) {
-    buffers = Stream.concat(buffers.stream(), Stream.of(buffer)).toList();
+    var shared = new Shared<>(buffer, released -> released.getArena().releaseChunks());
+    buffers = Stream.concat(buffers.stream(), Stream.of(shared)).toList();
     writableBuffer = buffer;
   }
 
@@ -57,6 +61,7 @@ final class Segment {
   }
 
   void removeOldestBuffer() {
+    buffers.getFirst().release();
     buffers = List.copyOf(buffers.subList(1, buffers.size()));
   }
 }

@@ -17,15 +17,16 @@ final class SegmentBuffer {
   private static final int MAX_UNSORTED_LOOKUP_ROWS = 128;
 
   private final long flushNumber;
-  private final RowArena arena = new RowArena();
-  private volatile SortedPrefix sortedPrefix =
-      new SortedPrefix(0, SortedRows.sortRows(arena, new int[0]));
+  private final RowArena arena;
+  private volatile SortedPrefix sortedPrefix;
 
   /** The first {@code rowCount} rows of the arena. */
   private record SortedPrefix(int rowCount, SortedRows rows) {}
 
-  SegmentBuffer(long flushNumber) {
+  SegmentBuffer(long flushNumber, ChunkPool pool) {
     this.flushNumber = flushNumber;
+    arena = new RowArena(pool);
+    sortedPrefix = new SortedPrefix(0, SortedRows.sortRows(arena, new int[0]));
   }
 
   long getFlushNumber() {

@@ -38,9 +38,9 @@ final class SegmentSnapshot {
   }
 
   ReadQueue.Read createRead(RowQuery query, Consumer<RowPage> onRead) {
-    List<SegmentBuffer> buffers =
+    List<Shared<SegmentBuffer>> buffers =
         segment.get().getBuffers().stream()
-            .filter(buffer -> buffer.getFlushNumber() <= lastFlushNumber)
+            .filter(buffer -> buffer.get().getFlushNumber() <= lastFlushNumber)
             .toList();
     return new ReadQueue.Read(
         segment, view != null ? view : pipeline.getView(), buffers, query, onRead);

@@ -18,6 +18,8 @@ final class SortedRows {
    */
   private static final long ROW_MASK = (1 << 24) - 1;
 
+  private static final int PREFETCH_ROW_COUNT = 32;
+
   private final RowArena arena;
   private final int[] entries;
   private final int entryCount;
@@ -37,7 +39,12 @@ final class SortedRows {
     Arrays.sort(sortKeys);
     var comparer = new EntryComparer(arena);
     int entryCount = 0;
+    int prefetchedEnd = 0;
     for (int start = 0, end; start < rows.length; start = end) {
+      if (start >= prefetchedEnd) {
+        prefetchedEnd = Math.min(start + PREFETCH_ROW_COUNT, rows.length);
+        arena.prefetchRows(index -> (int) (sortKeys[index] & ROW_MASK), start, prefetchedEnd);
+      }
       end = start + 1;
       while (end < rows.length && (sortKeys[end] & ~ROW_MASK) == (sortKeys[start] & ~ROW_MASK)) {
         end++;
@@ -53,12 +60,19 @@ final class SortedRows {
    */
   private static int appendGroup(
       EntryComparer comparer, long[] sortKeys, int start, int end, int[] entries, int entryCount) {
-    if (end - start == 1) {
-      entries[entryCount] = comparer.createEntry((int) (sortKeys[start] & ROW_MASK));
-      return entryCount + 1;
+    boolean ascending = true;
+    int groupEnd = entryCount;
+    for (int index = start; index < end; index++) {
+      int entry = comparer.createEntry((int) (sortKeys[index] & ROW_MASK));
+      ascending =
+          ascending && (index == start || comparer.compareKeys(entries[groupEnd - 1], entry) < 0);
+      entries[groupEnd++] = entry;
+    }
+    if (ascending) {
+      return groupEnd;
     }
     Integer[] group = new Integer[end - start];
-    Arrays.setAll(group, index -> comparer.createEntry((int) (sortKeys[start + index] & ROW_MASK)));
+    Arrays.setAll(group, index -> entries[entryCount + index]);
     // The sort is stable, so the mutations of one key stay in arrival order.
     Arrays.sort(group, comparer::compareKeys);
     int count = entryCount;
@@ -141,6 +155,7 @@ final class SortedRows {
     private int start;
     private int end;
     private int entry;
+    private int prefetchedEnd;
 
     Cursor(KeyInterval interval) {
       byte[] upper = interval.upper();
@@ -153,6 +168,10 @@ final class SortedRows {
     public boolean advance() {
       if (start == end) {
         return false;
+      }
+      if (!reverse && start >= prefetchedEnd) {
+        prefetchedEnd = Math.min(start + PREFETCH_ROW_COUNT, end);
+        arena.prefetchRows(index -> entries[index] >>> 1, start, prefetchedEnd);
       }
       entry = entries[reverse ? --end : start++];
       arena.loadRow(entry >>> 1, row);

@@ -8,6 +8,8 @@ import io.batondb.protocol.schema.RowBlock;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -22,9 +24,10 @@ import org.jspecify.annotations.Nullable;
  * Prints the process CPU time of writes, look-ups and a restart. {@code docs/retention.md} has the
  * command.
  *
- * <p>Each parcel has 8 rows of 200 half-compressible bytes. Arguments: an empty directory, the
- * parcel count, the number of parcels whose rows interleave, and {@code none}, {@code write} or
- * {@code column} for the time to live. With one, half of the rows have expired by the end.
+ * <p>Each parcel has 8 rows of about 220 bytes, whose text resembles that of {@code baton bench}.
+ * Arguments: an empty directory, the parcel count, the number of parcels whose rows interleave, and
+ * {@code none}, {@code write} or {@code column} for the time to live. With one, half of the rows
+ * have expired by the end.
  */
 public final class RowStoreBenchmark {
   private static final int KEYSPACE_COUNT = 64;
@@ -33,12 +36,32 @@ public final class RowStoreBenchmark {
   private static final int LOOKUP_COUNT = 100_000;
   private static final int CONCURRENT_LOOKUPS = 128;
   private static final int TABLE_ID = 1;
-  private static final int VALUE_BYTES = 190;
+  private static final int VALUE_BYTES = 210;
+  private static final int TEXT_OFFSET = 1 + Long.BYTES;
+  private static final List<String> WORDS =
+      List.of(
+          "conveyor",
+          "sorter",
+          "chute",
+          "trailer",
+          "dock",
+          "pallet",
+          "cage",
+          "route",
+          "weight",
+          "label",
+          "damaged",
+          "rescanned",
+          "FACILITY",
+          "IN_TRANSIT",
+          "SCANNER",
+          "inbound");
 
   /** Stream time advances by this much with each row. */
   private static final long MICROS_PER_ROW = 4;
 
   private final SplittableRandom random = new SplittableRandom(1);
+  private final byte[] text = createText();
   private final StoreDriver driver;
   private final int parcelCount;
   private final int interleavedCount;
@@ -60,7 +83,7 @@ public final class RowStoreBenchmark {
 
   public static void main(String[] arguments) throws IOException {
     Path directory = Path.of(arguments[0]);
-    RowStoreSettings settings = RowStoreSettings.forHeap(1L << 30);
+    RowStoreSettings settings = RowStoreSettings.forHeap(Runtime.getRuntime().maxMemory());
     try (var driver = new StoreDriver(directory, settings)) {
       var benchmark =
           new RowStoreBenchmark(
@@ -73,6 +96,7 @@ public final class RowStoreBenchmark {
           (getCpuNanos() - startNanos) / 1e3 / benchmark.rowCount,
           TestRows.sumTableFileBytes(directory) >> 20,
           getWrittenBytes() >> 20);
+      benchmark.printThreadMicros();
       benchmark.measureLookups(true);
       System.out.printf(
           "lookupMicros=%.1f absentMicros=%.1f ",
@@ -95,6 +119,40 @@ public final class RowStoreBenchmark {
     return ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getProcessCpuTime();
   }
 
+  private byte[] createText() {
+    var builder = new StringBuilder();
+    while (builder.length() < 4 << 20) {
+      builder
+          .append(WORDS.get(random.nextInt(WORDS.size())))
+          .append('=')
+          .append(random.nextInt(100_000))
+          .append(' ');
+    }
+    return builder.toString().getBytes(StandardCharsets.US_ASCII);
+  }
+
+  /** Prints the CPU time per row of the threads that flush, compact and collect garbage. */
+  private void printThreadMicros() throws IOException {
+    System.out.printf(
+        "flushMicros=%.2f compactionMicros=%.2f collectorMicros=%.2f ",
+        sumThreadNanos("rows-flush.*") / 1e3 / rowCount,
+        sumThreadNanos("(rocksdb:|rows-reclaim).*") / 1e3 / rowCount,
+        sumThreadNanos("(GC|G1) .*") / 1e3 / rowCount);
+  }
+
+  private static long sumThreadNanos(String namePattern) throws IOException {
+    long totalNanos = 0;
+    try (DirectoryStream<Path> threads = Files.newDirectoryStream(Path.of("/proc/self/task"))) {
+      for (Path thread : threads) {
+        if (Files.readString(thread.resolve("comm")).strip().matches(namePattern)) {
+          String statistics = Files.readString(thread.resolve("schedstat"));
+          totalNanos += Long.parseLong(statistics.substring(0, statistics.indexOf(' ')));
+        }
+      }
+    }
+    return totalNanos;
+  }
+
   private void writeRows() {
     int groupParcels = KEYSPACE_COUNT * BATCH_ROWS;
     for (int first = 0; first < parcelCount; first += interleavedCount) {
@@ -115,9 +173,9 @@ public final class RowStoreBenchmark {
     var rows = new RowBlock.Builder();
     ByteBuffer value = ByteBuffer.wrap(TestRows.createValue(timeMicros, VALUE_BYTES));
     for (int index = 0; index < BATCH_ROWS; index++) {
-      for (int offset = VALUE_BYTES / 2; offset + Long.BYTES <= VALUE_BYTES; offset += Long.BYTES) {
-        value.putLong(offset, random.nextLong());
-      }
+      value.put(
+          TEXT_OFFSET, text, random.nextInt(text.length - VALUE_BYTES), VALUE_BYTES - TEXT_OFFSET);
+      value.putLong(VALUE_BYTES - Long.BYTES, random.nextLong());
       rows.add(
           StoreDriver.createKey(firstParcel + index * KEYSPACE_COUNT + keyspace, hop),
           value.array(),
