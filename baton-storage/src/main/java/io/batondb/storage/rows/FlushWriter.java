@@ -2,6 +2,7 @@ package io.batondb.storage.rows;
 
 import io.batondb.core.port.Retention;
 import io.batondb.protocol.schema.ExpiryRule;
+import io.batondb.storage.rows.table.TableWriter;
 import java.io.IOException;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -10,7 +11,6 @@ import java.util.Map;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDBException;
-import org.rocksdb.SstFileWriter;
 
 /**
  * Writes the buffers of one shard, with one file for each column family that their rows belong to.
@@ -19,7 +19,7 @@ final class FlushWriter implements AutoCloseable {
   private final RowFiles files;
   private final Map<FamilyName, Output> outputs = new LinkedHashMap<>();
 
-  private record Output(Family family, FamilyFile file) {}
+  private record Output(Family family, TableWriter file) {}
 
   /** The buffered mutations of one segment, and its retention when they were sealed. */
   record Input(long segmentId, SegmentBuffer buffer, Retention retention) {}
@@ -56,13 +56,14 @@ final class FlushWriter implements AutoCloseable {
         Math.max(input.retention().timeMicros(), input.buffer().getArena().getMaxVersion());
     RowCursor cursor = input.buffer().sortAllRows().openCursor(KeyInterval.ALL);
     FamilyName openName = null;
-    SstFileWriter writer = null;
+    TableWriter writer = null;
+    byte[] keyPrefix = RowFormat.createFileKey(segmentId, new byte[0], 0, 0);
     while (cursor.advance()) {
       StoredRow row = cursor.getRow();
-      byte[] key = row.copyFileKey(segmentId);
+
       FamilyName name = chooseFamily(input, row, nowMicros);
       if (cursor.hidesOlderRows()) {
-        deleteKey(key, segmentId, olderFamilies, name);
+        deleteKey(row.copyFileKey(segmentId), segmentId, olderFamilies, name);
       }
       if (name == null) {
         continue;
@@ -71,11 +72,9 @@ final class FlushWriter implements AutoCloseable {
         writer = openWriter(name, segmentId);
         openName = name;
       }
-      if (cursor.hidesOlderRows()) {
-        writer.put(key, row.copyFileValue());
-      } else {
-        writer.merge(key, row.copyFileValue());
-      }
+      row.writeTo(
+          writer.appendToKey(keyPrefix, 0, keyPrefix.length),
+          cursor.hidesOlderRows() ? TableWriter.Operation.PUT : TableWriter.Operation.MERGE);
     }
   }
 
@@ -99,12 +98,12 @@ final class FlushWriter implements AutoCloseable {
       throws IOException, RocksDBException {
     for (Family family : families) {
       if (!family.getName().equals(exception)) {
-        openWriter(family.getName(), segmentId).delete(key);
+        openWriter(family.getName(), segmentId).addDelete(key);
       }
     }
   }
 
-  private SstFileWriter openWriter(FamilyName name, long segmentId)
+  private TableWriter openWriter(FamilyName name, long segmentId)
       throws IOException, RocksDBException {
     Output output = outputs.get(name);
     if (output == null) {
@@ -112,11 +111,13 @@ final class FlushWriter implements AutoCloseable {
       outputs.put(name, output);
     }
     output.family().getSegmentIds().add(segmentId);
-    return output.file().getWriter();
+    return output.file();
   }
 
   @Override
-  public void close() {
-    outputs.values().forEach(output -> output.file().close());
+  public void close() throws IOException {
+    for (Output output : outputs.values()) {
+      output.file().close();
+    }
   }
 }

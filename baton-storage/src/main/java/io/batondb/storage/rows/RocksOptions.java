@@ -1,5 +1,6 @@
 package io.batondb.storage.rows;
 
+import io.batondb.storage.rows.table.TableWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -61,7 +62,7 @@ final class RocksOptions implements AutoCloseable {
         .setAllowFAllocate(false)
         .setBytesPerSync(1 << 20)
         .setMergeOperatorName("max")
-        .useFixedLengthPrefixExtractor(RowFormat.BLOOM_PREFIX_BYTES)
+        .useFixedLengthPrefixExtractor(TableWriter.PREFIX_BYTES)
         .setCompressionType(CompressionType.LZ4_COMPRESSION)
         .setTableFormatConfig(createTableConfig());
     configureCompaction(settings.compactionThreadCount());
@@ -100,7 +101,8 @@ final class RocksOptions implements AutoCloseable {
     return new BlockBasedTableConfig()
         .setBlockCache(blockCache)
         .setBlockSize(BLOCK_BYTES)
-        .setChecksumType(ChecksumType.kCRC32c)
+        // The portable build of RocksDB computes CRC32C in software.
+        .setChecksumType(ChecksumType.kXXH3)
         .setFilterPolicy(bloomFilter)
         .setWholeKeyFiltering(false)
         .setIndexType(IndexType.kTwoLevelIndexSearch)
@@ -130,10 +132,6 @@ final class RocksOptions implements AutoCloseable {
         .setLevel0StopWritesTrigger(DISABLED_STALL_TRIGGER)
         .setSoftPendingCompactionBytesLimit(0)
         .setHardPendingCompactionBytesLimit(0);
-  }
-
-  Options get() {
-    return options;
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.batondb.storage.rows;
 
+import io.batondb.storage.rows.table.TableWriter;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -143,13 +144,13 @@ final class RowFiles implements AutoCloseable {
   }
 
   /** Starts a file. Files that are open together need different values of {@code fileIndex}. */
-  FamilyFile createFile(int fileIndex) throws IOException, RocksDBException {
-    return new FamilyFile(directory.getStagingFile(fileIndex), options.get());
+  TableWriter createFile(int fileIndex) throws IOException {
+    return new TableWriter(directory.getStagingFile(fileIndex));
   }
 
   /** Makes {@code file} a durable part of {@code family}, atomically. */
-  void ingestFile(Family family, FamilyFile file) throws IOException, RocksDBException {
-    Path path = file.finish();
+  void ingestFile(Family family, TableWriter file) throws IOException, RocksDBException {
+    Path path = file.finishFile();
     family.ingestedBytes += Files.size(path);
     ingestFile(family.getHandle(), path);
   }
@@ -165,9 +166,9 @@ final class RowFiles implements AutoCloseable {
 
   /** Makes {@code metadata} durable, atomically. */
   void writeMetadata(StoreMetadata metadata) throws IOException, RocksDBException {
-    try (FamilyFile file = createFile(0)) {
-      metadata.writeTo(file.getWriter());
-      ingestFile(database.getDefaultColumnFamily(), file.finish());
+    try (TableWriter file = createFile(0)) {
+      metadata.writeTo(file);
+      ingestFile(database.getDefaultColumnFamily(), file.finishFile());
     }
   }
 

@@ -14,7 +14,7 @@ import java.nio.ByteOrder;
 final class RowFormat {
   static final int SEGMENT_ID_BYTES = Long.BYTES;
   static final int HASH_BYTES = Long.BYTES;
-  static final int BLOOM_PREFIX_BYTES = SEGMENT_ID_BYTES + HASH_BYTES;
+
   static final int KIND_OFFSET = 2 * Long.BYTES;
   static final int VALUE_HEADER_BYTES = KIND_OFFSET + 1;
 

@@ -53,8 +53,7 @@ record StoreDirectory(Path path) {
                 || (status.getCode() == Status.Code.IOError
                     && reason.contains("No such file or directory")));
     if (!corrupt) {
-      return new IOException(
-          "the row store in directory=%s failed: %s".formatted(path, reason), failure);
+      return wrapFailure(failure);
     }
     var corruption = new CorruptRowStoreException(path, reason, failure);
     try {
@@ -63,5 +62,11 @@ record StoreDirectory(Path path) {
       corruption.addSuppressed(markerFailure);
     }
     return corruption;
+  }
+
+  /** Returns an exception that names this directory. */
+  IOException wrapFailure(Exception failure) {
+    return new IOException(
+        "the row store in directory=%s failed: %s".formatted(path, failure.getMessage()), failure);
   }
 }

@@ -1,5 +1,6 @@
 package io.batondb.storage.rows;
 
+import io.batondb.storage.rows.table.TableWriter;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -10,7 +11,6 @@ import java.util.List;
 import java.util.Map;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
-import org.rocksdb.SstFileWriter;
 
 /**
  * The records of the default column family.
@@ -33,7 +33,7 @@ record StoreMetadata(int openCount, List<SegmentEntry> segments, Map<Integer, by
   }
 
   private static byte[] createKey(int recordType, int number) {
-    return ByteBuffer.allocate(RowFormat.BLOOM_PREFIX_BYTES)
+    return ByteBuffer.allocate(TableWriter.PREFIX_BYTES)
         .putLong(0)
         .putInt(recordType)
         .putInt(number)
@@ -83,22 +83,22 @@ record StoreMetadata(int openCount, List<SegmentEntry> segments, Map<Integer, by
     return states;
   }
 
-  void writeTo(SstFileWriter writer) throws RocksDBException {
+  void writeTo(TableWriter writer) throws IOException {
     ByteBuffer header =
         ByteBuffer.allocate(2 * Integer.BYTES + segments.size() * SEGMENT_ENTRY_BYTES);
     header.putInt(FORMAT_VERSION).putInt(openCount);
     segments.forEach(entry ->
         header.putInt(entry.keyspace()).putInt(entry.tableId()).putLong(entry.segmentId()));
-    writer.put(createKey(HEADER_RECORD, 0), header.array());
+    writer.addEntry(TableWriter.Operation.PUT, createKey(HEADER_RECORD, 0), header.array());
     for (var state :
         states.entrySet().stream()
             .sorted(Map.Entry.comparingByKey(Integer::compareUnsigned))
             .toList()) {
       byte[] key = createKey(STATE_RECORD, state.getKey());
       if (state.getValue().length == 0) {
-        writer.delete(key);
+        writer.addDelete(key);
       } else {
-        writer.put(key, state.getValue());
+        writer.addEntry(TableWriter.Operation.PUT, key, state.getValue());
       }
     }
   }

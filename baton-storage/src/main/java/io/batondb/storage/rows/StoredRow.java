@@ -3,6 +3,8 @@ package io.batondb.storage.rows;
 import io.batondb.core.port.Retention;
 import io.batondb.protocol.schema.ExpiryRule;
 import io.batondb.protocol.schema.RowBlock;
+import io.batondb.storage.rows.table.TableWriter;
+import java.io.IOException;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -64,8 +66,11 @@ final class StoredRow {
     return RowFormat.createFileKey(segmentId, keyData, keyOffset, keyEnd - keyOffset);
   }
 
-  byte[] copyFileValue() {
-    return Arrays.copyOfRange(valueData, valueOffset, valueEnd);
+  /** Completes the entry of {@code writer} whose key has the segment id so far. */
+  void writeTo(TableWriter writer, TableWriter.Operation operation) throws IOException {
+    writer
+        .appendToKey(keyData, keyOffset, keyEnd - keyOffset)
+        .finishEntry(operation, valueData, valueOffset, valueEnd - valueOffset);
   }
 
   void appendTo(RowBlock.Builder page, boolean tombstone) {

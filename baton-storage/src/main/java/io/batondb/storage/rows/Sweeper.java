@@ -2,6 +2,7 @@ package io.batondb.storage.rows;
 
 import io.batondb.core.port.Retention;
 import io.batondb.protocol.schema.RowRange;
+import io.batondb.storage.rows.table.TableWriter;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -154,12 +155,12 @@ final class Sweeper {
             (double) chunk.garbageBytes / chunk.byteCount,
             (double) chunk.changes.size() / chunk.rowCount);
     family.garbageBytes += (long) (share * rangeBytes);
-    try (FamilyFile file = files.createFile(0)) {
+    try (TableWriter file = files.createFile(0)) {
       for (Change change : chunk.changes) {
         if (change.tombstone() == null) {
-          file.getWriter().delete(change.fileKey());
+          file.addDelete(change.fileKey());
         } else {
-          file.getWriter().put(change.fileKey(), change.tombstone());
+          file.addEntry(TableWriter.Operation.PUT, change.fileKey(), change.tombstone());
         }
       }
       files.ingestFile(family, file);

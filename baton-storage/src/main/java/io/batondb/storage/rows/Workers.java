@@ -60,9 +60,11 @@ final class Workers implements AutoCloseable {
       } catch (Throwable failure) {
         if (stopped.compareAndSet(false, true)) {
           onFatal.accept(
-              failure instanceof RocksDBException cause
-                  ? directory.translateFailure(cause)
-                  : failure);
+              switch (failure) {
+                case RocksDBException cause -> directory.translateFailure(cause);
+                case IOException cause -> directory.wrapFailure(cause);
+                default -> failure;
+              });
         }
       }
     };

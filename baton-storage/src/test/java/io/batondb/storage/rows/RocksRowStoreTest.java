@@ -114,6 +114,19 @@ final class RocksRowStoreTest {
   }
 
   @Test
+  void queuedReadKeepsAFlushedBufferFromBeingRecycled() throws InterruptedException {
+    List<RowBatch> rows = TestRows.createRows(1, 0, 500, 1000);
+    store.write(0, rows);
+    List<String> expected = RowModel.formatRows(driver.readPage(0, SCAN).rows());
+    store.saveStates(Map.of(), () -> store.write(1, TestRows.createRows(2, 0, 500, 1000)));
+    // The read takes the buffer, and is dispatched after the flush's completion and the next write.
+    driver.awaitQueuedTask();
+    assertThat(RowModel.formatRows(driver.readPage(0, SCAN).rows()))
+        .hasSize(500)
+        .isEqualTo(expected);
+  }
+
+  @Test
   void dropBecomesDurableOnlyWithTheNextSave() throws IOException {
     store.write(0, createRows(1, 0, 10, 10));
     driver.saveStates(Map.of());

@@ -6,6 +6,7 @@ import static io.batondb.storage.rows.TestRows.createRows;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.batondb.storage.rows.table.TableWriter;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -165,7 +166,7 @@ final class RowStoreRecoveryTest {
     createStoreWithRows();
     try (var options = new RocksOptions(RowStoreSettings.forHeap(64 << 20));
         var database = options.openDatabase(directory, new ArrayList<>())) {
-      database.put(new byte[RowFormat.BLOOM_PREFIX_BYTES], new byte[] {0, 0, 0, 99});
+      database.put(new byte[TableWriter.PREFIX_BYTES], new byte[] {0, 0, 0, 99});
     }
     assertThatThrownBy(this::openAndClose)
         .isExactlyInstanceOf(IOException.class)

@@ -8,9 +8,9 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.Map;
-import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.BlockingDeque;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.LinkedBlockingDeque;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -22,7 +22,7 @@ import java.util.function.Consumer;
 final class StoreDriver implements AutoCloseable {
   private static final long TIMEOUT_SECONDS = 60;
 
-  private final BlockingQueue<Runnable> ownerTasks = new LinkedBlockingQueue<>();
+  private final BlockingDeque<Runnable> ownerTasks = new LinkedBlockingDeque<>();
   private final RocksRowStore store;
 
   StoreDriver(Path directory, long bufferBytes) throws IOException {
@@ -51,6 +51,13 @@ final class StoreDriver implements AutoCloseable {
 
   RocksRowStore getStore() {
     return store;
+  }
+
+  /** Waits until a task is queued, and does not run it. */
+  void awaitQueuedTask() throws InterruptedException {
+    Runnable task = ownerTasks.pollFirst(TIMEOUT_SECONDS, TimeUnit.SECONDS);
+    assertThat(task).as("a task within timeoutSeconds=%d", TIMEOUT_SECONDS).isNotNull();
+    ownerTasks.addFirst(task);
   }
 
   void runQueuedTasks() {
