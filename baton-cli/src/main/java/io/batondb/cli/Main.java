@@ -30,6 +30,7 @@ import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.ServiceLoader;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -79,6 +80,9 @@ public final class Main {
       description = "Prints this help.")
   boolean helpRequested;
 
+  @Option(names = "--version", versionHelp = true, description = "Prints the version.")
+  boolean versionRequested;
+
   private Main() {}
 
   public static void main(String[] arguments) {
@@ -110,6 +114,11 @@ public final class Main {
   /** Runs one command in this process and returns its {@link ExitStatus}. */
   public static int execute(PrintWriter out, PrintWriter err, String... arguments) {
     var commandLine = new CommandLine(new Main());
+    // Classes that are not in a jar have no manifest.
+    String version = Main.class.getPackage().getImplementationVersion();
+    commandLine
+        .getCommandSpec()
+        .version("BatonDB " + Objects.requireNonNullElse(version, "(unpackaged)"));
     selectCommands(arguments).forEach(commandLine::addSubcommand);
     int exitStatus =
         commandLine

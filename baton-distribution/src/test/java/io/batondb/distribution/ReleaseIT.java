@@ -31,6 +31,11 @@ class ReleaseIT {
   }
 
   @Test
+  void versionIsPrinted() throws Exception {
+    assertThat(release.runBaton("--version")).containsPattern("BatonDB \\d+\\.\\d+\\.\\d+");
+  }
+
+  @Test
   void serverNamesTheKeyAndValueOfAConfigurationError() throws Exception {
     Files.writeString(
         release.getWorkingDirectory().resolve("server.yaml"),

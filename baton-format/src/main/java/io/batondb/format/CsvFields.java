@@ -25,6 +25,10 @@ record CsvFields(long lineNumber, String[] texts, boolean[] quoted, int length) 
     return true;
   }
 
+  boolean isFullyQuoted() {
+    return IntStream.range(0, quoted.length).allMatch(index -> quoted[index]);
+  }
+
   /** Returns the record as it was written. */
   String formatLine(char delimiter) {
     return IntStream.range(0, texts.length)

@@ -63,6 +63,24 @@ final class CsvHeader {
         Diagnostics.describeValue(name), columns.stream().map(Column::name).toList());
   }
 
+  /** Returns a column for which {@code fields} have an empty value that is not null, or null. */
+  @Nullable Column findEmptyValue(CsvFields fields) {
+    for (int field = 0; field < Math.min(fields.texts().length, columnIndexes.length); field++) {
+      int index = columnIndexes[field];
+      if (index >= 0
+          && fields.quoted()[field]
+          && fields.texts()[field].isEmpty()
+          && hasEmptyValue(columns.get(index))) {
+        return columns.get(index);
+      }
+    }
+    return null;
+  }
+
+  private static boolean hasEmptyValue(Column column) {
+    return column.type() == ColumnType.TEXT || column.type() == ColumnType.BLOB;
+  }
+
   static boolean hasPadding(String text) {
     return text.strip().length() != text.length();
   }
@@ -90,8 +108,8 @@ final class CsvHeader {
 
   private @Nullable Object parseField(Column column, String text, boolean quoted) {
     if (quoted) {
-      boolean hasEmptyValue = column.type() == ColumnType.TEXT || column.type() == ColumnType.BLOB;
-      boolean isNull = hasEmptyValue ? text.isEmpty() && options.emptyIsNull() : text.isBlank();
+      boolean isNull =
+          hasEmptyValue(column) ? text.isEmpty() && options.emptyIsNull() : text.isBlank();
       return isNull ? null : valueText.parse(column, text);
     }
     String value = column.type() != ColumnType.TEXT || options.trimText() ? text.strip() : text;

@@ -5,6 +5,7 @@ import de.siegmar.fastcsv.reader.CsvReader;
 import de.siegmar.fastcsv.reader.FieldMismatchStrategy;
 import io.batondb.protocol.BatonException;
 import io.batondb.protocol.Diagnostics;
+import io.batondb.protocol.schema.Column;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Iterator;
@@ -24,6 +25,11 @@ final class CsvSplitter implements RecordSplitter {
   private final CsvFields.Handler handler = new CsvFields.Handler();
   private final Iterator<CsvFields> records;
   private @Nullable CsvHeader header;
+
+  /** A writer that quotes even the header may have no other way to write null than {@code ""}. */
+  private boolean emptyValueAmbiguous;
+
+  private @Nullable String warning;
 
   CsvSplitter(LineReader lines, Origin origin, ReadOptions options, ValueText valueText)
       throws IOException {
@@ -66,16 +72,33 @@ final class CsvSplitter implements RecordSplitter {
         continue;
       }
       if (header != null) {
+        if (emptyValueAmbiguous && warning == null) {
+          warning = describeEmptyValue(header, fields);
+        }
         return new CsvRecord(header, fields);
       }
       try {
         header = new CsvHeader(fields.texts(), origin.codec(), options, valueText);
+        emptyValueAmbiguous = fields.isFullyQuoted() && !options.emptyIsNull();
       } catch (BatonException error) {
         throw origin.locateError(
             lineOffset + fields.lineNumber(), error, fields.formatLine(delimiter));
       }
     }
     return null;
+  }
+
+  private @Nullable String describeEmptyValue(CsvHeader recordHeader, CsvFields fields) {
+    Column column = recordHeader.findEmptyValue(fields);
+    return column == null
+        ? null
+        : "%d: \"\" in column %s is read as an empty value. The file quotes its header too; if it means null, load with --empty-is-null"
+            .formatted(lineOffset + fields.lineNumber(), column.name());
+  }
+
+  @Override
+  public @Nullable String findWarning() {
+    return warning;
   }
 
   private @Nullable CsvFields readFields() throws IOException {

@@ -7,4 +7,9 @@ import org.jspecify.annotations.Nullable;
 interface RecordSplitter {
   /** Returns the next record that is not blank, or null at the end. */
   @Nullable InputRecord readRecord() throws IOException;
+
+  /** Returns how the records so far may differ from what their writer meant, or null. */
+  default @Nullable String findWarning() {
+    return null;
+  }
 }

@@ -99,6 +99,12 @@ public final class RowReader {
     }
   }
 
+  /** Returns how the records so far may differ from what their writer meant, or null. */
+  public @Nullable String findWarning() {
+    String warning = splitter.findWarning();
+    return warning == null ? null : sourceName + ":" + warning;
+  }
+
   /**
    * Encodes all remaining records, and throws at the first bad one.
    *

@@ -30,6 +30,7 @@ import java.util.SplittableRandom;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import java.util.zip.GZIPOutputStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -72,6 +73,22 @@ class RowReaderTest {
 
     assertThat(actual.rowCount()).isEqualTo(rows.size());
     assertThat(Arrays.mismatch(actual.data(), expected.build().data())).isEqualTo(-1);
+  }
+
+  @Test
+  void emptyTextUnderAQuotedHeaderGivesAWarning() {
+    assertThat(readWarning("\"id\",\"note\"\n\"1\",\"a\"\n\"2\",\"\"\n"))
+        .startsWith("input:3: \"\" in column note")
+        .endsWith("--empty-is-null");
+    assertThat(readWarning("\"id\",\"note\"\n\"1\",\n")).isNull();
+    assertThat(readWarning("id,note\n1,\"\"\n")).isNull();
+  }
+
+  private static @Nullable String readWarning(String text) {
+    var reader =
+        new RowReader(new ByteArrayInputStream(text.getBytes(UTF_8)), "input", NOTES, DEFAULT);
+    reader.readRows(Integer.MAX_VALUE);
+    return reader.findWarning();
   }
 
   @ParameterizedTest

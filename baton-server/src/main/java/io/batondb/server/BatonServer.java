@@ -1,5 +1,6 @@
 package io.batondb.server;
 
+import io.batondb.core.RemovedServerException;
 import io.batondb.protocol.BatonException;
 import io.batondb.protocol.net.TransportSecurity;
 import io.batondb.server.config.ListenAddresses;
@@ -20,6 +21,9 @@ import org.slf4j.LoggerFactory;
 public final class BatonServer implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(BatonServer.class);
   private static final int FATAL_EXIT_STATUS = 1;
+
+  /** Is not a failure, so that a supervisor does not start the server again. */
+  private static final int REMOVED_EXIT_STATUS = 0;
 
   private final ServerConfig config;
   private final TransportSecurity security;
@@ -104,7 +108,8 @@ public final class BatonServer implements AutoCloseable {
         LOGGER.error("halting after a fatal error", error);
       }
     } finally {
-      Runtime.getRuntime().halt(FATAL_EXIT_STATUS);
+      Runtime.getRuntime()
+          .halt(error instanceof RemovedServerException ? REMOVED_EXIT_STATUS : FATAL_EXIT_STATUS);
     }
   }
 

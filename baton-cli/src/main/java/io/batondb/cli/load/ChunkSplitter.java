@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -71,11 +72,13 @@ final class ChunkSplitter implements AutoCloseable {
   /** Returns the next chunk, or null after the last file. */
   @Nullable RecordChunk readChunk() {
     while (fileStart.fileIndex() < files.paths().size()) {
-      List<InputRecord> records = readRecords(reader != null ? reader : openReader());
+      RowReader current = reader != null ? reader : openReader();
+      List<InputRecord> records = readRecords(current);
       if (!records.isEmpty()) {
         recordCount += records.size();
         return new RecordChunk(chunkNumber++, records, fileStart, byteCount);
       }
+      Optional.ofNullable(current.findWarning()).ifPresent(files.onWarning());
       close();
       fileStart = new Position(fileStart.fileIndex() + 1, chunkNumber, recordCount, byteCount);
     }

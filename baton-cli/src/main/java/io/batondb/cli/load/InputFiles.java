@@ -8,13 +8,15 @@ import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.Consumer;
 
 /**
  * The files of a load, and how to read them.
  *
  * @param paths in load order; {@link #STANDARD_INPUT} and pipes can be read only once
+ * @param onWarning is called on the reading thread, at the end of a file that is ambiguous
  */
-public record InputFiles(List<Path> paths, ReadOptions options) {
+public record InputFiles(List<Path> paths, ReadOptions options, Consumer<String> onWarning) {
   public static final Path STANDARD_INPUT = Path.of("-");
 
   /** Checks that every file can be opened, so that a mistyped name does not stop a load halfway. */

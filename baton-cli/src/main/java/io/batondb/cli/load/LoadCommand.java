@@ -109,10 +109,14 @@ public final class LoadCommand implements Subcommand {
   @Override
   public Integer call() throws IOException, InterruptedException {
     validateUsage();
-    var files = new InputFiles(paths, formatOptions.createReadOptions());
+    var files =
+        new InputFiles(
+            paths,
+            formatOptions.createReadOptions(),
+            warning -> output.printProgress("warning: " + warning));
     paths.stream()
         .filter(path -> Files.isRegularFile(path) && path.toFile().length() == 0)
-        .forEach(path -> output.printProgress("warning: %s is empty".formatted(path)));
+        .forEach(path -> files.onWarning().accept(path + " is empty"));
     try (var loader = new Loader(configOptions.readConfig())) {
       LoadTable table = loader.getTable(tableName);
       try (var rejects = new RejectLog(rejectsPath, output::printProgress);

@@ -156,6 +156,25 @@ public final class LocalCommand {
     printProcesses(deployment, output);
   }
 
+  @Command(name = "stop", description = "Stops the named processes and keeps their data.")
+  void stopProcesses(
+      @Parameters(paramLabel = "NAME", arity = "1..*", description = "A name from 'local ps'.")
+          String[] names,
+      @Option(names = "--kill", description = "Sends SIGKILL, as in a crash, instead of SIGTERM.")
+          boolean kill,
+      @Mixin DirectoryOption directory,
+      @Mixin OutputOptions output)
+      throws IOException, InterruptedException {
+    LocalDeployment deployment = LocalDeployment.open(directory.path);
+    ProcessGroup selected = output.parseUsage(() -> deployment.selectProcesses(names));
+    if (kill) {
+      selected.kill();
+    } else {
+      selected.stop();
+    }
+    printProcesses(deployment, output);
+  }
+
   @Command(name = "down", description = "Stops every process and keeps the data.")
   void stopDeployment(@Mixin DirectoryOption directory, @Mixin OutputOptions output)
       throws IOException, InterruptedException {

@@ -166,7 +166,8 @@ class FileChunkSourceTest {
 
   private static FileChunkSource createSource(Consumer<RejectedRow> onRejectedRow, Path... paths) {
     return new FileChunkSource(
-        new InputFiles(List.of(paths), ReadOptions.forFormat(null, StandardCharsets.UTF_8)),
+        new InputFiles(
+            List.of(paths), ReadOptions.forFormat(null, StandardCharsets.UTF_8), _ -> {}),
         TABLE,
         onRejectedRow);
   }

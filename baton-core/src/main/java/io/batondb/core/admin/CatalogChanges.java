@@ -28,7 +28,7 @@ final class CatalogChanges {
     }
     if (!existing.schema().equals(schema)) {
       throw BatonException.conflict(
-          "table=%s exists with another schema: %s", name, existing.schema());
+          "table=%s exists with another schema: %s", name, existing.schema().describe());
     }
     return catalog;
   }

@@ -30,6 +30,17 @@ public record TableSchema(
     this(columns, partitionKey, sortKey, null, null);
   }
 
+  /** Returns the schema in one line, for messages. */
+  public String describe() {
+    return "columns=%s, partitionKey=%s, sortKey=%s%s%s"
+        .formatted(
+            columns.stream().map(column -> column.name() + ":" + column.type()).toList(),
+            partitionKey,
+            sortKey,
+            ttl == null ? "" : ", ttl=" + DurationFormat.format(ttl),
+            ttlColumn == null ? "" : ", ttlColumn=" + ttlColumn);
+  }
+
   /** Returns this schema with rows that expire {@code timeToLive} after they were written. */
   public TableSchema withTtl(Duration timeToLive) {
     return new TableSchema(columns, partitionKey, sortKey, timeToLive, null);

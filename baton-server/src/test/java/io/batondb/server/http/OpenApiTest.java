@@ -11,7 +11,11 @@ import io.batondb.protocol.schema.TableSchema;
 import io.batondb.server.TestAddresses;
 import io.batondb.server.config.RoleStoreAccess;
 import io.batondb.server.config.ServerConfig;
+import io.swagger.v3.parser.OpenAPIV3Parser;
+import io.swagger.v3.parser.core.models.ParseOptions;
+import java.io.IOException;
 import java.lang.reflect.RecordComponent;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -24,10 +28,21 @@ import tools.jackson.dataformat.yaml.YAMLMapper;
 
 /** Compares {@code docs/openapi.yaml} with the server's routes under {@code /v1}. */
 class OpenApiTest {
-  private static final JsonNode DOCUMENT =
-      new YAMLMapper().readTree(Path.of("..", "docs", "openapi.yaml"));
+  private static final Path FILE = Path.of("..", "docs", "openapi.yaml");
+  private static final JsonNode DOCUMENT = new YAMLMapper().readTree(FILE);
 
   private record Operation(String method, List<String> segments, List<String> queryParameters) {}
+
+  @Test
+  void documentIsValidOpenApi() throws IOException {
+    String text = Files.readString(FILE);
+    assertThat(findViolations(text)).isEmpty();
+    assertThat(findViolations(text.replace("in: path", "in: nowhere"))).isNotEmpty();
+  }
+
+  private static List<String> findViolations(String text) {
+    return new OpenAPIV3Parser().readContents(text, List.of(), new ParseOptions()).getMessages();
+  }
 
   @Test
   void operationsAreTheRoutesOfTheServer() {

@@ -48,7 +48,8 @@ final class LocalCommandTest {
     commands.expectSuccess("switchover --to west");
 
     LocalDeployment deployment = LocalDeployment.open(directory);
-    deployment.kill("east-1");
+    commands.expectSuccess("local stop east-1 --kill");
+    commands.expectSuccess("local stop west-1");
     JsonNode killed = commands.runForJson("local ps").get(0);
     assertThat(killed.get("name").asString()).isEqualTo("east-1");
     assertThat(killed.get("running").asBoolean()).isFalse();
