@@ -120,7 +120,7 @@ public final class PairSession implements AutoCloseable {
       Function<PairView, Message> createRequest,
       Class<T> responseType,
       Duration requestTimeout) {
-    return submit(_ -> {
+    return submitOperation(_ -> {
       var response = new CompletableFuture<T>();
       router.callWithView(
           destination,
@@ -148,10 +148,11 @@ public final class PairSession implements AutoCloseable {
 
   private <T> T callClient(Function<ClientCore, CompletableFuture<T>> operation)
       throws InterruptedException {
-    return await(submit(operation));
+    return await(submitOperation(operation));
   }
 
-  private <T> CompletableFuture<T> submit(Function<ClientCore, CompletableFuture<T>> operation) {
+  private <T> CompletableFuture<T> submitOperation(
+      Function<ClientCore, CompletableFuture<T>> operation) {
     return CompletableFuture.completedFuture(client)
         .thenComposeAsync(operation, runtime.getScheduler());
   }

@@ -136,7 +136,7 @@ final class RunningNode implements ReplicaSet.Listener {
   }
 
   private void runPerSecondTasks() {
-    replicas.getReplicas().forEach(Replica::appendHeartbeat);
+    replicas.getReplicas().forEach(Replica::runPerSecondTasks);
     registration.updateRecord();
     requests.adjustSampling();
     healthLog.logChanges();
@@ -148,8 +148,8 @@ final class RunningNode implements ReplicaSet.Listener {
   }
 
   /**
-   * The old files go once the replicas have caught up, or earlier if they take the space that the
-   * catch-up needs and every group has a leader.
+   * Deletes the old files once the replicas have caught up, or earlier if they take the space that
+   * the catch-up needs and every group has a leader.
    */
   private void deleteSetAsideIfDue() {
     if (!setAsideDeleted

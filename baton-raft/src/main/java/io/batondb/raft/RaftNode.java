@@ -160,9 +160,9 @@ public final class RaftNode {
   }
 
   /**
-   * Refuses proposals and passes the leadership to the voter {@code memberId}, or gives up after
-   * the minimum election timeout. It does nothing unless {@link #canPropose} holds and {@code
-   * memberId} is another voter.
+   * Refuses proposals and passes the leadership to the voter {@code memberId}, or aborts after the
+   * minimum election timeout. It does nothing unless {@link #canPropose} holds and {@code memberId}
+   * is another voter.
    */
   public void transferLeadership(long memberId) {
     runOnLeader(leader -> leader.transferLeadership(memberId));

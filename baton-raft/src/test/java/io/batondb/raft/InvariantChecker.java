@@ -46,7 +46,7 @@ final class InvariantChecker {
     RaftNode raft = member.getRaft();
     if (raft.isLeader()) {
       Long knownLeaderId = leaderIdsByTerm.putIfAbsent(raft.getTerm(), member.id);
-      check(knownLeaderId == null || knownLeaderId == member.id, "election safety", member);
+      checkProperty(knownLeaderId == null || knownLeaderId == member.id, "election safety", member);
       if (knownLeaderId == null) {
         checkLeaderCompleteness(member);
       }
@@ -56,11 +56,11 @@ final class InvariantChecker {
       recordCommit(member);
     }
     if (commitIndex > 0) {
-      check(
+      checkProperty(
           raft.getLogPoint(commitIndex).equals(getCommitted(commitIndex).point()),
           "agreement on committed entries",
           member);
-      check(
+      checkProperty(
           raft.getMembershipAt(commitIndex).equals(getCommitted(commitIndex).membership()),
           "agreement on the committed membership",
           member);
@@ -72,7 +72,7 @@ final class InvariantChecker {
     for (long index = raft.getBaseIndex() + 1;
         index <= getCommitIndex() && getCommitted(index).commitTerm() < raft.getTerm();
         index++) {
-      check(
+      checkProperty(
           index <= raft.getLastIndex()
               && raft.getLogPoint(index).equals(getCommitted(index).point()),
           "leader completeness",
@@ -86,8 +86,10 @@ final class InvariantChecker {
     List<Long> voters = raft.getMembership().voters();
     long durableCount =
         voters.stream().filter(id -> group.getMember(id).store.isDurable(point)).count();
-    check(2 * durableCount > voters.size(), "durability of a committed entry on a quorum", leader);
-    check(point.term() == raft.getTerm(), "commit through an entry of the current term", leader);
+    checkProperty(
+        2 * durableCount > voters.size(), "durability of a committed entry on a quorum", leader);
+    checkProperty(
+        point.term() == raft.getTerm(), "commit through an entry of the current term", leader);
     for (long index = getCommitIndex() + 1; index <= point.index(); index++) {
       committedEntries.add(
           new CommittedEntry(raft.getLogPoint(index), raft.getTerm(), raft.getMembershipAt(index)));
@@ -98,7 +100,7 @@ final class InvariantChecker {
     switch (message) {
       case AppendRequest request -> checkLogMatching(sender, request);
       case AppendAccepted accepted ->
-          check(
+          checkProperty(
               sender.store.isDurable(
                       sender
                           .getRaft()
@@ -117,7 +119,7 @@ final class InvariantChecker {
 
   private void checkDurableVote(SimulatedMember voter, long term, long candidateId) {
     PersistentState state = voter.store.getDurableState();
-    check(
+    checkProperty(
         state.getTerm() == term && state.getVotedFor() == candidateId,
         "durability of a vote",
         voter);
@@ -133,7 +135,7 @@ final class InvariantChecker {
       SentEntry known =
           sentEntries.putIfAbsent(
               new LogPoint(entry.index(), entry.term()), new SentEntry(entry, previousTerm));
-      check(
+      checkProperty(
           known == null
               || (known.previousTerm() == previousTerm && isSameEntry(known.entry(), entry)),
           "log matching",
@@ -144,7 +146,7 @@ final class InvariantChecker {
 
   void checkAppliedEntry(LogEntry entry) {
     LogEntry known = appliedEntries.putIfAbsent(entry.index(), entry);
-    check(
+    checkProperty(
         entry.term() == getCommitted(entry.index()).point().term()
             && (known == null || isSameEntry(known, entry)),
         "state machine safety",
@@ -154,7 +156,7 @@ final class InvariantChecker {
   /** {@code minIndex} is the highest index that any member had committed when the read began. */
   void checkRead(long minIndex, long readIndex) {
     if (readIndex != RaftNode.NO_READ_INDEX) {
-      check(readIndex >= minIndex, "linearizability of a read", readIndex);
+      checkProperty(readIndex >= minIndex, "linearizability of a read", readIndex);
       confirmedReadCount++;
     }
   }
@@ -163,7 +165,7 @@ final class InvariantChecker {
     return first.type() == second.type() && Arrays.equals(first.payload(), second.payload());
   }
 
-  private void check(boolean condition, String property, Object subject) {
+  private void checkProperty(boolean condition, String property, Object subject) {
     if (!condition) {
       throw new AssertionError(
           "%s is violated at timeMillis=%d by %s%nmembers=%s"

@@ -33,7 +33,7 @@ final class DataDirectory {
   private static final Set<String> IGNORED_FILES = Set.of(TEMPORARY_FILE, "lost+found");
   private static final int FORMAT_VERSION = 1;
 
-  /** {@code pairId} is null while the directory belongs to nobody. */
+  /** {@code pairId} is null while the directory belongs to no pair. */
   record Identity(int formatVersion, @Nullable String pairId, String serverName, long checksum) {
     static Identity create(@Nullable String pairId, String serverName) {
       var checksum = new CRC32C();

@@ -109,7 +109,8 @@ public final class NodeCommand {
       throws InterruptedException {
     try (PairSession session = connection.openSession()) {
       output.printResult(
-          drain(session, name, !noWait, output), noWait ? "Draining " + name : "Drained " + name);
+          requestDrain(session, name, !noWait, output),
+          noWait ? "Draining " + name : "Drained " + name);
     }
   }
 
@@ -124,7 +125,7 @@ public final class NodeCommand {
       throws InterruptedException {
     try (PairSession session = connection.openSession()) {
       if (session.getView().topology().findServer(name) != null) {
-        drain(session, name, true, output);
+        requestDrain(session, name, true, output);
       }
       session.call(new AdminRequest.RemoveServer(name), Topology.class);
       output.printResult(Map.of("removed", name), name + " is not part of the pair any more");
@@ -153,7 +154,7 @@ public final class NodeCommand {
     }
   }
 
-  private static ServerInventory.Entry drain(
+  private static ServerInventory.Entry requestDrain(
       PairSession session, String name, boolean waits, OutputOptions output)
       throws InterruptedException {
     session.call(new AdminRequest.DrainServer(name), Topology.class);

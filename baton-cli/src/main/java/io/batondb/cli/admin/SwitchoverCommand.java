@@ -32,7 +32,7 @@ public final class SwitchoverCommand extends TransitionCommand {
       names = "--timeout",
       paramLabel = "DURATION",
       converter = Durations.Positive.class,
-      description = "Gives up if the catch-up takes this long. Default: 10m.")
+      description = "Aborts if the catch-up takes this long. Default: 10m.")
   Duration timeout = Duration.ofMinutes(10);
 
   @Option(names = "--now", description = "Fences at once, with no catch-up and no health check.")

@@ -72,7 +72,7 @@ final class Pipe {
     worker.chargeMemory(segmentMemoryBytes);
   }
 
-  /** Gives up a reservation that was timed for the previous bandwidth. */
+  /** Cancels a reservation that was timed for the previous bandwidth. */
   void onSettingsChange() {
     if (transmitTimer != null) {
       transmitTimer.cancel(false);

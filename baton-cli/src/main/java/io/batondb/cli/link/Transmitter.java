@@ -4,8 +4,8 @@ package io.batondb.cli.link;
  * The bandwidth of one direction, shared by the connections of all threads.
  *
  * <p>A connection holds at most one reservation, of at most one quantum. Reservations are served in
- * order, so busy connections take turns, and a small message waits for one quantum of each instead
- * of for their queues.
+ * order, so busy connections are served round-robin, and a small message waits for one quantum of
+ * each instead of for their queues.
  */
 final class Transmitter {
   /** How much unused time a reservation may claim, so that a late timer costs no throughput. */

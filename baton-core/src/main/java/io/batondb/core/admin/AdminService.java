@@ -60,13 +60,13 @@ public final class AdminService {
           return response;
         });
     try {
-      dispatch(request, responder);
+      dispatchRequest(request, responder);
     } catch (BatonException exception) {
       responder.fail(exception);
     }
   }
 
-  private void dispatch(AdminRequest request, Responder responder) {
+  private void dispatchRequest(AdminRequest request, Responder responder) {
     switch (request) {
       case AdminRequest.GetCatalog _ -> getCatalog(responder);
       case AdminRequest.CreateTable create ->

@@ -72,7 +72,8 @@ public final class AutomaticFailover {
                     if (--pendingReadCount == 0
                         && context.getMonotonicMillis() - aliveAtMillis >= policy.silenceMillis()) {
                       deciding = true;
-                      statusCollector.collectStatus(status -> decide(roles, policy, status));
+                      statusCollector.collectStatus(
+                          status -> startIfLossIsAcceptable(roles, policy, status));
                     }
                   }));
     }
@@ -90,13 +91,13 @@ public final class AutomaticFailover {
     }
   }
 
-  private void decide(RoleRecord roles, FailoverPolicy policy, PairStatus status) {
+  private void startIfLossIsAcceptable(RoleRecord roles, FailoverPolicy policy, PairStatus status) {
     long nowMillis = context.getScheduler().getWallMillis();
-    long lastSignMillis =
+    long lastActivityMillis =
         Math.max(
             lastRecordTimeMillis + RECORD_INTERVAL_MILLIS,
             context.peers().getLastHeardWallMillis(roles.getOwner()));
-    long lastWriteMillis = Math.min(nowMillis, lastSignMillis) + Lease.EXPIRY_WAIT_MILLIS;
+    long lastWriteMillis = Math.min(nowMillis, lastActivityMillis) + Lease.EXPIRY_WAIT_MILLIS;
     long lossMillis =
         lastWriteMillis
             - status.getCluster(context.getCluster()).partitions().stream()

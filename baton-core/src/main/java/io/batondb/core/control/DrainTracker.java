@@ -11,7 +11,7 @@ public final class DrainTracker {
   private final SortedMap<Integer, RoleChange.Watermark> watermarks = new TreeMap<>();
   private long epoch;
 
-  /** A drained partition stays drained, so a late or repeated notice is as good as a fresh one. */
+  /** A drained partition stays drained, so a late or repeated notice is still valid. */
   public void recordDrain(PeerMessage.DrainNotice notice) {
     if (notice.epoch() > epoch) {
       epoch = notice.epoch();

@@ -65,9 +65,8 @@ final class SwitchoverSteps implements TransitionSteps {
       bestLagMillis = lagMillis;
       improvedAtMillis = nowMillis;
     }
-    // A lag that has stopped falling, and is not growing, is as good as it gets, and is accepted if
-    // the pause can afford
-    // it.
+    // A lag that has been stable for STALL_MILLIS is accepted if it is at most a quarter of
+    // maxPauseMillis.
     return lagMillis <= context.peers().getRemoteRoundTripMillis() + LAG_MARGIN_MILLIS
         || (nowMillis - improvedAtMillis >= STALL_MILLIS
             && lagMillis <= Math.min(2 * bestLagMillis, request.maxPauseMillis() / 4));

@@ -60,7 +60,7 @@ public final class DiskCheck {
             new RoleStore.Check(Documents.TOPOLOGY, view.topology().version()),
             // An inbound link releases the log of a table that it does not find in both catalogs.
             new RoleStore.Check(Documents.CATALOG, view.catalog().version()));
-    commit(
+    commitOrRetry(
         checks,
         () ->
             environment
@@ -69,29 +69,33 @@ public final class DiskCheck {
                     Documents.getServerPath(self.id()),
                     document -> {
                       if (document == null) {
-                        retry();
+                        scheduleRetry();
                       } else if (identity == null) {
-                        decide(view.topology(), document, 0);
+                        registerOrSetAside(view.topology(), document, 0);
                       } else {
                         queryPeers(
                             view.topology(),
                             identity.diskId(),
-                            sequence -> decide(view.topology(), document, sequence));
+                            sequence -> registerOrSetAside(view.topology(), document, sequence));
                       }
                     }));
   }
 
-  private void commit(List<RoleStore.Operation> operations, Runnable onCommitted) {
+  private void commitOrRetry(List<RoleStore.Operation> operations, Runnable onCommitted) {
     environment
         .roleStore()
         .commit(
             operations,
-            outcome ->
-                (outcome == RoleStore.Outcome.COMMITTED ? onCommitted : (Runnable) this::retry)
-                    .run());
+            outcome -> {
+              if (outcome == RoleStore.Outcome.COMMITTED) {
+                onCommitted.run();
+              } else {
+                scheduleRetry();
+              }
+            });
   }
 
-  private void retry() {
+  private void scheduleRetry() {
     environment.scheduler().schedule(RETRY_DELAY, this::start);
   }
 
@@ -114,7 +118,8 @@ public final class DiskCheck {
         .schedule(query.connections.isEmpty() ? Duration.ZERO : PEER_TIMEOUT, query::finish);
   }
 
-  private void decide(Topology topology, RoleStore.Document document, long peerSequence) {
+  private void registerOrSetAside(
+      Topology topology, RoleStore.Document document, long peerSequence) {
     ServerRecord record =
         document.version() == 0 ? null : Json.decode(document.data(), ServerRecord.class);
     String fault = findFault(topology, record, peerSequence);
@@ -130,7 +135,7 @@ public final class DiskCheck {
     identity = current;
     Runnable register =
         () ->
-            commit(
+            commitOrRetry(
                 List.of(
                     Documents.put(
                         document.path(),

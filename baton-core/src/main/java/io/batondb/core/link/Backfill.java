@@ -5,6 +5,7 @@ import io.batondb.core.peer.NodeContext;
 import io.batondb.core.port.Retention;
 import io.batondb.core.port.RowQuery;
 import io.batondb.core.port.RowStore;
+import io.batondb.core.stream.LinkSequence;
 import io.batondb.protocol.BatonException;
 import io.batondb.protocol.Limits;
 import io.batondb.protocol.schema.RowPage;
@@ -117,7 +118,7 @@ final class Backfill implements Transfer {
     sendNextPage();
   }
 
-  /** Returns the position of the snapshot, or 0 while the backfill waits for its turn. */
+  /** Returns the position of the snapshot, or 0 while the backfill waits for a free slot. */
   long getPosition() {
     return position;
   }

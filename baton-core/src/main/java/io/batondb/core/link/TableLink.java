@@ -35,7 +35,7 @@ final class TableLink implements RowSender.Listener {
   private static final long MAX_BACKFILL_RETRY_MILLIS = 60_000;
   private static final long SILENCE_ERROR_MILLIS = 5000;
 
-  /** After this long without a response, a backfill gives up its snapshot. */
+  /** After this long without a response, a backfill releases its snapshot. */
   private static final long BACKFILL_TIMEOUT_MILLIS = 120_000;
 
   private final NodeContext context;

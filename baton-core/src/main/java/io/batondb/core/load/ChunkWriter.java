@@ -93,7 +93,7 @@ final class ChunkWriter {
               partition,
               producer,
               Long.MAX_VALUE,
-              cursor -> fail(new ChunkGapException(target.loadId(), Math.max(1, cursor)))));
+              cursor -> failLoad(new ChunkGapException(target.loadId(), Math.max(1, cursor)))));
     }
   }
 
@@ -114,12 +114,12 @@ final class ChunkWriter {
     }
     Long chunkCount = load.chunkCount();
     if (chunkCount != null && chunkNumber > chunkCount) {
-      fail(
+      failLoad(
           BatonException.conflict(
               "loadId=%s is complete with chunkCount=%d, so it cannot take chunk=%d",
               target.loadId(), chunkCount, chunkNumber));
     } else if (chunkNumber > Limits.MAX_CHUNK_COUNT) {
-      fail(
+      failLoad(
           new BatonException(
               ErrorCode.TOO_LARGE,
               "chunk=%d exceeds the limit of %d chunks per load"
@@ -174,7 +174,7 @@ final class ChunkWriter {
             write,
             deadlines.getAsLong(),
             response -> handleAcknowledgement(pending, partition, response),
-            this::fail);
+            this::failLoad);
   }
 
   private void handleAcknowledgement(PendingChunk pending, int partition, WriteResponse response) {
@@ -204,7 +204,7 @@ final class ChunkWriter {
     }
   }
 
-  private void fail(BatonException exception) {
+  private void failLoad(BatonException exception) {
     if (!closed) {
       close();
       listener.onFailure(exception);

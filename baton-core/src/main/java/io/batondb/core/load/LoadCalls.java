@@ -62,7 +62,7 @@ final class LoadCalls {
   /** Reads the committed cursors from the leaders that {@code destination} names. */
   void readCursors(Destination destination, Consumer<LoadCursors> onCursors) {
     readAllPartitions(
-        destination, Consistency.STRONG, deadlines.getAsLong(), onCursors, this::fail);
+        destination, Consistency.STRONG, deadlines.getAsLong(), onCursors, this::failCalls);
   }
 
   boolean hasStandby() {
@@ -129,7 +129,7 @@ final class LoadCalls {
   void openLoad(LoadCursors cursors, Consumer<LoadRecord> onLoad) {
     Long asOfMicros = target.asOfMicros();
     if (asOfMicros != null && (asOfMicros < 1 || asOfMicros > cursors.getMaxClock())) {
-      fail(
+      failCalls(
           BatonException.invalid(
               "asOf=%s must be after 1970 and not after the cluster's time=%s",
               Timestamps.toInstant(asOfMicros), Timestamps.toInstant(cursors.getMaxClock())));
@@ -144,7 +144,7 @@ final class LoadCalls {
         request,
         load -> {
           if (asOfMicros != null && load.rowVersion() != asOfMicros) {
-            fail(
+            failCalls(
                 BatonException.conflict(
                     "loadId=%s was opened as of %s, not asOf=%s",
                     target.loadId(),
@@ -172,7 +172,7 @@ final class LoadCalls {
         AdminRequest.LoadResponse.class,
         deadlines.getAsLong(),
         response -> onLoad.accept(response.load()),
-        this::fail);
+        this::failCalls);
   }
 
   private <T extends Message> void startCall(
@@ -197,7 +197,7 @@ final class LoadCalls {
     calls.add(call[0]);
   }
 
-  private void fail(BatonException exception) {
+  private void failCalls(BatonException exception) {
     cancelAll();
     onFailure.accept(exception);
   }

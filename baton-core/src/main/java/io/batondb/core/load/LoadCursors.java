@@ -1,7 +1,9 @@
 package io.batondb.core.load;
 
+import io.batondb.protocol.cluster.LoadRecord;
 import io.batondb.protocol.message.CursorResponse;
 import java.util.List;
+import java.util.Objects;
 
 /**
  * A load's cursor in every partition of one cluster. A cursor equals the number of the next chunk.
@@ -28,5 +30,12 @@ record LoadCursors(long epoch, List<CursorResponse> partitions) {
   /** Returns the first chunk with rows that some partition lacks. */
   long getNextChunk() {
     return Math.max(1, getMinCursor());
+  }
+
+  /**
+   * Returns the number of chunks that any partition or {@code load}'s completion shows to be saved.
+   */
+  long getSavedChunkCount(LoadRecord load) {
+    return Math.max(getMaxCursor() - 1, Objects.requireNonNullElse(load.chunkCount(), 0L));
   }
 }

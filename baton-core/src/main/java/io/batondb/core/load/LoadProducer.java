@@ -67,8 +67,8 @@ public final class LoadProducer {
     this.settings = settings;
     this.source = source;
     this.listener = listener;
-    requests = new LoadCalls(router, target, this::computeDeadline, this::fail);
-    standbyRequests = new LoadCalls(router, target, this::computeDeadline, this::fail);
+    requests = new LoadCalls(router, target, this::computeDeadline, this::failLoad);
+    standbyRequests = new LoadCalls(router, target, this::computeDeadline, this::failLoad);
   }
 
   /** Opens or resumes the load. */
@@ -81,7 +81,7 @@ public final class LoadProducer {
             restartSession();
           }
         },
-        this::fail);
+        this::failLoad);
   }
 
   /** Stops without a callback, and leaves the load open. */
@@ -167,14 +167,14 @@ public final class LoadProducer {
       source.readChunk(
           chunkNumber,
           chunk -> scheduler.execute(() -> receiveChunk(chunkNumber, chunk)),
-          exception -> scheduler.execute(() -> fail(exception)));
+          exception -> scheduler.execute(() -> failLoad(exception)));
     }
   }
 
   private void receiveChunk(long chunkNumber, @Nullable LoadChunk chunk) {
     reading = false;
     if (chunk == null && chunkCount != null) {
-      fail(
+      failLoad(
           new BatonException(
               ErrorCode.CHUNK_MISMATCH,
               "the input of loadId=%s had chunkCount=%d, but now lacks chunk=%d"
@@ -242,7 +242,7 @@ public final class LoadProducer {
     }
   }
 
-  private void fail(BatonException exception) {
+  private void failLoad(BatonException exception) {
     if (!stopped) {
       stop();
       listener.onFailure(exception);
@@ -283,10 +283,9 @@ public final class LoadProducer {
     }
 
     void awaitStandby(long inputChunkCount) {
-      long savedChunkCount =
-          Math.max(cursors.getMaxCursor() - 1, Objects.requireNonNullElse(record.chunkCount(), 0L));
+      long savedChunkCount = cursors.getSavedChunkCount(record);
       if (savedChunkCount > inputChunkCount) {
-        fail(
+        failLoad(
             new BatonException(
                 ErrorCode.CHUNK_MISMATCH,
                 "loadId=%s was saved with %d chunks, but this input has %d"
@@ -320,7 +319,7 @@ public final class LoadProducer {
       if (exception instanceof ChunkGapException) {
         restartSession();
       } else {
-        fail(exception);
+        failLoad(exception);
       }
     }
   }

@@ -132,10 +132,7 @@ public final class LoadService {
         Destination.OWNER_LEADER,
         cursors ->
             requests.getLoad(load -> {
-              long savedCount =
-                  Math.max(
-                      cursors.getMaxCursor() - 1,
-                      Objects.requireNonNullElse(load.chunkCount(), 0L));
+              long savedCount = cursors.getSavedChunkCount(load);
               long chunkCount = Objects.requireNonNullElse(expectedChunkCount, savedCount);
               if (chunkCount < savedCount) {
                 onFailure.accept(

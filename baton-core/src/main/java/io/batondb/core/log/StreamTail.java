@@ -23,6 +23,7 @@ import java.util.Map;
  */
 public final class StreamTail {
   private static final int MAX_RECORD_BYTES = 1 << 20;
+  private static final int MAX_PENDING_LOCAL_ENTRIES = 4;
 
   private final RaftNode raft;
   private final AppliedLog log;
@@ -105,7 +106,7 @@ public final class StreamTail {
   }
 
   /**
-   * Advances and returns the stream time that the next batch will have. It stands still while a
+   * Advances and returns the stream time that the next batch will have. It is constant while a
    * record is open.
    */
   public long advanceTime() {
@@ -145,7 +146,8 @@ public final class StreamTail {
   /** Proposes the open record, if there is one. */
   public void seal() {
     if (!openBatches.isEmpty()) {
-      propose(List.of(StreamRecord.encodeRows(head, head.role().epoch(), timeMillis, openBatches)));
+      proposeRecords(
+          List.of(StreamRecord.encodeRows(head, head.role().epoch(), timeMillis, openBatches)));
       openBatches.clear();
       openBytes = 0;
     }
@@ -163,7 +165,7 @@ public final class StreamTail {
       return false;
     }
     seal();
-    propose(
+    proposeRecords(
         List.of(
             StreamRecord.encodeControl(type, head, epoch, advanceTime(), context.getCluster())));
     if (type == StreamRecord.Type.ACTIVATE) {
@@ -193,7 +195,7 @@ public final class StreamTail {
   /** Appends a horizon record in the open epoch. None may be pending. */
   public void appendHorizon(List<HorizonChange> changes) {
     seal();
-    propose(List.of(StreamRecord.encodeHorizon(head, advanceTime(), changes)));
+    proposeRecords(List.of(StreamRecord.encodeHorizon(head, advanceTime(), changes)));
     horizonChanges = changes;
     horizonPosition = position;
     changes.forEach(change -> clock = Math.max(clock, getHorizon(change.tableId())));
@@ -206,8 +208,11 @@ public final class StreamTail {
     raft.propose(command.encode());
   }
 
-  public long getPendingEntryCount() {
-    return raft.getLastIndex() - log.getAppliedIndex();
+  /**
+   * Returns whether few enough entries are unapplied for another {@link #appendLocal} with rows.
+   */
+  public boolean hasLocalCapacity() {
+    return raft.getLastIndex() - log.getAppliedIndex() < MAX_PENDING_LOCAL_ENTRIES;
   }
 
   /**
@@ -220,12 +225,12 @@ public final class StreamTail {
     }
     // The other cluster may advance a cursor past a batch that was never acknowledged here.
     pendingSequences.clear();
-    propose(records);
+    proposeRecords(records);
     receivedPosition = position;
     return true;
   }
 
-  private void propose(List<StreamRecord> records) {
+  private void proposeRecords(List<StreamRecord> records) {
     for (StreamRecord record : records) {
       head = head.advance(record);
     }

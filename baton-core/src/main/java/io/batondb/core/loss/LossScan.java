@@ -88,7 +88,7 @@ public final class LossScan {
           if (streamTimesByPartition.size() == report.partitions().size()) {
             startPartitions();
           } else if (router.getScheduler().getNanoTime() >= deadlineNanos) {
-            fail(
+            failScan(
                 new BatonException(
                     ErrorCode.UNAVAILABLE,
                     "only %d of %d partitions of cluster=%s reported a leader within timeout=%s"
@@ -103,7 +103,7 @@ public final class LossScan {
                 .schedule(STATUS_RETRY_DELAY, () -> readStreamTimes(deadlineNanos));
           }
         },
-        this::fail);
+        this::failScan);
   }
 
   private void startPartitions() {
@@ -117,7 +117,7 @@ public final class LossScan {
             startNextPartition(Objects.requireNonNull(router.getView()).catalog());
           }
         },
-        this::fail);
+        this::failScan);
   }
 
   private void startNextPartition(Catalog catalog) {
@@ -126,7 +126,7 @@ public final class LossScan {
     }
   }
 
-  private void fail(BatonException exception) {
+  private void failScan(BatonException exception) {
     if (!failed) {
       failed = true;
       listener.onFailure(exception);
@@ -149,7 +149,7 @@ public final class LossScan {
               partition,
               Objects.requireNonNull(streamTimesByPartition.get(partition)),
               timeout,
-              LossScan.this::fail);
+              LossScan.this::failScan);
       RandomGenerator random = router.getScheduler().getRandom();
       var producer = new ProducerId(ProducerId.Kind.INBOUND, random.nextLong(), random.nextLong());
       pipeline =
@@ -159,7 +159,7 @@ public final class LossScan {
               producer,
               Long.MAX_VALUE,
               cursor ->
-                  fail(
+                  failScan(
                       new BatonException(
                           ErrorCode.SEQUENCE_GAP,
                           "another failover has lost replayed rows of partition=%d; run the replay again"
@@ -203,7 +203,7 @@ public final class LossScan {
             writes.next(),
             router.computeDeadline(timeout),
             _ -> writeRows(writes, rows),
-            LossScan.this::fail);
+            LossScan.this::failScan);
       } else {
         listener.onRows(rows);
         readNextPage();

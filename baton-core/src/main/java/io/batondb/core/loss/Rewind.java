@@ -31,7 +31,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class Rewind {
   private static final int READ_BYTES = 1 << 20;
-  private static final long MAX_PENDING_ENTRIES = 4;
 
   private final AppliedLog log;
   private final StreamTail tail;
@@ -65,7 +64,7 @@ final class Rewind {
         || closed
         || call != null
         || !tail.canAppend()
-        || tail.getPendingEntryCount() >= MAX_PENDING_ENTRIES) {
+        || !tail.hasLocalCapacity()) {
       return;
     }
     if (!keysByTable.isEmpty()) {

@@ -14,6 +14,7 @@ import io.batondb.protocol.cluster.RoleRecord;
 import io.batondb.protocol.cluster.Topology;
 import io.batondb.protocol.message.Message;
 import io.batondb.protocol.message.ProducerId;
+import io.batondb.protocol.routing.ViewTracker;
 import io.batondb.protocol.schema.Catalog;
 import io.batondb.protocol.schema.ExpiryRule;
 import io.batondb.protocol.schema.RowCodec;
@@ -42,11 +43,7 @@ public final class MetadataCache {
   private final Map<String, LoadRecord> openLoads = new TreeMap<>();
   private final Map<ProducerId, LoadRecord> cancelledLoads = new HashMap<>();
   private @Nullable InboundLinks links;
-  private @Nullable String pairId;
-  private @Nullable RoleRecord roles;
-  private @Nullable Topology topology;
-  private @Nullable Catalog catalog;
-  private @Nullable PairView view;
+  private final ViewTracker viewTracker = new ViewTracker();
   private final Map<Long, LossReport> lossReportsByEpoch = new HashMap<>();
   private FailoverPolicy failoverPolicy = FailoverPolicy.MANUAL;
 
@@ -117,56 +114,43 @@ public final class MetadataCache {
    * pair.
    */
   public void offer(Message document) {
-    switch (document) {
-      case RoleRecord next
-          when isNewer(next.pairId(), next.version(), roles == null ? 0 : roles.version()) -> {
-        LOGGER.info(
-            "pair={} has role record version={}: epoch={}, roles={}{}",
-            next.pairName(),
-            next.version(),
-            next.epoch(),
-            next.roles(),
-            next.transition() == null ? "" : ", in progress: " + next.transition().describe());
-        roles = next;
-      }
-      case Topology next
-          when isNewer(next.pairId(), next.version(), topology == null ? 0 : topology.version()) ->
-          topology = next;
-      case Catalog next
-          when isNewer(next.pairId(), next.version(), catalog == null ? 0 : catalog.version()) -> {
-        catalog = next;
-        codecsByTable.clear();
-        next.tables().forEach(table -> codecsByTable.put(table.id(), new RowCodec(table.schema())));
-      }
-      case InboundLinks next
-          when isNewer(next.pairId(), next.version(), links == null ? 0 : links.version()) -> {
+    PairView previous = findView();
+    if (document instanceof InboundLinks next) {
+      if (viewTracker.findMismatch(next) == null
+          && (links == null || next.version() > links.version())) {
         links = next;
-        return;
       }
-      default -> {
-        return;
+    } else if (viewTracker.mergeDocument(document)) {
+      PairView view = getView();
+      if (previous == null || document instanceof RoleRecord) {
+        logRoles(view.roles());
       }
-    }
-    if (roles != null && topology != null && catalog != null) {
-      var next = new PairView(roles, topology, catalog);
-      view = next;
-      listeners.forEach(listener -> listener.accept(next));
+      if (previous == null || document instanceof Catalog) {
+        codecsByTable.clear();
+        view.catalog()
+            .tables()
+            .forEach(table -> codecsByTable.put(table.id(), new RowCodec(table.schema())));
+      }
+      listeners.forEach(listener -> listener.accept(view));
     }
   }
 
-  private boolean isNewer(String documentPairId, long version, long knownVersion) {
-    if (pairId == null) {
-      pairId = documentPairId;
-    }
-    return pairId.equals(documentPairId) && version > knownVersion;
+  private static void logRoles(RoleRecord roles) {
+    LOGGER.info(
+        "pair={} has role record version={}: epoch={}, roles={}{}",
+        roles.pairName(),
+        roles.version(),
+        roles.epoch(),
+        roles.roles(),
+        roles.transition() == null ? "" : ", in progress: " + roles.transition().describe());
   }
 
   public @Nullable PairView findView() {
-    return view;
+    return viewTracker.getView();
   }
 
   public PairView getView() {
-    return Objects.requireNonNull(view, "the role store has not been read yet");
+    return Objects.requireNonNull(findView(), "the role store has not been read yet");
   }
 
   public RoleRecord getRoles() {

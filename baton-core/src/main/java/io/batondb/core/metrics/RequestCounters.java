@@ -39,7 +39,7 @@ public final class RequestCounters {
     failureCounts[code.ordinal()]++;
   }
 
-  /** Records one timed request that stands for {@code weight} requests. */
+  /** Records one timed request that represents {@code weight} requests. */
   void recordLatency(long micros, int weight) {
     int index = 0;
     while (index < BUCKET_BOUNDS_MICROS.size() && micros > BUCKET_BOUNDS_MICROS.get(index)) {

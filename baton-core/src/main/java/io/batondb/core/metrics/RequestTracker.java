@@ -29,7 +29,7 @@ public final class RequestTracker {
     int untimedCount;
     int stride = 1;
 
-    /** Returns how many requests the next one stands for, or 0 if it is not timed. */
+    /** Returns how many requests the next one represents, or 0 if it is not timed. */
     int takeWeight() {
       intervalRequestCount++;
       if (++untimedCount < stride) {

@@ -95,7 +95,7 @@ final class Leadership {
     }
   }
 
-  /** Lets the senders and the drain see the entries that have just been applied. */
+  /** Confirms, ships and checks for a fence the entries that have just been applied. */
   void onApplied() {
     receiver.onApplied();
     sender.onApplied();

@@ -39,7 +39,7 @@ public final class Replica {
   private final AppliedLog log;
   private final WritePath writePath;
   private final ReadPath readPath;
-  private final CheckpointSnapshots snapshots;
+  private final CheckpointSnapshots checkpoints;
   private final RemoteLeader remoteLeader;
   private final long memberId;
   private final int groupId;
@@ -69,7 +69,7 @@ public final class Replica {
     log = new AppliedLog(groupId, raft, context, new LogListener());
     writePath = new WritePath(context, raft, log);
     readPath = new ReadPath(context, raft, log, host.getRoleRecordCheck(), this::isReadable);
-    snapshots = new CheckpointSnapshots(context, log);
+    checkpoints = new CheckpointSnapshots(context, log);
     remoteLeader = new RemoteLeader(context);
     members = new GroupMembers(context, partition, raft, memberId);
     snapshotSender = new SnapshotSender(context, raft, log, host.getSnapshotSlots());
@@ -91,7 +91,7 @@ public final class Replica {
       case CheckpointRequest checkpoint -> writePath.handleCheckpoint(checkpoint, responder);
       case ReadRequest read -> readPath.handleRead(read, responder);
       case CursorRequest cursor -> readPath.handleCursorRead(cursor, responder);
-      case CheckpointRead read -> snapshots.handleRead(read, responder);
+      case CheckpointRead read -> checkpoints.handleRead(read, responder);
       case LookupRequest lookup -> readPath.handleLookup(lookup, responder);
       case CutStateRequest _ -> readPath.handleCutStateRead(responder);
     }
@@ -251,14 +251,14 @@ public final class Replica {
     if (log.releaseDisk(budgetIndex)) {
       host.requestSave(() -> {});
     }
-    snapshots.releaseIdleSnapshots();
+    checkpoints.releaseIdleSnapshots();
   }
 
   /**
    * Runs every second, for all replicas of a server together, so that their heartbeat records share
    * one fsync.
    */
-  public void appendHeartbeat() {
+  public void runPerSecondTasks() {
     writePath.appendHeartbeat();
     if (leadership != null) {
       writePath.appendHorizon(leadership.getDeliveredPosition());
@@ -310,7 +310,7 @@ public final class Replica {
     writePath.retryHeldWrites();
     closed = true;
     snapshotSender.close();
-    snapshots.releaseAll();
+    checkpoints.releaseAll();
     return log.getKeyspaces();
   }
 
@@ -367,7 +367,7 @@ public final class Replica {
   private final class LogListener implements AppliedLog.Listener {
     @Override
     public void onCheckpoint(long position) {
-      snapshots.openSnapshot(position);
+      checkpoints.openSnapshot(position);
     }
 
     @Override

@@ -162,11 +162,11 @@ public final class ReplicaSet implements ReplicaHost {
   private void scheduleFlush() {
     if (!flushScheduled) {
       flushScheduled = true;
-      context.getScheduler().execute(this::flush);
+      context.getScheduler().execute(this::flushReplicas);
     }
   }
 
-  private void flush() {
+  private void flushReplicas() {
     flushScheduled = false;
     List<Replica> batch = unflushedReplicas;
     unflushedReplicas = new ArrayList<>();

@@ -72,7 +72,7 @@ final class WritePath {
     } else if (verdict != Admission.Verdict.NOT_YET
         || !raft.isLeader()
         || !heldWrites.tryHold(new HeldWrites.Write(request, responder, arrivedAtNanos))) {
-      refuse(verdict, request.epoch(), responder);
+      refuseWrite(verdict, request.epoch(), responder);
     }
   }
 
@@ -125,7 +125,7 @@ final class WritePath {
       addPendingWrite(
           new PendingWrite(tail.getPosition(), null, receipt, responder), request.epoch());
     } else {
-      refuse(verdict, request.epoch(), responder);
+      refuseWrite(verdict, request.epoch(), responder);
     }
   }
 
@@ -143,7 +143,7 @@ final class WritePath {
     }
   }
 
-  private void refuse(Admission.Verdict verdict, long epoch, Responder responder) {
+  private void refuseWrite(Admission.Verdict verdict, long epoch, Responder responder) {
     if (verdict == Admission.Verdict.STALE_EPOCH) {
       responder.fail(
           ErrorCode.STALE_EPOCH,

@@ -84,7 +84,7 @@ public final class DocumentUpdate {
 
   private void readNext() {
     if (documents.size() == paths.size()) {
-      commit(makeDecision());
+      commitDecision(makeDecision());
       return;
     }
     String path = paths.get(documents.size());
@@ -114,7 +114,7 @@ public final class DocumentUpdate {
     }
   }
 
-  private void commit(Runnable onCommitted) {
+  private void commitDecision(Runnable onCommitted) {
     var operations = new ArrayList<RoleStore.Operation>();
     for (String path : paths) {
       Object change = changes.get(path);

@@ -69,8 +69,8 @@ public final class Lease {
   }
 
   /**
-   * Returns the monotonic time. That clock stands still while the machine is suspended, which shows
-   * only as a forward step of the wall clock. Any other step costs one renewal.
+   * Returns the monotonic time. That clock stops while the machine is suspended, which shows only
+   * as a forward step of the wall clock. Any other step costs one renewal.
    */
   private long readClock() {
     long nowNanos = environment.scheduler().getNanoTime();
@@ -91,11 +91,11 @@ public final class Lease {
     }
     // No failover can start while the other cluster is Offline, and a rejoin ends only once these
     // grantors know of it.
-    boolean alone =
+    boolean peerOffline =
         roles.getRole(cluster) == Role.ACTIVE
             && roles.getRole(otherCluster) == Role.OFFLINE
             && !roles.hasTransition(Transition.Kind.REJOIN);
-    startNanos = Math.max(startNanos, peers.getGrantNanos(alone ? cluster : otherCluster));
+    startNanos = Math.max(startNanos, peers.getGrantNanos(peerOffline ? cluster : otherCluster));
     long nowNanos = readClock();
     if ((startNanos < resumedAtNanos || nowNanos - startNanos >= STORE_RENEWAL_AGE_NANOS)
         && nowNanos - requestedAtNanos >= STORE_RENEWAL_INTERVAL_NANOS

@@ -52,9 +52,9 @@ public record NodeContext(
   }
 
   /**
-   * Returns whether this server may vouch for its stream at {@code streamEpoch}, by acknowledging a
-   * write or answering a strong read: no forced failover has cut that stream, and none can have
-   * promoted the other cluster yet.
+   * Returns whether this server may acknowledge a write or answer a strong read at {@code
+   * streamEpoch}: no forced failover has cut that stream, and none can have promoted the other
+   * cluster yet.
    */
   public boolean isAuthoritative(long streamEpoch) {
     return lease.isValid() && !metadata.getRoles().isAbandoned(self.cluster(), streamEpoch);

@@ -54,7 +54,8 @@ public sealed interface PeerMessage extends Message {
       implements ForPartition {}
 
   /**
-   * Tells a replica that its group, as of the leader of {@code term}, no longer has or wants it.
+   * Tells a replica that its group, as of the leader of {@code term}, does not have it as a member,
+   * and will not add it.
    */
   record Dismissal(int partition, long memberId, long term) implements ForPartition {}
 

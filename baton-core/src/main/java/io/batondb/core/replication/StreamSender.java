@@ -111,7 +111,7 @@ public final class StreamSender {
    */
   public void onApplied() {
     if (reader == null) {
-      restart();
+      restartSession();
     } else if (reader.getPosition() == appliedPosition) {
       unsentTimeMillis = log.getHead().timeMillis();
     }
@@ -131,7 +131,7 @@ public final class StreamSender {
         || progress.term() != remoteTerm
         || progress.rejectedSession() == session
         || progress.tailPosition() > reader.getPosition()) {
-      restart();
+      restartSession();
     }
     while (!unconfirmedPushes.isEmpty()
         && unconfirmedPushes.getFirst().endPosition() <= progress.appliedPosition()) {
@@ -139,7 +139,7 @@ public final class StreamSender {
     }
   }
 
-  private void restart() {
+  private void restartSession() {
     PeerMessage.StreamProgress progress = remote.findProgress();
     reader = null;
     unconfirmedPushes.clear();

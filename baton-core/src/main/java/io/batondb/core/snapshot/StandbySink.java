@@ -13,7 +13,6 @@ import java.util.function.BooleanSupplier;
  * one entry.
  */
 final class StandbySink implements SnapshotFetcher.Sink {
-  private static final long MAX_PENDING_ENTRIES = 4;
 
   private final NodeContext context;
   private final AppliedLog log;
@@ -52,8 +51,7 @@ final class StandbySink implements SnapshotFetcher.Sink {
 
   @Override
   public boolean hasCapacity() {
-    return tail.getPendingEntryCount() < MAX_PENDING_ENTRIES
-        && !context.isDiskFull(log.getPartition());
+    return tail.hasLocalCapacity() && !context.isDiskFull(log.getPartition());
   }
 
   @Override

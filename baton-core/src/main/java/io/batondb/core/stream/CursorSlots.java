@@ -43,12 +43,12 @@ final class CursorSlots {
   private int usedCount;
 
   int findSlot(ProducerId producer) {
-    int slot = probe(producer.high(), producer.low(), producer.kind().ordinal() + 1);
+    int slot = probeSlot(producer.high(), producer.low(), producer.kind().ordinal() + 1);
     return values[slot + FLAGS] == 0 ? NONE : slot;
   }
 
   /** Returns the slot that has the key, or the free one in which it belongs. */
-  private int probe(long high, long low, long kindTag) {
+  private int probeSlot(long high, long low, long kindTag) {
     int mask = values.length - 1;
     int slot = (int) RowKeys.mixBits(high * 31 + low) * SLOT_LONGS & mask;
     while (values[slot + FLAGS] != 0
@@ -69,10 +69,10 @@ final class CursorSlots {
 
   private int insertSlot(long[] source, int offset) {
     if (usedCount * 2 >= values.length / SLOT_LONGS) {
-      rebuild(values.length * 2, streamSlots().toArray());
+      rebuildSlots(values.length * 2, streamSlots().toArray());
     }
     int slot =
-        probe(source[offset + HIGH], source[offset + LOW], source[offset + FLAGS] & KIND_MASK);
+        probeSlot(source[offset + HIGH], source[offset + LOW], source[offset + FLAGS] & KIND_MASK);
     System.arraycopy(source, offset, values, slot, SLOT_LONGS);
     usedCount++;
     countsByKind[getKind(slot).ordinal()]++;
@@ -82,12 +82,12 @@ final class CursorSlots {
   void retainSlots(IntPredicate filter) {
     int[] slots = streamSlots().filter(filter).toArray();
     if (slots.length < usedCount) {
-      rebuild(
+      rebuildSlots(
           Math.max(MIN_SLOT_COUNT, Integer.highestOneBit(slots.length) * 4) * SLOT_LONGS, slots);
     }
   }
 
-  private void rebuild(int length, int[] slots) {
+  private void rebuildSlots(int length, int[] slots) {
     long[] previous = values;
     values = new long[length];
     usedCount = 0;
@@ -169,7 +169,8 @@ final class CursorSlots {
 
   void readFrom(ByteBuf input, IntConsumer readHistory) {
     int count = input.readInt();
-    rebuild(Math.max(MIN_SLOT_COUNT, Integer.highestOneBit(count) * 4) * SLOT_LONGS, new int[0]);
+    rebuildSlots(
+        Math.max(MIN_SLOT_COUNT, Integer.highestOneBit(count) * 4) * SLOT_LONGS, new int[0]);
     var fields = new long[SLOT_LONGS];
     for (int index = 0; index < count; index++) {
       Arrays.setAll(fields, _ -> input.readLong());

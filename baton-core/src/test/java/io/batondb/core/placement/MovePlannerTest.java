@@ -28,7 +28,7 @@ class MovePlannerTest {
         .toList();
   }
 
-  private static Topology converge(Topology start, Set<Integer> vacated, Set<Integer> hot) {
+  private static Topology planUntilStable(Topology start, Set<Integer> vacated, Set<Integer> hot) {
     List<Integer> usable =
         start.servers().stream().map(ServerInfo::id).filter(id -> !vacated.contains(id)).toList();
     Topology topology = start;
@@ -75,7 +75,8 @@ class MovePlannerTest {
             "pair", servers.subList(0, random.nextInt(3, finalCount)), 1 << random.nextInt(0, 8));
     Set<Integer> vacated = Set.of(random.nextInt(1, finalCount + 1));
 
-    Topology result = converge(small.withServers(servers, List.copyOf(vacated)), vacated, Set.of());
+    Topology result =
+        planUntilStable(small.withServers(servers, List.copyOf(vacated)), vacated, Set.of());
 
     assertThat(result.getPlacement(CLUSTER))
         .allSatisfy(replicas -> assertThat(replicas).doesNotContainAnyElementsOf(vacated));
@@ -103,7 +104,7 @@ class MovePlannerTest {
                 .distinct())
         .hasSizeLessThan(9);
 
-    Topology result = converge(topology, Set.of(), hot);
+    Topology result = planUntilStable(topology, Set.of(), hot);
 
     assertThat(hot.stream().flatMap(partition -> result.getReplicas(CLUSTER, partition).stream()))
         .doesNotHaveDuplicates();

@@ -1,6 +1,5 @@
 package io.batondb.protocol.cluster;
 
-import io.batondb.protocol.message.Message;
 import io.batondb.protocol.schema.Catalog;
 import io.batondb.protocol.schema.Table;
 import java.util.List;
@@ -17,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record InboundLinks(
     String pairId, long version, List<InboundLink> links, List<UnlinkedTable> unlinkedTables)
-    implements Message {
+    implements PairDocument {
   /** An older document has no {@code unlinkedTables}. */
   public InboundLinks {
     unlinkedTables = Objects.requireNonNullElse(unlinkedTables, List.of());

@@ -1,6 +1,5 @@
 package io.batondb.protocol.cluster;
 
-import io.batondb.protocol.message.Message;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -32,7 +31,7 @@ public record RoleRecord(
     @Nullable Abandonment abandonment,
     List<Long> lossEpochs,
     List<Grantors> grantors)
-    implements Message {
+    implements PairDocument {
 
   /** Creates a record with no history and no grantors. */
   public RoleRecord(
@@ -53,8 +52,8 @@ public record RoleRecord(
   public record Abandonment(String cluster, long epoch, long generation) {}
 
   /**
-   * A few servers of {@code cluster}, a majority of which can stand in for the role store to renew
-   * a lease.
+   * A few servers of {@code cluster}, a majority of which can, instead of the role store, renew a
+   * lease.
    */
   public record Grantors(String cluster, List<Integer> serverIds) {}
 

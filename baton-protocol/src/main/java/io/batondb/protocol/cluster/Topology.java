@@ -3,7 +3,6 @@ package io.batondb.protocol.cluster;
 import io.batondb.protocol.BatonException;
 import io.batondb.protocol.Diagnostics;
 import io.batondb.protocol.ErrorCode;
-import io.batondb.protocol.message.Message;
 import java.util.List;
 import java.util.Objects;
 import java.util.SortedMap;
@@ -38,7 +37,7 @@ public record Topology(
     SortedMap<String, List<List<Integer>>> foundingPlacement,
     List<Integer> drainingServerIds,
     int lastServerId)
-    implements Message {
+    implements PairDocument {
 
   public Topology {
     foundingPlacement = Objects.requireNonNullElseGet(foundingPlacement, TreeMap::new);

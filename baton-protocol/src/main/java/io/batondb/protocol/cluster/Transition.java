@@ -9,7 +9,7 @@ import java.util.Locale;
  * @param id chosen by the command; makes the request idempotent and names its {@link RoleChange}
  * @param target the cluster that becomes Active, Offline or Standby
  * @param maxPauseMillis how long a switchover may refuse writes before it rolls back
- * @param timeoutMillis how long a switchover's catch-up may take before it is given up
+ * @param timeoutMillis how long a switchover's catch-up may take before it is aborted
  * @param forced a switchover fences with no catch-up and no health check; a failover proceeds
  *     although the Active is healthy; a rejoin discards the target's data
  */

@@ -1,6 +1,8 @@
 package io.batondb.protocol.routing;
 
 import io.batondb.protocol.BatonException;
+import io.batondb.protocol.message.Batch;
+import io.batondb.protocol.message.ProducerId;
 import io.batondb.protocol.message.WriteResponse;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -50,6 +52,19 @@ final class PendingWrite {
   /** Returns {@code cause} if the write is certainly not applied, else OUTCOME_UNKNOWN. */
   BatonException qualifyFailure(BatonException cause) {
     return mayBeApplied() ? RoutingErrors.createOutcomeUnknown(cause) : cause;
+  }
+
+  /** Returns the batch of one attempt. See {@link Batch} for the arguments. */
+  Batch createBatch(ProducerId producer, long previousSequence, long confirmed) {
+    return new Batch(
+        producer,
+        previousSequence,
+        sequence,
+        confirmed,
+        write.contentHash(),
+        write.tableId(),
+        write.version(),
+        write.rows());
   }
 
   PendingWrite copyWithoutAttempts() {

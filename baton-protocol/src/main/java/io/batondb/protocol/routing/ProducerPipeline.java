@@ -282,29 +282,22 @@ public final class ProducerPipeline {
 
   private void sendAttempt(Route attemptRoute, int index) {
     PendingWrite pending = window.get(index);
-    PartitionWrite write = pending.write;
     long previous =
         onGap != null
             ? pending.previous
             : index == 0 ? knownCursor : window.get(index - 1).sequence;
     // A NAMED producer never says which receipts it has, and may ask for an earlier one again.
     long confirmed = producer.kind() == ProducerId.Kind.NAMED ? 0 : window.get(0).sequence - 1;
-    var batch =
-        new Batch(
-            producer,
-            previous,
-            pending.sequence,
-            confirmed,
-            write.contentHash(),
-            write.tableId(),
-            write.version(),
-            write.rows());
     var attempt = new Attempt(pending, ++attemptCount, attemptRoute, index == 0);
     pending.currentAttemptId = attempt.id();
     pending.unansweredCount++;
     router.sendAttempt(
         attemptRoute,
-        new WriteRequest(partition, attemptRoute.writeEpoch(), write.catalogVersion(), batch),
+        new WriteRequest(
+            partition,
+            attemptRoute.writeEpoch(),
+            pending.write.catalogVersion(),
+            pending.createBatch(producer, previous, confirmed)),
         response -> receiveResponse(attempt, response));
   }
 

@@ -1,5 +1,6 @@
 package io.batondb.protocol.routing;
 
+import io.batondb.protocol.cluster.PairDocument;
 import io.batondb.protocol.cluster.PairView;
 import io.batondb.protocol.cluster.RoleRecord;
 import io.batondb.protocol.cluster.Topology;
@@ -9,7 +10,7 @@ import io.batondb.protocol.schema.Catalog;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps the newest role record, topology and catalog of the first pair that it hears of. */
-final class ViewTracker {
+public final class ViewTracker {
   private static final long NO_VERSION = -1;
 
   private @Nullable String pairId;
@@ -19,54 +20,50 @@ final class ViewTracker {
   private @Nullable PairView view;
 
   /** Returns null until all three documents have arrived. */
-  @Nullable PairView getView() {
+  public @Nullable PairView getView() {
     return view;
   }
 
   Subscribe createSubscription(boolean deferRoles) {
     return new Subscribe(
-        pairId,
-        roles == null ? NO_VERSION : roles.version(),
-        topology == null ? NO_VERSION : topology.version(),
-        catalog == null ? NO_VERSION : catalog.version(),
-        deferRoles);
+        pairId, getVersion(roles), getVersion(topology), getVersion(catalog), deferRoles);
   }
 
   /** Returns why {@code message} must be rejected, if it is a document of another pair. */
-  @Nullable String findMismatch(Message message) {
-    String documentPairId = findPairId(message);
-    return pairId == null || documentPairId == null || pairId.equals(documentPairId)
-        ? null
-        : "has pairId=%s, expected pairId=%s".formatted(documentPairId, pairId);
+  public @Nullable String findMismatch(Message message) {
+    return pairId != null
+            && message instanceof PairDocument document
+            && !pairId.equals(document.pairId())
+        ? "has pairId=%s, expected pairId=%s".formatted(document.pairId(), pairId)
+        : null;
   }
 
-  /** Takes {@code message} if it is a newer document, and returns whether the view has changed. */
-  boolean mergeDocument(Message message) {
-    Subscribe known = createSubscription(false);
-    if (message instanceof RoleRecord next && next.version() > known.roleVersion()) {
+  /**
+   * Takes {@code message} if it is a newer document of this pair, and returns whether the view has
+   * changed.
+   */
+  public boolean mergeDocument(Message message) {
+    if (!(message instanceof PairDocument document) || findMismatch(document) != null) {
+      return false;
+    }
+    if (document instanceof RoleRecord next && next.version() > getVersion(roles)) {
       roles = next;
-    } else if (message instanceof Topology next && next.version() > known.topologyVersion()) {
+    } else if (document instanceof Topology next && next.version() > getVersion(topology)) {
       topology = next;
-    } else if (message instanceof Catalog next && next.version() > known.catalogVersion()) {
+    } else if (document instanceof Catalog next && next.version() > getVersion(catalog)) {
       catalog = next;
     } else {
       return false;
     }
-    pairId = findPairId(message);
+    pairId = document.pairId();
     if (roles != null && topology != null && catalog != null) {
       view = new PairView(roles, topology, catalog);
     }
     return view != null;
   }
 
-  private static @Nullable String findPairId(Message message) {
-    if (message instanceof RoleRecord document) {
-      return document.pairId();
-    }
-    if (message instanceof Topology document) {
-      return document.pairId();
-    }
-    return message instanceof Catalog document ? document.pairId() : null;
+  private static long getVersion(@Nullable PairDocument document) {
+    return document == null ? NO_VERSION : document.version();
   }
 
   void requirePair(String expectedPairId) {

@@ -3,7 +3,7 @@ package io.batondb.protocol.schema;
 import io.batondb.protocol.BatonException;
 import io.batondb.protocol.Diagnostics;
 import io.batondb.protocol.ErrorCode;
-import io.batondb.protocol.message.Message;
+import io.batondb.protocol.cluster.PairDocument;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param version the role store's version of this document
  */
 public record Catalog(String pairId, long version, int nextTableId, List<Table> tables)
-    implements Message {
+    implements PairDocument {
   public @Nullable Table findTable(String name) {
     return tables.stream().filter(table -> table.name().equals(name)).findFirst().orElse(null);
   }

@@ -76,7 +76,7 @@ public final class TlsDirectory {
 
   /**
    * Returns a verifier that follows reloads, and applies {@code rule} to a certificate that the
-   * authorities vouch for.
+   * authorities have signed.
    */
   public X509ExtendedTrustManager createTrustManager(TrustRule rule) {
     return new GrantTrustManager(

@@ -19,7 +19,7 @@ import java.util.concurrent.TimeUnit;
 record MonitoringEndpoints(
     HttpApi.Health health, TransportSecurity security, Executor renderPool, Executor httpThread) {
   /**
-   * A scrape fails if the owner thread is stuck, and Prometheus then reports the server as down.
+   * A scrape fails if the owner thread is blocked, and Prometheus then reports the server as down.
    */
   private static final long OWNER_TIMEOUT_SECONDS = 5;
 

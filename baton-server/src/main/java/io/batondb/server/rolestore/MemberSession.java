@@ -26,7 +26,7 @@ import org.apache.zookeeper.client.ZKClientConfig;
  * callbacks run on the owner thread.
  */
 final class MemberSession {
-  /** The client gives a silent member up after two thirds of this. */
+  /** The client disconnects from a silent member after two thirds of this. */
   private static final int SESSION_TIMEOUT_MILLIS = 4_500;
 
   private static final int MAX_RESPONSE_BYTES = 64 << 20;

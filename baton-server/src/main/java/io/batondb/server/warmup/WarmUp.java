@@ -28,7 +28,7 @@ import java.util.stream.Stream;
 
 /**
  * Runs writes, reads and two switchovers against a {@link ScratchPair}. A Standby never executes
- * its write path, so without this it would meet the whole load of its first switchover in the
+ * its write path, so without this it would run the whole load of its first switchover in the
  * interpreter. See journal/switchover-wait.md.
  */
 public final class WarmUp {
@@ -79,7 +79,7 @@ public final class WarmUp {
    *
    * @param directory an empty directory, which the caller deletes
    */
-  public static long runRehearsal(Path directory, int writeCount)
+  public static long runWorkload(Path directory, int writeCount)
       throws IOException, InterruptedException, ExecutionException, TimeoutException {
     var failure = new CompletableFuture<Long>();
     try (var pair = new ScratchPair(failure::completeExceptionally);

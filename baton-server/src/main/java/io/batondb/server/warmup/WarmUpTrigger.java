@@ -44,15 +44,16 @@ public final class WarmUpTrigger {
             }
             deleteDirectory.run();
             LOGGER.info(
-                "rehearsing a switchover on the scratch pair=warm-up, in directory={}", directory);
-            WarmUp.runRehearsal(
+                "warming up the write path on the scratch pair=warm-up, in directory={}",
+                directory);
+            WarmUp.runWorkload(
                 Files.createDirectories(directory),
                 isActive.getAsBoolean() ? ACTIVE_WRITE_COUNT : STANDBY_WRITE_COUNT);
           } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
           } catch (IOException | ExecutionException | TimeoutException e) {
             LOGGER.warn(
-                "the rehearsal failed, so the first switchover may be slower: {}", e.toString());
+                "the warm-up failed, so the first switchover may be slower: {}", e.toString());
           } finally {
             deleteDirectory.run();
           }

@@ -1,5 +1,5 @@
 /**
- * A rehearsal of the write path and of a switchover, so that the JVM has compiled both before the
+ * A trial run of the write path and of a switchover, so that the JVM has compiled both before the
  * real one.
  */
 @NullMarked

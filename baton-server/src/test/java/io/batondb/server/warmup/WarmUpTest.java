@@ -8,7 +8,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 class WarmUpTest {
   @Test
-  void rehearsalSwitchesOverTwice(@TempDir Path directory) throws Exception {
-    assertThat(WarmUp.runRehearsal(directory, 3000)).isEqualTo(3);
+  void warmUpSwitchesOverTwice(@TempDir Path directory) throws Exception {
+    assertThat(WarmUp.runWorkload(directory, 3000)).isEqualTo(3);
   }
 }

@@ -9,10 +9,9 @@ import java.time.Duration;
  * @param minSyncInterval the minimum time between the starts of two batches. A positive value saves
  *     CPU and disk operations and adds up to that much commit latency, so it is zero by default.
  *     Raise it if the disk limits operations per second; see journal/write-ahead-log.md.
- * @param directIo whether writes bypass the page cache, where the file system supports that
  */
-public record LogSettings(int segmentBytes, Duration minSyncInterval, boolean directIo) {
-  public static final LogSettings DEFAULT = new LogSettings(64 << 20, Duration.ZERO, true);
+public record LogSettings(int segmentBytes, Duration minSyncInterval) {
+  public static final LogSettings DEFAULT = new LogSettings(64 << 20, Duration.ZERO);
 
   public LogSettings {
     if (segmentBytes <= 0 || segmentBytes > 1 << 30 || segmentBytes % Frame.BLOCK_BYTES != 0) {
@@ -26,14 +25,10 @@ public record LogSettings(int segmentBytes, Duration minSyncInterval, boolean di
   }
 
   public LogSettings withSegmentBytes(int segmentBytes) {
-    return new LogSettings(segmentBytes, minSyncInterval, directIo);
+    return new LogSettings(segmentBytes, minSyncInterval);
   }
 
   public LogSettings withMinSyncInterval(Duration minSyncInterval) {
-    return new LogSettings(segmentBytes, minSyncInterval, directIo);
-  }
-
-  public LogSettings withDirectIo(boolean directIo) {
-    return new LogSettings(segmentBytes, minSyncInterval, directIo);
+    return new LogSettings(segmentBytes, minSyncInterval);
   }
 }

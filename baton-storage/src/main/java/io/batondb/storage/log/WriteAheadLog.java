@@ -83,7 +83,7 @@ public final class WriteAheadLog implements ServerLog, AutoCloseable {
   public static WriteAheadLog open(
       Path directory, LogSettings settings, Executor owner, Consumer<Throwable> onFatal)
       throws IOException {
-    return open(LocalLogDirectory.open(directory, settings.directIo()), settings, owner, onFatal);
+    return open(LocalLogDirectory.open(directory, /* directIo= */ true), settings, owner, onFatal);
   }
 
   static WriteAheadLog open(

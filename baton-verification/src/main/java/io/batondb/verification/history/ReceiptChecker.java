@@ -49,16 +49,16 @@ final class ReceiptChecker {
     for (Entry entry : entries) {
       Write write = entry.write();
       if (previous != null && previous.receipt().position() == entry.receipt().position()) {
-        report(Rule.UNIQUE_POSITION, write, "has the position of", previous.write());
+        reportViolation(Rule.UNIQUE_POSITION, write, "has the position of", previous.write());
       }
       if (previous != null && previous.receipt().epoch() > entry.receipt().epoch()) {
-        report(Rule.SINGLE_OWNER, write, "follows a higher epoch in", previous.write());
+        reportViolation(Rule.SINGLE_OWNER, write, "follows a higher epoch in", previous.write());
       }
       previous = entry;
       if (!write.getWriter().getPath().isLoad()) {
         if (previousWithLeaderVersion != null
             && previousWithLeaderVersion.receipt().version() > entry.receipt().version()) {
-          report(
+          reportViolation(
               Rule.VERSION_ORDER,
               write,
               "follows a higher version in",
@@ -68,12 +68,12 @@ final class ReceiptChecker {
       }
       Write lastWrite = lastWrites.put(write.getWriter(), write);
       if (lastWrite != null && lastWrite.getIndex() > write.getIndex()) {
-        report(Rule.PRODUCER_ORDER, write, "was overtaken by", lastWrite);
+        reportViolation(Rule.PRODUCER_ORDER, write, "was overtaken by", lastWrite);
       }
     }
   }
 
-  private void report(Rule rule, Write write, String relation, Write other) {
+  private void reportViolation(Rule rule, Write write, String relation, Write other) {
     violations.add(new Violation(rule, write + " " + relation + " " + other));
   }
 }

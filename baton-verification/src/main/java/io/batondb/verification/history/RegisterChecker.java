@@ -68,7 +68,7 @@ final class RegisterChecker {
     for (Effect effect : unrankedEffects) {
       Map.Entry<Long, Effect> predecessor = latestEffects.lowerEntry(effect.latestAt);
       if (predecessor != null && effect.visibleAt < predecessor.getValue().latestAt) {
-        return report(predecessor.getValue(), effect);
+        return createViolation(predecessor.getValue(), effect);
       }
       if (latestEffects.isEmpty()
           || latestEffects.lastEntry().getValue().latestAt < effect.latestAt) {
@@ -89,7 +89,7 @@ final class RegisterChecker {
         Read read = Objects.requireNonNull(completion.absentRead());
         floor = candidates.explainAbsence(read);
         if (floor == null) {
-          return report(
+          return createViolation(
               read,
               read
                   + " follows "
@@ -113,7 +113,7 @@ final class RegisterChecker {
     for (Effect effect : effects) {
       Floor floor = getFloor(effect.latestAt);
       if (effect.ranked && effect.rank.isBelow(floor.rank())) {
-        return report(effect, floor.effect());
+        return createViolation(effect, floor.effect());
       }
     }
     return Optional.empty();
@@ -131,11 +131,11 @@ final class RegisterChecker {
     return changed;
   }
 
-  private static Optional<Violation> report(Effect effect, @Nullable Effect newerEffect) {
-    return report(effect.lastRead, effect + " follows the newer " + newerEffect);
+  private static Optional<Violation> createViolation(Effect effect, @Nullable Effect newerEffect) {
+    return createViolation(effect.lastRead, effect + " follows the newer " + newerEffect);
   }
 
-  private static Optional<Violation> report(@Nullable Read read, String message) {
+  private static Optional<Violation> createViolation(@Nullable Read read, String message) {
     Rule rule =
         read != null && read.finalCluster() != null ? Rule.FINAL_CONTENTS : Rule.LINEARIZABILITY;
     return Optional.of(new Violation(rule, message));

@@ -75,12 +75,12 @@ class MalformedInputProcessTest extends ProcessTestBase {
     byte[] wrongChecksum = encodeFrame(new byte[16]);
     wrongChecksum[wrongChecksum.length - 1] = 1;
     byte[] hugeLength = ByteBuffer.allocate(8).putInt(Integer.MAX_VALUE).array();
-    assertThat(exchange(server, PREFACE, wrongChecksum)).contains("checksum=");
-    assertThat(exchange(server, PREFACE, hugeLength)).contains("exceeds limit=");
-    exchange(server, drawBytes(64), new byte[0]);
-    exchange(server, PREFACE, Arrays.copyOf(wrongChecksum, 12));
+    assertThat(exchangeFrame(server, PREFACE, wrongChecksum)).contains("checksum=");
+    assertThat(exchangeFrame(server, PREFACE, hugeLength)).contains("exceeds limit=");
+    exchangeFrame(server, drawBytes(64), new byte[0]);
+    exchangeFrame(server, PREFACE, Arrays.copyOf(wrongChecksum, 12));
     for (int count = 0; count < MUTATION_COUNT; count++) {
-      exchange(server, PREFACE, encodeFrame(drawBytes(random.nextInt(64))));
+      exchangeFrame(server, PREFACE, encodeFrame(drawBytes(random.nextInt(64))));
     }
   }
 
@@ -93,7 +93,7 @@ class MalformedInputProcessTest extends ProcessTestBase {
           new Envelope(1, createWrite(table, put.partition(), put.write().rows())), buffer);
       byte[] body = ByteBufUtil.getBytes(buffer);
       body[random.nextInt(body.length)] = (byte) random.nextInt();
-      exchange(server, PREFACE, encodeFrame(body));
+      exchangeFrame(server, PREFACE, encodeFrame(body));
     }
   }
 
@@ -178,7 +178,7 @@ class MalformedInputProcessTest extends ProcessTestBase {
   /**
    * Sends the bytes on a new connection, and returns all that the server sends before it closes.
    */
-  private static String exchange(ServerInfo server, byte[] preface, byte[] frame)
+  private static String exchangeFrame(ServerInfo server, byte[] preface, byte[] frame)
       throws IOException {
     try (var socket = new Socket()) {
       socket.connect(Address.parse("address", server.address()).resolve());

@@ -22,8 +22,8 @@ class PartitionQuorumProcessTest extends ProcessTestBase {
   @Test
   void switchoverRollsBackWhileOneStandbyPartitionHasNoQuorum() throws Exception {
     workloads.startAllPaths();
-    String[] victims = findServersThatShareOnePartition();
-    faults.kill(victims);
+    String[] killedServers = findServersThatShareOnePartition();
+    faults.kill(killedServers);
     deployment.waitForStatus(
         "all partitions of west but one had a leader",
         status -> status.getCluster(WEST).partitions().size() == PARTITION_COUNT - 1);
@@ -31,7 +31,7 @@ class PartitionQuorumProcessTest extends ProcessTestBase {
     requireRolledBack(commands.run("switchover --to west --now --max-pause 3s"), EAST);
     requireWritableEast(2);
 
-    faults.start(victims);
+    faults.start(killedServers);
     assertThat(switchOver(WEST).epoch()).isEqualTo(3);
     finishAndAudit();
   }

@@ -10,7 +10,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 
 /** A switchover completes although a process that drives it is killed at any step. */
 class SwitchoverCrashProcessTest extends ProcessTestBase {
-  enum Victim {
+  enum KillTarget {
     COMMAND,
     OLD_CONTROLLER,
     NEW_CONTROLLER
@@ -24,12 +24,12 @@ class SwitchoverCrashProcessTest extends ProcessTestBase {
 
   @ParameterizedTest
   @EnumSource
-  void switchoverSurvivesAKillAtEachStep(Victim victim) throws Exception {
+  void switchoverSurvivesAKillAtEachStep(KillTarget killTarget) throws Exception {
     workloads.startAllPaths();
     for (Step step : Step.values()) {
       boolean fromEast = step.ordinal() % 2 == 0;
       RoleChange change =
-          runSwitchover(victim, step, fromEast ? Site.EAST : Site.WEST, fromEast ? WEST : EAST);
+          runSwitchover(killTarget, step, fromEast ? Site.EAST : Site.WEST, fromEast ? WEST : EAST);
       assertThat(change.outcome()).as("%s", change).isEqualTo(RoleChange.Outcome.COMPLETED);
       assertThat(change.epoch()).isEqualTo(step.ordinal() + 2);
       workloads.waitForProgress();
@@ -37,11 +37,11 @@ class SwitchoverCrashProcessTest extends ProcessTestBase {
     finishAndAudit();
   }
 
-  private RoleChange runSwitchover(Victim victim, Step step, Site source, String target)
+  private RoleChange runSwitchover(KillTarget killTarget, Step step, Site source, String target)
       throws Exception {
     long epoch = deployment.waitUntilHealthy().epoch();
     String controller =
-        faults.findController(victim == Victim.OLD_CONTROLLER ? source.toString() : target);
+        faults.findController(killTarget == KillTarget.OLD_CONTROLLER ? source.toString() : target);
     // A catch-up continues only while the lag is above a quarter of --max-pause.
     lag.build(source, Duration.ofSeconds(step == Step.CATCH_UP ? 10 : 1));
     CommandProcess command =
@@ -56,14 +56,14 @@ class SwitchoverCrashProcessTest extends ProcessTestBase {
           () -> deployment.getSession().getView().roles().epoch() > epoch);
     }
 
-    if (victim == Victim.COMMAND) {
+    if (killTarget == KillTarget.COMMAND) {
       command.kill();
     } else {
       faults.kill(controller);
     }
     lag.release();
     RoleChange change = RoleChangeLog.waitForOutcome(deployment.getSession(), id);
-    if (victim != Victim.COMMAND) {
+    if (killTarget != KillTarget.COMMAND) {
       requireCompleted(command.waitForResult(), target);
       workloads.waitForClientWrites(1);
       faults.start(controller);

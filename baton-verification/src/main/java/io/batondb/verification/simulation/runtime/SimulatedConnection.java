@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.function.Function;
+import java.util.function.LongBinaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** One end of a TCP connection, with the frames that it has sent and that have not arrived yet. */
@@ -169,18 +170,10 @@ public final class SimulatedConnection implements Connection {
     if (frames.isEmpty() || !filter.matches(machine, peer.machine, lane)) {
       return;
     }
-    long endNanos = events.getNanoTime();
-    for (int count = frames.size(); count > 0; count--) {
-      Frame frame = frames.removeFirst();
-      endNanos += network.computeTransferNanos(machine, peer.machine, lane, frame.data().length);
-      frames.add(
-          new Frame(
-              frame.type(),
-              frame.data(),
-              Math.min(
-                  frame.arrivalNanos(),
-                  endNanos + network.drawDelayNanos(machine, peer.machine, lane))));
-    }
+    long endNanos =
+        retimeFrames((arrivalNanos, sentNanos) ->
+            Math.min(
+                arrivalNanos, sentNanos + network.drawDelayNanos(machine, peer.machine, lane)));
     busyUntilNanos = Math.min(busyUntilNanos, endNanos);
     deliveryPending = false;
     scheduleDelivery();
@@ -188,14 +181,25 @@ public final class SimulatedConnection implements Connection {
 
   /** Sends the frames of a stalled connection again, at the bandwidth that the path has now. */
   private void retransmitFrames() {
+    busyUntilNanos = Math.max(busyUntilNanos, retimeFrames(Math::max));
+    deliverFrames();
+  }
+
+  /**
+   * Sends the queued frames from now on, and returns when the last one has been sent.
+   *
+   * @param getArrival maps a frame's earlier arrival time and its new send time to its arrival time
+   */
+  private long retimeFrames(LongBinaryOperator getArrival) {
     long endNanos = events.getNanoTime();
     for (int count = frames.size(); count > 0; count--) {
       Frame frame = frames.removeFirst();
       endNanos += network.computeTransferNanos(machine, peer.machine, lane, frame.data().length);
-      frames.add(new Frame(frame.type(), frame.data(), Math.max(frame.arrivalNanos(), endNanos)));
+      frames.add(
+          new Frame(
+              frame.type(), frame.data(), getArrival.applyAsLong(frame.arrivalNanos(), endNanos)));
     }
-    busyUntilNanos = Math.max(busyUntilNanos, endNanos);
-    deliverFrames();
+    return endNanos;
   }
 
   private void receiveFrame(Frame frame) {

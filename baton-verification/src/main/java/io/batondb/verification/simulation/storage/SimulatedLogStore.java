@@ -136,7 +136,7 @@ public final class SimulatedLogStore implements ServerLog {
     return disk.getUsableBytes();
   }
 
-  /** Every group gives up the same share of its entries. */
+  /** Every group discards the same share of its entries. */
   @Override
   public Map<Integer, Long> findCompactionTargets(long budgetBytes) {
     disk.recordDiscardedEntries();
