@@ -172,6 +172,16 @@ final class RaftLog {
         });
   }
 
+  /** Stores {@code entries}, which are all retained ones, again. */
+  void overwriteEntries(List<LogEntry> entries, Runnable onDurable) {
+    writeChanges();
+    store.write(new LogWrite(groupId, null, entries, null), onDurable);
+  }
+
+  boolean isMissing(LogPoint point) {
+    return point.index() > getBaseIndex() && !terms.contains(point.index(), point.term());
+  }
+
   void compact(long index) {
     if (index > commitIndex) {
       throw new IllegalArgumentException(

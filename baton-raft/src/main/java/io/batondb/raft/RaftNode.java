@@ -154,6 +154,29 @@ public final class RaftNode {
     return log.getCachedBytes();
   }
 
+  /**
+   * Writes the retained entries again, so that the store can free their old location. It does
+   * nothing if the log changes meanwhile.
+   *
+   * @param onFinished receives false if the entries exceed {@code maxBytes}. It may run inside this
+   *     call.
+   */
+  public void rewriteEntries(int maxBytes, Consumer<Boolean> onFinished) {
+    new LogRewrite(log, maxBytes, onFinished).advance();
+  }
+
+  /** Raises the commit index to {@code point}, which the host has applied, if the log has it. */
+  public void reportCommitted(LogPoint point) {
+    if (log.getTerms().contains(point.index(), point.term())) {
+      log.advanceCommitIndex(point.index());
+    }
+  }
+
+  /** Returns whether {@code point} is above the base, and not in the log. */
+  public boolean isMissing(LogPoint point) {
+    return log.isMissing(point);
+  }
+
   /** Drops the durable entries up to {@code upToIndex} from memory. */
   public void evictCache(long upToIndex) {
     log.evictCache(upToIndex);

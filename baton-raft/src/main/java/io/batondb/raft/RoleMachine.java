@@ -228,8 +228,7 @@ final class RoleMachine {
     }
     // The state of every role refers to the log that is about to be replaced. A follower keeps its
     // leader, so that it still refuses votes.
-    if (point.index() > log.getBaseIndex()
-        && !log.getTerms().contains(point.index(), point.term())) {
+    if (log.isMissing(point)) {
       if (follower == null) {
         becomeIdle();
       } else {

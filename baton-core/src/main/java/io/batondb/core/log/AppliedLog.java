@@ -29,6 +29,7 @@ import org.jspecify.annotations.Nullable;
 public final class AppliedLog {
   private static final int STATE_FORMAT_VERSION = 1;
   private static final int APPLY_BATCH_BYTES = 1 << 20;
+  private static final int MAX_REWRITE_BYTES = 256 << 20;
   private static final Duration OVERLOAD_RETRY_DELAY = Duration.ofMillis(2);
 
   private final int groupId;
@@ -57,6 +58,10 @@ public final class AppliedLog {
   private long installCount;
   private long savedInstallCount;
   private boolean applyPending;
+  private boolean rewriting;
+
+  /** The base at which the log was too large to rewrite. */
+  private long oversizedBaseIndex = -1;
 
   /** Learns of applied records. */
   public interface Listener {
@@ -81,6 +86,7 @@ public final class AppliedLog {
     byte[] saved = rowStore.getRecoveredState(groupId);
     if (saved != null) {
       decodeState(Unpooled.wrappedBuffer(saved));
+      raft.reportCommitted(new LogPoint(appliedIndex, appliedTerm));
     }
   }
 
@@ -113,9 +119,9 @@ public final class AppliedLog {
     return recoveredIndex;
   }
 
-  /** Returns whether no entries are being read or applied. */
+  /** Returns whether no entries are being read, applied or rewritten. */
   public boolean isIdle() {
-    return !applyPending;
+    return !applyPending && !rewriting;
   }
 
   public Keyspaces getKeyspaces() {
@@ -261,6 +267,11 @@ public final class AppliedLog {
 
   private void installState(byte[] encodedState) {
     state = PartitionState.decode(encodedState);
+    discardPositions();
+  }
+
+  /** Forgets where the log has the applied records, because it is about to lose them. */
+  public void discardPositions() {
     positionIndex.reset(appliedIndex, getHead().position());
     installCount++;
   }
@@ -336,7 +347,34 @@ public final class AppliedLog {
     if (baseIndex > raft.getBaseIndex() && baseIndex <= limit) {
       raft.compactLog(baseIndex);
     }
-    return budgetIndex > 0 && savedIndex < Math.min(appliedIndex, releasedIndex);
+    return budgetIndex > 0
+        && savedIndex < Math.min(appliedIndex, Math.max(releasedIndex, budgetIndex));
+  }
+
+  /**
+   * Returns whether {@link #releaseDisk} cannot reach {@code budgetIndex} until the group commits
+   * again. The log is freed in the order of its writes, so the last entries of an idle or
+   * leaderless replica keep those of all others.
+   */
+  public boolean isPinning(long budgetIndex) {
+    return budgetIndex > raft.getBaseIndex()
+        && raft.getBaseIndex() < raft.getLastIndex()
+        && raft.getBaseIndex() != oversizedBaseIndex
+        && appliedIndex >= raft.getCommitIndex()
+        && savedIndex >= Math.min(appliedIndex, budgetIndex);
+  }
+
+  /** Moves the retained entries to the end of the server's log. */
+  public void rewriteEntries(Runnable onFinished) {
+    long baseIndex = raft.getBaseIndex();
+    rewriting = true;
+    raft.rewriteEntries(
+        (int) Math.min(context.settings().cacheBytes(), MAX_REWRITE_BYTES),
+        fitted -> {
+          rewriting = false;
+          oversizedBaseIndex = fitted ? -1 : baseIndex;
+          onFinished.run();
+        });
   }
 
   /**

@@ -11,8 +11,10 @@ import io.batondb.protocol.cluster.RoleChange;
 import io.batondb.protocol.message.LeaderUpdate;
 import io.batondb.protocol.message.PartitionRequest;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +37,7 @@ public final class ReplicaSet implements ReplicaHost {
   private boolean flushScheduled;
   private boolean shippingScheduled;
   private boolean saving;
+  private boolean rewriting;
   private final SnapshotSlots snapshotSlots = new SnapshotSlots();
   private final List<Runnable> saveRequests = new ArrayList<>();
   private long savedAtNanos;
@@ -119,6 +122,28 @@ public final class ReplicaSet implements ReplicaHost {
         .forEach(replica ->
             replica.runMaintenance(
                 getCacheShare(), targets.getOrDefault(replica.getGroupId(), 0L)));
+    if (!rewriting && !targets.isEmpty()) {
+      rewritePinningLogs(new HashMap<>(targets));
+    }
+  }
+
+  /**
+   * Rewrites one log at a time, which bounds the memory, and removes its entry from {@code
+   * targets}.
+   */
+  private void rewritePinningLogs(Map<Integer, Long> targets) {
+    Optional<Replica> next =
+        getReplicas().stream()
+            .filter(replica ->
+                replica.getLog().isPinning(targets.getOrDefault(replica.getGroupId(), 0L)))
+            .findFirst();
+    rewriting = next.isPresent();
+    next.ifPresent(replica -> {
+      targets.remove(replica.getGroupId());
+      replica
+          .getLog()
+          .rewriteEntries(() -> context.getScheduler().execute(() -> rewritePinningLogs(targets)));
+    });
   }
 
   private long getCacheShare() {

@@ -34,6 +34,11 @@ final class FollowerSink implements SnapshotFetcher.Sink {
     liveKeyspace = log.getKeyspaces().getLive();
     if (isValid()) {
       log.getKeyspaces().beginRestore();
+    } else if (index < log.getAppliedIndex() && raft.isMissing(header.point()) && !saving) {
+      // The rows were saved ahead of the log before a crash. The leader may need this replica to
+      // commit, and so to reach a later snapshot.
+      log.discardPositions();
+      saveAndSkipAhead(header);
     }
     return isValid();
   }
@@ -68,6 +73,10 @@ final class FollowerSink implements SnapshotFetcher.Sink {
   @Override
   public void finish(SnapshotHeader header) {
     log.restore(header.point(), header.recoveredIndex(), header.state(), header.stagedTables());
+    saveAndSkipAhead(header);
+  }
+
+  private void saveAndSkipAhead(SnapshotHeader header) {
     saving = true;
     requestSave.accept(() -> {
       saving = false;

@@ -52,7 +52,8 @@ final class EntryReader {
       return readTableEntries(file, segment, groupId, table);
     } catch (IOException e) {
       if (segment.number() < catalog.getFirstSegmentNumber()) {
-        return List.of(); // The file was deleted or recycled during the read.
+        // The file was freed during the read, because its entries were discarded or rewritten.
+        return readEntries(groupId, fromIndex, toIndex, maxBytes);
       }
       if (e instanceof CorruptLogException || e instanceof NoSuchFileException) {
         markCorrupt(e);

@@ -1,5 +1,6 @@
 package io.batondb.storage.log;
 
+import io.batondb.raft.LogEntry;
 import io.batondb.storage.log.LogDirectory.LogFile;
 import java.io.Closeable;
 import java.io.IOException;
@@ -70,11 +71,17 @@ final class SegmentWriter implements Closeable {
     active.file().sync();
     catalog.addBatch(changes);
     for (Catalog.Change change : changes) {
-      if (change.write().base() != null) {
+      if (replacesFirstEntry(change)) {
         releaseUnusedSegments();
         return;
       }
     }
+  }
+
+  private static boolean replacesFirstEntry(Catalog.Change change) {
+    List<LogEntry> entries = change.write().entries();
+    return change.write().base() != null
+        || (!entries.isEmpty() && entries.getFirst().index() == change.result().base().index() + 1);
   }
 
   /** A segment that includes its index within {@code segmentBytes} needs no new disk space. */

@@ -13,6 +13,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.UnaryOperator;
 
 /** A directory in memory that separates the page cache from the disk, and injects faults. */
@@ -23,6 +25,7 @@ final class MemoryLogDirectory implements LogDirectory {
   private final Map<String, Inode> cachedNames = new TreeMap<>();
   private final Map<String, Inode> durableNames = new TreeMap<>();
   private final List<Runnable> unsyncedNameChanges = new ArrayList<>();
+  private final AtomicReference<CountDownLatch> nextOpenLatch = new AtomicReference<>();
   private long capacityBytes = 1L << 40;
   private long operationsUntilFault = Long.MAX_VALUE;
   private boolean faultIsCrash;
@@ -155,7 +158,29 @@ final class MemoryLogDirectory implements LogDirectory {
   }
 
   @Override
-  public synchronized LogFile openForReading(String name) throws IOException {
+  public LogFile openForReading(String name) throws IOException {
+    CountDownLatch latch = nextOpenLatch.getAndSet(null);
+    try {
+      if (latch != null) {
+        latch.await();
+      }
+    } catch (InterruptedException e) {
+      throw new AssertionError(e);
+    }
+    return openExistingFile(name);
+  }
+
+  /** Makes the next {@link #openForReading} wait for {@code latch}. */
+  void delayNextOpenForReading(CountDownLatch latch) {
+    nextOpenLatch.set(latch);
+  }
+
+  /** Returns whether an open has reached the latch of {@link #delayNextOpenForReading}. */
+  boolean isOpenDelayed() {
+    return nextOpenLatch.get() == null;
+  }
+
+  private synchronized LogFile openExistingFile(String name) throws IOException {
     if (!cachedNames.containsKey(name)) {
       throw new NoSuchFileException(getPath(name));
     }

@@ -16,6 +16,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -96,6 +98,36 @@ class WriteAheadLogTest {
       assertThat(driver.log.getSizeBytes()).isEqualTo(Frame.BLOCK_BYTES);
       driver.commitEntries(0, 1, 1, 5);
       assertThat(driver.readEntries(0, 1, 1, 100).getFirst().payload()).hasSize(5);
+    }
+  }
+
+  @Test
+  void rewrittenEntriesPinNoSegmentAndStayReadable() throws IOException {
+    List<LogEntry> entries =
+        List.of(LogDriver.createEntry(1, 1, 10), LogDriver.createEntry(1, 2, 10));
+    try (LogDriver driver = new LogDriver(directory)) {
+      driver.commitWrite(new LogWrite(1, null, entries, null));
+      driver.commitEntries(0, 1, 200, 3000);
+      driver.commitBase(0, 200);
+      assertThat(driver.log.findCompactionTargets(0)).containsOnlyKeys(1);
+
+      var read = new AtomicReference<List<LogEntry>>();
+      var segmentFreed = new CountDownLatch(1);
+      directory.delayNextOpenForReading(segmentFreed);
+      driver.log.read(1, 1, 2, 1000, read::set);
+      driver.runUntil(directory::isOpenDelayed);
+      try {
+        driver.commitWrite(new LogWrite(1, null, entries, null));
+        driver.runUntil(() -> directory.listSegments().size() == 1);
+      } finally {
+        segmentFreed.countDown();
+      }
+      driver.runUntil(() -> read.get() != null);
+      assertThat(read.get()).usingRecursiveComparison().isEqualTo(entries);
+    }
+    directory.losePower(0);
+    try (LogDriver driver = new LogDriver(directory)) {
+      assertThat(driver.readRecoveredEntries(1)).usingRecursiveComparison().isEqualTo(entries);
     }
   }
 

@@ -3,8 +3,10 @@ package io.batondb.verification.process;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.batondb.cli.local.LocalSettings;
+import io.batondb.cli.local.Site;
 import io.batondb.protocol.cluster.ServerInfo;
 import io.batondb.protocol.cluster.Topology;
+import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -13,6 +15,7 @@ import org.junit.jupiter.api.Test;
  */
 class PartitionQuorumProcessTest extends ProcessTestBase {
   private static final int PARTITION_COUNT = 4;
+  private static final long SEGMENT_BYTES = 64 << 20;
 
   @Override
   LocalSettings getSettings() {
@@ -48,5 +51,45 @@ class PartitionQuorumProcessTest extends ProcessTestBase {
       }
     }
     throw new AssertionError("no two servers share exactly one partition in " + topology);
+  }
+
+  /**
+   * The log is freed in the order of its writes, and the leaderless replica can truncate nothing.
+   */
+  @Test
+  void partitionWithoutQuorumDoesNotKeepTheLogAboveItsBudget() throws Exception {
+    String[] victims = findServersThatShareOnePartition();
+    String survivor = findThirdReplica(victims);
+    var disk = new Disk(deployment, survivor);
+    workloads.startAllPaths();
+    faults.kill(victims);
+    faults.kill(survivor);
+    disk.setLimit("logBudgetBytes", SEGMENT_BYTES);
+    faults.start(survivor);
+
+    lag.fillLog(Site.EAST, 24);
+    deployment.waitUntil(
+        "the log of " + survivor + " was within its budget and had lost its first segments",
+        () -> {
+          List<Path> segments = disk.listLogSegments();
+          return segments.size() <= 2 && !segments.getFirst().endsWith("0000000000000001.log");
+        });
+
+    faults.kill(survivor);
+    faults.start(survivor, victims[0], victims[1]);
+    switchOver(WEST);
+    finishAndAudit();
+  }
+
+  private String findThirdReplica(String... servers) throws InterruptedException {
+    Topology topology = deployment.getSession().getView().topology();
+    List<String> names = List.of(servers);
+    return topology.getPlacement(WEST).stream()
+        .map(ids -> ids.stream().map(id -> topology.findServer(id).name()).toList())
+        .filter(replicas -> replicas.containsAll(names))
+        .flatMap(List::stream)
+        .filter(name -> !names.contains(name))
+        .findFirst()
+        .orElseThrow();
   }
 }
