@@ -5,6 +5,7 @@ import io.batondb.core.log.AppliedLog;
 import io.batondb.core.loss.TailRecovery;
 import io.batondb.core.peer.NodeContext;
 import io.batondb.core.peer.PeerMessage;
+import io.batondb.protocol.cluster.ServerInfo;
 import io.batondb.protocol.runtime.Lane;
 import io.batondb.raft.Membership;
 import io.batondb.raft.RaftNode;
@@ -66,7 +67,7 @@ final class GroupMembers {
 
   void reconcile() {
     if (!raft.isLeader() && (!isVoter() || !isPlaced() || raft.getLeaderId() == 0)) {
-      getPlacement().stream()
+      listPossibleLeaders().stream()
           .filter(serverId -> serverId != context.self().id())
           .forEach(serverId ->
               context
@@ -75,6 +76,15 @@ final class GroupMembers {
     } else if (raft.canPropose() && !raft.hasPendingMembershipChange()) {
       findNextMembership().ifPresent(this::changeMembership);
     }
+  }
+
+  /** A partition's only replica has no placed peer while it moves, so it asks every server. */
+  private List<Integer> listPossibleLeaders() {
+    return getPlacement().equals(List.of(context.self().id()))
+        ? context.metadata().getTopology().getServers(context.getCluster()).stream()
+            .map(ServerInfo::id)
+            .toList()
+        : getPlacement();
   }
 
   /** Tells the leader if this follower could export a lost tail. */

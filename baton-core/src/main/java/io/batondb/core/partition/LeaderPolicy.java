@@ -1,5 +1,6 @@
 package io.batondb.core.partition;
 
+import io.batondb.core.disk.SyncMonitor;
 import io.batondb.core.peer.NodeContext;
 import io.batondb.protocol.cluster.Transition;
 import java.time.Duration;
@@ -11,11 +12,13 @@ public final class LeaderPolicy {
 
   private final NodeContext context;
   private final ReplicaSet replicas;
+  private final SyncMonitor syncMonitor;
   private boolean stopping;
 
   public LeaderPolicy(NodeContext context, ReplicaSet replicas) {
     this.context = context;
     this.replicas = replicas;
+    syncMonitor = new SyncMonitor(context.environment().logStore());
   }
 
   /** Returns whether {@link #resignAll} has been called. */
@@ -25,6 +28,7 @@ public final class LeaderPolicy {
 
   /** Sends the server's heartbeats, which say whether it accepts leaderships. */
   public void sendHeartbeats() {
+    syncMonitor.takeSample();
     context.peers().sendHeartbeats(acceptsLeadership(), context.isDiskFull());
   }
 
@@ -34,9 +38,12 @@ public final class LeaderPolicy {
         && replicas.getReplicas().stream().filter(Replica::isVoter).allMatch(Replica::isCaughtUp);
   }
 
-  /** A leader without a lease answers nothing, and another replica may have one. */
+  /**
+   * A leader without a lease answers nothing, and another replica may have one. A leader with a
+   * hung disk keeps its followers, but refuses writes once its buffers are full.
+   */
   private boolean isResigning() {
-    return stopping || !context.lease().isValid();
+    return stopping || !context.lease().isValid() || syncMonitor.isHung();
   }
 
   /**
