@@ -8,6 +8,7 @@ import io.batondb.protocol.cluster.LossReport;
 import io.batondb.protocol.cluster.PairStatus;
 import io.batondb.protocol.cluster.Role;
 import io.batondb.protocol.cluster.RoleRecord;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 
@@ -66,7 +67,11 @@ final class FailoverSteps implements TransitionSteps {
               null,
               cuts,
               List.of(),
-              status.loads().stream().map(LoadRecord::loadId).toList());
+              status.loads().stream()
+                  .sorted(Comparator.comparingLong(LoadRecord::openedAtMillis).reversed())
+                  .limit(LossReport.MAX_OPEN_LOAD_COUNT)
+                  .map(LoadRecord::loadId)
+                  .toList());
       controller.complete(
           roles,
           RoleTransitions.reportLoss(roles),

@@ -31,6 +31,8 @@ public record LossReport(
     List<Count> counts,
     List<String> openLoads)
     implements Message {
+  /** Keeps a report within the role store's limit, however many loads were abandoned. */
+  public static final int MAX_OPEN_LOAD_COUNT = 10_000;
 
   /**
    * The lost positions of one partition: above {@code cutPosition}, up to {@code lastPosition}.

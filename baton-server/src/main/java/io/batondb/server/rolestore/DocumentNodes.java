@@ -41,7 +41,9 @@ record DocumentNodes(String rootPath, RoleStoreLogin login) {
   static RoleStore.Document createDocument(
       String path, @Nullable Stat stat, byte @Nullable [] data) {
     return new RoleStore.Document(
-        path, stat == null ? 0 : stat.getVersion() + 1L, data == null ? new byte[0] : data);
+        path,
+        stat == null ? 0 : stat.getVersion() + 1L,
+        data == null ? new byte[0] : DocumentCompression.decompress(path, data));
   }
 
   Op convertOperation(RoleStore.Operation operation) {

@@ -6,7 +6,6 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.HashMap;
 import java.util.Map;
-import javax.security.sasl.SaslException;
 import org.apache.zookeeper.common.X509Exception;
 import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
 import org.apache.zookeeper.server.quorum.Follower;
@@ -39,10 +38,13 @@ final class MappedQuorumPeer extends QuorumPeer {
   private static final int FOLLOWER_SYNC_LIMIT_TICKS = 2;
 
   private final RoleStoreConfig config;
+  private final SyncedSnapshotLog files;
   private final Map<Long, Address> electionAddresses = new HashMap<>();
 
-  MappedQuorumPeer(RoleStoreConfig config) throws SaslException {
+  MappedQuorumPeer(RoleStoreConfig config) throws IOException {
     this.config = config;
+    files = new SyncedSnapshotLog(config.dataDirectory().toFile());
+    setTxnFactory(files);
     var servers = new HashMap<Long, QuorumServer>();
     for (RoleStoreConfig.Member member : config.members()) {
       long id = member.id();
@@ -91,6 +93,19 @@ final class MappedQuorumPeer extends QuorumPeer {
             address == null ? announced : new MultipleAddresses(address.resolve()), id);
       }
     };
+  }
+
+  /** ZooKeeper renames the epoch's file without syncing its directory. */
+  @Override
+  public void setAcceptedEpoch(long epoch) throws IOException {
+    super.setAcceptedEpoch(epoch);
+    files.syncDirectories();
+  }
+
+  @Override
+  public void setCurrentEpoch(long epoch) throws IOException {
+    super.setCurrentEpoch(epoch);
+    files.syncDirectories();
   }
 
   @Override

@@ -174,9 +174,7 @@ public final class RoleStoreMember implements AutoCloseable {
   }
 
   private static QuorumPeer createPeer(RoleStoreConfig config) throws IOException {
-    File directory = config.dataDirectory().toFile();
     var peer = new MappedQuorumPeer(config);
-    peer.setTxnFactory(new SyncedSnapshotLog(directory));
     peer.setZKDatabase(new ZKDatabase(peer.getTxnFactory()));
     peer.initConfigInZKDatabase();
     peer.setElectionType(FAST_LEADER_ELECTION);

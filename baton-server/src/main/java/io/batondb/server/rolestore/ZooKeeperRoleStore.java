@@ -155,7 +155,16 @@ public final class ZooKeeperRoleStore implements RoleStore, AutoCloseable {
     if (operations.isEmpty()) {
       throw new IllegalArgumentException("operations must not be empty");
     }
-    List<Operation> copy = List.copyOf(operations);
+    List<Operation> copy = DocumentCompression.compressIfNeeded(List.copyOf(operations));
+    long byteCount = DocumentCompression.countBytes(copy);
+    if (byteCount > DocumentCompression.MAX_TRANSACTION_BYTES) {
+      LOGGER.error(
+          "a transaction has byteCount={} after compression, above the role store's limit={}",
+          byteCount,
+          DocumentCompression.MAX_TRANSACTION_BYTES);
+      scheduler.execute(() -> onOutcome.accept(Outcome.UNKNOWN));
+      return;
+    }
     submitRequest(
         new Request<>(
             (session, onResult) -> session.commit(copy, onResult), onOutcome, Outcome.UNKNOWN));

@@ -12,7 +12,9 @@ import io.batondb.core.port.RoleStore.Operation;
 import io.batondb.core.port.RoleStore.Outcome;
 import io.batondb.core.port.RoleStore.Put;
 import io.batondb.protocol.Json;
+import io.batondb.protocol.Limits;
 import io.batondb.protocol.cluster.InboundLink;
+import io.batondb.protocol.cluster.LossReport;
 import io.batondb.protocol.cluster.RoleRecord;
 import io.batondb.protocol.net.NettyRuntime;
 import io.batondb.protocol.net.TransportSecurity;
@@ -20,15 +22,19 @@ import io.batondb.protocol.wire.MessageCodec;
 import io.batondb.server.config.ListenAddresses;
 import io.batondb.server.config.PairConfig;
 import io.batondb.server.config.RoleStoreConfig;
+import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -265,5 +271,53 @@ class ZooKeeperRoleStoreTest {
                   pairId, new InboundLink("main", "target", List.of("127.0.0.1:4"))))
           .hasMessageContaining("name=main");
     }
+  }
+
+  @Test
+  void lossReportOfTheLargestPairIsStored() {
+    startEnsemble(1);
+    var store = openStore(Map.of(), 1);
+    var random = new Random(1);
+    List<LossReport.Range> ranges =
+        IntStream.range(0, Limits.MAX_PARTITION_COUNT)
+            .mapToObj(partition ->
+                new LossReport.Range(
+                    partition,
+                    random.nextLong(1L << 40),
+                    random.nextLong(1L << 41),
+                    random.nextLong(1L << 40),
+                    random.nextLong(1L << 51),
+                    false,
+                    random.nextLong(1L << 40)))
+            .toList();
+    List<String> loadIds =
+        Stream.generate(() -> new BigInteger(330, random).toString(36))
+            .limit(LossReport.MAX_OPEN_LOAD_COUNT)
+            .toList();
+    Put put =
+        Documents.put(
+            "losses/2", 0, new LossReport(2, "east", true, 0L, true, ranges, List.of(), loadIds));
+
+    assertThat(commit(store, put, put("roles", 0))).isEqualTo(Outcome.COMMITTED);
+    assertThat(read(store, "losses/2").data()).isEqualTo(put.data());
+    assertThat(read(store, "roles").data()).containsExactly(1);
+  }
+
+  @Test
+  void oversizedTransactionFailsWithoutEndingTheSession() {
+    startEnsemble(1);
+    var store = openStore(Map.of(), 1);
+    var data = new byte[1 << 20];
+    new Random(1).nextBytes(data);
+    var oversized = new CompletableFuture<Outcome>();
+
+    Outcome next =
+        callOnOwner(onOutcome -> {
+          store.commit(List.of(new Put("links", 0, data)), oversized::complete);
+          store.commit(List.of(put("roles", 0)), onOutcome);
+        });
+
+    assertThat(oversized.join()).isEqualTo(Outcome.UNKNOWN);
+    assertThat(next).isEqualTo(Outcome.COMMITTED);
   }
 }
