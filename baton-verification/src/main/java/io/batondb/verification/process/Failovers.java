@@ -69,7 +69,10 @@ public final class Failovers {
         deployment.createClient(deployment.getProcesses().getClientConfig(target))) {
       for (LossReport report : client.getLossReports()) {
         if (report.epoch() > epoch) {
-          history.recordFailover(report, startedAt, completedAt);
+          deployment
+              .getTables()
+              .getHistories()
+              .forEach(open -> open.recordFailover(report, startedAt, completedAt));
           promotions.add(new Promotion(report, completedAt));
           return report;
         }
@@ -80,7 +83,7 @@ public final class Failovers {
 
   /** Writes the missing rows of the latest report again, once it is final. */
   public JsonNode replay() throws IOException {
-    deployment.getHistory().recordReplay();
+    deployment.getTables().getHistories().forEach(History::recordReplay);
     return new Commands(deployment, Site.EAST)
         .run("loss-report --wait 3m --replay")
         .requireStatus(ExitStatus.OK)
@@ -93,7 +96,8 @@ public final class Failovers {
    */
   void verifyReports() throws IOException {
     List<Write> remaining =
-        deployment.getHistory().getWrites().stream()
+        deployment.getTables().getHistories().stream()
+            .flatMap(history -> history.getWrites().stream())
             .filter(write ->
                 write.getReceipt() != null && write.getWriter().getPath() != WritePath.INBOUND)
             .toList();

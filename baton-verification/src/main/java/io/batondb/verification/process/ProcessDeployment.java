@@ -50,7 +50,7 @@ public final class ProcessDeployment implements AutoCloseable {
   private final PairSession session;
   private final PairSession thirdSession;
   private final TableHandle table;
-  private final History history = new History();
+  private final RecordedTables tables;
   private final Failovers failovers = new Failovers(this);
   private volatile boolean hadFaults;
 
@@ -65,8 +65,7 @@ public final class ProcessDeployment implements AutoCloseable {
     resources.push(session);
     thirdSession = new PairSession(processes.getThirdClientConfig(), TIMEOUT);
     resources.push(thirdSession);
-    session.call(client -> client.createTable(RowKey.TABLE, RowKey.SCHEMA));
-    thirdSession.call(client -> client.createTable(RowKey.TABLE, RowKey.SCHEMA));
+    tables = new RecordedTables(session, thirdSession);
     table = session.resolveTable(RowKey.TABLE);
   }
 
@@ -100,8 +99,13 @@ public final class ProcessDeployment implements AutoCloseable {
     return table;
   }
 
+  /** Returns the history that lasts for the whole run. */
   public History getHistory() {
-    return history;
+    return tables.getMain().history();
+  }
+
+  public RecordedTables getTables() {
+    return tables;
   }
 
   /** Returns the servers of both clusters of the pair. */

@@ -12,9 +12,13 @@ import org.junit.jupiter.api.Timeout;
 
 /** The seeded fault test. docs/process-tests.md describes its system properties. */
 class RandomFaultProcessTest extends ProcessTestBase {
+  private static final int ROWS_PER_SECOND = Integer.getInteger("batondb.faults.rowsPerSecond", 0);
+
+  /** A heavy load runs against the settings of {@code baton local up}. */
   @Override
   LocalSettings getSettings() {
-    return super.getSettings().withTls(Boolean.getBoolean("batondb.faults.tls"));
+    return (ROWS_PER_SECOND > 0 ? LocalSettings.DEFAULT : super.getSettings())
+        .withTls(Boolean.getBoolean("batondb.faults.tls"));
   }
 
   /** Each step has its own timeout, so this one only has to exceed any duration. */
@@ -24,7 +28,7 @@ class RandomFaultProcessTest extends ProcessTestBase {
     long seed = Long.getLong("batondb.faults.seed", 1);
     var duration = Duration.ofMinutes(Long.getLong("batondb.faults.minutes", 1));
 
-    int roundCount = new RandomFaultRun(deployment, seed).runRounds(duration);
+    int roundCount = new RandomFaultRun(deployment, seed, ROWS_PER_SECOND).runRounds(duration);
 
     assertThat(roundCount).isPositive();
     Files.readAllLines(directory.resolve("events.log")).stream()

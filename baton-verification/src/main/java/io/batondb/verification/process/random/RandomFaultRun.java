@@ -28,6 +28,10 @@ import java.util.concurrent.FutureTask;
  */
 public final class RandomFaultRun {
   private static final Duration AUDIT_INTERVAL = Duration.ofMinutes(5);
+
+  /** The offered rows between two audits. Their history needs a few GiB of heap. */
+  private static final long MAX_ROWS_PER_AUDIT = 6_000_000;
+
   private static final Duration MAX_FAULT_DURATION = Duration.ofSeconds(7);
   private static final Duration MAX_OPERATOR_DELAY = Duration.ofSeconds(1);
 
@@ -47,9 +51,12 @@ public final class RandomFaultRun {
   private final Random random;
   private final RandomFaults faults;
   private final List<Operation> nextOperations = new ArrayList<>();
+  private final int heavyRowsPerSecond;
   private boolean allowsReplay;
 
-  public RandomFaultRun(ProcessDeployment deployment, long seed) {
+  /** {@code heavyRowsPerSecond} is offered on top of the light workloads, and may be 0. */
+  public RandomFaultRun(ProcessDeployment deployment, long seed, int heavyRowsPerSecond) {
+    this.heavyRowsPerSecond = heavyRowsPerSecond;
     this.deployment = deployment;
     workloads = new WorkloadSet(deployment, seed);
     random = new Random(new SplittableRandom(seed).nextLong());
@@ -70,7 +77,10 @@ public final class RandomFaultRun {
       workloads.startAllPaths();
       workloads.startClient(Site.EAST);
       workloads.startClient(Site.WEST);
-      Duration auditAt = Collections.min(List.of(elapsed.plus(AUDIT_INTERVAL), duration));
+      if (heavyRowsPerSecond > 0) {
+        workloads.startHeavyLoad(heavyRowsPerSecond);
+      }
+      Duration auditAt = Collections.min(List.of(elapsed.plus(computeAuditInterval()), duration));
       while (elapsed.compareTo(auditAt) < 0) {
         // After a replay the history cannot require that lost writes stay absent.
         allowsReplay = elapsed.multipliedBy(2).compareTo(duration) > 0;
@@ -79,10 +89,21 @@ public final class RandomFaultRun {
         elapsed = elapsed.plusNanos(System.nanoTime() - startNanos);
       }
       workloads.stop();
-      new Audit(deployment).verify();
+      if (heavyRowsPerSecond > 0 && elapsed.compareTo(duration) < 0) {
+        new Audit(deployment).verifyOpenTables();
+      } else {
+        new Audit(deployment).verify();
+      }
       deployment.logEvent("roundCount=%d passed in duration=%s".formatted(roundCount, elapsed));
     }
     return roundCount;
+  }
+
+  private Duration computeAuditInterval() {
+    return Collections.min(
+        List.of(
+            AUDIT_INTERVAL,
+            Duration.ofSeconds(MAX_ROWS_PER_AUDIT).dividedBy(Math.max(1, heavyRowsPerSecond))));
   }
 
   private void runRound(int round) throws IOException, InterruptedException, ExecutionException {

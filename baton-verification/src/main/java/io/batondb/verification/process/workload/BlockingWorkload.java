@@ -31,6 +31,9 @@ abstract class BlockingWorkload implements AutoCloseable {
   /** Makes one request, with its retries, and records it. Throws if an answer is not allowed. */
   abstract void runRequest() throws IOException, InterruptedException;
 
+  /** Waits for the requests that are still in flight after the last one has been sent. */
+  void finishRequests() {}
+
   final void start() {
     thread.start();
   }
@@ -41,6 +44,7 @@ abstract class BlockingWorkload implements AutoCloseable {
         runRequest();
         sleepBetweenRequests();
       }
+      finishRequests();
     } catch (IOException | InterruptedException | RuntimeException | AssertionError exception) {
       failure = exception;
     }

@@ -5,6 +5,7 @@ import io.batondb.cli.local.Site;
 import io.batondb.verification.process.CommandResult;
 import io.batondb.verification.process.Commands;
 import io.batondb.verification.process.ProcessDeployment;
+import io.batondb.verification.process.RecordedTable;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -15,30 +16,40 @@ import java.util.random.RandomGenerator;
  * succeed.
  */
 final class LoadCommandWorkload extends BlockingWorkload {
-  private static final int ROW_COUNT = 500;
-  private static final int ROWS_PER_SECOND = 500;
 
+  private final RecordedTable table;
+  private final int rowCount;
+  private final int rowsPerSecond;
   private final Commands commands;
   private int loadCount;
 
   LoadCommandWorkload(
-      ProcessDeployment deployment, String name, RandomGenerator random, Site site) {
+      ProcessDeployment deployment,
+      RecordedTable table,
+      String name,
+      RandomGenerator random,
+      Site site,
+      int rowCount,
+      int rowsPerSecond) {
     super(deployment, name, random);
+    this.table = table;
+    this.rowCount = rowCount;
+    this.rowsPerSecond = rowsPerSecond;
     commands = new Commands(deployment, site);
   }
 
   @Override
   void runRequest() throws IOException, InterruptedException {
-    var load = new RecordedLoad(deployment, name + "-" + ++loadCount);
-    Path file = load.writeFile(ROW_COUNT, random);
+    var load = new RecordedLoad(deployment, table, name + "-" + ++loadCount);
+    Path file = load.writeFile(rowCount, random);
     long minEpoch = deployment.getKnownEpoch();
     CommandResult result;
     do {
-      result = commands.run(load.formatCommand(ROWS_PER_SECOND), file.toString());
+      result = commands.run(load.formatCommand(rowsPerSecond), file.toString());
     } while (deployment.hasHadFaults() && hasTimedOutBeforeLoading(result));
     boolean replicated =
         result.requireStatus(ExitStatus.OK).parseJson().path("replicated").asBoolean(false);
-    load.acknowledgeRows(0, ROW_COUNT, minEpoch, replicated);
+    load.acknowledgeRows(0, rowCount, minEpoch, replicated);
     countAcknowledgement();
     Files.delete(file);
   }

@@ -10,6 +10,7 @@ import io.batondb.protocol.routing.Destination;
 import io.batondb.verification.history.WritePath;
 import io.batondb.verification.history.Writer;
 import io.batondb.verification.process.ProcessDeployment;
+import io.batondb.verification.process.RecordedTable;
 import io.batondb.verification.simulation.workload.RowKey;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -23,6 +24,7 @@ import java.util.stream.Stream;
 /** The rows of one bulk load, as CSV and as one writer of the history. Not thread-safe. */
 public final class RecordedLoad {
   private final ProcessDeployment deployment;
+  private final RecordedTable table;
   private final Writer writer;
   private final long openEpoch;
   private int acknowledgedRowCount;
@@ -30,9 +32,15 @@ public final class RecordedLoad {
 
   /** Must be created before the load opens. */
   public RecordedLoad(ProcessDeployment deployment, String loadId) throws InterruptedException {
+    this(deployment, deployment.getTables().getMain(), loadId);
+  }
+
+  RecordedLoad(ProcessDeployment deployment, RecordedTable table, String loadId)
+      throws InterruptedException {
     this.deployment = deployment;
+    this.table = table;
     openEpoch = deployment.getKnownEpoch();
-    writer = deployment.getHistory().createWriter(loadId, WritePath.LOAD);
+    writer = table.history().createWriter(loadId, WritePath.LOAD);
   }
 
   public String getId() {
@@ -65,7 +73,7 @@ public final class RecordedLoad {
   /** Returns the command line that loads or resumes this load, without its file. */
   public String formatCommand(int rowsPerSecond) {
     return "load %s --load-id %s --rate %d --standby-timeout 1s"
-        .formatted(RowKey.TABLE, getId(), rowsPerSecond);
+        .formatted(table.name(), getId(), rowsPerSecond);
   }
 
   /** Records that every row added so far has been acknowledged. */
@@ -93,7 +101,7 @@ public final class RecordedLoad {
   /** Returns the version of the open load's rows. Only the first call needs the site east. */
   public long getRowVersion() throws InterruptedException {
     if (rowVersion == 0) {
-      var request = new AdminRequest.GetLoad(deployment.getTable().table().id(), getId());
+      var request = new AdminRequest.GetLoad(table.id(), getId());
       rowVersion =
           deployment
               .getSession()
@@ -106,7 +114,7 @@ public final class RecordedLoad {
 
   /** Returns the number of the next chunk that each partition of the Active expects. */
   public List<Long> fetchCursors() throws InterruptedException {
-    ProducerId producer = ProducerId.forLoad(deployment.getTable().table().id(), getId());
+    ProducerId producer = ProducerId.forLoad(table.id(), getId());
     var cursors = new ArrayList<Long>();
     for (int partition = 0; partition < deployment.getTable().partitionCount(); partition++) {
       var request = new CursorRequest(partition, producer, Consistency.STRONG);

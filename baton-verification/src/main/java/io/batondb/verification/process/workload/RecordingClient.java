@@ -8,36 +8,52 @@ import io.batondb.client.ReadOptions;
 import io.batondb.protocol.BatonException;
 import io.batondb.protocol.ErrorCode;
 import io.batondb.protocol.Receipt;
+import io.batondb.protocol.message.Consistency;
 import io.batondb.verification.history.History;
 import io.batondb.verification.history.Write;
 import io.batondb.verification.history.WritePath;
 import io.batondb.verification.history.Writer;
 import io.batondb.verification.process.ProcessDeployment;
+import io.batondb.verification.process.RecordedTable;
 import io.batondb.verification.simulation.workload.RowKey;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** The Java client as one writer of the history. Not thread-safe. */
 public final class RecordingClient {
   private final BatonClient client;
+  private final String tableName;
   private final History history;
   private final Writer writer;
 
   /** With {@link WritePath#INBOUND}, {@code client} must be one of the third cluster. */
   public RecordingClient(BatonClient client, History history, String name, WritePath path) {
+    this(client, RowKey.TABLE, history, name, path);
+  }
+
+  private RecordingClient(
+      BatonClient client, String tableName, History history, String name, WritePath path) {
     this.client = client;
+    this.tableName = tableName;
     this.history = history;
     writer = history.createWriter(name, path);
   }
 
   /** Creates a client of the pair in {@code site}, or of the third cluster for its site. */
   public static RecordingClient create(ProcessDeployment deployment, Site site, String name) {
+    return create(deployment, deployment.getTables().getMain(), site, name);
+  }
+
+  static RecordingClient create(
+      ProcessDeployment deployment, RecordedTable table, Site site, String name) {
     LocalDeployment processes = deployment.getProcesses();
     boolean inbound = site == Site.THIRD;
     return new RecordingClient(
         deployment.createClient(
             inbound ? processes.getThirdClientConfig() : processes.getClientConfig(site)),
-        deployment.getHistory(),
+        table.name(),
+        table.history(),
         name,
         inbound ? WritePath.INBOUND : WritePath.CLIENT);
   }
@@ -65,8 +81,8 @@ public final class RecordingClient {
     try {
       Receipt receipt =
           write.isDelete()
-              ? client.delete(RowKey.TABLE, key.toColumns())
-              : client.put(RowKey.TABLE, key.toRow(write));
+              ? client.delete(tableName, key.toColumns())
+              : client.put(tableName, key.toRow(write));
       write.acknowledge(receipt, null);
       return receipt;
     } catch (BatonException exception) {
@@ -82,7 +98,7 @@ public final class RecordingClient {
     long invokedAt = history.getTime();
     List<RowKey.Entry> entries =
         client
-            .queryAll(RowKey.TABLE, KeyRange.of(key.parcel()), options)
+            .queryAll(tableName, KeyRange.of(key.parcel()), options)
             .map(RowKey::toEntry)
             .toList();
     key.recordParcelRead(history, invokedAt, entries, options.consistency());
@@ -91,5 +107,30 @@ public final class RecordingClient {
         .findFirst()
         .map(RowKey.Entry::value)
         .orElse(null);
+  }
+
+  /** Sends {@code write}, and records its acknowledgement. */
+  CompletableFuture<Void> sendWriteAsync(RowKey key, Write write) {
+    return (write.isDelete()
+            ? client.deleteAsync(tableName, key.toColumns())
+            : client.putAsync(tableName, key.toRow(write)))
+        .thenAccept(receipt -> write.acknowledge(receipt, null));
+  }
+
+  /** Sends and records a strong read of {@code key}. */
+  CompletableFuture<Void> readStrongAsync(RowKey key) {
+    long invokedAt = history.getTime();
+    return client
+        .getAsync(tableName, key.toColumns(), ReadOptions.STRONG)
+        .thenAccept(row ->
+            history.recordRead(
+                invokedAt,
+                key.getName(),
+                row.map(RowKey::toEntry).map(RowKey.Entry::value).orElse(null),
+                Consistency.STRONG));
+  }
+
+  void close() {
+    client.close();
   }
 }

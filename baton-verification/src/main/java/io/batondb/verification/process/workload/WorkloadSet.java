@@ -2,6 +2,7 @@ package io.batondb.verification.process.workload;
 
 import io.batondb.cli.local.Site;
 import io.batondb.verification.process.ProcessDeployment;
+import io.batondb.verification.process.RecordedTable;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -9,6 +10,12 @@ import java.util.SplittableRandom;
 
 /** The running workloads of one deployment. An error in any of them fails the next wait. */
 public final class WorkloadSet {
+  private static final int LIGHT_LOAD_ROW_COUNT = 500;
+  private static final int HEAVY_LOAD_SECONDS = 5;
+
+  /** The clients, the loaders and the third cluster's clients each run twice. */
+  private static final int HEAVY_WORKLOAD_COUNT = 6;
+
   private final ProcessDeployment deployment;
   private final SplittableRandom random;
   private final List<BlockingWorkload> workloads = new ArrayList<>();
@@ -28,9 +35,43 @@ public final class WorkloadSet {
     start(new HttpRowWorkload(deployment, createName("http"), random.split()));
     start(new HttpProducerWorkload(deployment, createName("producer"), random.split()));
     start(new HttpChunkWorkload(deployment, createName("chunks"), random.split()));
-    start(new LoadCommandWorkload(deployment, createName("load"), random.split(), Site.WEST));
+    start(
+        new LoadCommandWorkload(
+            deployment,
+            deployment.getTables().getMain(),
+            createName("load"),
+            random.split(),
+            Site.WEST,
+            LIGHT_LOAD_ROW_COUNT,
+            LIGHT_LOAD_ROW_COUNT));
     start(new ProbeWorkload(deployment, createName("probe"), random.split()));
     waitForProgress();
+  }
+
+  /**
+   * Offers {@code rowsPerSecond} until the next audit, in equal parts from clients, loaders and the
+   * inbound link.
+   */
+  public void startHeavyLoad(int rowsPerSecond) throws InterruptedException {
+    RecordedTable table = deployment.getTables().startPeriod();
+    int rate = Math.ceilDiv(rowsPerSecond, HEAVY_WORKLOAD_COUNT);
+    for (Site site : List.of(Site.EAST, Site.WEST)) {
+      start(
+          new PipelinedClientWorkload(
+              deployment, table, createName("heavy-client"), random.split(), site, rate));
+      start(
+          new PipelinedClientWorkload(
+              deployment, table, createName("heavy-inbound"), random.split(), Site.THIRD, rate));
+      start(
+          new LoadCommandWorkload(
+              deployment,
+              table,
+              createName("heavy-load"),
+              random.split(),
+              site,
+              rate * HEAVY_LOAD_SECONDS,
+              rate));
+    }
   }
 
   /** Starts a Java client of the pair, or for the third site, one that feeds the inbound link. */
