@@ -58,3 +58,38 @@ With `lease-never-expires`, `FailoverProcessTest` fails for the paused and the c
 
 The disk test inverted bytes 64 to 319 of each file. In the first segment of a new log those are padding, so the server kept
 its intact data and rightly answered, and the test failed. The damage now starts at byte 36, in the checkpoint's body.
+
+## Raft, storage, placement and security
+
+A second auditor, who also wrote none of the product, read `baton-raft`, the write-ahead log, the row store, snapshots,
+placement, the disk check, the transport, TLS and the permission rules. It found no way to lose an acknowledged write, get a
+wrong answer or pass a permission. It found four states that never end, all by reading, and each test failed before its fix.
+[The library assumptions](library-assumptions.md) have two more faults.
+
+| finding | why no test saw it | fix |
+| --- | --- | --- |
+| One idle or leaderless replica kept the whole log of its server. The log is freed oldest segment first, and the replica could truncate neither its last entries nor, after a restart, any. The disk then filled, and every partition on it refused writes. A Standby that waits for snapshots has such replicas while it stages the others through its log. | The simulated log frees each group by itself, and heartbeats keep healthy groups moving. | Over the budget, such a replica writes its retained entries again (`LogRewrite`). A restarted replica counts its saved index as committed. |
+| A leader whose disk hung kept its partitions, since its followers form the quorum. It refused all writes once its buffers were full. | Slow disks in the simulator always recover. | After 3 s without a completed sync it passes its leaderships on (`SyncMonitor`). |
+| A follower that had saved a snapshot, and died before its log skipped ahead, refused every older snapshot. If the sender stayed down, the new leader needed that follower to commit, and a commit to make a later snapshot. | The window is one sync wide, and every server returns at the end of a seed. | The follower keeps its rows, and moves only its log's base. |
+| In a cluster with one replica, a move never ended: the new replica asked only the other placed servers to add it. | Random runs have at least three servers. | It asks every server of its cluster. |
+
+For the pinned log, freeing segments out of order would have changed the format, and lost the check that no segment is missing.
+Truncating up to the applied index is not enough, because uncommitted entries must stay. For the hung disk, ending the process
+would turn one storage outage of a whole cluster into a restart of all its servers.
+
+Removing a server that still runs, but is cut off together with the Active, can defeat the lease: a removed grantor counts as
+having confirmed every record. That rule is what lets a pair retire dead grantors, so it became a documented limit.
+
+## The random fault test under heavy load
+
+One history of 30 minutes at 45,000 rows/s would have 80 million writes, and the checker copies them once per failover.
+
+| option | result |
+| --- | --- |
+| unrecorded background load, or a sample | rejected: most rows would be unchecked |
+| a second, compact checker for unique keys | rejected: it would not check overwrites, deletes or reads |
+| one table, with a key prefix and a history per period | built. Every audit had to read all earlier periods again. |
+| a table and a history per period | chosen. The same checker sees every row, and the last audit compares each earlier table with its digest. |
+
+A rehearsal with TLS and seed 42 ran 10 rounds in 199 s, with 7.0 million recorded heavy writes, 35,000 per second of the 45,000 offered. It passed.
+The audit of a full period took 90 s.
