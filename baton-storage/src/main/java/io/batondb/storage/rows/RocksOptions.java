@@ -29,8 +29,11 @@ import org.rocksdb.RocksDBException;
  * measurements behind it.
  */
 final class RocksOptions implements AutoCloseable {
-  /** Compaction keeps the number of sorted runs near this. */
-  static final int SORTED_RUN_TARGET = 16;
+  /**
+   * Compaction starts at this many sorted runs. A run costs each look-up about 1 µs, and a rewrite
+   * costs each stored row about 2 µs.
+   */
+  static final int SORTED_RUN_TARGET = 48;
 
   private static final int BLOOM_BITS_PER_KEY = 10;
   private static final int BLOCK_BYTES = 8 << 10;
@@ -115,7 +118,7 @@ final class RocksOptions implements AutoCloseable {
     try (var universal = new CompactionOptionsUniversal()) {
       options
           .setCompactionStyle(CompactionStyle.UNIVERSAL)
-          .setCompactionOptionsUniversal(universal.setMinMergeWidth(8).setSizeRatio(20));
+          .setCompactionOptionsUniversal(universal.setMinMergeWidth(8).setSizeRatio(1));
     }
     // Compactions into the last level use this pool, so only one family is rewritten whole at a
     // time.

@@ -30,7 +30,7 @@ import org.rocksdb.Slice;
  * flush thread calls them, except where one says otherwise.
  */
 final class RowFiles implements AutoCloseable {
-  private static final int MAX_LEVEL0_FILES = 3 * RocksOptions.SORTED_RUN_TARGET;
+  private static final int MAX_LEVEL0_FILES = 2 * RocksOptions.SORTED_RUN_TARGET;
 
   private final StoreDirectory directory;
   private final RocksOptions options;

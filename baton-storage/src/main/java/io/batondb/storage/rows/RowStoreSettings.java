@@ -10,7 +10,7 @@ package io.batondb.storage.rows;
  */
 public record RowStoreSettings(
     long bufferBytes, long cacheBytes, int readerThreadCount, int compactionThreadCount) {
-  private static final long MAX_BUFFER_BYTES = 128 << 20;
+  private static final long MAX_BUFFER_BYTES = 256 << 20;
 
   public RowStoreSettings {
     if (bufferBytes < 1 || bufferBytes > MAX_BUFFER_BYTES) {

@@ -212,10 +212,11 @@ final class RocksRowStoreTest {
   @Test
   void compactionKeepsTheHighestVersionAndBoundsTheFileCount() {
     byte[] key = StoreDriver.createKey(1, 0);
-    for (int version = 100; version > 0; version--) {
+    int saveCount = 6 * RocksOptions.SORTED_RUN_TARGET;
+    for (int version = saveCount; version > 0; version--) {
       var rows = new RowBlock.Builder();
       rows.add(key, new byte[version], version);
-      store.write(0, List.of(new RowBatch(TABLE_ID, 100 - version, 1, rows.build())));
+      store.write(0, List.of(new RowBatch(TABLE_ID, saveCount - version, 1, rows.build())));
       driver.saveStates(Map.of(0, new byte[1]));
     }
     // The rows and the metadata each have a column family.
@@ -224,7 +225,7 @@ final class RocksRowStoreTest {
     assertThat(RowModel.formatRows(driver.readPage(0, SCAN).rows()))
         .singleElement()
         .asString()
-        .contains("@100=100:");
+        .contains("@%d=%d:".formatted(saveCount, saveCount));
   }
 
   @Test
