@@ -1,23 +1,12 @@
 package io.batondb.bench.check;
 
 import io.batondb.cli.PairSession;
+import io.batondb.cli.TableScan;
 import io.batondb.client.TableHandle;
-import io.batondb.protocol.Limits;
-import io.batondb.protocol.message.Consistency;
-import io.batondb.protocol.message.ReadRequest;
-import io.batondb.protocol.message.ReadResponse;
-import io.batondb.protocol.routing.Destination;
 import io.batondb.protocol.schema.RowBlock;
-import io.batondb.protocol.schema.RowPage;
-import io.batondb.protocol.schema.RowRange;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.Callable;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,7 +14,6 @@ import org.jspecify.annotations.Nullable;
  * rows of other series.
  */
 public final class TableChecker {
-  private static final int SCAN_THREAD_COUNT = 16;
 
   private final PairSession session;
   private final TableHandle table;
@@ -42,43 +30,8 @@ public final class TableChecker {
    * acknowledged writes.
    */
   public long checkWrites() throws InterruptedException {
-    List<Callable<Long>> scans =
-        IntStream.range(0, table.partitionCount())
-            .<Callable<Long>>mapToObj(partition -> () -> scanPartition(partition))
-            .toList();
-    try (ExecutorService threads = Executors.newFixedThreadPool(SCAN_THREAD_COUNT)) {
-      for (Future<Long> scan : threads.invokeAll(scans)) {
-        PairSession.await(scan);
-      }
-    }
+    new TableScan(session, table, null).readAll(this::recordRows);
     return seriesById.values().stream().mapToLong(Series::checkWrites).sum();
-  }
-
-  private long scanPartition(int partition) throws InterruptedException {
-    long rowCount = 0;
-    for (RowRange range = RowRange.ALL; range != null; ) {
-      var request =
-          new ReadRequest(
-              partition,
-              table.catalogVersion(),
-              table.table().id(),
-              Consistency.STRONG,
-              range,
-              Limits.MAX_PAGE_ROWS);
-      RowPage page =
-          PairSession.await(
-                  session.send(
-                      Destination.OWNER_LEADER,
-                      _ -> request,
-                      ReadResponse.class,
-                      session.getTimeout()))
-              .page();
-      recordRows(page.rows());
-      rowCount += page.rows().rowCount();
-      byte[] lastKey = page.lastKey();
-      range = lastKey == null ? null : range.resumeAfter(lastKey);
-    }
-    return rowCount;
   }
 
   private void recordRows(RowBlock block) {

@@ -164,7 +164,7 @@ public final class DiskCheck {
       if (MemberIds.getServerId(member.id()) != self.id()) {
         return "the disk belongs to the removed serverId=" + MemberIds.getServerId(member.id());
       }
-      long savedIndex = AppliedLog.getSavedIndex(environment.rowStore(), member.groupId());
+      long savedIndex = AppliedLog.readSavedIndex(environment.rowStore(), member.groupId());
       long baseIndex = environment.logStore().getRecoveredLog(member.groupId()).base().index();
       if (savedIndex < baseIndex) {
         return "the rows of partition=%d end at index=%d, but its log starts after index=%d"

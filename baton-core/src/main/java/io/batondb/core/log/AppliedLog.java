@@ -24,12 +24,11 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The applied prefix of one partition's Raft log. It feeds committed records to the partition's
- * state and the row store, saves that state, and truncates the log behind it.
+ * state and the row store, and saves that state.
  */
 public final class AppliedLog {
   private static final int STATE_FORMAT_VERSION = 1;
   private static final int APPLY_BATCH_BYTES = 1 << 20;
-  private static final int MAX_REWRITE_BYTES = 256 << 20;
   private static final Duration OVERLOAD_RETRY_DELAY = Duration.ofMillis(2);
 
   private final int groupId;
@@ -53,15 +52,9 @@ public final class AppliedLog {
   private long appliedIndex;
   private long appliedTerm;
   private long savedIndex;
-  private long evictableIndex;
-  private long countedCacheBytes;
   private long installCount;
   private long savedInstallCount;
   private boolean applyPending;
-  private boolean rewriting;
-
-  /** The base at which the log was too large to rewrite. */
-  private long oversizedBaseIndex = -1;
 
   /** Learns of applied records. */
   public interface Listener {
@@ -95,7 +88,7 @@ public final class AppliedLog {
   }
 
   /** Returns the index up to which {@code rowStore} had saved {@code groupId} at start-up. */
-  public static long getSavedIndex(RowStore rowStore, int groupId) {
+  public static long readSavedIndex(RowStore rowStore, int groupId) {
     byte[] saved = rowStore.getRecoveredState(groupId);
     return saved == null
         ? 0
@@ -119,9 +112,9 @@ public final class AppliedLog {
     return recoveredIndex;
   }
 
-  /** Returns whether no entries are being read, applied or rewritten. */
+  /** Returns whether no entries are being read or applied. */
   public boolean isIdle() {
-    return !applyPending && !rewriting;
+    return !applyPending;
   }
 
   public Keyspaces getKeyspaces() {
@@ -151,6 +144,14 @@ public final class AppliedLog {
 
   public long getAppliedIndex() {
     return appliedIndex;
+  }
+
+  long getSavedIndex() {
+    return savedIndex;
+  }
+
+  PositionIndex getPositionIndex() {
+    return positionIndex;
   }
 
   /**
@@ -222,7 +223,7 @@ public final class AppliedLog {
     }
     storeRows(rows);
     if (appliedIndex < raft.getCommitIndex() && !awaitsDisk) {
-      // Other partitions get a turn before the next batch.
+      // A new task, so that other partitions can run before the next batch.
       context.getScheduler().execute(this::resumeApplying);
     } else {
       applyPending = false;
@@ -270,7 +271,7 @@ public final class AppliedLog {
     discardPositions();
   }
 
-  /** Forgets where the log has the applied records, because it is about to lose them. */
+  /** Resets the position index, because the log is about to discard the applied records. */
   public void discardPositions() {
     positionIndex.reset(appliedIndex, getHead().position());
     installCount++;
@@ -310,71 +311,6 @@ public final class AppliedLog {
     PositionIndex.Sample sample = positionIndex.findFloor(position);
     // If this log begins after position, another replica's may still reach back to it.
     raft.setRetentionLimit(sample.position() > position ? 0 : sample.index());
-  }
-
-  /**
-   * Evicts the entries that were applied before the previous call, or all if they exceed {@code
-   * cacheBytes}.
-   */
-  public void releaseMemory(long cacheBytes) {
-    raft.evictCache(raft.getCachedBytes() > cacheBytes ? raft.getLastIndex() : evictableIndex);
-    evictableIndex = appliedIndex;
-    countedCacheBytes = raft.getCachedBytes();
-  }
-
-  /** Returns by how much the cached entries have grown since the last call or eviction. */
-  public long takeCacheGrowth() {
-    long growthBytes = raft.getCachedBytes() - countedCacheBytes;
-    countedCacheBytes += growthBytes;
-    return growthBytes;
-  }
-
-  /**
-   * Truncates what nobody needs, and also what others still need up to {@code budgetIndex}.
-   *
-   * @return whether the state must be saved before the log can be truncated that far
-   */
-  public boolean releaseDisk(long budgetIndex) {
-    long releasedIndex =
-        Math.max(
-            raft.getCompactableIndex(),
-            budgetIndex == 0 ? 0 : positionIndex.findCeilingIndex(budgetIndex));
-    long limit =
-        Math.min(
-            Math.min(savedIndex, releasedIndex),
-            Math.min(raft.getDurableIndex(), raft.getCommitIndex()));
-    long baseIndex = positionIndex.truncate(limit);
-    if (baseIndex > raft.getBaseIndex() && baseIndex <= limit) {
-      raft.compactLog(baseIndex);
-    }
-    return budgetIndex > 0
-        && savedIndex < Math.min(appliedIndex, Math.max(releasedIndex, budgetIndex));
-  }
-
-  /**
-   * Returns whether {@link #releaseDisk} cannot reach {@code budgetIndex} until the group commits
-   * again. The log is freed in the order of its writes, so the last entries of an idle or
-   * leaderless replica keep those of all others.
-   */
-  public boolean isPinning(long budgetIndex) {
-    return budgetIndex > raft.getBaseIndex()
-        && raft.getBaseIndex() < raft.getLastIndex()
-        && raft.getBaseIndex() != oversizedBaseIndex
-        && appliedIndex >= raft.getCommitIndex()
-        && savedIndex >= Math.min(appliedIndex, budgetIndex);
-  }
-
-  /** Moves the retained entries to the end of the server's log. */
-  public void rewriteEntries(Runnable onFinished) {
-    long baseIndex = raft.getBaseIndex();
-    rewriting = true;
-    raft.rewriteEntries(
-        (int) Math.min(context.settings().cacheBytes(), MAX_REWRITE_BYTES),
-        fitted -> {
-          rewriting = false;
-          oversizedBaseIndex = fitted ? -1 : baseIndex;
-          onFinished.run();
-        });
   }
 
   /**

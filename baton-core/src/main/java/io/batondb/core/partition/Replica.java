@@ -3,6 +3,7 @@ package io.batondb.core.partition;
 import io.batondb.core.disk.DiskIdentity;
 import io.batondb.core.log.AppliedLog;
 import io.batondb.core.log.Keyspaces;
+import io.batondb.core.log.LogTrimmer;
 import io.batondb.core.peer.NodeContext;
 import io.batondb.core.peer.PeerMessage;
 import io.batondb.core.peer.Responder;
@@ -37,6 +38,7 @@ public final class Replica {
   private final ReplicaHost host;
   private final RaftNode raft;
   private final AppliedLog log;
+  private final LogTrimmer trimmer;
   private final WritePath writePath;
   private final ReadPath readPath;
   private final CheckpointSnapshots checkpoints;
@@ -67,6 +69,7 @@ public final class Replica {
             context.environment().logStore(),
             new PeerRaftHost(context, partition, memberId, this::requestFlush));
     log = new AppliedLog(groupId, raft, context, new LogListener());
+    trimmer = new LogTrimmer(context, raft, log);
     writePath = new WritePath(context, raft, log);
     readPath = new ReadPath(context, raft, log, host.getRoleRecordCheck(), this::isReadable);
     checkpoints = new CheckpointSnapshots(context, log);
@@ -247,8 +250,8 @@ public final class Replica {
       snapshotSender.close();
       members.offerTail(log);
     }
-    log.releaseMemory(cacheBytes);
-    if (log.releaseDisk(budgetIndex)) {
+    trimmer.releaseMemory(cacheBytes);
+    if (trimmer.releaseDisk(budgetIndex)) {
       host.requestSave(() -> {});
     }
     checkpoints.releaseIdleSnapshots();
@@ -299,6 +302,7 @@ public final class Replica {
     return members.isDismissed()
         && leadership == null
         && log.isIdle()
+        && !trimmer.isRewriting()
         && !snapshotFetcher.isInstalling();
   }
 
@@ -316,6 +320,10 @@ public final class Replica {
 
   public AppliedLog getLog() {
     return log;
+  }
+
+  LogTrimmer getTrimmer() {
+    return trimmer;
   }
 
   public boolean isLeader() {

@@ -135,13 +135,13 @@ public final class ReplicaSet implements ReplicaHost {
     Optional<Replica> next =
         getReplicas().stream()
             .filter(replica ->
-                replica.getLog().isPinning(targets.getOrDefault(replica.getGroupId(), 0L)))
+                replica.getTrimmer().isPinning(targets.getOrDefault(replica.getGroupId(), 0L)))
             .findFirst();
     rewriting = next.isPresent();
     next.ifPresent(replica -> {
       targets.remove(replica.getGroupId());
       replica
-          .getLog()
+          .getTrimmer()
           .rewriteEntries(() -> context.getScheduler().execute(() -> rewritePinningLogs(targets)));
     });
   }
@@ -197,12 +197,12 @@ public final class ReplicaSet implements ReplicaHost {
     unflushedReplicas = new ArrayList<>();
     for (Replica replica : batch) {
       replica.flush();
-      cacheGrowthBytes += replica.getLog().takeCacheGrowth();
+      cacheGrowthBytes += replica.getTrimmer().takeCacheGrowth();
     }
     // Large rows can fill a small heap between two runs of the maintenance.
     if (cacheGrowthBytes > Math.max(MIN_CACHE_GROWTH_BYTES, context.settings().cacheBytes() / 2)) {
       cacheGrowthBytes = 0;
-      getReplicas().forEach(replica -> replica.getLog().releaseMemory(getCacheShare()));
+      getReplicas().forEach(replica -> replica.getTrimmer().releaseMemory(getCacheShare()));
     }
     if (!elections.isEmpty()) {
       listener.onElected(new LeaderUpdate(context.self().id(), List.copyOf(elections)));

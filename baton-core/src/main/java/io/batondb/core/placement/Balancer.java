@@ -12,10 +12,8 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
@@ -28,17 +26,9 @@ import org.slf4j.LoggerFactory;
 public final class Balancer {
   private static final Logger LOGGER = LoggerFactory.getLogger(Balancer.class);
 
-  /** How often the load is measured while nothing moves. */
-  private static final long IDLE_INTERVAL_MILLIS = 30_000;
-
-  private static final int HOT_LOAD_FACTOR = 3;
-  private static final long MIN_HOT_ROWS_PER_SECOND = 2000;
-
   private final NodeContext context;
   private final StatusCollector statusCollector;
-  private final Map<Integer, Long> measuredPositions = new HashMap<>();
-  private Set<Integer> hotPartitions = Set.of();
-  private long measuredAtMillis;
+  private final HotPartitionDetector detector = new HotPartitionDetector();
   private List<Object> settledInputs = List.of();
   private boolean running;
 
@@ -69,8 +59,7 @@ public final class Balancer {
     List<Object> inputs = List.of(topology.version(), usableIds, vacatedIds);
     if (!grantors.equals(roles.grantors())) {
       commit(Documents.ROLES, roles.version(), roles.withGrantors(grantors));
-    } else if (!inputs.equals(settledInputs)
-        || context.getMonotonicMillis() - measuredAtMillis >= IDLE_INTERVAL_MILLIS) {
+    } else if (!inputs.equals(settledInputs) || detector.isDue(context.getMonotonicMillis())) {
       running = true;
       statusCollector.collectStatus(status -> {
         running = false;
@@ -142,7 +131,8 @@ public final class Balancer {
     if (partitions.isEmpty()) {
       return true;
     }
-    measureLoad(partitions);
+    detector.measureIfDue(partitions, context.getMonotonicMillis());
+    Set<Integer> hotPartitions = detector.getHotPartitions();
     var joining = new HashMap<Integer, List<Integer>>();
     IntStream.range(0, topology.partitionCount())
         .forEach(partition -> joining.put(partition, List.of()));
@@ -181,28 +171,6 @@ public final class Balancer {
 
   private boolean isDead(int serverId) {
     return getSilenceMillis(serverId) > context.settings().rebuildDelay().toMillis();
-  }
-
-  private void measureLoad(List<PairStatus.PartitionStatus> partitions) {
-    long elapsedMillis = context.getMonotonicMillis() - measuredAtMillis;
-    if (elapsedMillis < IDLE_INTERVAL_MILLIS) {
-      return;
-    }
-    var rates = new TreeMap<Integer, Long>();
-    for (PairStatus.PartitionStatus partition : partitions) {
-      Long previous = measuredPositions.put(partition.partition(), partition.position());
-      rates.put(
-          partition.partition(),
-          previous == null ? 0 : (partition.position() - previous) * 1000 / elapsedMillis);
-    }
-    double threshold =
-        Math.max(
-            MIN_HOT_ROWS_PER_SECOND,
-            HOT_LOAD_FACTOR
-                * rates.values().stream().mapToLong(Long::longValue).average().orElse(0));
-    rates.values().removeIf(rate -> rate < threshold);
-    hotPartitions = rates.keySet();
-    measuredAtMillis += elapsedMillis;
   }
 
   private void commit(String path, long expectedVersion, Message document) {

@@ -18,7 +18,7 @@ final class CommitQueue {
   private static final int MAX_BATCH_BYTES = 4 << 20;
 
   record PendingWrite(
-      Catalog.Change change, int recordBytes, long payloadBytes, Runnable onDurable) {}
+      LogCatalog.Change change, int recordBytes, long payloadBytes, Runnable onDurable) {}
 
   private final ReentrantLock lock = new ReentrantLock();
   private final Condition changed = lock.newCondition();

@@ -25,11 +25,11 @@ final class EntryReader {
   private record Region(long segmentNumber, int regionNumber) {}
 
   private final LogDirectory directory;
-  private final Catalog catalog;
+  private final LogCatalog catalog;
   private final ByteBuffer buffer = ByteBuffer.allocateDirect(REGION_BYTES);
   private final LinkedHashSet<Region> prefetchedRegions = new LinkedHashSet<>();
 
-  EntryReader(LogDirectory directory, Catalog catalog) {
+  EntryReader(LogDirectory directory, LogCatalog catalog) {
     this.directory = directory;
     this.catalog = catalog;
   }
@@ -37,7 +37,7 @@ final class EntryReader {
   /** See {@link LogStore#read}. The result ends at the end of a segment at the latest. */
   List<LogEntry> readEntries(int groupId, long fromIndex, long toIndex, int maxBytes)
       throws IOException {
-    Catalog.ReadPlan plan = catalog.planRead(groupId, fromIndex, toIndex, maxBytes);
+    LogCatalog.ReadPlan plan = catalog.planRead(groupId, fromIndex, toIndex, maxBytes);
     if (plan == null) {
       return List.of();
     }

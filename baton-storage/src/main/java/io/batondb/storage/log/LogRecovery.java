@@ -23,14 +23,14 @@ final class LogRecovery {
   }
 
   /** Returns the catalog, with all that it describes durable, or null if there is no segment. */
-  @Nullable Catalog recoverCatalog() throws IOException {
+  @Nullable LogCatalog recoverCatalog() throws IOException {
     directory.sync();
     List<Long> numbers = listSegmentNumbers();
     if (numbers.isEmpty()) {
       return null;
     }
     try (LogFile file = directory.openForReading(Segment.formatFileName(numbers.getLast()))) {
-      Catalog catalog = readCheckpoint(file, numbers.getLast());
+      LogCatalog catalog = readCheckpoint(file, numbers.getLast());
       rejectSealedTail(file, catalog.getActiveSegment());
       if (numbers.size() > 1 && findNextBatch(file, catalog) == null) {
         completeRotation(numbers.getLast() - 1, catalog.getSequence());
@@ -63,7 +63,7 @@ final class LogRecovery {
     return numbers;
   }
 
-  private static Catalog readCheckpoint(LogFile file, long number) throws IOException {
+  private static LogCatalog readCheckpoint(LogFile file, long number) throws IOException {
     Frame frame = Checkpoint.readHeader(file);
     Checkpoint checkpoint = frame.readBody(file, Checkpoint::readFrom);
     if (checkpoint.segmentNumber() != number) {
@@ -72,7 +72,7 @@ final class LogRecovery {
           0,
           "the checkpoint belongs to segmentNumber=" + checkpoint.segmentNumber());
     }
-    return new Catalog(
+    return new LogCatalog(
         new Segment(number, frame.salt()),
         frame.getEndOffset(),
         frame.sequence(),
@@ -94,7 +94,7 @@ final class LogRecovery {
     String name = Segment.formatFileName(number);
     try (LogFile input = directory.openForReading(name);
         LogFile output = directory.openForWriting(name)) {
-      Catalog catalog = readCheckpoint(input, number);
+      LogCatalog catalog = readCheckpoint(input, number);
       replayBatches(input, catalog);
       if (catalog.getSequence() != expectedSequence) {
         throw new CorruptLogException(
@@ -107,17 +107,18 @@ final class LogRecovery {
     }
   }
 
-  private void loadIndex(Catalog catalog, long number) throws IOException {
+  private void loadIndex(LogCatalog catalog, long number) throws IOException {
     try (LogFile file = directory.openForReading(Segment.formatFileName(number))) {
       Segment segment = new Segment(number, Checkpoint.readHeader(file).salt());
       catalog.addSealedSegment(
-          new Catalog.SealedSegment(segment, file.getSize()),
+          new LogCatalog.SealedSegment(segment, file.getSize()),
           SegmentIndex.readIndex(file, segment));
     }
   }
 
   /** Adds the intact batches of {@code file} to {@code catalog}, and returns the last of them. */
-  private static @Nullable Frame replayBatches(LogFile file, Catalog catalog) throws IOException {
+  private static @Nullable Frame replayBatches(LogFile file, LogCatalog catalog)
+      throws IOException {
     Map<Integer, RecoveredLog> logs = catalog.getLogs();
     long salt = catalog.getActiveSegment().salt();
     Frame lastBatch = null;
@@ -132,26 +133,27 @@ final class LogRecovery {
     }
   }
 
-  private static @Nullable Frame findNextBatch(LogFile file, Catalog catalog) throws IOException {
+  private static @Nullable Frame findNextBatch(LogFile file, LogCatalog catalog)
+      throws IOException {
     long salt = catalog.getActiveSegment().salt();
     Frame frame = Frame.findHeader(file, catalog.getActiveBytes(), Frame.Kind.BATCH, salt);
     return frame != null && frame.sequence() == catalog.getSequence() + 1 ? frame : null;
   }
 
-  private static List<Catalog.Change> decodeBatch(
+  private static List<LogCatalog.Change> decodeBatch(
       ByteBuffer body, long salt, Map<Integer, RecoveredLog> logs) {
-    List<Catalog.Change> changes = new ArrayList<>();
+    List<LogCatalog.Change> changes = new ArrayList<>();
     while (body.hasRemaining()) {
       LogWrite write = RecordCodec.readRecord(body, salt);
       RecoveredLog previous = logs.getOrDefault(write.groupId(), RecoveredLog.EMPTY);
-      changes.add(new Catalog.Change(write, GroupLogs.applyWrite(previous, write)));
+      changes.add(new LogCatalog.Change(write, GroupLogs.applyWrite(previous, write)));
       logs.put(write.groupId(), changes.getLast().result());
     }
     return changes;
   }
 
   /** A batch is written only after its predecessor is synced, so only the last one can be torn. */
-  private static void rejectLaterBatches(LogFile file, Catalog catalog) throws IOException {
+  private static void rejectLaterBatches(LogFile file, LogCatalog catalog) throws IOException {
     long salt = catalog.getActiveSegment().salt();
     long invalidOffset = catalog.getActiveBytes();
     long invalidSequence = catalog.getSequence() + 1;
@@ -169,7 +171,7 @@ final class LogRecovery {
   }
 
   /** Segment numbers have no gap, so a group that has its first entry has all of them. */
-  private void validateFirstEntries(Catalog catalog) throws CorruptLogException {
+  private void validateFirstEntries(LogCatalog catalog) throws CorruptLogException {
     for (Map.Entry<Integer, RecoveredLog> group : catalog.getLogs().entrySet()) {
       long index = group.getValue().base().index() + 1;
       if (index <= group.getValue().lastIndex()

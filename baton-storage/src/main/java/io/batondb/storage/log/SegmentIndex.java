@@ -22,7 +22,7 @@ record SegmentIndex(long segmentNumber, Map<Integer, TableReference> tables) {
    * @param minSizeBytes the size that the file keeps, so that it can be recycled
    * @return the size of the file
    */
-  static long sealSegment(LogFile file, Catalog catalog, FrameBuffer frames, long minSizeBytes)
+  static long sealSegment(LogFile file, LogCatalog catalog, FrameBuffer frames, long minSizeBytes)
       throws IOException {
     Segment segment = catalog.getActiveSegment();
     long sequence = catalog.getSequence();

@@ -22,7 +22,7 @@ final class SegmentWriter implements Closeable {
   private final SparePool spares;
   private final int segmentBytes;
   private final FrameBuffer frames = new FrameBuffer();
-  private final Catalog catalog;
+  private final LogCatalog catalog;
   private ActiveFile active;
 
   private record ActiveFile(
@@ -35,14 +35,14 @@ final class SegmentWriter implements Closeable {
    * @param recovered null for an empty directory
    */
   SegmentWriter(
-      LogDirectory directory, SparePool spares, int segmentBytes, @Nullable Catalog recovered)
+      LogDirectory directory, SparePool spares, int segmentBytes, @Nullable LogCatalog recovered)
       throws IOException {
     this.directory = directory;
     this.spares = spares;
     this.segmentBytes = segmentBytes;
     if (recovered == null) {
       active = createSegment(new Checkpoint(1, Map.of()), 0);
-      catalog = new Catalog(active.segment(), active.checkpointBytes(), 0, Map.of());
+      catalog = new LogCatalog(active.segment(), active.checkpointBytes(), 0, Map.of());
     } else {
       catalog = recovered;
       try (LogFile file = directory.openForWriting(catalog.getActiveSegment().getFileName())) {
@@ -51,12 +51,12 @@ final class SegmentWriter implements Closeable {
     }
   }
 
-  Catalog getCatalog() {
+  LogCatalog getCatalog() {
     return catalog;
   }
 
   /** Writes and syncs {@code changes}, whose records total {@code bodyBytes}, as one frame. */
-  void appendBatch(List<Catalog.Change> changes, int bodyBytes) throws IOException {
+  void appendBatch(List<LogCatalog.Change> changes, int bodyBytes) throws IOException {
     if (!hasCapacity(bodyBytes) && catalog.getActiveBytes() > active.checkpointBytes()) {
       rotateActiveSegment(segmentBytes);
     }
@@ -70,7 +70,7 @@ final class SegmentWriter implements Closeable {
     frames.writeTo(active.file());
     active.file().sync();
     catalog.addBatch(changes);
-    for (Catalog.Change change : changes) {
+    for (LogCatalog.Change change : changes) {
       if (replacesFirstEntry(change)) {
         releaseUnusedSegments();
         return;
@@ -78,7 +78,7 @@ final class SegmentWriter implements Closeable {
     }
   }
 
-  private static boolean replacesFirstEntry(Catalog.Change change) {
+  private static boolean replacesFirstEntry(LogCatalog.Change change) {
     List<LogEntry> entries = change.write().entries();
     return change.write().base() != null
         || (!entries.isEmpty() && entries.getFirst().index() == change.result().base().index() + 1);

@@ -139,7 +139,7 @@ final class SparePool implements AutoCloseable {
   }
 
   /** Recycles or deletes {@code sealed}. Segments must be passed in ascending order. */
-  void releaseSegment(Catalog.SealedSegment sealed) {
+  void releaseSegment(LogCatalog.SealedSegment sealed) {
     submitTask(() -> retireFile(sealed.segment().getFileName(), sealed.sizeBytes()));
   }
 

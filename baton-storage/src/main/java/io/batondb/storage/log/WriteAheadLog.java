@@ -35,7 +35,7 @@ public final class WriteAheadLog implements ServerLog, AutoCloseable {
   private final FailureLatch failureLatch;
   private final SparePool spares;
   private final SegmentWriter writer;
-  private final Catalog catalog;
+  private final LogCatalog catalog;
   private final EntryReader reader;
   private final CommitQueue queue;
   private final Map<Integer, RecoveredLog> recoveredLogs;
@@ -54,7 +54,7 @@ public final class WriteAheadLog implements ServerLog, AutoCloseable {
     this.directory = directory;
     this.owner = owner;
     failureLatch = new FailureLatch(onFatal);
-    Catalog recovered = new LogRecovery(directory).recoverCatalog();
+    LogCatalog recovered = new LogRecovery(directory).recoverCatalog();
     spares = new SparePool(directory, settings.segmentBytes(), failureLatch);
     spares.loadSpares();
     writer = new SegmentWriter(directory, spares, settings.segmentBytes(), recovered);
@@ -137,7 +137,7 @@ public final class WriteAheadLog implements ServerLog, AutoCloseable {
     pendingBytes += payloadBytes;
     queue.add(
         new PendingWrite(
-            new Catalog.Change(copy, result), (int) recordBytes, payloadBytes, onDurable));
+            new LogCatalog.Change(copy, result), (int) recordBytes, payloadBytes, onDurable));
   }
 
   private void commitBatches() throws IOException {
@@ -152,7 +152,7 @@ public final class WriteAheadLog implements ServerLog, AutoCloseable {
   }
 
   private void commitBatch(List<PendingWrite> batch) throws IOException {
-    List<Catalog.Change> changes = new ArrayList<>(batch.size());
+    List<LogCatalog.Change> changes = new ArrayList<>(batch.size());
     int bodyBytes = 0;
     for (PendingWrite write : batch) {
       changes.add(write.change());

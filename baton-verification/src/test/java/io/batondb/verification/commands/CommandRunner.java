@@ -3,12 +3,9 @@ package io.batondb.verification.commands;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.batondb.cli.ExitStatus;
-import io.batondb.cli.Main;
 import io.batondb.cli.Polling;
-import io.batondb.protocol.Json;
+import io.batondb.verification.process.CommandResult;
 import java.io.IOException;
-import java.io.PrintWriter;
-import java.io.StringWriter;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -20,39 +17,29 @@ import tools.jackson.databind.JsonNode;
 record CommandRunner(Path directory) {
   static final Duration TIMEOUT = Duration.ofMinutes(2);
 
-  record Result(int exitStatus, String out, String err) {
-    JsonNode parseJson() {
-      return Json.MAPPER.readTree(out);
-    }
-  }
-
   /**
    * Splits {@code commandLine} at spaces, and adds {@code --dir} or {@code --config} unless it has
    * one.
    */
-  Result run(String commandLine) {
+  CommandResult run(String commandLine) {
     var arguments = new ArrayList<>(List.of(commandLine.split(" ")));
     if (commandLine.startsWith("local")) {
       arguments.add("--dir=" + directory);
     } else if (!commandLine.startsWith("certs") && !commandLine.contains("--config")) {
       arguments.add("--config=" + directory.resolve("client.yaml"));
     }
-    var out = new StringWriter();
-    var err = new StringWriter();
-    int exitStatus =
-        Main.execute(new PrintWriter(out), new PrintWriter(err), arguments.toArray(String[]::new));
-    return new Result(exitStatus, out.toString(), err.toString());
+    return CommandResult.execute(arguments);
   }
 
-  Result expectStatus(int expectedStatus, String commandLine) {
-    Result result = run(commandLine);
-    assertThat(result.exitStatus)
-        .as("exit status of '%s':%n%s%s", commandLine, result.out, result.err)
+  CommandResult expectStatus(int expectedStatus, String commandLine) {
+    CommandResult result = run(commandLine);
+    assertThat(result.exitStatus())
+        .as("exit status of '%s':%n%s%s", commandLine, result.out(), result.err())
         .isEqualTo(expectedStatus);
     return result;
   }
 
-  Result expectSuccess(String commandLine) {
+  CommandResult expectSuccess(String commandLine) {
     return expectStatus(ExitStatus.OK, commandLine);
   }
 

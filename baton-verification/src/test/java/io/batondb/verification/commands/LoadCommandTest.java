@@ -8,6 +8,7 @@ import io.batondb.cli.load.RejectedRow;
 import io.batondb.cli.local.LocalDeployment;
 import io.batondb.cli.local.LocalSettings;
 import io.batondb.protocol.Json;
+import io.batondb.verification.process.CommandResult;
 import io.batondb.verification.process.PortRange;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -144,7 +145,7 @@ final class LoadCommandTest {
   @Test
   void finishesOnTheNewActiveAfterASwitchover() throws Exception {
     commands.waitUntilHealthy();
-    Future<CommandRunner.Result> load =
+    Future<CommandResult> load =
         startLoad("switched", "--rate 4000 --json " + writeFile(formatCsv(20_000, "a")));
     commands.expectSuccess("switchover --to west");
     assertThat(load.get().exitStatus()).as(load.get().err()).isEqualTo(ExitStatus.OK);
@@ -155,7 +156,7 @@ final class LoadCommandTest {
   @Test
   void cancelsARunningLoad() throws Exception {
     Path path = writeFile(formatCsv(100_000, "a"));
-    Future<CommandRunner.Result> load = startLoad("cancelled", "--rate 200 " + path);
+    Future<CommandResult> load = startLoad("cancelled", "--rate 200 " + path);
     commands.expectSuccess("loads cancel cancelled");
     assertThat(load.get().err()).contains("loadId=cancelled was cancelled");
     assertThat(expectFailure("load cancelled --load-id cancelled " + path))
@@ -165,7 +166,7 @@ final class LoadCommandTest {
   }
 
   /** Creates a table, starts a load whose id is its name, and returns once the load is open. */
-  private Future<CommandRunner.Result> startLoad(String table, String arguments) throws Exception {
+  private Future<CommandResult> startLoad(String table, String arguments) throws Exception {
     createTable(table);
     var load =
         CompletableFuture.supplyAsync(

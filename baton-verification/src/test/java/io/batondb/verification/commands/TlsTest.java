@@ -17,6 +17,7 @@ import io.batondb.protocol.security.Identity;
 import io.batondb.protocol.security.Permission;
 import io.batondb.server.config.RoleStoreConfig;
 import io.batondb.server.config.ServerConfig;
+import io.batondb.verification.process.CommandResult;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -209,7 +210,7 @@ final class TlsTest {
     deployment.createClientConfig(Path.of(".")).write(config);
     commands.waitUntilHealthy();
     for (String command : List.of("switchover --to west", "table drop items --confirm items")) {
-      CommandRunner.Result result = commands.run(command + " --config " + config);
+      CommandResult result = commands.run(command + " --config " + config);
       assertThat(result.exitStatus()).isNotEqualTo(ExitStatus.OK);
       assertThat(result.err() + result.out())
           .contains(

@@ -37,7 +37,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ServerProbe implements AutoCloseable {
   private static final Failure CLOSED =
-      new Failure(ErrorCode.OUTCOME_UNKNOWN, "the connection is closed", 0, 0);
+      new Failure(ErrorCode.OUTCOME_UNKNOWN, "the connection is closed");
   private static final AtomicLong PRODUCER_COUNT = new AtomicLong();
 
   private final ProcessDeployment deployment;

@@ -50,7 +50,7 @@ public record DeploymentSettings(
                 ? events.drawDuration(2000, 8000)
                 : NodeSettings.DEFAULT.rebuildDelay(),
             NodeSettings.DEFAULT.tombstoneGrace(),
-            // Derived, so that existing seeds keep their draws.
+            // snapshotBytesPerSecond scales with the window of a follower.
             (long) raft.maxInflightBytes() << 6);
     return new DeploymentSettings(
         events.drawElement(List.of(3, 3, 4, 5)),

@@ -66,9 +66,7 @@ public record RowKey(String parcel, long hop) {
 
   /** Returns the name of the key of a stored row, and its value, which is null for a tombstone. */
   public static Entry decodeEntry(StoredRow row) {
-    var block = new RowBlock.Builder();
-    block.add(row.key(), row.value(), RowBlock.NO_VERSION);
-    return decodeEntries(block.build()).getFirst();
+    return decodeEntries(RowBlock.forMutation(row.key(), row.value())).getFirst();
   }
 
   public static List<Entry> decodeEntries(RowBlock rows) {

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Only one thread changes it, the writer after recovery. Any thread may query it; no I/O happens
  * under its lock.
  */
-final class Catalog {
+final class LogCatalog {
   /** A write, and the summary of its group's log after it. */
   record Change(LogWrite write, RecoveredLog result) {}
 
@@ -69,7 +69,8 @@ final class Catalog {
   }
 
   /** Describes a log whose active segment holds only its checkpoint. */
-  Catalog(Segment activeSegment, long activeBytes, long sequence, Map<Integer, RecoveredLog> logs) {
+  LogCatalog(
+      Segment activeSegment, long activeBytes, long sequence, Map<Integer, RecoveredLog> logs) {
     this.activeSegment = activeSegment;
     this.activeBytes = activeBytes;
     this.sequence = sequence;
