@@ -26,9 +26,6 @@ final class RequestPacer {
   /** How long after the end a backlog is still sent. */
   private static final long BACKLOG_TIMEOUT_NANOS = Duration.ofSeconds(2).toNanos();
 
-  /** Keeps the due time of a very low rate from overflowing. */
-  private static final double MAX_OFFSET_NANOS = 1e18;
-
   /** Starts one request. */
   @FunctionalInterface
   interface Sender {
@@ -44,7 +41,7 @@ final class RequestPacer {
   private final Sender sender;
   private final Findings findings;
   private final boolean closedLoop;
-  private final double intervalNanos;
+  private final double rate;
   private final double phase;
   private final int maxInFlightCount;
   private final Histogram latencyMicros = Measurement.createHistogram();
@@ -67,7 +64,7 @@ final class RequestPacer {
     this.findings = findings;
     this.maxInFlightCount = maxInFlightCount;
     closedLoop = Double.isInfinite(rate);
-    intervalNanos = 1e9 / rate;
+    this.rate = rate;
     phase = ThreadLocalRandom.current().nextDouble();
     maxMicrosBySlot =
         new long[(int) Math.ceilDiv(timeline.getDurationNanos(), Measurement.SLOT_NANOS)];
@@ -115,10 +112,7 @@ final class RequestPacer {
   }
 
   private long getDueNanos(long nowNanos) {
-    return closedLoop
-        ? nowNanos
-        : timeline.startNanos()
-            + (long) Math.min((sentCount + phase) * intervalNanos, MAX_OFFSET_NANOS);
+    return closedLoop ? nowNanos : timeline.getDueNanos(sentCount + phase, rate);
   }
 
   private boolean isRequestDue(long nowNanos) {

@@ -35,6 +35,7 @@ public final class StreamRecord {
   }
 
   private static final Type[] TYPES = Type.values();
+  private static final byte COMPRESSED_ROWS_CODE = 0x20;
   private static final int LENGTH_OFFSET = 1;
   private static final int EPOCH_OFFSET = 5;
   private static final int TIME_OFFSET = 13;
@@ -64,7 +65,12 @@ public final class StreamRecord {
     }
     ByteBuf body = encodeHeader(Type.ROWS, head, epoch, timeMillis, positionCount, bodyBytes);
     batches.forEach(batch -> batch.writeTo(body));
-    return new StreamRecord(body.array(), 0);
+    byte[] compressed = RecordCompression.compressBody(body.array(), HEADER_BYTES);
+    if (compressed == null) {
+      return new StreamRecord(body.array(), 0);
+    }
+    ByteBuffer.wrap(compressed).put(COMPRESSED_ROWS_CODE).putInt(compressed.length);
+    return new StreamRecord(compressed, 0);
   }
 
   /** Returns a control record of {@code cluster} that follows {@code head}. */
@@ -111,7 +117,7 @@ public final class StreamRecord {
       var record = new StreamRecord(data, offset);
       int remaining = data.length - offset;
       if (remaining < HEADER_BYTES
-          || Byte.toUnsignedInt(data[offset]) >= TYPES.length
+          || (Byte.toUnsignedInt(data[offset]) >= TYPES.length && !record.isCompressed())
           || record.getLength() < HEADER_BYTES
           || record.getLength() > remaining
           || record.getEndPosition() <= record.getPreviousPosition()) {
@@ -146,7 +152,11 @@ public final class StreamRecord {
   }
 
   public Type getType() {
-    return TYPES[buffer.get(offset)];
+    return isCompressed() ? Type.ROWS : TYPES[data[offset]];
+  }
+
+  private boolean isCompressed() {
+    return data[offset] == COMPRESSED_ROWS_CODE;
   }
 
   public int getLength() {
@@ -210,6 +220,11 @@ public final class StreamRecord {
   }
 
   private ByteBuf wrapBody() {
+    if (isCompressed()) {
+      return Unpooled.wrappedBuffer(
+          RecordCompression.decompressBody(
+              data, offset + HEADER_BYTES, getLength() - HEADER_BYTES));
+    }
     return Unpooled.wrappedBuffer(data).setIndex(offset + HEADER_BYTES, offset + getLength());
   }
 }

@@ -7,29 +7,33 @@ import java.time.Duration;
  *
  * <p>Waking a waiting thread costs its sender as much as a whole request. A loop that polls on a
  * fixed cycle is never woken, and its iterations form batches for everything downstream. The price
- * is up to one cycle of latency, so a loop paces only under load, and stops if its callers turn out
- * to be waiting for each answer. See journal/pacing.md.
+ * is up to one cycle of latency, which slows callers that wait for each answer. So a busy loop
+ * tries the other mode for one window at intervals, and paces unless that lowers its event rate.
+ * See journal/pacing.md.
  */
 final class LoopPacer {
   private static final long CYCLE_NANOS = Duration.ofMillis(1).toNanos();
   private static final long WINDOW_NANOS = Duration.ofMillis(50).toNanos();
-  private static final long RETRY_DELAY_NANOS = Duration.ofSeconds(1).toNanos();
+  private static final int PACED_WINDOWS_PER_TRIAL = 20;
+  private static final int UNPACED_WINDOWS_PER_TRIAL = 30;
   private static final long MIN_EVENTS_PER_SECOND = 3000;
+
+  /** A smaller gain from not pacing is taken for noise. */
+  private static final double MIN_RATE_GAIN = 1.1;
 
   private long windowStartNanos;
   private long iterationStartNanos;
-  private long retryNanos;
   private long eventCount;
 
-  /** The lower of the last two rates before pacing, in the first window of pacing only; else 0. */
-  private long unpacedRate;
+  /** The moving average of the rate in the windows before a trial. */
+  private double usualRate;
 
-  private long previousRate;
+  private int windowsUntilTrial;
+  private boolean inTrial;
   private boolean pacing;
 
   LoopPacer(long nowNanos) {
     windowStartNanos = nowNanos;
-    retryNanos = nowNanos;
   }
 
   void countEvent() {
@@ -39,27 +43,29 @@ final class LoopPacer {
   /** Returns how long the loop sleeps before the iteration that it is about to start. */
   long startIteration(long nowNanos) {
     if (nowNanos - windowStartNanos >= WINDOW_NANOS) {
-      endWindow(nowNanos);
+      endWindow(eventCount * 1e9 / (nowNanos - windowStartNanos));
+      eventCount = 0;
+      windowStartNanos = nowNanos;
     }
     long sleepNanos = pacing ? Math.max(0, iterationStartNanos + CYCLE_NANOS - nowNanos) : 0;
     iterationStartNanos = nowNanos + sleepNanos;
     return sleepNanos;
   }
 
-  private void endWindow(long nowNanos) {
-    long rate = eventCount * 1_000_000_000 / (nowNanos - windowStartNanos);
-    if (pacing && rate < unpacedRate * 3 / 4) {
-      pacing = false;
-      retryNanos = nowNanos + RETRY_DELAY_NANOS;
-    } else if (pacing) {
-      pacing = rate >= MIN_EVENTS_PER_SECOND / 2;
-      unpacedRate = 0;
-    } else if (nowNanos - retryNanos >= 0) {
-      unpacedRate = Math.min(rate, previousRate);
-      pacing = unpacedRate >= MIN_EVENTS_PER_SECOND;
+  private void endWindow(double rate) {
+    if (inTrial) {
+      inTrial = false;
+      pacing = pacing ? usualRate < rate * MIN_RATE_GAIN : rate < usualRate * MIN_RATE_GAIN;
+      windowsUntilTrial = pacing ? PACED_WINDOWS_PER_TRIAL : UNPACED_WINDOWS_PER_TRIAL;
+      return;
     }
-    previousRate = rate;
-    eventCount = 0;
-    windowStartNanos = nowNanos;
+    usualRate += (rate - usualRate) / 4;
+    windowsUntilTrial = Math.max(0, windowsUntilTrial - 1);
+    if (usualRate < (pacing ? MIN_EVENTS_PER_SECOND / 2 : MIN_EVENTS_PER_SECOND)) {
+      pacing = false;
+    } else if (windowsUntilTrial == 0) {
+      inTrial = true;
+      pacing = !pacing;
+    }
   }
 }

@@ -18,7 +18,15 @@ import org.jspecify.annotations.Nullable;
  * system metadata update. Its thread zero-fills, recycles and deletes files.
  */
 final class SparePool implements AutoCloseable {
-  private static final int MAX_SPARE_COUNT = 4;
+  /** This many spares are kept even on a full disk, and count as usable space. */
+  private static final int RESERVED_SPARE_COUNT = 4;
+
+  /**
+   * A save of the row store frees many segments at once. Each one that is deleted must be
+   * zero-filled again, which doubles its writes.
+   */
+  private static final int MAX_SPARE_COUNT = 16;
+
   private static final int FILL_CHUNK_BYTES = 1 << 20;
   private static final long REFRESH_INTERVAL_MILLIS = 250;
   private static final Pattern SPARE_NAME = Pattern.compile("[0-9]{1,18}\\.spare");
@@ -72,7 +80,9 @@ final class SparePool implements AutoCloseable {
   }
 
   private void refreshUsableBytes() throws IOException {
-    usableBytes = directory.getUsableBytes() + (long) spareNames.size() * segmentBytes;
+    usableBytes =
+        directory.getUsableBytes()
+            + (long) Math.min(spareNames.size(), RESERVED_SPARE_COUNT) * segmentBytes;
   }
 
   long getUsableBytes() {
@@ -145,7 +155,9 @@ final class SparePool implements AutoCloseable {
 
   /** Syncs the directory for each file, so that a crash leaves no gap in the segment numbers. */
   private void retireFile(String name, long sizeBytes) throws IOException {
-    if (sizeBytes < segmentBytes || spareNames.size() >= MAX_SPARE_COUNT) {
+    int maxSpareCount =
+        usableBytes > 4L * MAX_SPARE_COUNT * segmentBytes ? MAX_SPARE_COUNT : RESERVED_SPARE_COUNT;
+    if (sizeBytes < segmentBytes || spareNames.size() >= maxSpareCount) {
       directory.delete(name);
       directory.sync();
       return;
