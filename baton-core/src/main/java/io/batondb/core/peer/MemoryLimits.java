@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class MemoryLimits {
   /** What a request costs beyond its rows. */
-  private static final int REQUEST_OVERHEAD_BYTES = 256;
+  private static final long REQUEST_OVERHEAD_BYTES = 256;
 
   private static final long MIN_WRITE_BYTES = 8 << 20;
   private static final long MAX_UNSYNCED_BYTES = 64 << 20;

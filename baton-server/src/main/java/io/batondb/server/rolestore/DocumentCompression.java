@@ -5,6 +5,8 @@ import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.List;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
@@ -50,7 +52,9 @@ final class DocumentCompression {
 
   /** Returns the document in a node's {@code data}. JSON never starts with gzip's magic number. */
   static byte[] decompress(String path, byte[] data) {
-    if (data.length < 2 || (data[0] & 0xff | (data[1] & 0xff) << 8) != GZIPInputStream.GZIP_MAGIC) {
+    if (data.length < 2
+        || ByteBuffer.wrap(data).order(ByteOrder.LITTLE_ENDIAN).getChar()
+            != GZIPInputStream.GZIP_MAGIC) {
       return data;
     }
     try (var input = new GZIPInputStream(new ByteArrayInputStream(data))) {
