@@ -170,7 +170,8 @@ final class FlushPipeline {
 
   private void writeFiles(List<FlushWriter.Input> inputs, @Nullable StoreMetadata metadata)
       throws IOException, RocksDBException, InterruptedException {
-    while (files.isCompactionBehind()) {
+    long startNanos = System.nanoTime();
+    while (System.nanoTime() - startNanos < files.getFlushDelay().toNanos()) {
       if (workers.isStopped()) {
         return;
       }

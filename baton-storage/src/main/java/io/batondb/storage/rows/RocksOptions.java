@@ -44,6 +44,13 @@ final class RocksOptions implements AutoCloseable {
    */
   private static final int DISABLED_STALL_TRIGGER = 1 << 20;
 
+  /**
+   * A compaction that waits for the one thread of the last level counts as a job. With as few jobs
+   * as threads, such compactions would block all others. The thread pools are the limit instead.
+   */
+  private static final int MAX_BACKGROUND_JOBS = 64;
+
+  private final int compactionThreadCount;
   private final Cache blockCache;
   private final BloomFilter bloomFilter = new BloomFilter(BLOOM_BITS_PER_KEY);
   private final Options options = new Options();
@@ -68,7 +75,8 @@ final class RocksOptions implements AutoCloseable {
         .useFixedLengthPrefixExtractor(TableWriter.PREFIX_BYTES)
         .setCompressionType(CompressionType.LZ4_COMPRESSION)
         .setTableFormatConfig(createTableConfig());
-    configureCompaction(settings.compactionThreadCount());
+    compactionThreadCount = settings.compactionThreadCount();
+    configureCompaction();
     familyOptions = new ColumnFamilyOptions(options);
   }
 
@@ -93,6 +101,11 @@ final class RocksOptions implements AutoCloseable {
           (names.isEmpty() ? List.of(RocksDB.DEFAULT_COLUMN_FAMILY) : names)
               .stream().map(this::describeFamily).toList(),
           handles);
+    } finally {
+      // Opening has grown the pools to MAX_BACKGROUND_JOBS.
+      Env.getDefault()
+          .setBackgroundThreads(compactionThreadCount, Priority.LOW)
+          .setBackgroundThreads(1, Priority.HIGH);
     }
   }
 
@@ -114,7 +127,7 @@ final class RocksOptions implements AutoCloseable {
         .setPinTopLevelIndexAndFilter(false);
   }
 
-  private void configureCompaction(int threadCount) {
+  private void configureCompaction() {
     try (var universal = new CompactionOptionsUniversal()) {
       options
           .setCompactionStyle(CompactionStyle.UNIVERSAL)
@@ -126,9 +139,8 @@ final class RocksOptions implements AutoCloseable {
     Env.getDefault()
         .lowerThreadPoolCPUPriority(Priority.BOTTOM)
         .lowerThreadPoolCPUPriority(Priority.LOW);
-    // RocksDB gives a quarter of the jobs, and at least one, to memtable flushes.
     options
-        .setMaxBackgroundJobs(threadCount + 1)
+        .setMaxBackgroundJobs(MAX_BACKGROUND_JOBS)
         .setTargetFileSizeBase(1 << 30)
         .setLevel0FileNumCompactionTrigger(SORTED_RUN_TARGET)
         .setLevel0SlowdownWritesTrigger(DISABLED_STALL_TRIGGER)

@@ -4,6 +4,7 @@ import io.batondb.storage.rows.table.TableWriter;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -30,7 +31,8 @@ import org.rocksdb.Slice;
  * flush thread calls them, except where one says otherwise.
  */
 final class RowFiles implements AutoCloseable {
-  private static final int MAX_LEVEL0_FILES = 2 * RocksOptions.SORTED_RUN_TARGET;
+  static final int UNDELAYED_LEVEL0_FILES = 2 * RocksOptions.SORTED_RUN_TARGET;
+  static final Duration DELAY_PER_EXCESS_FILE = Duration.ofMillis(50);
 
   private final StoreDirectory directory;
   private final RocksOptions options;
@@ -173,17 +175,20 @@ final class RowFiles implements AutoCloseable {
   }
 
   /**
-   * Returns whether flushes must wait for compaction. After a compaction has failed, the next flush
-   * reports that.
+   * Returns how long a flush waits for compaction. The delay grows with the backlog but is finite,
+   * because one compaction of a large family can take an hour. See journal/compaction-stalls.md.
    */
-  boolean isCompactionBehind() throws RocksDBException {
+  Duration getFlushDelay() throws RocksDBException {
+    int excessCount = 0;
     for (Family family : families.values()) {
-      if (Integer.parseInt(database.getProperty(family.getHandle(), "rocksdb.num-files-at-level0"))
-          >= MAX_LEVEL0_FILES) {
-        return database.getAggregatedLongProperty("rocksdb.background-errors") == 0;
-      }
+      excessCount = Math.max(excessCount, countLevel0Files(family) - UNDELAYED_LEVEL0_FILES);
     }
-    return false;
+    return DELAY_PER_EXCESS_FILE.multipliedBy(excessCount);
+  }
+
+  int countLevel0Files(Family family) throws RocksDBException {
+    return Integer.parseInt(
+        database.getProperty(family.getHandle(), "rocksdb.num-files-at-level0"));
   }
 
   long getSizeBytes(Family family) throws RocksDBException {

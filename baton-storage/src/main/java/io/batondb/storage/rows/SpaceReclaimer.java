@@ -87,7 +87,7 @@ final class SpaceReclaimer {
 
   /** Does one bounded step of work. It is called at a fixed delay. */
   void runStep() throws IOException, RocksDBException {
-    if (sweeper.hasRequests() && !files.isCompactionBehind()) {
+    if (sweeper.hasRequests() && files.getFlushDelay().isZero()) {
       sweeper.sweepSegments();
     }
     reclaimFamilies();
