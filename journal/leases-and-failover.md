@@ -24,6 +24,51 @@ Grantor lists are per cluster and do not change with the roles, so a switchover 
 Active whose peer is Offline: it uses its own grantors until a rejoin starts, and the rejoin ends only after they have
 confirmed that.
 
+## The lease wait overlaps the outage
+
+**Problem.** With the role store's leader in the silent site, the first write came 10.6 to 11.6 s after the command. In the
+10.6 s run, the followers gave the leader up at 3.9 s, had a new one at 4.5 s, the server had a session at 4.8 s, the record
+changed at 5.0 s, and only then did the 5.25 s begin.
+
+Seconds from the command's launch to the first write, on `local up` with 70 ms between sites. Both of the site's links were
+cut a few tenths of a second before the launch. The load average was 24 to 111 on 32 cores, which mostly slows the command's
+JVM. The variants ran one after the other, not alternately.
+
+| variant | the site has the store's leader | it has not |
+| --- | --- | --- |
+| before | 10.6, 11.6, 10.9 | 7.6 |
+| only a follower's sync limit of 1 s | 8.5, 8.7, 8.6, 7.6 | |
+| only the overlap | 6.1, 6.4, 5.5 | |
+| both (chosen) | 5.5, 5.3, 5.2, 5.3 | 5.0, 5.2, 5.3 |
+| both, 10 s after the cut | 1.8, 1.8, 2.3 | |
+
+The first guess was that the sync limit would suffice. It brings the new session forward to 1.9 s, but the command's JVM and
+the full lease still come in sequence. It stays, for the cases in which the overlap does not apply. Only followers have it: the
+leader's limit includes a follower's fsync, and pings touch no disk. The members logged no election beyond the injected ones.
+
+Not built: moving ZooKeeper's leader to the third site, which adds elections and only makes the case rarer; and a shorter
+lease, which would stop writes during the store's election when the Standby's site is lost.
+
+**Why the overlap is safe.** Let V be the failover's record. A lease that matters belongs to a server without V, and has one
+of two sources. The controller promotes once each is more than 5.25 s old, or by the old rule, whichever is sooner.
+
+- *Grantors.* A grant dates from before the grantor received the heartbeat that it echoes. A grantor that has V grants no
+  more, and reports for how long it has heard no server of the other cluster. Every granting majority has a member in the
+  reporting majority. A restart resets the silence, and so does any record other than the step from V-1 to V: leases from a
+  retired list, or from the Active's own grantors, ended before V-1 was committed.
+- *The role store.* A renewal was a pure check, which leaves no trace. It now also writes the server's record, and every
+  version of the record has the age of the last renewal. The writes are compare-and-sets, so the stored one is newer than
+  every committed renewal. The controller reads the records after a transaction that follows V and checks the topology. A
+  server's start counts as a renewal. Watching a lease document instead would have cost a notification for each server and
+  renewal, and would have seen the last change only after the election.
+
+A server of an earlier release sends neither figure, which reads as "just now". The age in a dead server's record does not
+grow, so a site that lost the other cluster before it lost the role store still costs the full wait. `failover --abort` has
+no time to act on a site that has been silent for a lease.
+
+The simulator now checks at every promotion that no running server of the old Active has a lease and an earlier record. The
+patches `ignore-store-renewals` and `ignore-other-grantors` each fail their scenario in `LeaseScenarioTest`.
+
 ## The export lives in the Active
 
 Options: files on the old cluster (lost with it), files on the command's machine (not durable, and the command must stay
@@ -56,6 +101,22 @@ A disk that fails the start-up check is renamed, not erased: if every replica we
 the last copy. A start count turned out to add nothing to the sync count, since a start that wrote nothing leaves an
 identical disk. `rejoin --discard` starts a new generation, which is also the way out when a majority of a partition's
 disks is gone.
+
+## Real disk errors
+
+`DiskProcessTest` makes the kernel refuse writes with `prlimit --fsize`, which needs no privileges. A full file system needs a
+mount, so it was tried once by hand. Two servers each had a 2 GiB ext4 image, sparse, on a tmpfs. The third was down, so every
+acknowledgement depended on both. Four HTTP writers sent rows of 40 KB, and an export was compared with their
+acknowledgements after each step.
+
+| fault on both | result | acknowledged so far | missing |
+| --- | --- | --- | --- |
+| 300 MiB free, below the reserve | No write was acknowledged and no server exited. Writes resumed when the space was freed. | 1,079 | 0 |
+| 2 MiB free, `diskReserveBytes: 1` | One server halted in a flush of the row store, with ENOSPC. A start on the full disk failed with that error, and succeeded once space was freed. | 5,721 | 0 |
+| the tmpfs under the image is full, so the device fails writes | One server halted in a `pwrite`, with ENOSPC. Both were killed, and started after an unmount and `e2fsck`, without setting their disks aside. | 8,211 | 0 |
+
+`verify` then found no difference. The device's error surfaced in a write, so an error from `fsync` itself remains tested only
+by injection.
 
 ## Automatic failover
 

@@ -36,7 +36,7 @@ One run of each on a local pair with 70 ms between sites, read from the logs.
 | fault | the members have a leader | a server is connected |
 | --- | --- | --- |
 | `kill -9` of the leader | 0.6 s | 1.0 s |
-| silent cut of the leader's site | 4.5-6 s | 5-6 s |
+| silent cut of the leader's site | 4.5-6 s; 1.5 s with [a follower's limit of 1 s](leases-and-failover.md) | 5-6 s; 1.9 s |
 | SIGSTOP of the server's own member | not lost | 3.3 s, to another site; back 0.6 s after SIGCONT |
 
 Among members with equal data the highest id wins. On a new ensemble the others wait 0.5 s so that it takes part.

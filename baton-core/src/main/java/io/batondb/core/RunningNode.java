@@ -91,7 +91,7 @@ final class RunningNode implements ReplicaSet.Listener {
             environment,
             metadata,
             peers,
-            new Lease(self.cluster(), environment, metadata, peers),
+            new Lease(self.cluster(), environment, metadata, peers, registration),
             new MemoryLimits(settings, environment.logStore()),
             registration.getIdentity().generation());
     replicas = new ReplicaSet(context, registration.getIdentity(), this);
@@ -271,7 +271,8 @@ final class RunningNode implements ReplicaSet.Listener {
             context.environment().cpuMicros().getAsLong(),
             isReady(),
             context.lease().isValid());
-    return new PeerMessage.Report(requestId, server, partitions, links);
+    return new PeerMessage.Report(
+        requestId, server, partitions, links, context.peers().getRemoteSilence());
   }
 
   NodeMetrics getMetrics() {

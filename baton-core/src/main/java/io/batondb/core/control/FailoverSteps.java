@@ -1,7 +1,6 @@
 package io.batondb.core.control;
 
 import io.batondb.core.metadata.Documents;
-import io.batondb.core.peer.Lease;
 import io.batondb.core.peer.NodeContext;
 import io.batondb.protocol.cluster.LoadRecord;
 import io.batondb.protocol.cluster.LossReport;
@@ -19,34 +18,20 @@ import java.util.Objects;
 final class FailoverSteps implements TransitionSteps {
   private final NodeContext context;
   private final Controller controller;
-  private long confirmedAtMillis = -1;
+  private final LeaseExpiry leaseExpiry;
 
   FailoverSteps(NodeContext context, Controller controller) {
     this.context = context;
     this.controller = controller;
+    leaseExpiry = new LeaseExpiry(context, controller);
   }
 
   @Override
   public void advance(RoleRecord roles) {
-    if (context.getRole() == Role.STANDBY_TO_ACTIVE) {
-      awaitLeaseExpiry(roles);
+    if (context.getRole() == Role.STANDBY_TO_ACTIVE && leaseExpiry.checkExpired(roles)) {
+      controller.commit(RoleTransitions.takeOver(roles, context.getCluster()), List.of());
     } else if (context.getRole() == Role.ACTIVE) {
       controller.withStatus(roles, status -> reportCuts(roles, status));
-    }
-  }
-
-  /**
-   * Once the role store and a majority of the grantors have this record, no lease of the old Active
-   * can be renewed.
-   */
-  private void awaitLeaseExpiry(RoleRecord roles) {
-    if (confirmedAtMillis < 0
-        && context.peers().haveGrantorsConfirmed(context.getCluster(), roles.version())) {
-      confirmedAtMillis = context.getMonotonicMillis();
-    }
-    if (confirmedAtMillis >= 0
-        && context.getMonotonicMillis() - confirmedAtMillis > Lease.EXPIRY_WAIT_MILLIS) {
-      controller.commit(RoleTransitions.takeOver(roles, context.getCluster()), List.of());
     }
   }
 

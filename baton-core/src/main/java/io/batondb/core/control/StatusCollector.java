@@ -76,6 +76,7 @@ public final class StatusCollector {
   }
 
   public void receiveReport(int serverId, PeerMessage.Report report) {
+    context.peers().recordSilence(serverId, report.silence());
     if (round != null
         && round.id() == report.requestId()
         && round.pendingServerIds().remove(serverId)) {

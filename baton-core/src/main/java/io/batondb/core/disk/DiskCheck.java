@@ -140,7 +140,7 @@ public final class DiskCheck {
                     Documents.put(
                         document.path(),
                         document.version(),
-                        ServerRecord.create(current, environment))),
+                        ServerRecord.create(current, environment, 0))),
                 () ->
                     onPassed.accept(
                         new DiskRegistration(

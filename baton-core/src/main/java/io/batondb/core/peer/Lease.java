@@ -1,13 +1,11 @@
 package io.batondb.core.peer;
 
-import io.batondb.core.metadata.Documents;
+import io.batondb.core.disk.DiskRegistration;
 import io.batondb.core.metadata.MetadataCache;
 import io.batondb.core.port.NodeEnvironment;
-import io.batondb.core.port.RoleStore;
 import io.batondb.protocol.cluster.Role;
 import io.batondb.protocol.cluster.RoleRecord;
 import io.batondb.protocol.cluster.Transition;
-import java.util.List;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -42,6 +40,7 @@ public final class Lease {
   private final NodeEnvironment environment;
   private final MetadataCache metadata;
   private final PeerNetwork peers;
+  private final DiskRegistration registration;
   private long startNanos = -DURATION_NANOS;
   private long requestedAtNanos = -DURATION_NANOS;
 
@@ -51,7 +50,12 @@ public final class Lease {
   private long wallOffsetMicros = Long.MAX_VALUE;
 
   public Lease(
-      String cluster, NodeEnvironment environment, MetadataCache metadata, PeerNetwork peers) {
+      String cluster,
+      NodeEnvironment environment,
+      MetadataCache metadata,
+      PeerNetwork peers,
+      DiskRegistration registration) {
+    this.registration = registration;
     this.cluster = cluster;
     this.environment = environment;
     this.metadata = metadata;
@@ -99,17 +103,9 @@ public final class Lease {
     long nowNanos = readClock();
     if ((startNanos < resumedAtNanos || nowNanos - startNanos >= STORE_RENEWAL_AGE_NANOS)
         && nowNanos - requestedAtNanos >= STORE_RENEWAL_INTERVAL_NANOS
-        && environment.roleStore().isConnected()) {
+        && registration.tryRecordRenewal(
+            roles.version(), () -> startNanos = Math.max(startNanos, nowNanos))) {
       requestedAtNanos = nowNanos;
-      environment
-          .roleStore()
-          .commit(
-              List.of(new RoleStore.Check(Documents.ROLES, roles.version())),
-              outcome -> {
-                if (outcome == RoleStore.Outcome.COMMITTED) {
-                  startNanos = Math.max(startNanos, nowNanos);
-                }
-              });
     }
   }
 }

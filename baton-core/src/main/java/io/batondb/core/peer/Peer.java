@@ -35,6 +35,8 @@ final class Peer {
   private long resetAtNanos;
   private long roundTripNanos;
   private long grantNanos = Long.MIN_VALUE;
+  private PeerMessage.RemoteSilence silence = new PeerMessage.RemoteSilence(0, 0);
+  private long silenceReportedAtNanos;
   private long diskId;
   private long durableSequence;
 
@@ -112,6 +114,22 @@ final class Peer {
   /** Returns the version of a role record that the peer has had, or 0. */
   long getRoleVersion() {
     return heartbeat == null ? 0 : heartbeat.roleVersion();
+  }
+
+  void recordSilence(PeerMessage.RemoteSilence reported) {
+    silence = reported;
+    silenceReportedAtNanos = scheduler.getNanoTime();
+  }
+
+  /**
+   * Returns for how long the peer has granted no lease to a server that lacks {@code roleVersion},
+   * or 0 if it has not reported that.
+   */
+  long getRemoteSilenceMillis(long roleVersion) {
+    return silence.roleVersion() == roleVersion
+        ? silence.millis()
+            + TimeUnit.NANOSECONDS.toMillis(scheduler.getNanoTime() - silenceReportedAtNanos)
+        : 0;
   }
 
   void recordDisk(long seenDiskId, long seenSequence) {

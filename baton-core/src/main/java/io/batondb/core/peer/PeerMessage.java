@@ -136,11 +136,22 @@ public sealed interface PeerMessage extends Message {
   /** Asks for a {@link Report}. */
   record ReportRequest(long requestId) implements PeerMessage {}
 
-  /** The state of one server, and of the partitions that it leads. */
+  /**
+   * Says that a server has the role record of {@code roleVersion}, and that for {@code millis} it
+   * has had no heartbeat from the other cluster, and no record other than this one and its
+   * predecessor.
+   */
+  record RemoteSilence(long roleVersion, long millis) {}
+
+  /**
+   * The state of one server, and of the partitions that it leads. An older one has no {@code
+   * silence}.
+   */
   record Report(
       long requestId,
       PairStatus.ServerStatus server,
       List<PairStatus.PartitionStatus> partitions,
-      List<PairStatus.LinkStatus> links)
+      List<PairStatus.LinkStatus> links,
+      @Nullable RemoteSilence silence)
       implements PeerMessage {}
 }

@@ -4,6 +4,7 @@ import io.batondb.core.disk.DiskIdentity;
 import io.batondb.core.metadata.MetadataCache;
 import io.batondb.core.port.NodeEnvironment;
 import io.batondb.protocol.cluster.PairView;
+import io.batondb.protocol.cluster.Role;
 import io.batondb.protocol.cluster.RoleRecord;
 import io.batondb.protocol.cluster.ServerInfo;
 import io.batondb.protocol.cluster.Topology;
@@ -32,6 +33,8 @@ public final class PeerNetwork {
   private final PeerMessage.Hello hello;
   private final IntConsumer onDisconnect;
   private long topologyVersion;
+  private long silenceRoleVersion;
+  private long silenceStartNanos;
   private final Map<Integer, Peer> peers = new HashMap<>();
 
   /** {@code onDisconnect} gets the id of a server to which Raft messages may have been lost. */
@@ -49,6 +52,7 @@ public final class PeerNetwork {
         new PeerMessage.Hello(
             metadata.getTopology().pairId(), self.id(), disk.diskId(), disk.generation());
     runId = environment.scheduler().getRandom().nextLong(1, Long.MAX_VALUE);
+    silenceStartNanos = environment.scheduler().getNanoTime();
     updatePeers();
   }
 
@@ -127,6 +131,7 @@ public final class PeerNetwork {
 
   public void sendHeartbeats(boolean acceptsLeadership, boolean diskFull) {
     var stamp = new PeerMessage.Stamp(runId, environment.scheduler().getNanoTime());
+    followRoleVersion();
     PairView view = metadata.getView();
     for (Peer peer : peers.values()) {
       peer.resetIfSilent();
@@ -149,6 +154,9 @@ public final class PeerNetwork {
   public void onHeartbeat(int serverId, PeerMessage.Heartbeat heartbeat) {
     Peer peer = getPeer(serverId);
     peer.recordHeartbeat(heartbeat, runId, metadata.getRoles().version());
+    if (!peer.getServer().cluster().equals(self.cluster())) {
+      silenceStartNanos = environment.scheduler().getNanoTime();
+    }
     metadata
         .getView()
         .forEachNewerDocument(
@@ -225,6 +233,52 @@ public final class PeerNetwork {
             Peer::getRoleVersion,
             id -> id <= metadata.getTopology().lastServerId() ? Long.MAX_VALUE : 0)
         >= version;
+  }
+
+  /**
+   * Under an earlier record, other grantors may have renewed leases. Only the step that begins a
+   * failover therefore continues the silence.
+   */
+  private void followRoleVersion() {
+    RoleRecord roles = metadata.getRoles();
+    boolean beginsFailover =
+        roles.version() == silenceRoleVersion + 1
+            && roles.getRole(self.cluster()) == Role.STANDBY_TO_ACTIVE;
+    if (roles.version() != silenceRoleVersion && !beginsFailover) {
+      silenceStartNanos = environment.scheduler().getNanoTime();
+    }
+    silenceRoleVersion = roles.version();
+  }
+
+  public PeerMessage.RemoteSilence getRemoteSilence() {
+    followRoleVersion();
+    return new PeerMessage.RemoteSilence(
+        silenceRoleVersion,
+        TimeUnit.NANOSECONDS.toMillis(environment.scheduler().getNanoTime() - silenceStartNanos));
+  }
+
+  public void recordSilence(int serverId, PeerMessage.@Nullable RemoteSilence silence) {
+    Peer peer = peers.get(serverId);
+    if (peer != null && silence != null) {
+      peer.recordSilence(silence);
+    }
+  }
+
+  /**
+   * Returns, during a failover to this cluster, for how long a majority of each of its grantor
+   * lists is known to have granted no lease to the old Active.
+   */
+  public long getGrantorSilenceMillis() {
+    PeerMessage.RemoteSilence own = getRemoteSilence();
+    return metadata.getRoles().getGrantors(self.cluster()).stream()
+        .mapToLong(grantors ->
+            getMajorityValue(
+                grantors,
+                own.millis(),
+                peer -> peer.getRemoteSilenceMillis(own.roleVersion()),
+                _ -> 0))
+        .min()
+        .orElseThrow();
   }
 
   /** Returns the highest value that a majority of {@code grantors} has reached. */

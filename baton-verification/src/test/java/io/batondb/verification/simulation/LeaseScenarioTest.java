@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.batondb.client.ReadOptions;
 import io.batondb.core.peer.Lease;
+import io.batondb.protocol.cluster.RoleChange;
 import io.batondb.protocol.runtime.Scheduler;
 import io.batondb.verification.simulation.Scenario.SeededTest;
 import io.batondb.verification.simulation.cluster.Deployment;
@@ -69,6 +70,62 @@ class LeaseScenarioTest {
     Scenario.writeToEveryPartition(simulation);
 
     cut.cancel();
+    simulation.finishAndVerify();
+  }
+
+  @SeededTest
+  void failoverCountsTheSilenceBeforeItsStartTowardTheLeases(long seed) {
+    var simulation = new Simulation(seed);
+    simulation.runFor(Duration.ofSeconds(10));
+    Scheduler.Cancellable isolation = Scenario.isolateCluster(simulation, EAST);
+    simulation.runFor(Duration.ofSeconds(3));
+
+    RoleChange result = simulation.awaitResult(simulation.getOperator().startFailover(true));
+
+    Scenario.requireCompleted(result);
+    assertThat(result.pauseMillis()).isLessThan(Lease.EXPIRY_WAIT_MILLIS - 2500);
+    rejoinAndVerify(simulation, isolation);
+  }
+
+  /** {@link Simulation} checks the old Active's leases at the promotion. */
+  @SeededTest
+  void failoverWaitsForLeasesFromTheRoleStoreAlthoughTheGrantorsHeardNothing(long seed) {
+    var simulation = new Simulation(seed);
+    failOverAfterCut(simulation, simulation.getDeployment().selectReplicationLink());
+  }
+
+  @SeededTest
+  void failoverWaitsForLeasesFromTheGrantorsAlthoughTheRoleStoreHeardNothing(long seed) {
+    var simulation = new Simulation(seed);
+    failOverAfterCut(
+        simulation,
+        PathFilter.between(
+            Deployment.selectSite(EAST), simulation.getPair().getRoleStore().getMachine()::equals));
+  }
+
+  @SeededTest
+  void failoverWaitsForLeasesFromOtherGrantorsThanItsController(long seed) {
+    var simulation = new Simulation(seed);
+    Machine controller = simulation.getPair().getServers(WEST).getFirst().getMachine();
+    failOverAfterCut(
+        simulation, PathFilter.between(Deployment.selectSite(EAST), controller::equals));
+  }
+
+  /**
+   * Blocks {@code paths} for longer than a lease, and then isolates east and fails over at once.
+   */
+  private static void failOverAfterCut(Simulation simulation, PathFilter paths) {
+    Scheduler.Cancellable cut = simulation.getNetwork().block(paths);
+    simulation.runFor(Duration.ofSeconds(15));
+    Scheduler.Cancellable isolation = Scenario.isolateCluster(simulation, EAST);
+    Scenario.completeFailover(simulation);
+    cut.cancel();
+    rejoinAndVerify(simulation, isolation);
+  }
+
+  private static void rejoinAndVerify(Simulation simulation, Scheduler.Cancellable isolation) {
+    isolation.cancel();
+    Scenario.completeRejoin(simulation, false);
     simulation.finishAndVerify();
   }
 

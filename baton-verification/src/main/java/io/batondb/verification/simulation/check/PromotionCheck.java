@@ -2,18 +2,22 @@ package io.batondb.verification.simulation.check;
 
 import io.batondb.core.metadata.Documents;
 import io.batondb.protocol.Json;
+import io.batondb.protocol.cluster.PairView;
 import io.batondb.protocol.cluster.Role;
 import io.batondb.protocol.cluster.RoleChange;
 import io.batondb.protocol.cluster.RoleRecord;
 import io.batondb.protocol.cluster.Transition;
 import io.batondb.verification.simulation.cluster.DurableRange;
 import io.batondb.verification.simulation.cluster.SimulatedPair;
+import io.batondb.verification.simulation.cluster.SimulatedServer;
 import java.util.List;
 import java.util.Objects;
 
 /**
  * P4: when a switchover promotes, a majority in both clusters has the same fence on disk in every
  * partition, and the report names its position. The fence's checksum covers all that precedes it.
+ *
+ * <p>P7: when a failover promotes, no server of the old Active has a lease and an earlier record.
  */
 public final class PromotionCheck {
   private final SimulatedPair pair;
@@ -25,15 +29,28 @@ public final class PromotionCheck {
   public static void install(SimulatedPair pair) {
     var check = new PromotionCheck(pair);
     pair.addRoleObserver((previous, next) -> {
-      if (previous.transition() != null
-          && !SimulatedPair.isTakeover(previous, next)
-          && !previous.getOwner().equals(next.getOwner())) {
+      if (SimulatedPair.isTakeover(previous, next)) {
+        check.checkLeases(previous, Objects.requireNonNull(next.getPeer(next.getOwner())));
+      } else if (previous.transition() != null && !previous.getOwner().equals(next.getOwner())) {
         check.checkPromotion(previous.transition().id(), previous.epoch());
       } else if (previous.hasTransition(Transition.Kind.REJOIN)
           && !next.roles().containsValue(Role.OFFLINE)) {
         check.checkRejoin(previous);
       }
     });
+  }
+
+  private void checkLeases(RoleRecord failover, String oldCluster) {
+    for (SimulatedServer server : pair.getServers(oldCluster)) {
+      PairView view = server.findView();
+      if (view != null
+          && view.roles().version() < failover.version()
+          && server.getLeaseRemainingNanos() > 0) {
+        throw new AssertionError(
+            "P7: server=%s has a lease of remainingNanos=%d for role version=%d at the promotion"
+                .formatted(server, server.getLeaseRemainingNanos(), view.roles().version()));
+      }
+    }
   }
 
   private void checkPromotion(String switchoverId, long fencedEpoch) {

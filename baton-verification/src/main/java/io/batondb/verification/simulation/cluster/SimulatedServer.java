@@ -3,6 +3,7 @@ package io.batondb.verification.simulation.cluster;
 import io.batondb.core.Node;
 import io.batondb.core.NodeSettings;
 import io.batondb.core.log.AppliedLog;
+import io.batondb.core.metrics.NodeMetrics;
 import io.batondb.core.port.Disk;
 import io.batondb.core.port.NodeEnvironment;
 import io.batondb.core.stream.PartitionState;
@@ -137,6 +138,13 @@ public final class SimulatedServer {
   /** Returns the documents that the running process has, or null. */
   public @Nullable PairView findView() {
     return incarnation == null ? null : incarnation.node().getView();
+  }
+
+  /** Returns 0 for a paused process too: reading its clock would hide a suspension from it. */
+  public long getLeaseRemainingNanos() {
+    return incarnation == null || Objects.requireNonNull(machine.findProcess()).isPaused()
+        ? 0
+        : incarnation.node().getMetrics().map(NodeMetrics::leaseRemainingNanos).orElse(0L);
   }
 
   public boolean isReady() {

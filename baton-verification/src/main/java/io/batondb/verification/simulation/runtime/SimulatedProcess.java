@@ -109,6 +109,10 @@ public final class SimulatedProcess implements Scheduler, Transport {
     };
   }
 
+  public boolean isPaused() {
+    return pauseCount > 0;
+  }
+
   private void scheduleIteration() {
     if (!iterationScheduled && pauseCount == 0 && !readyTasks.isEmpty()) {
       iterationScheduled = true;
