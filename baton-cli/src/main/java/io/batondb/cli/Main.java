@@ -96,6 +96,7 @@ public final class Main {
           .putIfAbsent(
               "org.slf4j.simpleLogger.log.io.netty.util.concurrent.DefaultPromise", "error");
     }
+    List<Thread> preloaders = Preloader.startThreads(arguments);
     // System.out hides write errors, so a command could not notice a closed pipe or a full disk.
     var out =
         new PrintWriter(new FileOutputStream(FileDescriptor.out), true, StandardCharsets.UTF_8);
@@ -108,11 +109,16 @@ public final class Main {
           encoding);
       System.exit(ExitStatus.WRONG_USAGE);
     }
-    System.exit(execute(out, err, arguments));
+    System.exit(execute(out, err, preloaders, arguments));
   }
 
   /** Runs one command in this process and returns its {@link ExitStatus}. */
   public static int execute(PrintWriter out, PrintWriter err, String... arguments) {
+    return execute(out, err, List.of(), arguments);
+  }
+
+  private static int execute(
+      PrintWriter out, PrintWriter err, List<Thread> preloaders, String[] arguments) {
     var commandLine = new CommandLine(new Main());
     // Classes that are not in a jar have no manifest.
     String version = Main.class.getPackage().getImplementationVersion();
@@ -125,6 +131,10 @@ public final class Main {
             .registerConverter(Duration.class, Durations::parse)
             .setCaseInsensitiveEnumValuesAllowed(true)
             .setExpandAtFiles(false)
+            .setExecutionStrategy(parsed -> {
+              Preloader.joinThreads(preloaders);
+              return new CommandLine.RunLast().execute(parsed);
+            })
             .setOut(out)
             .setErr(err)
             .setParameterExceptionHandler((exception, _) -> reportWrongUsage(exception))

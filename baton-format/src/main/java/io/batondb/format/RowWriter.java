@@ -3,6 +3,7 @@ package io.batondb.format;
 import de.siegmar.fastcsv.writer.CsvWriter;
 import de.siegmar.fastcsv.writer.LineDelimiter;
 import de.siegmar.fastcsv.writer.QuoteStrategy;
+import io.batondb.protocol.Json;
 import io.batondb.protocol.schema.Column;
 import io.batondb.protocol.schema.TableSchema;
 import java.io.BufferedWriter;
@@ -11,7 +12,9 @@ import java.io.UncheckedIOException;
 import java.io.Writer;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JsonGenerator;
 
 /**
  * Writes rows so that {@link RowReader} reads identical rows back. Not thread-safe. I/O errors are
@@ -35,6 +38,9 @@ public final class RowWriter {
   private final List<String> names;
   private final @Nullable CsvWriter csvWriter;
 
+  /** One for all rows: creating a generator takes buffers from a pool that all threads share. */
+  private final @Nullable JsonGenerator generator;
+
   /** Writes the header, if {@code format} has one. {@code output} should encode UTF-8. */
   public RowWriter(Writer output, TableSchema schema, TextFormat format) {
     this.output = new BufferedWriter(output, 1 << 16);
@@ -48,6 +54,10 @@ public final class RowWriter {
                 .build(this.output)
                 .writeRecord(names)
             : null;
+    generator =
+        format == TextFormat.CSV
+            ? null
+            : Json.MAPPER.writer().withRootValueSeparator("").createGenerator(this.output);
   }
 
   /** Writes a decoded row. */
@@ -60,16 +70,30 @@ public final class RowWriter {
               .toList());
       return;
     }
-    try {
-      output.append(RowJson.formatRow(row)).append('\n');
-    } catch (IOException error) {
-      throw new UncheckedIOException(error);
-    }
+    writeJsonLine(Objects.requireNonNull(generator), row);
+  }
+
+  private static void writeJsonLine(JsonGenerator generator, Map<String, ?> row) {
+    generator.writeStartObject();
+    row.forEach((name, value) -> {
+      generator.writeName(name);
+      switch (RowJson.toJsonValue(value)) {
+        case null -> generator.writeNull();
+        case Long number -> generator.writeNumber(number);
+        case Double number -> generator.writeNumber(number);
+        case Boolean flag -> generator.writeBoolean(flag);
+        case Object text -> generator.writeString(text.toString());
+      }
+    });
+    generator.writeEndObject().writeRaw('\n');
   }
 
   /** Flushes the output. Call it after the last row. */
   public void flush() {
     try {
+      if (generator != null) {
+        generator.flush();
+      }
       output.flush();
     } catch (IOException error) {
       throw new UncheckedIOException(error);

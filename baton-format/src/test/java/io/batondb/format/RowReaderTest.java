@@ -76,6 +76,13 @@ class RowReaderTest {
   }
 
   @Test
+  void exportedJsonLinesEqualTheRowsOfTheOtherInterfaces() {
+    List<Map<String, Object>> rows = Stream.generate(this::generateRow).limit(1000).toList();
+    assertThat(new String(exportRows(rows, TextFormat.JSONL), UTF_8).split("\n"))
+        .containsExactlyElementsOf(rows.stream().map(RowJson::formatRow).toList());
+  }
+
+  @Test
   void emptyTextUnderAQuotedHeaderGivesAWarning() {
     assertThat(readWarning("\"id\",\"note\"\n\"1\",\"a\"\n\"2\",\"\"\n"))
         .startsWith("input:3: \"\" in column note")

@@ -108,15 +108,17 @@ public final class Controller {
   void abort(RoleRecord roles, String reason) {
     if (roles.getActive() == null) {
       RoleRecord next = RoleTransitions.activate(roles, roles.getOwner());
-      commit(
+      commitResult(
           next,
-          List.of(createResult(roles, next, RoleChange.Outcome.ROLLED_BACK, List.of(), reason)));
+          describeResult(roles, next, RoleChange.Outcome.ROLLED_BACK, List.of(), reason),
+          List.of());
     } else if (roles.hasTransition(Transition.Kind.SWITCHOVER)
         || roles.hasTransition(Transition.Kind.REJOIN)) {
       RoleRecord next = RoleTransitions.end(roles);
-      commit(
+      commitResult(
           next,
-          List.of(createResult(roles, next, RoleChange.Outcome.NOT_STARTED, List.of(), reason)));
+          describeResult(roles, next, RoleChange.Outcome.NOT_STARTED, List.of(), reason),
+          List.of());
     }
   }
 
@@ -129,23 +131,34 @@ public final class Controller {
       RoleRecord next,
       List<RoleChange.Watermark> watermarks,
       List<RoleStore.Operation> operations) {
-    commit(
+    commitResult(
         next,
-        Stream.concat(
-                Stream.of(
-                    createResult(roles, next, RoleChange.Outcome.COMPLETED, watermarks, null)),
-                operations.stream())
-            .toList());
+        describeResult(roles, next, RoleChange.Outcome.COMPLETED, watermarks, null),
+        operations);
   }
 
-  private RoleStore.Operation createResult(
-      RoleRecord roles,
-      RoleRecord next,
-      RoleChange.Outcome outcome,
-      List<RoleChange.Watermark> watermarks,
-      @Nullable String reason) {
-    RoleChange result = describeResult(roles, next, outcome, watermarks, reason);
-    return Documents.put(Documents.getHistoryPath(result.request().id()), 1, result);
+  private void commitResult(
+      RoleRecord next, RoleChange result, List<RoleStore.Operation> operations) {
+    RoleStore.Operation put =
+        Documents.put(Documents.getHistoryPath(result.request().id()), 1, result);
+    commit(
+        next,
+        Stream.concat(Stream.of(put), operations.stream()).toList(),
+        () -> recordPause(result));
+  }
+
+  /**
+   * The commit of a result is most of a switchover's pause, so the history gets the whole pause in
+   * a second write. Nothing depends on it, and it is not retried.
+   */
+  private void recordPause(RoleChange result) {
+    String id = result.request().id();
+    long pauseMillis = getPauseMillis(id);
+    if (pauseMillis > result.pauseMillis()) {
+      RoleStore.Operation put =
+          Documents.put(Documents.getHistoryPath(id), 2, result.withPauseMillis(pauseMillis));
+      context.environment().roleStore().commit(List.of(put), _ -> {});
+    }
   }
 
   RoleChange describeResult(
@@ -169,6 +182,11 @@ public final class Controller {
 
   /** Makes one attempt to install {@code next}, unless another commit is in progress. */
   void commit(RoleRecord next, List<RoleStore.Operation> otherOperations) {
+    commit(next, otherOperations, () -> {});
+  }
+
+  private void commit(
+      RoleRecord next, List<RoleStore.Operation> otherOperations, Runnable onCommitted) {
     if (committing) {
       return;
     }
@@ -183,6 +201,7 @@ public final class Controller {
           LOGGER.debug("change of the role record to version={}: {}", next.version(), outcome);
           if (outcome == RoleStore.Outcome.COMMITTED) {
             advance();
+            onCommitted.run();
           }
         });
   }

@@ -62,6 +62,12 @@ public final class ConfigFiles {
     }
   }
 
+  /** Does the slow part of the first {@link #read} of {@code type} in advance. */
+  public static void prepareReader(Class<? extends Record> type) {
+    MAPPER.readerFor(type);
+    MAPPER.readTree("key: [value]");
+  }
+
   /** Writes {@code config} in the form that {@link #read} accepts. */
   public static void write(Path file, Record config) {
     try {

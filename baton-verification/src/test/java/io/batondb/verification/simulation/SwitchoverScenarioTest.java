@@ -5,6 +5,8 @@ import static io.batondb.verification.simulation.cluster.Deployment.EAST;
 import static io.batondb.verification.simulation.cluster.Deployment.WEST;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.batondb.core.metadata.Documents;
+import io.batondb.protocol.Json;
 import io.batondb.protocol.cluster.Role;
 import io.batondb.protocol.cluster.RoleChange;
 import io.batondb.protocol.runtime.Scheduler;
@@ -43,6 +45,20 @@ class SwitchoverScenarioTest {
     assertThat(List.of(WritePath.CLIENT, WritePath.HTTP, WritePath.LOAD, WritePath.INBOUND))
         .allSatisfy(path ->
             assertThat(Scenario.countAcknowledgedWrites(simulation, path)).isGreaterThan(50));
+  }
+
+  @SeededTest
+  void historyHasThePauseThatTheCommandReported(long seed) {
+    var simulation = new Simulation(seed);
+    RoleChange reported = Scenario.completeSwitchover(simulation);
+    simulation.runFor(Duration.ofSeconds(1));
+
+    String path = Documents.getHistoryPath(reported.request().id());
+    RoleChange stored =
+        Json.decode(simulation.getPair().getRoleStore().getDocument(path).data(), RoleChange.class);
+    // Another server may have answered the command, and has seen the pause a little longer or
+    // shorter.
+    assertThat(stored.pauseMillis()).isGreaterThan(reported.pauseMillis() * 3 / 4);
   }
 
   @SeededTest
