@@ -21,6 +21,9 @@ final class BlockFile implements AutoCloseable {
   private static final int COMPRESSION_LZ4 = 4;
   private static final int WRITE_BYTES = 256 << 10;
 
+  /** One sync of a whole file would delay the syncs of the write-ahead log that queue behind it. */
+  private static final int SYNC_BYTES = 1 << 20;
+
   private static final LZ4Compressor COMPRESSOR = LZ4Factory.fastestInstance().fastCompressor();
 
   /** The portable build of RocksDB computes CRC32C without the processor's instruction for it. */
@@ -30,6 +33,7 @@ final class BlockFile implements AutoCloseable {
 
   private final ByteSink unwritten = new ByteSink();
   private long writtenBytes;
+  private long syncedBytes;
 
   /** The location of a block, without its trailer. */
   record Handle(long offset, int length) {
@@ -104,6 +108,10 @@ final class BlockFile implements AutoCloseable {
     ByteBuffer buffer = ByteBuffer.wrap(unwritten.getData(), 0, unwritten.getLength());
     while (buffer.hasRemaining()) {
       writtenBytes += channel.write(buffer);
+    }
+    if (writtenBytes - syncedBytes >= SYNC_BYTES) {
+      channel.force(false);
+      syncedBytes = writtenBytes;
     }
     unwritten.setLength(0);
   }

@@ -22,7 +22,7 @@ public final class TableWriter implements AutoCloseable {
   /** The bloom filter holds this many leading bytes of each key. No key may be shorter. */
   public static final int PREFIX_BYTES = 16;
 
-  private static final int BLOCK_BYTES = 4 << 10;
+  private static final int BLOCK_BYTES = 8 << 10;
   private static final int RESTART_INTERVAL = 16;
   private static final int SESSION_ID_DIGITS = 20;
   private static final SecureRandom RANDOM = new SecureRandom();
