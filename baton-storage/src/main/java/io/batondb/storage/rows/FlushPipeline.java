@@ -170,6 +170,7 @@ final class FlushPipeline {
 
   private void writeFiles(List<FlushWriter.Input> inputs, @Nullable StoreMetadata metadata)
       throws IOException, RocksDBException, InterruptedException {
+    files.paceCompaction();
     long startNanos = System.nanoTime();
     while (System.nanoTime() - startNanos < files.getFlushDelay().toNanos()) {
       if (workers.isStopped()) {

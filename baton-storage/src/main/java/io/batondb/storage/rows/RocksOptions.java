@@ -21,6 +21,7 @@ import org.rocksdb.IndexType;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.Options;
 import org.rocksdb.Priority;
+import org.rocksdb.RateLimiter;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 
@@ -51,6 +52,10 @@ final class RocksOptions implements AutoCloseable {
   private static final int MAX_BACKGROUND_JOBS = 64;
 
   private final int compactionThreadCount;
+  private static final long RATE_REFILL_MICROS = 10_000;
+
+  private final RateLimiter compactionLimiter =
+      new RateLimiter(CompactionPacer.MIN_BYTES_PER_SECOND, RATE_REFILL_MICROS);
   private final Cache blockCache;
   private final BloomFilter bloomFilter = new BloomFilter(BLOOM_BITS_PER_KEY);
   private final Options options = new Options();
@@ -131,7 +136,8 @@ final class RocksOptions implements AutoCloseable {
     try (var universal = new CompactionOptionsUniversal()) {
       options
           .setCompactionStyle(CompactionStyle.UNIVERSAL)
-          .setCompactionOptionsUniversal(universal.setMinMergeWidth(8).setSizeRatio(1));
+          .setCompactionOptionsUniversal(
+              universal.setMinMergeWidth(SORTED_RUN_TARGET / 2).setSizeRatio(1));
     }
     // Compactions into the last level use this pool, so only one family is rewritten whole at a
     // time.
@@ -140,6 +146,7 @@ final class RocksOptions implements AutoCloseable {
         .lowerThreadPoolCPUPriority(Priority.BOTTOM)
         .lowerThreadPoolCPUPriority(Priority.LOW);
     options
+        .setRateLimiter(compactionLimiter)
         .setMaxBackgroundJobs(MAX_BACKGROUND_JOBS)
         .setTargetFileSizeBase(1 << 30)
         .setLevel0FileNumCompactionTrigger(SORTED_RUN_TARGET)
@@ -149,10 +156,15 @@ final class RocksOptions implements AutoCloseable {
         .setHardPendingCompactionBytesLimit(0);
   }
 
+  void setCompactionRate(long bytesPerSecond) {
+    compactionLimiter.setBytesPerSecond(bytesPerSecond);
+  }
+
   @Override
   public void close() {
     familyOptions.close();
     options.close();
+    compactionLimiter.close();
     bloomFilter.close();
     blockCache.close();
   }

@@ -31,7 +31,8 @@ import org.rocksdb.Slice;
  * flush thread calls them, except where one says otherwise.
  */
 final class RowFiles implements AutoCloseable {
-  static final int UNDELAYED_LEVEL0_FILES = 2 * RocksOptions.SORTED_RUN_TARGET;
+  static final int UNDELAYED_LEVEL0_FILES =
+      CompactionPacer.MAX_PACED_LEVEL0_FILES + RocksOptions.SORTED_RUN_TARGET / 2;
   static final Duration DELAY_PER_EXCESS_FILE = Duration.ofMillis(50);
 
   private final StoreDirectory directory;
@@ -46,6 +47,9 @@ final class RowFiles implements AutoCloseable {
 
   /** The oldest first, each with the actions that wait until it and every older view is closed. */
   private final SequencedMap<FileView, List<Runnable>> actionsByView = new LinkedHashMap<>();
+
+  private final CompactionPacer pacer = new CompactionPacer(System.nanoTime());
+  private long flushedBytes;
 
   RowFiles(StoreDirectory directory, RowStoreSettings settings) throws RocksDBException {
     this.directory = directory;
@@ -153,7 +157,9 @@ final class RowFiles implements AutoCloseable {
   /** Makes {@code file} a durable part of {@code family}, atomically. */
   void ingestFile(Family family, TableWriter file) throws IOException, RocksDBException {
     Path path = file.finishFile();
-    family.ingestedBytes += Files.size(path);
+    long sizeBytes = Files.size(path);
+    family.ingestedBytes += sizeBytes;
+    flushedBytes += sizeBytes;
     ingestFile(family.getHandle(), path);
   }
 
@@ -179,11 +185,22 @@ final class RowFiles implements AutoCloseable {
    * because one compaction of a large family can take an hour. See journal/compaction-stalls.md.
    */
   Duration getFlushDelay() throws RocksDBException {
-    int excessCount = 0;
+    return DELAY_PER_EXCESS_FILE.multipliedBy(
+        Math.max(0, getMaxLevel0FileCount() - UNDELAYED_LEVEL0_FILES));
+  }
+
+  /** Adapts the rate of compaction to that of the flushes, and to the backlog. */
+  void paceCompaction() throws RocksDBException {
+    options.setCompactionRate(
+        pacer.updateRate(System.nanoTime(), flushedBytes, getMaxLevel0FileCount()));
+  }
+
+  private int getMaxLevel0FileCount() throws RocksDBException {
+    int maxCount = 0;
     for (Family family : families.values()) {
-      excessCount = Math.max(excessCount, countLevel0Files(family) - UNDELAYED_LEVEL0_FILES);
+      maxCount = Math.max(maxCount, countLevel0Files(family));
     }
-    return DELAY_PER_EXCESS_FILE.multipliedBy(excessCount);
+    return maxCount;
   }
 
   int countLevel0Files(Family family) throws RocksDBException {
