@@ -21,9 +21,9 @@ import org.jspecify.annotations.Nullable;
  */
 public interface RowStore {
   /**
-   * Returns the state of {@code partition} that was durable at start-up, or null if none was saved.
+   * Returns the state of {@code stateKey} that was durable at start-up, or null if none was saved.
    */
-  byte @Nullable [] getRecoveredState(int partition);
+  byte @Nullable [] getRecoveredState(int stateKey);
 
   /** Returns the keys that {@link #getRecoveredState} has a state for. */
   Set<Integer> getRecoveredStateKeys();
@@ -38,8 +38,9 @@ public interface RowStore {
   void removeKeys(int keyspace, int tableId, RowBlock keys);
 
   /**
-   * Removes all rows of {@code keyspace}. This becomes durable atomically with the next {@link
-   * #saveStates}.
+   * Removes all rows of {@code keyspace}, which may be written again. This becomes durable
+   * atomically with the next {@link #saveStates}. The space is freed after that, once no snapshot
+   * has the rows.
    */
   void dropKeyspace(int keyspace);
 
@@ -67,7 +68,7 @@ public interface RowStore {
   Snapshot openSnapshot(int keyspace);
 
   /**
-   * Makes every earlier write durable, and then {@code states}, atomically. A partition without an
+   * Makes every earlier write durable, and then {@code states}, atomically. A state key without an
    * entry keeps its previous state, and an empty state is deleted. At most one call is in progress.
    */
   void saveStates(Map<Integer, byte[]> states, Runnable onDurable);

@@ -1,9 +1,9 @@
 package io.batondb.storage.rows;
 
+import io.batondb.storage.files.FileTrees;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.stream.Stream;
 import org.rocksdb.NativeLibraryLoader;
 import org.rocksdb.RocksDB;
 
@@ -26,12 +26,7 @@ final class RocksLibrary {
       RocksDB.loadLibrary();
       loaded = true;
     } finally {
-      try (Stream<Path> files = Files.list(extractionDirectory)) {
-        for (Path file : files.toList()) {
-          Files.delete(file);
-        }
-      }
-      Files.delete(extractionDirectory);
+      FileTrees.deleteTree(extractionDirectory);
     }
   }
 }

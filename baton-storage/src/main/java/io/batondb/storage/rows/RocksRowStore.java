@@ -22,8 +22,8 @@ import org.rocksdb.RocksDBException;
 /**
  * A {@link RowStore} that buffers rows on the heap, and flushes them into RocksDB as sorted files.
  *
- * <p>The owner thread copies rows into the buffers, and never calls RocksDB. A keyspace is any int
- * that the caller uses as {@code partition}; the keys of saved states are independent of keyspaces.
+ * <p>The owner thread copies rows into the buffers, and never calls RocksDB. The keys of saved
+ * states are independent of keyspaces.
  */
 public final class RocksRowStore implements RowStore, AutoCloseable {
   private static final int LOOKUP_BATCH_SIZE = 32;
@@ -104,27 +104,22 @@ public final class RocksRowStore implements RowStore, AutoCloseable {
   }
 
   @Override
-  public byte @Nullable [] getRecoveredState(int partition) {
-    return recovered.states().get(partition);
+  public byte @Nullable [] getRecoveredState(int stateKey) {
+    return recovered.states().get(stateKey);
   }
 
-  /** Returns the keys for which {@link #getRecoveredState} has a state. */
   @Override
   public Set<Integer> getRecoveredStateKeys() {
     return Collections.unmodifiableSet(recovered.states().keySet());
   }
 
   @Override
-  public void write(int partition, List<RowBatch> batches) {
+  public void write(int keyspace, List<RowBatch> batches) {
     for (RowBatch batch : batches) {
-      appendBatch(partition, batch, false);
+      appendBatch(keyspace, batch, false);
     }
   }
 
-  /**
-   * Forgets every earlier mutation of the keys in {@code keys}, whatever its version, so that any
-   * later write wins. Like a write, it may become durable before the next {@link #saveStates}.
-   */
   @Override
   public void removeKeys(int keyspace, int tableId, RowBlock keys) {
     appendBatch(keyspace, new RowBatch(tableId, 0, 0, keys), true);
@@ -136,17 +131,11 @@ public final class RocksRowStore implements RowStore, AutoCloseable {
     }
   }
 
-  /**
-   * Removes all rows of {@code keyspace}, which may be written again. The drop becomes durable
-   * atomically with the next {@link #saveStates}. The space is freed after that, once no snapshot
-   * has the rows.
-   */
   @Override
   public void dropKeyspace(int keyspace) {
     catalog.dropKeyspace(keyspace);
   }
 
-  /** Like {@link #dropKeyspace}, for one table. */
   @Override
   public void dropTable(int keyspace, int tableId) {
     catalog.dropTable(keyspace, tableId);
@@ -166,8 +155,8 @@ public final class RocksRowStore implements RowStore, AutoCloseable {
   }
 
   @Override
-  public void read(int partition, RowQuery query, Consumer<RowPage> onRead) {
-    Shared<Segment> segment = catalog.getSegments(partition).get(query.tableId());
+  public void read(int keyspace, RowQuery query, Consumer<RowPage> onRead) {
+    Shared<Segment> segment = catalog.getSegments(keyspace).get(query.tableId());
     if (segment == null) {
       returnEmptyPage(onRead);
     } else {
@@ -187,11 +176,10 @@ public final class RocksRowStore implements RowStore, AutoCloseable {
   }
 
   @Override
-  public RowStore.Snapshot openSnapshot(int partition) {
-    return new KeyspaceSnapshot(partition);
+  public RowStore.Snapshot openSnapshot(int keyspace) {
+    return new KeyspaceSnapshot(keyspace);
   }
 
-  /** {@inheritDoc} An empty array deletes the state of its key. */
   @Override
   public void saveStates(Map<Integer, byte[]> states, Runnable onDurable) {
     if (saveInProgress) {

@@ -57,7 +57,8 @@ record StoreDirectory(Path path) {
     }
     var corruption = new CorruptRowStoreException(path, reason, failure);
     try {
-      Files.writeString(path.resolve(CORRUPTION_MARKER), reason);
+      FileTrees.syncPath(Files.writeString(path.resolve(CORRUPTION_MARKER), reason));
+      FileTrees.syncPath(path);
     } catch (IOException markerFailure) {
       corruption.addSuppressed(markerFailure);
     }

@@ -108,6 +108,7 @@ final class Sweeper {
     if (chunk.lastKey != null) {
       lastKeysBySegment.put(segmentId, chunk.lastKey);
     }
+    // A tombstone is small but may hide a large row, so the share of rows counts too.
     boolean worthwhile =
         chunk.changes.size() > MIN_GARBAGE_SHARE * chunk.rowCount
             || chunk.garbageBytes > MIN_GARBAGE_SHARE * chunk.byteCount;
@@ -144,7 +145,6 @@ final class Sweeper {
     return chunk;
   }
 
-  /** A tombstone is small but may hide a large row, so the share of rows counts too. */
   private void applyChanges(Family family, Chunk chunk) throws IOException, RocksDBException {
     byte[] lastKey = chunk.changes.getLast().fileKey();
     long rangeBytes =
