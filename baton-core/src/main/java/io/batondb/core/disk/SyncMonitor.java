@@ -9,7 +9,7 @@ public final class SyncMonitor {
 
   private final ServerLog log;
   private long durableSequence;
-  private int idleSampleCount;
+  private int stalledSampleCount;
 
   public SyncMonitor(ServerLog log) {
     this.log = log;
@@ -18,12 +18,12 @@ public final class SyncMonitor {
   /** Runs every 200 ms. */
   public void takeSample() {
     long sequence = log.getDurableSequence();
-    idleSampleCount =
-        sequence == durableSequence && log.getPendingBytes() > 0 ? idleSampleCount + 1 : 0;
+    stalledSampleCount =
+        sequence == durableSequence && log.getPendingBytes() > 0 ? stalledSampleCount + 1 : 0;
     durableSequence = sequence;
   }
 
   public boolean isHung() {
-    return idleSampleCount >= HANG_SAMPLE_COUNT;
+    return stalledSampleCount >= HANG_SAMPLE_COUNT;
   }
 }

@@ -26,6 +26,7 @@ import io.batondb.raft.RaftNode;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 
 /** Answers one partition's reads of rows and cursors, strong or stale. */
 final class ReadPath {
@@ -43,8 +44,12 @@ final class ReadPath {
   /** A strong read that continues once the entry at {@code index} is applied. */
   private record WaitingRead(long index, Read read) {}
 
-  /** An accepted read. It counts as pending until it has failed or its answer has run. */
-  private record Read(Responder responder, Runnable answer) {}
+  /** An accepted read. It counts as pending until {@code responder} has sent the response. */
+  private record Read(Responder responder, Consumer<Responder> answer) {
+    void runAnswer() {
+      answer.accept(responder);
+    }
+  }
 
   ReadPath(
       NodeContext context,
@@ -70,19 +75,18 @@ final class ReadPath {
     ExpiryRule rule = context.metadata().findExpiryRule(request.tableId());
     startRead(
         request.consistency(),
-        new Read(
-            responder,
-            () -> {
-              long stalenessMillis =
-                  request.consistency() == Consistency.STRONG
-                      ? 0
-                      : Math.max(
-                          0, context.getScheduler().getWallMillis() - log.getHead().timeMillis());
-              readRows(
-                  query.withRetention(new Retention(rule, log.getHead().timeMillis() * 1000, 0)),
-                  stalenessMillis,
-                  responder);
-            }));
+        responder,
+        counted -> {
+          long stalenessMillis =
+              request.consistency() == Consistency.STRONG
+                  ? 0
+                  : Math.max(
+                      0, context.getScheduler().getWallMillis() - log.getHead().timeMillis());
+          readRows(
+              query.withRetention(new Retention(rule, log.getHead().timeMillis() * 1000, 0)),
+              stalenessMillis,
+              counted);
+        });
   }
 
   /**
@@ -98,7 +102,6 @@ final class ReadPath {
             keyspace,
             query,
             page -> {
-              pendingReadCount--;
               if (closed || keyspace != log.getKeyspaces().getLive()) {
                 responder.fail(
                     ErrorCode.UNAVAILABLE,
@@ -115,48 +118,36 @@ final class ReadPath {
     KeyLookup.validate(request);
     startRead(
         Consistency.STRONG,
-        new Read(
-            responder,
-            () ->
-                new KeyLookup(
-                        context.environment().rowStore().openSnapshot(log.getKeyspaces().getLive()),
-                        request,
-                        log.getState()
-                            .getHorizon(request.tableId())
-                            .getReclaimable(context.metadata().findExpiryRule(request.tableId())),
-                        response -> {
-                          pendingReadCount--;
-                          responder.respond(response);
-                        })
-                    .readNextKeys()));
+        responder,
+        counted ->
+            new KeyLookup(
+                    context.environment().rowStore().openSnapshot(log.getKeyspaces().getLive()),
+                    request,
+                    log.getState()
+                        .getHorizon(request.tableId())
+                        .getReclaimable(context.metadata().findExpiryRule(request.tableId())),
+                    counted::respond)
+                .readNextKeys());
   }
 
   void handleCutStateRead(Responder responder) {
     startRead(
         Consistency.STRONG,
-        new Read(
-            responder,
-            () -> {
-              pendingReadCount--;
-              responder.respond(new CutStateRequest.Response(log.getState().findCutState()));
-            }));
+        responder,
+        counted -> counted.respond(new CutStateRequest.Response(log.getState().findCutState())));
   }
 
   void handleCursorRead(CursorRequest request, Responder responder) {
     startRead(
         request.consistency(),
-        new Read(
-            responder,
-            () -> {
-              PartitionState state = log.getState();
-              pendingReadCount--;
-              responder.respond(
-                  new CursorResponse(
-                      state
-                          .getCursors()
-                          .getSequence(request.producer(), state.getHead().timeMillis()),
-                      Math.max(state.getClock(), context.getScheduler().getWallMicros())));
-            }));
+        responder,
+        counted -> {
+          PartitionState state = log.getState();
+          counted.respond(
+              new CursorResponse(
+                  state.getCursors().getSequence(request.producer(), state.getHead().timeMillis()),
+                  Math.max(state.getClock(), context.getScheduler().getWallMicros())));
+        });
   }
 
   /**
@@ -176,24 +167,30 @@ final class ReadPath {
     return new RowQuery(tableId, range, limit, includeTombstones);
   }
 
-  private void startRead(Consistency consistency, Read read) {
+  private void startRead(Consistency consistency, Responder responder, Consumer<Responder> answer) {
     if (pendingReadCount >= MAX_PENDING_READS) {
-      read.responder()
-          .fail(
-              ErrorCode.OVERLOADED,
-              "partition="
-                  + log.getPartition()
-                  + " has "
-                  + pendingReadCount
-                  + " reads in progress");
-    } else if (consistency == Consistency.STALE) {
+      responder.fail(
+          ErrorCode.OVERLOADED,
+          "partition=" + log.getPartition() + " has " + pendingReadCount + " reads in progress");
+      return;
+    }
+    var read = new Read(countPending(responder), answer);
+    if (consistency == Consistency.STALE) {
       startStaleRead(read);
     } else if (!context.getRole().isOwner()) {
       read.responder().failNotActive(context.getCluster());
     } else {
-      pendingReadCount++;
       raft.requestReadIndex(index -> awaitIndex(index, read));
     }
+  }
+
+  /** Counts a read until the returned responder has sent its response. */
+  private Responder countPending(Responder responder) {
+    pendingReadCount++;
+    return responder.mapResponse(response -> {
+      pendingReadCount--;
+      return response;
+    });
   }
 
   private void startStaleRead(Read read) {
@@ -205,8 +202,7 @@ final class ReadPath {
             .metadata()
             .getRoles()
             .isAbandoned(context.getCluster(), log.getHead().role().epoch())) {
-      pendingReadCount++;
-      read.answer().run();
+      read.runAnswer();
     } else {
       read.responder()
           .fail(
@@ -217,7 +213,6 @@ final class ReadPath {
 
   private void awaitIndex(long index, Read read) {
     if (index < 0) {
-      pendingReadCount--;
       read.responder().failNotLeader(log.getPartition(), raft.getLeaderId());
     } else if (index > log.getAppliedIndex()) {
       waitingReads.add(new WaitingRead(index, read));
@@ -249,18 +244,17 @@ final class ReadPath {
     RoleEntry role = log.getHead().role();
     boolean owned = role.cluster().equals(context.getCluster());
     if (owned && !role.fence() && context.isAuthoritative(role.epoch())) {
-      read.answer().run();
+      read.runAnswer();
     } else if (!context.lease().isValid()) {
-      pendingReadCount--;
       read.responder().failWithoutLease();
     } else if (owned && role.fence() && context.getRole() == Role.ACTIVE_TO_STANDBY) {
       roleRecordCheck.confirmFenced(
           role.epoch(),
           confirmed -> {
             if (confirmed) {
-              read.answer().run();
+              read.runAnswer();
             } else {
-              refuse(read);
+              refuseRead(read);
             }
           });
     } else if (context.getRole() == Role.ACTIVE
@@ -269,12 +263,11 @@ final class ReadPath {
       // The uncommitted end of the log probably has the activation.
       raft.requestReadIndex(index -> awaitIndex(index, read));
     } else {
-      refuse(read);
+      refuseRead(read);
     }
   }
 
-  private void refuse(Read read) {
-    pendingReadCount--;
+  private void refuseRead(Read read) {
     read.responder()
         .fail(
             ErrorCode.NOT_ACTIVE,

@@ -189,7 +189,7 @@ final class FrameChannel extends ByteToMessageDecoder {
   /** Tells the listener of a dialed connection why it is about to close. */
   void reportTlsFailure(BatonException failure) {
     RefusalLog.logRefusal("closing the %s: %s".formatted(connection, failure.getMessage()));
-    deliverMessage(new Failure(failure.getCode(), failure.getMessage(), 0, 0), 0);
+    deliverMessage(new Failure(failure.getCode(), failure.getMessage()), 0);
   }
 
   /**
@@ -302,7 +302,7 @@ final class FrameChannel extends ByteToMessageDecoder {
       ErrorCode code =
           cause instanceof BatonException known ? known.getCode() : ErrorCode.INVALID_REQUEST;
       var failure =
-          new Failure(code, Objects.requireNonNullElse(cause.getMessage(), cause.toString()), 0, 0);
+          new Failure(code, Objects.requireNonNullElse(cause.getMessage(), cause.toString()));
       RefusalLog.logRefusal("closing the %s: %s".formatted(connection, failure.message()));
       if (accepted) {
         writeOutput(new Output(null, List.of(failure), 0, false));

@@ -13,22 +13,16 @@ import io.batondb.protocol.wire.MessageCodec;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandler;
-import io.netty.channel.ChannelInitializer;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
-import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.util.NetUtil;
-import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
@@ -43,19 +37,15 @@ import java.util.stream.Stream;
  */
 public final class NettyRuntime implements AutoCloseable {
   private static final long SHUTDOWN_TIMEOUT_SECONDS = 10;
-  private static final int RESOLVER_THREAD_COUNT = 2;
-  private static final WriteBufferWaterMark SOCKET_WATERMARK =
-      new WriteBufferWaterMark(512 << 10, 2 << 20);
 
   private final FrameCodec frames;
-  private final Map<String, String> addressMap;
   private final TransportSecurity security;
   private final LoopScheduler scheduler;
   private final IoWorker ownerWorker;
   private final List<IoWorker> ioWorkers = new ArrayList<>();
   private final EventLoopGroup ioGroup;
   private final AtomicInteger nextWorkerIndex = new AtomicInteger();
-  private final ExecutorService resolver;
+  private final Dialer dialer;
 
   private NettyRuntime(
       String threadName,
@@ -65,7 +55,6 @@ public final class NettyRuntime implements AutoCloseable {
       TransportSecurity security) {
     this.security = security;
     frames = new FrameCodec(codec);
-    this.addressMap = Map.copyOf(addressMap);
     scheduler = new LoopScheduler(new Loop(threadName));
     var inbox = new Inbox(scheduler);
     ownerWorker = new IoWorker(scheduler.getLoop(), scheduler, inbox);
@@ -76,9 +65,7 @@ public final class NettyRuntime implements AutoCloseable {
       ioGroup = Loop.createGroup(threadName + "-io", ioThreadCount);
       ioGroup.forEach(loop -> ioWorkers.add(new IoWorker((Loop) loop, scheduler, inbox)));
     }
-    resolver =
-        Executors.newFixedThreadPool(
-            RESOLVER_THREAD_COUNT, new DefaultThreadFactory(threadName + "-resolver", true));
+    dialer = new Dialer(threadName, addressMap, security);
   }
 
   /** Creates a runtime without TLS, which dials only loopback addresses. */
@@ -133,7 +120,7 @@ public final class NettyRuntime implements AutoCloseable {
    * @throws UncheckedIOException if {@code address} cannot be bound
    */
   public void listen(String address, ConnectionListener listener) {
-    bind(address, createInitializer(socket -> initializeAccepted(socket, listener)));
+    bind(address, Sockets.createInitializer(socket -> initializeAccepted(socket, listener)));
   }
 
   /** Like {@link #listen}, on a free loopback port. Returns its address. */
@@ -142,7 +129,7 @@ public final class NettyRuntime implements AutoCloseable {
         bind(
             "127.0.0.1:0",
             new InetSocketAddress(NetUtil.LOCALHOST4, 0),
-            createInitializer(socket -> initializeAccepted(socket, listener)));
+            Sockets.createInitializer(socket -> initializeAccepted(socket, listener)));
     return NetUtil.toSocketAddressString((InetSocketAddress) channel.localAddress());
   }
 
@@ -170,17 +157,6 @@ public final class NettyRuntime implements AutoCloseable {
           new IOException(binding.cause()));
     }
     return binding.channel();
-  }
-
-  private static ChannelHandler createInitializer(Consumer<SocketChannel> addHandlers) {
-    return new ChannelInitializer<SocketChannel>() {
-      @Override
-      protected void initChannel(SocketChannel socket) {
-
-        socket.config().setWriteBufferWaterMark(SOCKET_WATERMARK);
-        addHandlers.accept(socket);
-      }
-    };
   }
 
   private void initializeAccepted(SocketChannel socket, ConnectionListener listener) {
@@ -238,102 +214,16 @@ public final class NettyRuntime implements AutoCloseable {
             ? ownerWorker
             : ioWorkers.get(Math.floorMod(nextWorkerIndex.getAndIncrement(), ioWorkers.size()));
     var connection = new NettyConnection(address, lane, null, worker, frames, listener);
-    worker.getLoop().runInLoop(() -> dial(address, worker.getLoop(), connection.getChannel()));
+    worker
+        .getLoop()
+        .runInLoop(() -> dialer.dial(address, worker.getLoop(), connection.getChannel()));
     return connection;
-  }
-
-  private void dial(String address, Loop loop, FrameChannel channel) {
-    if (loop.isShuttingDown()) {
-      channel.closeSocket();
-      return;
-    }
-    ChannelFuture registration =
-        Sockets.createBootstrap()
-            .group(loop)
-            .handler(
-                createInitializer(socket -> {
-                  // The certificate must name the server's own address, not that of a proxy in the
-                  // address map.
-                  security.secureDialed(socket, address);
-                  socket.pipeline().addLast(new PrefaceHandler(new DialedHost(loop, channel)));
-                }))
-            .register();
-    // On the loop's own thread, registration completes inside the call.
-    if (!registration.isSuccess()) {
-      channel.closeSocket();
-      return;
-    }
-    var socket = (SocketChannel) registration.channel();
-    channel.startWriting(socket);
-    // Always a new task, so that the listener is never called inside connect().
-    resolve(address)
-        .whenComplete((target, error) ->
-            loop.executeUnlessShutDown(() -> {
-              if (error == null) {
-                connectSocket(socket, address, target, channel);
-              } else {
-                channel.handleError(error);
-              }
-            }));
-  }
-
-  private void connectSocket(
-      SocketChannel socket, String address, InetSocketAddress target, FrameChannel channel) {
-
-    try {
-
-      if (!target.isUnresolved()) {
-        security.requireAllowed(
-            "address", Address.translate(address, addressMap), target.getAddress());
-      }
-    } catch (BatonException e) {
-      channel.handleError(e);
-      return;
-    }
-
-    socket
-        .connect(target)
-        .addListener(future -> {
-          if (!future.isSuccess()) {
-            channel.handleError(future.cause());
-          }
-        });
-  }
-
-  private record DialedHost(Loop loop, FrameChannel channel) implements PrefaceHandler.Host {
-    @Override
-    public Loop admitLane(Lane lane) {
-      return loop;
-    }
-
-    @Override
-    public FrameChannel openChannel(Lane lane) {
-      return channel;
-    }
-
-    @Override
-    public void onTlsFailure(BatonException failure) {
-      channel.reportTlsFailure(failure);
-    }
-  }
-
-  private CompletableFuture<InetSocketAddress> resolve(String address) {
-    try {
-      Address target = Address.translate(address, addressMap);
-      boolean literal =
-          NetUtil.isValidIpV4Address(target.host()) || NetUtil.isValidIpV6Address(target.host());
-      return literal
-          ? CompletableFuture.completedFuture(target.resolve())
-          : CompletableFuture.supplyAsync(target::resolve, resolver);
-    } catch (RuntimeException e) {
-      return CompletableFuture.failedFuture(e);
-    }
   }
 
   /** Closes all sockets and stops the threads. Waits for them, unless called on one of them. */
   @Override
   public void close() {
-    resolver.shutdownNow();
+    dialer.close();
     List<Loop> loops =
         Stream.concat(Stream.of(ownerWorker), ioWorkers.stream())
             .map(IoWorker::getLoop)

@@ -2,19 +2,26 @@ package io.batondb.protocol.net;
 
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.ChannelHandler;
+import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.IoHandlerFactory;
+import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.SocketChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
+import java.util.function.Consumer;
 
 /** Selects epoll where it is available and NIO elsewhere, and sets the socket options. */
 public final class Sockets {
+  private static final WriteBufferWaterMark SOCKET_WATERMARK =
+      new WriteBufferWaterMark(512 << 10, 2 << 20);
   private static final boolean EPOLL = Epoll.isAvailable();
   private static final int CONNECT_TIMEOUT_MILLIS = 5_000;
   private static final int KEEPALIVE_IDLE_SECONDS = 60;
@@ -49,5 +56,15 @@ public final class Sockets {
       bootstrap.childOption(EpollChannelOption.TCP_KEEPINTVL, KEEPALIVE_INTERVAL_SECONDS);
     }
     return bootstrap;
+  }
+
+  static ChannelHandler createInitializer(Consumer<SocketChannel> addHandlers) {
+    return new ChannelInitializer<SocketChannel>() {
+      @Override
+      protected void initChannel(SocketChannel socket) {
+        socket.config().setWriteBufferWaterMark(SOCKET_WATERMARK);
+        addHandlers.accept(socket);
+      }
+    };
   }
 }

@@ -1,7 +1,6 @@
 package io.batondb.verification.process;
 
 import io.batondb.cli.ExitStatus;
-import io.batondb.cli.local.ProcessStatus;
 import io.batondb.cli.local.Site;
 import io.batondb.client.BatonClient;
 import io.batondb.client.ReadOptions;
@@ -20,6 +19,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -47,7 +47,7 @@ public record Audit(ProcessDeployment deployment) {
   /** {@code comparedTables} is empty to compare the replicas of all tables. */
   private void verifyTables(List<RecordedTable> comparedTables, Map<String, Digest> digestsByTable)
       throws IOException, InterruptedException {
-    requireRunningProcesses();
+    deployment.requireRunningExcept(Set.of());
     PairStatus status = deployment.waitUntilHealthy();
     waitForInboundLink();
     // Its checkpoints also prove that every replica has caught up, so stale reads are now exact.
@@ -72,7 +72,7 @@ public record Audit(ProcessDeployment deployment) {
       }
       digestsByTable.forEach((name, digest) -> verifyDigest(client, name, digest, sources));
     }
-    requireRunningProcesses();
+    deployment.requireRunningExcept(Set.of());
   }
 
   /** Returns the digest of the last source. The history requires all of them to be equal. */
@@ -119,15 +119,6 @@ public record Audit(ProcessDeployment deployment) {
     deployment.logEvent(
         "the audit passed with writeCounts=%s, readCount=%d"
             .formatted(writeCounts, history.getReadCount()));
-  }
-
-  private void requireRunningProcesses() throws IOException {
-    for (ProcessStatus process : deployment.getProcesses().list()) {
-      if (!process.running()) {
-        throw new AssertionError(
-            "process=%s has exited; see %s".formatted(process.name(), process.logFile()));
-      }
-    }
   }
 
   private void waitForInboundLink() throws IOException, InterruptedException {

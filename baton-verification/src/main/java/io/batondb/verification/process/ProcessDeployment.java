@@ -5,6 +5,7 @@ import io.batondb.cli.PairSession;
 import io.batondb.cli.Polling;
 import io.batondb.cli.local.LocalDeployment;
 import io.batondb.cli.local.LocalSettings;
+import io.batondb.cli.local.ProcessStatus;
 import io.batondb.cli.local.Site;
 import io.batondb.client.BatonClient;
 import io.batondb.client.BatonClientBuilder;
@@ -19,6 +20,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Collection;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.ConcurrentLinkedDeque;
@@ -222,6 +224,16 @@ public final class ProcessDeployment implements AutoCloseable {
   }
 
   /** Ends all workloads and kills all processes. The directory stays. */
+  /** Throws {@link AssertionError} if a process other than {@code endedNames} has exited. */
+  public void requireRunningExcept(Collection<String> endedNames) throws IOException {
+    for (ProcessStatus process : getProcesses().list()) {
+      if (!process.running() && !endedNames.contains(process.name())) {
+        throw new AssertionError(
+            "process=%s has exited; see %s".formatted(process.name(), process.logFile()));
+      }
+    }
+  }
+
   @Override
   public void close() {
     closeAll(resources);

@@ -29,6 +29,7 @@ import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Clients that follow role changes. Every test also runs the checks of {@link Simulation}. */
@@ -86,6 +87,22 @@ class ClientScenarioTest {
     assertThat(simulation.awaitResult(client.getStatus()).epoch()).isEqualTo(2);
     assertThat(simulation.awaitResult(client.getLossReports())).isEmpty();
     simulation.awaitResult(client.dropTable(table));
+  }
+
+  /** A partition accepts 8,192 pending reads, so this fails if an answered read still counts. */
+  @Test
+  void answeredReadsDoNotCountAgainstThePendingLimit() {
+    var simulation = new Simulation(1);
+    ClientCore client = simulation.getWorkloads().addClient(EAST, LONG_TIMEOUT).getClient();
+    Map<String, Object> key = new RowKey("p0", 0).toColumns();
+    simulation.awaitResult(client.createTable("reads", RowKey.SCHEMA));
+    simulation.awaitResult(client.put("reads", key));
+
+    for (int round = 0; round < 10; round++) {
+      var reads =
+          Stream.generate(() -> client.get("reads", key, ReadOptions.STRONG)).limit(1000).toList();
+      reads.forEach(read -> assertThat(simulation.awaitResult(read)).isPresent());
+    }
   }
 
   @Test

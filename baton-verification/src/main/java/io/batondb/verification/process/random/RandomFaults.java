@@ -1,6 +1,5 @@
 package io.batondb.verification.process.random;
 
-import io.batondb.cli.local.ProcessStatus;
 import io.batondb.cli.local.Site;
 import io.batondb.verification.process.Disk;
 import io.batondb.verification.process.Faults;
@@ -95,7 +94,7 @@ final class RandomFaults {
         Stream.of(candidates)
             .filter(name -> !ended.contains(name) && !paused.contains(name))
             .toArray(String[]::new);
-    requireNoUnexpectedExit();
+    deployment.requireRunningExcept(ended);
     int kind = random.nextInt(5);
     (kind < 2 ? paused : ended).addAll(List.of(names));
     switch (kind) {
@@ -106,21 +105,12 @@ final class RandomFaults {
   }
 
   void healAll() throws IOException, InterruptedException {
-    requireNoUnexpectedExit();
+    deployment.requireRunningExcept(ended);
     faults.resume(paused.toArray(String[]::new));
     faults.healLinks();
     faults.start(ended.toArray(String[]::new));
     paused.clear();
     ended.clear();
-  }
-
-  private void requireNoUnexpectedExit() throws IOException {
-    for (ProcessStatus process : deployment.getProcesses().list()) {
-      if (!process.running() && !ended.contains(process.name())) {
-        throw new AssertionError(
-            "process=%s has exited; see %s".formatted(process.name(), process.logFile()));
-      }
-    }
   }
 
   void sleepUpTo(Duration maxDuration) throws InterruptedException {

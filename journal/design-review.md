@@ -1,0 +1,87 @@
+# Design review
+
+A model that wrote none of the code read all main source of every module. It followed one write and one switchover through
+the code, and looked for files with several jobs, code written twice, dead code and what a library already does. Two tools
+helped: a detector of identical and same-shape line runs, and a bytecode scan for methods without a caller. Most twins had
+different text, and only reading found them.
+
+## The two paths
+
+**A write** reads in order, one class for each step: `FrameChannel`, `Inbox`, `Node`, `RunningNode`, `ReplicaSet`, `Replica`,
+`WritePath`, `Admission`, `StreamTail`, `RaftNode`, `WriteAheadLog`, `AppliedLog`, `StreamSender`, and on the Standby
+`StreamReceiver`, `StreamTail`, `RaftNode`, `WriteAheadLog`. The detours were in `Replica`, which mixed a leader's state with
+every replica's, and in `WritePath`, which also kept the held writes. Both are split.
+
+**A switchover** runs on several servers, and each step reacts to a role record, so no call chain leads from the command to
+the first new write. That is the design: any step can resume after a crash. [The architecture](../docs/architecture.md) now
+names the class of each step.
+
+## Faults
+
+| finding | fix |
+| --- | --- |
+| A timed-out `baton inbound list` reported `OUTCOME_UNKNOWN`, as if it might have changed something. The router had a list of read-only requests, and `GetLinks` was not in it. | A read-only request implements `AdminRequest.Query`, where it is declared. `RouterTest#unansweredQueryFailsAsUnavailable` failed before the fix. |
+| The files of a new certificate authority were synced, but not their directory. | `FileTrees.syncPath`. No test cuts the power there. |
+| Every 50 ms, each held write ran through admission again. | `HeldWrites` retries on a tick only if a write has expired, the leadership is lost or the partition is open. |
+| `ReadPath` decremented its count of pending reads at seven exits. None was missing, but no test would have noticed. | The response decrements it. `ClientScenarioTest#answeredReads*` fails without the decrement. |
+
+## Files with several jobs
+
+| file | what moved out |
+| --- | --- |
+| `RunningNode` | `LeaderPolicy`. The tick calls one method for each interval. |
+| `Replica` | `Leadership` (drain, shipping, transfer), `PeerRaftHost`, `ReplicaHost` |
+| `WritePath` | `HeldWrites` |
+| `AppliedLog` | `LogTrimmer` (cache eviction, truncation, rewrite) |
+| `Balancer` | `HotPartitionDetector` |
+| `Router` | `RoutingRules`, `RoutingErrors` |
+| `NettyRuntime` | `Dialer` |
+| `RetentionScenarioTest` | `ExpiryScenarioTest`, `RetentionFixture` |
+
+## Code written more than once
+
+| what | now in |
+| --- | --- |
+| deleting a tree (3 copies) and syncing a directory (4); no library on the class path offers them | `FileTrees` |
+| creating a `CONFLICT` error | `BatonException.conflict` |
+| committing documents and then publishing them | `NodeContext.commitAndPublish` |
+| finding free ports in tests | `PortRange.reserve` |
+| keeping the newest version of each document, on servers and clients | `ViewTracker` |
+| reading all pages of a table, for `export` and the benchmark's checker | `TableScan` |
+| reading past role changes; describing a table | `RoleHistory`, `TableDescription` |
+| converting timestamps; parsing a key | `Timestamps`, `ValueText.parseKey` |
+| one mutation as a block, and one key as a range | `RowBlock.forMutation`, `RowCodec.decodeMutation`, `RowRange.forKey` |
+| looking up a table, a server or a partition | `Catalog`, `Topology` |
+| running a command in a test | `CommandResult.execute` |
+| writing PEM | BouncyCastle's `PemWriter` |
+
+Removed as dead: `RaftNode.setCompactionFloor`, `Router.addRouteListener`, one `RowJson.parseRow` and `LogSettings.directIo`.
+Only tests set the compaction floor. `RandomizedRaftTest` now compacts past a lagging follower, as a server over its log
+budget does, and the floor's case in `SnapshotTest` became `laggingFollowerLimitsTheAnnouncedCompactableIndex`.
+
+About 25 private methods got a noun, and about 25 comments lost a metaphor. The log's `Catalog` is `LogCatalog`, since the
+tables have a `Catalog` too.
+
+## What the simulator runs
+
+It runs the production `Node` with everything below it, the wire codec, `Router`, `ProducerPipeline`, `ClientCore`,
+`LoadProducer`, `LoadService` and `LossScan`. It replaces only the ports: scheduler, transport, log store, row store, role
+store and disk. `ArchitectureTest` keeps clocks, threads and I/O out of that code.
+
+It does not run Netty, TLS, the permission checks, HTTP, the write-ahead log, RocksDB or ZooKeeper, and its `Operator` sends
+the requests of a role change itself instead of through `TransitionRunner`. Those have their own tests and the process tests.
+A simulated port can be kinder than the real one; [the audit](audit.md) has a fault that hid there.
+
+## What stays
+
+| what | why |
+| --- | --- |
+| The simulator's checks model logs and rows again. | A check that shared the product's code would share its faults. |
+| `LoadCalls.readAllPartitions` and `CursorScan` both read a cursor of each partition. | They differ in deadline and result, and a common form would need a parameter for each difference. |
+| The `with` methods of settings records repeat the constructor. | Java has no shorter form, and the compiler finds a missing component. |
+| `LogSettings.minSyncInterval` has no configuration key. | A test needs it to form batches deterministically, and [its effect is measured](write-ahead-log.md). |
+| `Utf8`, `LineReader` and `RequestTarget` do what a library also does. | Each documents its reason. |
+| A few constructors, `Router.send` and `Membership.withLearner` have only tests and the simulator as callers. | Each is a few lines, and would otherwise be repeated in the tests. |
+| `RouterPool` keeps a router whose seeds have changed. | Their number is bounded by the topology changes in one run of a server. |
+| The row store's `CORRUPT` marker is not synced. | If a power loss drops it, the next read of the block writes it again. |
+| Chains such as `context.environment().rowStore()`. | They are long but unambiguous. Shortcuts on `NodeContext` would touch most of the core for little gain. |
