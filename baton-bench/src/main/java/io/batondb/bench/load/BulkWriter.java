@@ -97,7 +97,7 @@ final class BulkWriter implements AutoCloseable {
    */
   private @Nullable LoadChunk awaitChunk(long chunkNumber, Timeline timeline) {
     long firstRow = (chunkNumber - 1) * chunkRowCount;
-    long dueNanos = timeline.getDueNanos(firstRow, rate);
+    long dueNanos = timeline.getDueNanos((double) firstRow, rate);
     if (chunkNumber > highestChunk
         && (timeline.isAfterEnd(dueNanos) || timeline.isAfterEnd(System.nanoTime()))) {
       return null;

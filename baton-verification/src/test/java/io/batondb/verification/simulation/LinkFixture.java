@@ -38,9 +38,11 @@ import io.batondb.verification.simulation.runtime.PathFilter;
 import io.batondb.verification.simulation.workload.RowKey;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -225,7 +227,10 @@ final class LinkFixture {
   List<Map<String, Object>> createRows(int keyCount, int valueBytes) {
     var rows = new ArrayList<Map<String, Object>>();
     for (int key = 0; key < keyCount; key++) {
-      String value = ++writeCount + "x".repeat(valueBytes);
+      // Random bytes keep their size in a compressed log.
+      var bytes = new byte[valueBytes];
+      new SplittableRandom(++writeCount).nextBytes(bytes);
+      String value = writeCount + Base64.getEncoder().encodeToString(bytes);
       expectedValues.put("p" + key, value);
       rows.add(Map.of("parcel", "p" + key, "hop", 0L, "value", value));
     }
