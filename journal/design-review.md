@@ -1,9 +1,9 @@
 # Design review
 
-A model that wrote none of the code read all main source of every module. It followed one write and one switchover through
-the code, and looked for files with several jobs, code written twice, dead code and what a library already does. Two tools
-helped: a detector of identical and same-shape line runs, and a bytecode scan for methods without a caller. Most twins had
-different text, and only reading found them.
+A model that wrote none of the code read all main source of every module, as of `23564f4`. It followed one write and one
+switchover through the code, and looked for files with several jobs, code written twice, dead code and what a library already
+does. Two tools helped: a detector of identical and same-shape line runs, and a bytecode scan for methods without a caller.
+Most twins had different text, and only reading found them.
 
 ## The two paths
 
@@ -22,6 +22,7 @@ names the class of each step.
 | --- | --- |
 | A timed-out `baton inbound list` reported `OUTCOME_UNKNOWN`, as if it might have changed something. The router had a list of read-only requests, and `GetLinks` was not in it. | A read-only request implements `AdminRequest.Query`, where it is declared. `RouterTest#unansweredQueryFailsAsUnavailable` failed before the fix. |
 | The files of a new certificate authority were synced, but not their directory. | `FileTrees.syncPath`. No test cuts the power there. |
+| The row store's `CORRUPT` marker was not synced, so after a power loss the server failed on the same block again. | It is synced. |
 | Every 50 ms, each held write ran through admission again. | `HeldWrites` retries on a tick only if a write has expired, the leadership is lost or the partition is open. |
 | `ReadPath` decremented its count of pending reads at seven exits. None was missing, but no test would have noticed. | The response decrements it. `ClientScenarioTest#answeredReads*` fails without the decrement. |
 
@@ -60,7 +61,7 @@ Only tests set the compaction floor. `RandomizedRaftTest` now compacts past a la
 budget does, and the floor's case in `SnapshotTest` became `laggingFollowerLimitsTheAnnouncedCompactableIndex`.
 
 About 25 private methods got a noun, and about 25 comments lost a metaphor. The log's `Catalog` is `LogCatalog`, since the
-tables have a `Catalog` too.
+tables have a `Catalog` too. The row store's parameters say keyspace where they said partition.
 
 ## What the simulator runs
 
@@ -83,5 +84,4 @@ A simulated port can be kinder than the real one; [the audit](audit.md) has a fa
 | `Utf8`, `LineReader` and `RequestTarget` do what a library also does. | Each documents its reason. |
 | A few constructors, `Router.send` and `Membership.withLearner` have only tests and the simulator as callers. | Each is a few lines, and would otherwise be repeated in the tests. |
 | `RouterPool` keeps a router whose seeds have changed. | Their number is bounded by the topology changes in one run of a server. |
-| The row store's `CORRUPT` marker is not synced. | If a power loss drops it, the next read of the block writes it again. |
 | Chains such as `context.environment().rowStore()`. | They are long but unambiguous. Shortcuts on `NodeContext` would touch most of the core for little gain. |

@@ -223,7 +223,6 @@ public final class ProcessDeployment implements AutoCloseable {
             .allMatch(server -> server.ready() && server.roleStoreConnected());
   }
 
-  /** Ends all workloads and kills all processes. The directory stays. */
   /** Throws {@link AssertionError} if a process other than {@code endedNames} has exited. */
   public void requireRunningExcept(Collection<String> endedNames) throws IOException {
     for (ProcessStatus process : getProcesses().list()) {
@@ -234,6 +233,7 @@ public final class ProcessDeployment implements AutoCloseable {
     }
   }
 
+  /** Ends all workloads and kills all processes. The directory stays. */
   @Override
   public void close() {
     closeAll(resources);
