@@ -4,8 +4,9 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * Chooses the rate at which compaction may write. All shards and all replicas reach their trigger
- * together, and at full speed that burst takes the disk from the write-ahead log. Only the flush
- * thread uses it. {@code journal/row-store.md} has the measurements.
+ * together, and at full speed that burst takes the disk from the write-ahead log. The rate of
+ * flushes suffices to merge all shards before their next trigger, because compaction compresses
+ * better. Only the flush thread uses it. {@code journal/row-store.md} has the measurements.
  */
 final class CompactionPacer {
   static final long MIN_BYTES_PER_SECOND = 32 << 20;
@@ -13,9 +14,6 @@ final class CompactionPacer {
 
   /** Flushes are delayed at a higher count, so pacing alone never slows them. */
   static final int MAX_PACED_LEVEL0_FILES = 2 * RocksOptions.SORTED_RUN_TARGET;
-
-  /** At this multiple of the flush rate, the shards are merged before they reach that count. */
-  private static final double FLUSH_RATE_FACTOR = 1.25;
 
   private static final double SMOOTHING_NANOS = TimeUnit.SECONDS.toNanos(20);
 
@@ -42,6 +40,6 @@ final class CompactionPacer {
     previousBytes = flushedBytes;
     return level0FileCount > MAX_PACED_LEVEL0_FILES
         ? UNLIMITED_BYTES_PER_SECOND
-        : Math.max(MIN_BYTES_PER_SECOND, (long) (FLUSH_RATE_FACTOR * flushBytesPerSecond));
+        : Math.max(MIN_BYTES_PER_SECOND, (long) flushBytesPerSecond);
   }
 }

@@ -13,6 +13,7 @@ import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.ColumnFamilyOptions;
 import org.rocksdb.CompactionOptionsUniversal;
 import org.rocksdb.CompactionStyle;
+import org.rocksdb.CompressionOptions;
 import org.rocksdb.CompressionType;
 import org.rocksdb.DBOptions;
 import org.rocksdb.Env;
@@ -40,6 +41,9 @@ final class RocksOptions implements AutoCloseable {
   private static final int BLOCK_BYTES = 8 << 10;
   private static final int MAX_OPEN_FILES = 4096;
 
+  /** For compactions: 30% fewer bytes than LZ4, for 0.5 µs more per row. */
+  private static final int ZSTD_LEVEL = 1;
+
   /**
    * RocksDB's own write stalls do not apply to ingestion; {@link RowFiles} delays flushes instead.
    */
@@ -58,6 +62,7 @@ final class RocksOptions implements AutoCloseable {
       new RateLimiter(CompactionPacer.MIN_BYTES_PER_SECOND, RATE_REFILL_MICROS);
   private final Cache blockCache;
   private final BloomFilter bloomFilter = new BloomFilter(BLOOM_BITS_PER_KEY);
+  private final CompressionOptions compression = new CompressionOptions().setLevel(ZSTD_LEVEL);
   private final Options options = new Options();
   private final ColumnFamilyOptions familyOptions;
 
@@ -78,7 +83,8 @@ final class RocksOptions implements AutoCloseable {
         .setBytesPerSync(1 << 20)
         .setMergeOperatorName("max")
         .useFixedLengthPrefixExtractor(TableWriter.PREFIX_BYTES)
-        .setCompressionType(CompressionType.LZ4_COMPRESSION)
+        .setCompressionType(CompressionType.ZSTD_COMPRESSION)
+        .setCompressionOptions(compression)
         .setTableFormatConfig(createTableConfig());
     compactionThreadCount = settings.compactionThreadCount();
     configureCompaction();
@@ -165,6 +171,7 @@ final class RocksOptions implements AutoCloseable {
     familyOptions.close();
     options.close();
     compactionLimiter.close();
+    compression.close();
     bloomFilter.close();
     blockCache.close();
   }

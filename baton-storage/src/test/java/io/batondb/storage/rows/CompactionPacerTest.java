@@ -24,8 +24,8 @@ final class CompactionPacerTest {
       advanceSeconds(2, 300 * MEBIBYTE, 0);
       advanceSeconds(1, 0, 0);
     }
-    assertThat(advanceSeconds(2, 300 * MEBIBYTE, 0)).isBetween(120 * MEBIBYTE, 135 * MEBIBYTE);
-    assertThat(advanceSeconds(1, 0, 0)).isBetween(120 * MEBIBYTE, 135 * MEBIBYTE);
+    assertThat(advanceSeconds(2, 300 * MEBIBYTE, 0)).isBetween(95 * MEBIBYTE, 105 * MEBIBYTE);
+    assertThat(advanceSeconds(1, 0, 0)).isBetween(95 * MEBIBYTE, 105 * MEBIBYTE);
     assertThat(advanceSeconds(300, 0, 0)).isEqualTo(CompactionPacer.MIN_BYTES_PER_SECOND);
   }
 
