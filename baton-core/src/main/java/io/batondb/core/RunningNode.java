@@ -244,7 +244,7 @@ final class RunningNode implements ReplicaSet.Listener {
 
   @Override
   public void onDrained(PeerMessage.DrainNotice notice) {
-    context.peers().sendToCluster(notice);
+    controller.announceDrain(notice);
     recordDrain(notice);
   }
 

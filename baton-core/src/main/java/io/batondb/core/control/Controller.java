@@ -2,6 +2,7 @@ package io.batondb.core.control;
 
 import io.batondb.core.metadata.Documents;
 import io.batondb.core.peer.NodeContext;
+import io.batondb.core.peer.PeerMessage;
 import io.batondb.core.port.RoleStore;
 import io.batondb.protocol.cluster.PairStatus;
 import io.batondb.protocol.cluster.RoleChange;
@@ -25,6 +26,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class Controller {
   private static final Logger LOGGER = LoggerFactory.getLogger(Controller.class);
+  private static final long DRAIN_BROADCAST_DELAY_MILLIS = 500;
 
   private final NodeContext context;
   private final StatusCollector statusCollector;
@@ -72,6 +74,19 @@ public final class Controller {
     }
     if (transition != null && !committing && context.peers().isController()) {
       progress.steps.advance(roles);
+    }
+  }
+
+  /**
+   * Tells this cluster's controller of drained partitions. A notice from every server to every
+   * other would slow the switchover of a large cluster, so that happens only once the pause is
+   * long, in case servers disagree about the controller. See journal/scale.md.
+   */
+  public void announceDrain(PeerMessage.DrainNotice notice) {
+    if (progress != null && getPauseMillis(progress.id) >= DRAIN_BROADCAST_DELAY_MILLIS) {
+      context.peers().sendToCluster(notice);
+    } else {
+      context.peers().sendToControllers(notice);
     }
   }
 

@@ -10,6 +10,7 @@ import io.batondb.protocol.cluster.ServerInfo;
 import io.batondb.protocol.cluster.Topology;
 import io.batondb.protocol.message.Message;
 import io.batondb.protocol.runtime.Lane;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -313,12 +314,21 @@ public final class PeerNetwork {
   public boolean isController() {
     return environment.roleStore().isConnected()
         && getPeers(self.cluster())
-            .noneMatch(peer -> {
-              PeerMessage.Heartbeat heartbeat = peer.findRecentHeartbeat();
-              return peer.getServer().id() < self.id()
-                  && heartbeat != null
-                  && heartbeat.roleStoreConnected();
-            });
+            .noneMatch(peer -> peer.getServer().id() < self.id() && mayBeController(peer));
+  }
+
+  /** Sends {@code message} to the two other servers that are first in line to be the controller. */
+  public void sendToControllers(Message message) {
+    getPeers(self.cluster())
+        .filter(PeerNetwork::mayBeController)
+        .sorted(Comparator.comparingInt(peer -> peer.getServer().id()))
+        .limit(2)
+        .forEach(peer -> peer.send(Lane.CONTROL, message));
+  }
+
+  private static boolean mayBeController(Peer peer) {
+    PeerMessage.Heartbeat heartbeat = peer.findRecentHeartbeat();
+    return heartbeat != null && heartbeat.roleStoreConnected();
   }
 
   /**

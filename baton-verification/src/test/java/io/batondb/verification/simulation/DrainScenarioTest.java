@@ -5,6 +5,7 @@ import static io.batondb.verification.simulation.cluster.Deployment.EAST;
 import static io.batondb.verification.simulation.cluster.Deployment.WEST;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.batondb.core.peer.PeerMessage;
 import io.batondb.protocol.Receipt;
 import io.batondb.protocol.cluster.PairStatus;
 import io.batondb.protocol.cluster.RoleChange;
@@ -12,11 +13,14 @@ import io.batondb.protocol.runtime.Lane;
 import io.batondb.protocol.runtime.Scheduler;
 import io.batondb.verification.simulation.Scenario.SeededTest;
 import io.batondb.verification.simulation.cluster.Deployment;
+import io.batondb.verification.simulation.cluster.DeploymentSettings;
 import io.batondb.verification.simulation.cluster.SimulatedPair;
 import io.batondb.verification.simulation.cluster.SimulatedServer;
+import io.batondb.verification.simulation.runtime.EventQueue;
 import io.batondb.verification.simulation.runtime.Machine;
 import io.batondb.verification.simulation.runtime.PathFilter;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
@@ -86,5 +90,64 @@ class DrainScenarioTest {
     Scenario.completeSwitchover(simulation);
     simulation.finishAndVerify();
     Scenario.assertNoApplicationErrors(simulation);
+  }
+
+  @SeededTest
+  void healthyDrainIsAnnouncedOnlyToTheFirstThreeServers(long seed) {
+    Simulation simulation = createLargeSimulation(seed);
+    var receivers = new HashSet<Machine>();
+    simulation
+        .getNetwork()
+        .addObserver((_, destination, message) -> {
+          if (message instanceof PeerMessage.DrainNotice) {
+            receivers.add(destination);
+          }
+        });
+
+    Scenario.completeSwitchover(simulation);
+
+    assertThat(receivers)
+        .containsExactlyInAnyOrderElementsOf(listWestMachines(simulation).subList(0, 3));
+    simulation.finishAndVerify();
+  }
+
+  @SeededTest
+  void drainReachesAControllerWhoseHeartbeatsALeaderMisses(long seed) {
+    Simulation simulation = createLargeSimulation(seed);
+    List<Machine> machines = listWestMachines(simulation);
+    Scheduler.Cancellable cut =
+        simulation
+            .getNetwork()
+            .block(
+                PathFilter.fromTo(machines.getFirst()::equals, machines.getLast()::equals)
+                    .restrictToLane(Lane.CONTROL));
+    simulation.runFor(Duration.ofMillis(1200));
+
+    RoleChange change = Scenario.runSwitchover(simulation, true, Duration.ofSeconds(10));
+
+    Scenario.requireCompleted(change);
+    cut.cancel();
+    simulation.finishAndVerify();
+  }
+
+  private static Simulation createLargeSimulation(long seed) {
+    DeploymentSettings defaults = DeploymentSettings.DEFAULT;
+    var simulation =
+        new Simulation(
+            new EventQueue(seed),
+            new DeploymentSettings(
+                6,
+                8,
+                defaults.thirdServerCount(),
+                defaults.thirdPartitionCount(),
+                defaults.siteDelay(),
+                defaults.highWatermarkBytes(),
+                defaults.node()));
+    Scenario.startLoad(simulation);
+    return simulation;
+  }
+
+  private static List<Machine> listWestMachines(Simulation simulation) {
+    return simulation.getPair().getServers(WEST).stream().map(SimulatedServer::getMachine).toList();
   }
 }
