@@ -33,6 +33,12 @@ two of them. Back pressure replaced it, and the test passes.
 **Large frames.** Refusing after the decode is too late, because the frame is then in memory. Waiting costs nothing but
 allows a stalled sender to keep a reservation, hence the timeout, which applies only while another socket waits.
 
+**The remaining margin.** A later run ran out of heap on one server, a second after its warm-up had started a scratch pair in the
+same heap. Two changes followed together, without a heap dump to tell them apart: a heap below 400 MiB skips the warm-up, and
+G1 uses regions of 4 MiB, because in regions of 1 or 2 MiB each array of just over 1 MiB occupies 2 MiB. In the next run, both
+resumed followers ran out of heap. All 64 partitions could read entries from the disk and apply them at once, after a single
+check of the row store's buffers. These reads now have a limit too, of 4 in the smallest heap.
+
 ## Cost
 
 A small write adds two additions and three comparisons on the owner thread, and a small read one wrapper and one volatile

@@ -21,6 +21,9 @@ record JvmSizing(int coreCount, long memoryBytes) {
    */
   private static final int MIN_CORES_FOR_BACKGROUND_WORK = 4;
 
+  /** With the default regions of a small heap, an array for a row of 1 MiB would occupy 2 MiB. */
+  private static final String REGION_OPTION = "-XX:G1HeapRegionSize=4m";
+
   private static final Pattern COLLECTOR_OPTION = Pattern.compile("-XX:\\+Use\\w+GC");
 
   static JvmSizing measureMachine() {
@@ -74,7 +77,7 @@ record JvmSizing(int coreCount, long memoryBytes) {
       options.addAll(
           coreCount < MIN_CORES_FOR_BACKGROUND_WORK
               ? List.of("-XX:+UseSerialGC")
-              : List.of("-XX:+UseG1GC", "-XX:MaxGCPauseMillis=10"));
+              : List.of("-XX:+UseG1GC", "-XX:MaxGCPauseMillis=10", REGION_OPTION));
     }
     options.addAll(settings.jvmOptions());
     return options;

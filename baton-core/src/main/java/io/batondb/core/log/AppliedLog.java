@@ -168,7 +168,7 @@ public final class AppliedLog {
       return;
     }
     applyPending = true;
-    if (rowStore.isOverloaded()) {
+    if (rowStore.isOverloaded() || !context.memory().tryStartApplyRead()) {
       context.getScheduler().schedule(OVERLOAD_RETRY_DELAY, this::resumeApplying);
     } else {
       long expectedInstallCount = installCount;
@@ -176,7 +176,10 @@ public final class AppliedLog {
           appliedIndex + 1,
           raft.getCommitIndex(),
           APPLY_BATCH_BYTES,
-          entries -> applyEntries(expectedInstallCount, entries));
+          entries -> {
+            context.memory().finishApplyRead();
+            applyEntries(expectedInstallCount, entries);
+          });
     }
   }
 

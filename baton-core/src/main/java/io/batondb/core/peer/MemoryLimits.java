@@ -14,14 +14,19 @@ public final class MemoryLimits {
   /** What a request costs beyond its rows. */
   private static final long REQUEST_OVERHEAD_BYTES = 256;
 
+  private static final int MIN_APPLY_READ_COUNT = 4;
   private static final long MIN_WRITE_BYTES = 8 << 20;
   private static final long MAX_UNSYNCED_BYTES = 64 << 20;
   private static final int MAX_SMALL_BATCH_BYTES = 64 << 10;
+
+  /** A read ends with the entry at which it reaches 1 MiB, and the row store copies it. */
+  private static final int APPLY_READ_BYTES = 4 << 20;
 
   private final LogStore logStore;
   private final long writeLimitBytes;
   private long pendingBytes;
   private long heldBytes;
+  private int applyReadCount;
 
   public MemoryLimits(NodeSettings settings, LogStore logStore) {
     this.logStore = logStore;
@@ -41,6 +46,19 @@ public final class MemoryLimits {
   /** Changes the size of the writes that wait for a promotion or an election. */
   public void addHeldBytes(long byteCount) {
     heldBytes += byteCount;
+  }
+
+  /** Counts a read of entries to apply, unless too many partitions wait for one from the disk. */
+  public boolean tryStartApplyRead() {
+    if (applyReadCount >= Math.max(MIN_APPLY_READ_COUNT, writeLimitBytes / APPLY_READ_BYTES)) {
+      return false;
+    }
+    applyReadCount++;
+    return true;
+  }
+
+  public void finishApplyRead() {
+    applyReadCount--;
   }
 
   public boolean canAdmit(Batch batch) {

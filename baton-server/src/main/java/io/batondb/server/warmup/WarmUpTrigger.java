@@ -26,6 +26,9 @@ public final class WarmUpTrigger {
   /** An Active has a warm write path, and needs only the role changes. */
   private static final int ACTIVE_WRITE_COUNT = 3000;
 
+  /** The scratch pair's buffers do not fit into a smaller heap beside those of a loaded server. */
+  private static final long MIN_HEAP_BYTES = 400 << 20;
+
   private WarmUpTrigger() {}
 
   /**
@@ -38,6 +41,9 @@ public final class WarmUpTrigger {
         .name("warm-up")
         .daemon()
         .start(() -> {
+          if (Runtime.getRuntime().maxMemory() < MIN_HEAP_BYTES) {
+            return;
+          }
           try {
             while (log.getSizeBytes() < MIN_LOG_BYTES) {
               Thread.sleep(POLL_INTERVAL);
