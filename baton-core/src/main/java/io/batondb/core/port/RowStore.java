@@ -84,6 +84,12 @@ public interface RowStore {
    */
   boolean isOverloaded();
 
+  /**
+   * Returns whether the buffers are nearly full. A snapshot then waits, which leaves the rest to
+   * the writes that clients wait for.
+   */
+  boolean isBacklogged();
+
   /** An unchanging view of one keyspace. */
   interface Snapshot {
     void read(RowQuery query, Consumer<RowPage> onRead);

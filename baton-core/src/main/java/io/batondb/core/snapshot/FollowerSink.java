@@ -57,7 +57,7 @@ final class FollowerSink implements SnapshotFetcher.Sink {
 
   @Override
   public boolean hasCapacity() {
-    return !saving && !context.environment().rowStore().isOverloaded();
+    return !saving && !context.environment().rowStore().isBacklogged();
   }
 
   @Override

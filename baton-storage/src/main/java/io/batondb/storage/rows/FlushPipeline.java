@@ -241,6 +241,11 @@ final class FlushPipeline {
     return unsavedBytes >= bufferBytes;
   }
 
+  boolean isBacklogged() {
+    return pendingBytes >= (OVERLOAD_BUFFER_COUNT - 1) * bufferBytes
+        || pendingFlushes.size() >= MAX_PENDING_FLUSHES / 2;
+  }
+
   boolean isOverloaded() {
     return pendingBytes >= OVERLOAD_BUFFER_COUNT * bufferBytes
         || pendingFlushes.size() >= MAX_PENDING_FLUSHES;

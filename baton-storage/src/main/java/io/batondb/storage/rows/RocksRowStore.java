@@ -208,6 +208,11 @@ public final class RocksRowStore implements RowStore, AutoCloseable {
     return pipeline.isOverloaded();
   }
 
+  @Override
+  public boolean isBacklogged() {
+    return pipeline.isBacklogged();
+  }
+
   /**
    * Discards the buffers and pending callbacks, as a crash would, and closes the files. It blocks.
    * Any thread may call it, except from within {@code onFatal}.

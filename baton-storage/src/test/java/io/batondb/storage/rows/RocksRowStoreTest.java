@@ -73,6 +73,18 @@ final class RocksRowStoreTest {
   }
 
   @Test
+  void backlogLeavesRoomForMoreWritesAndEndsWithoutASave() {
+    int writtenCount = 0;
+    for (; !store.isBacklogged(); writtenCount++) {
+      store.write(0, createRows(writtenCount, 0, 1, 1000));
+    }
+    store.write(0, createRows(writtenCount, 0, BUFFER_BYTES / 4000, 1000));
+
+    assertThat(store.isOverloaded()).isFalse();
+    driver.runUntil(() -> !store.isBacklogged());
+  }
+
+  @Test
   void overloadLastsUntilBuffersAreFlushed() {
     int writtenCount = 0;
     for (; !store.isOverloaded(); writtenCount++) {

@@ -177,6 +177,11 @@ public final class SimulatedRowStore implements RowStore {
     return saving && disk.isSlow();
   }
 
+  @Override
+  public boolean isBacklogged() {
+    return isOverloaded();
+  }
+
   /** Returns the rows and tombstones that a read of {@code keyspace} would see now. */
   public List<StoredRow> getRows(int keyspace) {
     return memory.getRows(keyspace).getRows();
