@@ -169,7 +169,17 @@ public final class Node implements ConnectionListener {
   }
 
   private Responder createResponder(Connection connection, Envelope request) {
-    var responder = new Responder(requests.trackRequest(connection, request), metadata);
+    Consumer<Message> send = requests.trackRequest(connection, request);
+    var responder =
+        new Responder(
+            response -> {
+              if (response instanceof Failure) {
+                // The cause may be a role change that the client has not heard of.
+                subscriptions.sendDeferredRoles(connection);
+              }
+              send.accept(response);
+            },
+            metadata);
     return request.body() instanceof ReadRequest || request.body() instanceof LookupRequest
         ? responseBudget.limitResponder(connection, responder)
         : responder;

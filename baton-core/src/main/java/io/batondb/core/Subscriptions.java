@@ -5,6 +5,7 @@ import io.batondb.protocol.ErrorCode;
 import io.batondb.protocol.cluster.PairView;
 import io.batondb.protocol.cluster.RoleRecord;
 import io.batondb.protocol.cluster.Topology;
+import io.batondb.protocol.cluster.Transition;
 import io.batondb.protocol.message.Failure;
 import io.batondb.protocol.message.LeaderUpdate;
 import io.batondb.protocol.message.Message;
@@ -62,28 +63,50 @@ final class Subscriptions {
   }
 
   void publishView(PairView view) {
-    if (publishedView != null) {
-      view.forEachNewerDocument(
-          publishedView.roles().version(),
-          publishedView.topology().version(),
-          publishedView.catalog().version(),
-          this::publishDocument);
-    }
+    PairView previous = publishedView;
     publishedView = view;
+    if (previous != null) {
+      view.forEachNewerDocument(
+          previous.roles().version(),
+          previous.topology().version(),
+          previous.catalog().version(),
+          document -> publishDocument(document, previous.roles()));
+    }
   }
 
-  private void publishDocument(Message document) {
+  private void publishDocument(Message document, RoleRecord previousRoles) {
     switch (document) {
       case Topology topology -> publish(new TopologyNotice(topology.version()));
-      case RoleRecord roles ->
-          subscribers.forEach((connection, subscription) -> {
-            if (subscription.deferRoles()) {
-              deferredSubscribers.add(connection);
-            } else {
-              connection.send(roles);
-            }
-          });
+      case RoleRecord roles -> publishRoles(roles, previousRoles);
       default -> publish(document);
+    }
+  }
+
+  /**
+   * The start of a switchover's catch-up changes no route, so nobody needs it at once. Everybody
+   * needs the end of a failover at once, because the server that a client relies on may be down.
+   */
+  private void publishRoles(RoleRecord roles, RoleRecord previous) {
+    boolean sameEpoch = roles.epoch() == previous.epoch();
+    boolean catchingUp =
+        sameEpoch
+            && roles.hasTransition(Transition.Kind.SWITCHOVER)
+            && roles.roles().equals(previous.roles());
+    boolean urgent = !sameEpoch && !previous.hasTransition(Transition.Kind.SWITCHOVER);
+    subscribers.forEach((connection, subscription) -> {
+      if (catchingUp || (subscription.deferRoles() && !urgent)) {
+        deferredSubscribers.add(connection);
+      } else {
+        deferredSubscribers.remove(connection);
+        connection.send(roles);
+      }
+    });
+  }
+
+  /** Sends the latest role record to {@code connection} if it is still waiting for it. */
+  void sendDeferredRoles(Connection connection) {
+    if (publishedView != null && deferredSubscribers.remove(connection)) {
+      connection.send(publishedView.roles());
     }
   }
 

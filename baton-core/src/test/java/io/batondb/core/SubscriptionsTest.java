@@ -6,6 +6,7 @@ import io.batondb.protocol.cluster.PairView;
 import io.batondb.protocol.cluster.Role;
 import io.batondb.protocol.cluster.RoleRecord;
 import io.batondb.protocol.cluster.Topology;
+import io.batondb.protocol.cluster.Transition;
 import io.batondb.protocol.message.LeaderUpdate;
 import io.batondb.protocol.message.Subscribe;
 import io.batondb.protocol.message.TopologyNotice;
@@ -14,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 class SubscriptionsTest {
@@ -63,5 +65,45 @@ class SubscriptionsTest {
     }
     assertThat(deferred)
         .allSatisfy(connection -> assertThat(connection.messages).containsExactly(latest.roles()));
+  }
+
+  @Test
+  void refusalBringsTheDeferredRoleRecordOnce() {
+    RecordingConnection connection = addSubscriber(true);
+    PairView latest = createView(2, 1);
+    subscriptions.publishView(latest);
+
+    subscriptions.sendDeferredRoles(connection);
+    subscriptions.sendDeferredRoles(connection);
+    subscriptions.publishDeferredRoles(latest.roles());
+
+    assertThat(connection.messages).containsExactly(latest.roles());
+  }
+
+  @Test
+  void catchUpIsDeferredForEverySubscriber() {
+    RecordingConnection connection = addSubscriber(false);
+
+    subscriptions.publishView(
+        createViewWithRoles(1, Transition.forSwitchover("id", "west", 1, 1, false, "operator", 0)));
+
+    assertThat(connection.messages).isEmpty();
+  }
+
+  @Test
+  void newEpochOutsideASwitchoverIsNeverDeferred() {
+    RecordingConnection connection = addSubscriber(true);
+    PairView promoted = createViewWithRoles(2, null);
+
+    subscriptions.publishView(promoted);
+
+    assertThat(connection.messages).containsExactly(promoted.roles());
+  }
+
+  private static PairView createViewWithRoles(long epoch, @Nullable Transition transition) {
+    return new PairView(
+        new RoleRecord(PAIR_ID, "orders", 2, epoch, FIRST_VIEW.roles().roles(), transition),
+        FIRST_VIEW.topology(),
+        FIRST_VIEW.catalog());
   }
 }

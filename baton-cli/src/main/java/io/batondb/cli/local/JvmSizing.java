@@ -72,12 +72,16 @@ record JvmSizing(int coreCount, long memoryBytes) {
         new ArrayList<>(
             List.of(
                 "-Xmx" + heapMebibytes + "m",
-                limitCores(Math.max(2, coreCount / settings.serverCount()))));
+                limitCores(Math.max(2, coreCount / settings.serverCount())),
+                "-XX:+UseCompactObjectHeaders"));
+    if (System.getProperty("os.name").equals("Linux")) {
+      options.add("-XX:+UseTransparentHugePages");
+    }
     if (settings.jvmOptions().stream().noneMatch(COLLECTOR_OPTION.asMatchPredicate())) {
       options.addAll(
           coreCount < MIN_CORES_FOR_BACKGROUND_WORK
               ? List.of("-XX:+UseSerialGC")
-              : List.of("-XX:+UseG1GC", "-XX:MaxGCPauseMillis=10", REGION_OPTION));
+              : List.of("-XX:+UseG1GC", "-XX:MaxGCPauseMillis=40", REGION_OPTION));
     }
     options.addAll(settings.jvmOptions());
     return options;

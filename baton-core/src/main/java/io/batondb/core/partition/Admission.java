@@ -15,6 +15,7 @@ import io.batondb.protocol.cluster.Transition;
 import io.batondb.protocol.message.Batch;
 import io.batondb.protocol.message.ProducerId;
 import io.batondb.protocol.message.WriteRequest;
+import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -32,10 +33,12 @@ final class Admission {
   private static final long MAX_PENDING_BYTES = 32 << 20;
   private static final long MAX_PENDING_BULK_BYTES = 8 << 20;
   private static final int MAX_PRODUCERS_PER_KIND = 100_000;
+  private static final long BULK_DELAY_NANOS = Duration.ofMillis(500).toNanos();
 
   private final NodeContext context;
   private final AppliedLog log;
   private boolean diskFull;
+  private long bulkResumeNanos = Long.MIN_VALUE;
 
   /** What the roles say about a write of one epoch. */
   enum Verdict {
@@ -166,6 +169,11 @@ final class Admission {
     }
   }
 
+  /** Refuses loads and inbound links for a moment, so that applications get the servers' time. */
+  void delayBulkWrites() {
+    bulkResumeNanos = context.getNanoTime() + BULK_DELAY_NANOS;
+  }
+
   private static boolean isExpiredClient(ProducerId producer, long timeMillis) {
     long retentionMillis = CursorTable.getRetentionMillis(ProducerId.Kind.CLIENT);
     return producer.kind() == ProducerId.Kind.CLIENT
@@ -181,6 +189,11 @@ final class Admission {
     ProducerId.Kind kind = batch.producer().kind();
     if (kind.isBulk() && context.metadata().getRoles().hasTransition(Transition.Kind.SWITCHOVER)) {
       return "loads and inbound links wait while the Standby catches up for a switchover";
+    }
+    if (kind.isBulk() && context.getNanoTime() < bulkResumeNanos) {
+      return "loads and inbound links wait while partition="
+          + log.getPartition()
+          + " saves a backlog of writes";
     }
     if (tail.getPendingBytes() > computePendingLimit(kind)) {
       return "partition="

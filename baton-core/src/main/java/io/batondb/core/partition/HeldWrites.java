@@ -5,8 +5,8 @@ import io.batondb.core.peer.NodeContext;
 import io.batondb.core.peer.Responder;
 import io.batondb.protocol.message.WriteRequest;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.ArrayDeque;
+import java.util.Deque;
 
 /**
  * The writes that a leader expects to admit within milliseconds, in order of arrival. A refusal
@@ -18,11 +18,19 @@ final class HeldWrites {
   private static final long MAX_HELD_BYTES = 8 << 20;
 
   private final NodeContext context;
-  private List<Write> writes = new ArrayList<>();
+  private Deque<Write> writes = new ArrayDeque<>();
+
+  /** Writes that are no longer held, and wait for their turn. */
+  private Deque<Write> releasedWrites = new ArrayDeque<>();
+
   private long heldBytes;
   private long firstDeadlineNanos;
 
-  record Write(WriteRequest request, Responder responder, long arrivedAtNanos) {}
+  record Write(WriteRequest request, Responder responder, long arrivedAtNanos) {
+    long estimateBytes() {
+      return MemoryLimits.estimateBytes(request.batch());
+    }
+  }
 
   HeldWrites(NodeContext context) {
     this.context = context;
@@ -41,7 +49,7 @@ final class HeldWrites {
     firstDeadlineNanos =
         writes.isEmpty() ? deadlineNanos : Math.min(firstDeadlineNanos, deadlineNanos);
     writes.add(write);
-    addHeldBytes(MemoryLimits.estimateBytes(write.request().batch()));
+    addHeldBytes(write.estimateBytes());
     return true;
   }
 
@@ -58,13 +66,28 @@ final class HeldWrites {
     return !writes.isEmpty() && context.getNanoTime() >= firstDeadlineNanos;
   }
 
-  List<Write> removeAll() {
-    if (writes.isEmpty()) {
-      return List.of();
+  /** Puts every held write in front of the released ones, which arrived later. */
+  void releaseAll() {
+    if (!writes.isEmpty()) {
+      writes.addAll(releasedWrites);
+      releasedWrites = writes;
+      writes = new ArrayDeque<>();
     }
-    List<Write> removed = writes;
-    writes = new ArrayList<>();
-    addHeldBytes(-heldBytes);
-    return removed;
+  }
+
+  boolean hasReleasedWrites() {
+    return !releasedWrites.isEmpty();
+  }
+
+  /** Queues {@code write} behind the released ones, regardless of the limits. */
+  void addReleased(Write write) {
+    releasedWrites.add(write);
+    addHeldBytes(write.estimateBytes());
+  }
+
+  Write removeReleased() {
+    Write write = releasedWrites.removeFirst();
+    addHeldBytes(-write.estimateBytes());
+    return write;
   }
 }

@@ -70,7 +70,7 @@ public final class Replica {
             new PeerRaftHost(context, partition, memberId, this::requestFlush));
     log = new AppliedLog(groupId, raft, context, new LogListener());
     trimmer = new LogTrimmer(context, raft, log);
-    writePath = new WritePath(context, raft, log);
+    writePath = new WritePath(context, raft, log, this::requestFlush);
     readPath = new ReadPath(context, raft, log, host.getRoleRecordCheck(), this::isReadable);
     checkpoints = new CheckpointSnapshots(context, log);
     remoteLeader = new RemoteLeader(context);

@@ -16,6 +16,7 @@ import io.batondb.protocol.message.CheckpointRequest;
 import io.batondb.protocol.message.WriteRequest;
 import io.batondb.protocol.message.WriteResponse;
 import io.batondb.raft.RaftNode;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Objects;
@@ -27,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class WritePath {
   private static final int MAX_PENDING_WRITES = 1 << 17;
+  private static final int RELEASED_WRITES_PER_ITERATION = 48;
 
   private final NodeContext context;
   private final RaftNode raft;
@@ -35,13 +37,16 @@ final class WritePath {
   private final Deque<PendingWrite> pendingWrites = new ArrayDeque<>();
 
   private final HeldWrites heldWrites;
+  private final Runnable requestFlush;
+  private boolean releaseScheduled;
 
   /** At most the epoch of every pending write. */
   private long pendingEpoch;
 
   private @Nullable StreamTail tail;
 
-  WritePath(NodeContext context, RaftNode raft, AppliedLog log) {
+  WritePath(NodeContext context, RaftNode raft, AppliedLog log, Runnable requestFlush) {
+    this.requestFlush = requestFlush;
     this.context = context;
     this.raft = raft;
     this.log = log;
@@ -62,6 +67,23 @@ final class WritePath {
   }
 
   void handleWrite(WriteRequest request, Responder responder, long arrivedAtNanos) {
+    var write = new HeldWrites.Write(request, responder, arrivedAtNanos);
+    if (!heldWrites.hasReleasedWrites()) {
+      decideWrite(write);
+      return;
+    }
+    // The write must not overtake its producer's earlier ones, and the queue must not grow.
+    heldWrites.addReleased(write);
+    for (long excessBytes = write.estimateBytes(); excessBytes > 0; ) {
+      HeldWrites.Write oldest = heldWrites.removeReleased();
+      excessBytes -= oldest.estimateBytes();
+      decideWrite(oldest);
+    }
+  }
+
+  private void decideWrite(HeldWrites.Write write) {
+    WriteRequest request = write.request();
+    Responder responder = write.responder();
     Admission.Verdict verdict = admission.checkRole(request.epoch(), tail);
     if (verdict == Admission.Verdict.OPEN
         && request.catalogVersion() > context.metadata().getCatalog().version()) {
@@ -71,7 +93,7 @@ final class WritePath {
       admitWrite(request, responder);
     } else if (verdict != Admission.Verdict.NOT_YET
         || !raft.isLeader()
-        || !heldWrites.tryHold(new HeldWrites.Write(request, responder, arrivedAtNanos))) {
+        || !heldWrites.tryHold(write)) {
       refuseWrite(verdict, request.epoch(), responder);
     }
   }
@@ -178,9 +200,33 @@ final class WritePath {
 
   /** Admits, refuses or holds again each held write. */
   void retryHeldWrites() {
-    heldWrites
-        .removeAll()
-        .forEach(write -> handleWrite(write.request(), write.responder(), write.arrivedAtNanos()));
+    heldWrites.releaseAll();
+    decideReleasedWrites();
+  }
+
+  /**
+   * Admits the oldest released writes, and leaves the rest to later iterations of the event loop.
+   * The writes that have waited longest are then saved and answered without waiting for the whole
+   * backlog.
+   */
+  private void decideReleasedWrites() {
+    int limit = admission.isOpen(tail) ? RELEASED_WRITES_PER_ITERATION : Integer.MAX_VALUE;
+    for (int count = 0; count < limit && heldWrites.hasReleasedWrites(); count++) {
+      decideWrite(heldWrites.removeReleased());
+    }
+    if (heldWrites.hasReleasedWrites() && !releaseScheduled) {
+      releaseScheduled = true;
+      admission.delayBulkWrites();
+      context
+          .getScheduler()
+          .schedule(
+              Duration.ZERO,
+              () -> {
+                releaseScheduled = false;
+                decideReleasedWrites();
+                requestFlush.run();
+              });
+    }
   }
 
   /**

@@ -26,7 +26,6 @@ final class RoutingTable {
   private static final long ROUND_TRIP_TOLERANCE_NANOS = Duration.ofMillis(5).toNanos();
 
   private static final int MAX_DESCRIBED_PROBLEM_COUNT = 6;
-  private static final int MIN_ROLE_SOURCE_COUNT = 3;
 
   private final @Nullable String pinnedCluster;
   private final Scheduler scheduler;
@@ -61,6 +60,9 @@ final class RoutingTable {
 
   /** Connects to the servers of {@code topology}, and disconnects from all other addresses. */
   void applyTopology(Topology topology) {
+    if (roleSourceOffset < 0) {
+      roleSourceOffset = scheduler.getRandom().nextInt(Short.MAX_VALUE);
+    }
     var unused = new LinkedHashMap<>(connectionsByAddress);
     connectionsById.clear();
     for (ServerInfo server : topology.servers()) {
@@ -70,24 +72,20 @@ final class RoutingTable {
     for (String cluster : topology.placement().keySet()) {
       leaderTables.computeIfAbsent(
           cluster, name -> new LeaderTable(name, topology.partitionCount(), connectionsById::get));
-      selectRoleSources(topology.getServers(cluster));
+      selectRoleSource(topology.getServers(cluster));
     }
     connectionsByAddress.keySet().removeAll(unused.keySet());
     unused.values().forEach(ServerConnection::close);
   }
 
   /**
-   * Lets only a few of one cluster's {@code servers} push role records at once. If all did, a
-   * switchover would cost three messages per client and server while writes wait.
+   * Lets only one of a cluster's {@code servers} push the role records of a switchover at once. If
+   * all did, it would cost three messages per client and server while writes wait.
    */
-  private void selectRoleSources(List<ServerInfo> servers) {
-    int stride = Math.max(1, servers.size() / MIN_ROLE_SOURCE_COUNT);
-    if (stride > 1 && roleSourceOffset < 0) {
-      roleSourceOffset = scheduler.getRandom().nextInt(Short.MAX_VALUE);
-    }
+  private void selectRoleSource(List<ServerInfo> servers) {
     for (int index = 0; index < servers.size(); index++) {
       ensureConnection(servers.get(index).address())
-          .setDeferRoles((index + roleSourceOffset) % stride != 0);
+          .setDeferRoles(index != roleSourceOffset % servers.size());
     }
   }
 

@@ -17,7 +17,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class WarmUpTrigger {
   private static final Logger LOGGER = LoggerFactory.getLogger(WarmUpTrigger.class);
-  private static final long MIN_LOG_BYTES = 100 << 20;
+  private static final long MIN_LOG_BYTES = 48 << 20;
   private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
 
   /** Enough for the optimizing compiler. */
