@@ -74,6 +74,9 @@ record JvmSizing(int coreCount, long memoryBytes) {
                 "-Xmx" + heapMebibytes + "m",
                 limitCores(Math.max(2, coreCount / settings.serverCount())),
                 "-XX:+UseCompactObjectHeaders"));
+    // The compiler must keep the branches that only a role change takes, or the first switchover
+    // discards the compiled write path. See journal/switchover-wait.md.
+    options.addAll(List.of("-XX:PerMethodTrapLimit=0", "-XX:PerBytecodeTrapLimit=0"));
     if (System.getProperty("os.name").equals("Linux")) {
       options.add("-XX:+UseTransparentHugePages");
     }
