@@ -67,7 +67,11 @@ final class ResponseBudget {
     return true;
   }
 
+  /** Stalled clients can fill the capacity, so half as much again is kept for empty queues. */
   private boolean hasCapacity(long queuedBytes) {
+    if (queuedBytes <= MAX_UNCOUNTED_BYTES) {
+      return usedBytes < capacityBytes / 2 * 3;
+    }
     return queuedBytes < Math.min(capacityBytes - usedBytes, MAX_CONNECTION_BYTES);
   }
 

@@ -20,7 +20,7 @@ class ResponseBudgetTest {
   @Test
   void fullBudgetStillAdmitsSmallPages() {
     assertThat(IntStream.range(0, 100).map(_ -> fillQueue(new RecordingConnection())).sum())
-        .isEqualTo(CAPACITY_PAGES);
+        .isEqualTo(CAPACITY_PAGES / 2 * 3);
     assertThat(budget.tryReserve(new RecordingConnection(), 1000)).isTrue();
   }
 
