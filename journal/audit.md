@@ -78,7 +78,7 @@ Truncating up to the applied index is not enough, because uncommitted entries mu
 would turn one storage outage of a whole cluster into a restart of all its servers.
 
 Removing a server that still runs, but is cut off together with the Active, can defeat the lease: a removed grantor counts as
-having confirmed every record. That rule is what lets a pair retire dead grantors, so it became a documented limit.
+having confirmed every record. [Such a removal is now refused](leases-and-failover.md#removing-a-grantor).
 
 ## The random fault test under heavy load
 

@@ -69,6 +69,38 @@ no time to act on a site that has been silent for a lease.
 The simulator now checks at every promotion that no running server of the old Active has a lease and an earlier record. The
 patches `ignore-store-renewals` and `ignore-other-grantors` each fail their scenario in `LeaseScenarioTest`.
 
+**A second reading tried to refute this, and could not.** It was done on paper, against the code.
+
+| attempt | why it fails |
+| --- | --- |
+| A grantor restarts, or is paused with heartbeats queued | Its silence begins at its start, and it echoes only a heartbeat that it has processed, which resets the silence. |
+| A grant or a report is in flight | A grant dates from the holder's send time, before the reset. A late report understates the silence. |
+| A one-way partition | A grantor that hears the holder is not silent, and one that does not has nothing new to echo. |
+| The controller restarts or is paused | Its successor reads again, and the promotion is a compare-and-set on V. |
+| A grantor skips V-1, or a list was retired just before | The first resets the silence. The retired list's last grant precedes the commit of V-1, and so every grantor's reset. |
+| A delayed update with a large age lands after a renewal | Its expected version is at most the renewal's, so it conflicts. |
+| A record is read from a lagging member | The read follows the transaction in its session, and the creation of a new session is itself a transaction. |
+| The old Active still reaches the role store | A renewal after V fails its check, and one before V is in the record. |
+| A clock stops during a suspension | Ages and silences are then understated. |
+
+The records of servers that have been removed from the old Active are not read. Such a server votes in no group, so Raft
+keeps it from acknowledging a write or answering a strong read.
+
+## Removing a grantor
+
+**Problem.** A removed server counted as having every record. With two of three grantors cut off together with the Active,
+`node remove` of one retired their list while both went on granting. `GrantorRemovalScenarioTest` showed a promotion with
+4.6 to 4.8 s left on the old Active's lease, in each of three seeds.
+
+| option | result |
+| --- | --- |
+| Never count a removed server | Safe, but a list with two dead servers would block every later failover to their cluster. |
+| Wait one lease after the removal | Unsafe: the cut-off servers renew for as long as the cut lasts. |
+| Refuse while any list names the server, unless `--powered-off` (chosen) | One dead grantor is removed as before, because the other two retire its list. |
+
+Nothing can tell two dead grantors from two that are cut off, so that case needs the operator's word. The change of a list
+now also checks the topology's version, so that a controller with an old topology cannot list a removed server.
+
 ## The export lives in the Active
 
 Options: files on the old cluster (lost with it), files on the command's machine (not durable, and the command must stay

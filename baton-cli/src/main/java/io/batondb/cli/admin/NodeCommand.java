@@ -27,6 +27,7 @@ import picocli.CommandLine.Parameters;
     synopsisSubcommandLabel = "COMMAND")
 public final class NodeCommand {
   private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
+  private static final int MAX_RETIREMENT_POLL_COUNT = 15;
 
   /** The options of {@code add}. */
   static final class ServerOptions {
@@ -120,14 +121,22 @@ public final class NodeCommand {
           "Drains a server, running or dead, and removes it from the pair. It then stops.")
   void removeServer(
       @Parameters(paramLabel = "NAME") String name,
+      @Option(
+              names = "--powered-off",
+              description =
+                  "Declares that the server does not run. Needed if most of the grantors are dead.")
+          boolean poweredOff,
       @Mixin SessionOptions connection,
       @Mixin OutputOptions output)
       throws InterruptedException {
     try (PairSession session = connection.openSession()) {
       if (session.getView().topology().findServer(name) != null) {
         requestDrain(session, name, true, output);
+        if (!poweredOff) {
+          awaitGrantorRetirement(session, name);
+        }
       }
-      session.call(new AdminRequest.RemoveServer(name), Topology.class);
+      session.call(new AdminRequest.RemoveServer(name, poweredOff), Topology.class);
       output.printResult(Map.of("removed", name), name + " is not part of the pair any more");
     }
   }
@@ -172,6 +181,17 @@ public final class NodeCommand {
             "%s has %d replicas left. The drain continues if this command ends."
                 .formatted(name, reportedCount));
       }
+      Thread.sleep(POLL_INTERVAL);
+    }
+  }
+
+  /** Returns after a timeout too, and the server then refuses the removal with its reason. */
+  private static void awaitGrantorRetirement(PairSession session, String name)
+      throws InterruptedException {
+    int serverId = session.getView().topology().getServer(name).id();
+    for (int pollCount = 0;
+        pollCount < MAX_RETIREMENT_POLL_COUNT && session.getView().roles().listsGrantor(serverId);
+        pollCount++) {
       Thread.sleep(POLL_INTERVAL);
     }
   }

@@ -99,7 +99,7 @@ public final class AdminService {
               changeTopology(
                   responder,
                   (topology, roles) ->
-                      ServerChanges.removeServer(topology, roles, status, remove.name())));
+                      ServerChanges.removeServer(topology, roles, status, remove)));
       case AdminRequest.GetLinks _ -> responder.respond(context.metadata().getLinksDocument());
       case AdminRequest.CreateLink create ->
           changeLinks(

@@ -224,8 +224,8 @@ public final class PeerNetwork {
   }
 
   /**
-   * A server that the operator has removed counts as having every record, since it no longer
-   * grants.
+   * A removed server counts as having every record: a listed grantor is removed only if the
+   * operator has declared it powered off.
    */
   public boolean hasConfirmed(RoleRecord.Grantors grantors, long version) {
     return getMajorityValue(

@@ -3,6 +3,7 @@ package io.batondb.core.placement;
 import io.batondb.core.control.StatusCollector;
 import io.batondb.core.metadata.Documents;
 import io.batondb.core.peer.NodeContext;
+import io.batondb.core.port.RoleStore;
 import io.batondb.protocol.cluster.PairStatus;
 import io.batondb.protocol.cluster.RoleRecord;
 import io.batondb.protocol.cluster.ServerInfo;
@@ -58,7 +59,12 @@ public final class Balancer {
     List<RoleRecord.Grantors> grantors = planGrantors(roles, usableIds, vacatedIds);
     List<Object> inputs = List.of(topology.version(), usableIds, vacatedIds);
     if (!grantors.equals(roles.grantors())) {
-      commit(Documents.ROLES, roles.version(), roles.withGrantors(grantors));
+      // With an old topology, a server that has been removed could become a grantor.
+      commit(
+          Documents.ROLES,
+          roles.version(),
+          roles.withGrantors(grantors),
+          new RoleStore.Check(Documents.TOPOLOGY, topology.version()));
     } else if (!inputs.equals(settledInputs) || detector.isDue(context.getMonotonicMillis())) {
       running = true;
       statusCollector.collectStatus(status -> {
@@ -173,11 +179,11 @@ public final class Balancer {
     return getSilenceMillis(serverId) > context.settings().rebuildDelay().toMillis();
   }
 
-  private void commit(String path, long expectedVersion, Message document) {
+  private void commit(
+      String path, long expectedVersion, Message document, RoleStore.Check... checks) {
     running = true;
-    context.commitAndPublish(
-        List.of(Documents.put(path, expectedVersion, document)),
-        List.of(document),
-        _ -> running = false);
+    var operations = new ArrayList<RoleStore.Operation>(List.of(checks));
+    operations.add(Documents.put(path, expectedVersion, document));
+    context.commitAndPublish(operations, List.of(document), _ -> running = false);
   }
 }

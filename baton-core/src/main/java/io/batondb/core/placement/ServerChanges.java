@@ -8,6 +8,7 @@ import io.batondb.protocol.cluster.PairStatus;
 import io.batondb.protocol.cluster.RoleRecord;
 import io.batondb.protocol.cluster.ServerInfo;
 import io.batondb.protocol.cluster.Topology;
+import io.batondb.protocol.message.AdminRequest;
 import io.batondb.protocol.net.Address;
 import java.util.List;
 import java.util.stream.Stream;
@@ -70,7 +71,8 @@ public final class ServerChanges {
 
   /** {@code status} must have been gathered for this request. */
   public static Topology removeServer(
-      Topology topology, RoleRecord roles, PairStatus status, String name) {
+      Topology topology, RoleRecord roles, PairStatus status, AdminRequest.RemoveServer request) {
+    String name = request.name();
     ServerInfo server = topology.findServer(name);
     if (server == null) {
       return topology;
@@ -82,6 +84,12 @@ public final class ServerChanges {
         || partitions.stream().anyMatch(partition -> partition.voterIds().contains(server.id()))
         || roles.getGrantors(server.cluster()).getLast().serverIds().contains(server.id())) {
       throw BatonException.conflict("server=%s has not been drained completely", name);
+    }
+    // A removed server counts as having every role record, which holds only if it grants no more.
+    if (!request.poweredOff() && roles.listsGrantor(server.id())) {
+      throw BatonException.conflict(
+          "server=%s may still grant leases, because a majority of its former grantor list has not confirmed its replacement; reconnect those servers, or power this one off and pass --powered-off",
+          name);
     }
     return topology.withServers(
         topology.servers().stream().filter(other -> other.id() != server.id()).toList(),

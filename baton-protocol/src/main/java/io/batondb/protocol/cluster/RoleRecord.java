@@ -104,6 +104,11 @@ public record RoleRecord(
     return grantors.stream().filter(list -> list.cluster().equals(cluster)).toList();
   }
 
+  /** Returns whether a current or a replaced grantor list contains {@code serverId}. */
+  public boolean listsGrantor(int serverId) {
+    return grantors.stream().anyMatch(list -> list.serverIds().contains(serverId));
+  }
+
   /** Returns the next version, with other grantors. */
   public RoleRecord withGrantors(List<Grantors> next) {
     return new RoleRecord(

@@ -98,8 +98,13 @@ public sealed interface AdminRequest extends Message {
   /** Starts to move a server's replicas away, and returns the {@link Topology}. */
   record DrainServer(String name) implements AdminRequest {}
 
-  /** Returns the {@link Topology} without the server. CONFLICT unless it has been drained. */
-  record RemoveServer(String name) implements AdminRequest {}
+  /**
+   * Returns the {@link Topology} without the server. CONFLICT unless it has been drained, and while
+   * it may still grant leases.
+   *
+   * @param poweredOff the operator's assurance that the server does not run, and so grants no lease
+   */
+  record RemoveServer(String name, boolean poweredOff) implements AdminRequest {}
 
   /** Returns the server's copy of the {@link InboundLinks} that start at this cluster. */
   record GetLinks() implements Query {}

@@ -72,7 +72,7 @@ abstract class TlsPermissionCases {
     requests.put(new AdminRequest.OpenLoad(missingTable, "load", 1), Permission.LOAD);
     requests.put(new AdminRequest.DropTable(missingTable), Permission.ADMIN);
     requests.put(new AdminRequest.AbortTransition("missing"), Permission.ADMIN);
-    requests.put(new AdminRequest.RemoveServer("missing"), Permission.ADMIN);
+    requests.put(new AdminRequest.RemoveServer("missing", false), Permission.ADMIN);
     requests.put(
         createWrite(ProducerId.Kind.INBOUND, LostRow.getExportTableId(1)), Permission.SERVER);
     requests.put(new CutStateRequest(0), Permission.SERVER);

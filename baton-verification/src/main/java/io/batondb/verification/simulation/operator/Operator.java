@@ -146,7 +146,13 @@ public final class Operator {
   }
 
   public CompletableFuture<Topology> removeServer(String name) {
-    return callServer(Destination.ANY_SERVER, new AdminRequest.RemoveServer(name), Topology.class);
+    return callServer(
+        Destination.ANY_SERVER, new AdminRequest.RemoveServer(name, false), Topology.class);
+  }
+
+  public CompletableFuture<Topology> removePoweredOffServer(String name) {
+    return callServer(
+        Destination.ANY_SERVER, new AdminRequest.RemoveServer(name, true), Topology.class);
   }
 
   /**
