@@ -81,3 +81,22 @@ Thousands separators, `(3)`, `3-` and `n/a` stay errors that name the line, colu
 
 A loader that was cut off from the Active printed `0 rows/s` for 11 minutes with no reason, and finished when the link
 healed. The progress line now says what it waits for.
+
+## Server CPU and rate
+
+`baton bench --bulk-rate max` on `local up`, on 16 cores that other jobs shared, before and after the changes of
+[flush-and-compaction.md](flush-and-compaction.md). No run lost a row.
+
+| run | rows/s | server µs per row |
+| --- | --- | --- |
+| alternating, the second load of a new pair: before | 349,000; 393,000; 473,000 | 21.5; 21.8; 18.6 |
+| the same: after, and with the stream compressed by zstd | 359,000; 588,000; 614,000 | 19.9; 15.2; 16.1 |
+| after: the second to fifth load of one pair | 745,000; 621,000; 675,000; 490,000 | 12.1; 16.1; 14.3; 13.4 |
+| an intermediate commit, the second load, one run | 765,000 | 11.7 |
+
+The first load of a pair costs 25 to 58 µs per row in both versions: it shares the servers with JIT compilation and the
+Standby's warm-up, and touches new memory. At 765,000 rows/s the disk wrote a steady 1.85 GB/s, which appears to be its
+limit. Six flushes are about 7 µs of a row's cost.
+
+Chunks sorted by the loader were not built. The sort is about 2% of a flush, and a chunk has only 512 rows per partition, so
+it could not be ingested as a file of its own.

@@ -88,3 +88,7 @@ needs no change for this plan:
   again before it ingests the delete, which orders it against newer writes.
 - A sweep costs a read and a delete per row. If that is too much, a table can have one segment per time window, and
   expiry becomes a drop.
+
+## Later changes
+
+[flush-and-compaction.md](flush-and-compaction.md) replaced `SstFileWriter`, the checksums and the compaction settings above.

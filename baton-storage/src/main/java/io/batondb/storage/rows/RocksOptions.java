@@ -32,7 +32,7 @@ import org.rocksdb.RocksDBException;
  */
 final class RocksOptions implements AutoCloseable {
   /**
-   * Compaction starts at this many sorted runs. A run costs each look-up about 1 µs, and a rewrite
+   * Compaction starts at this many sorted runs. A run costs each look-up 1 to 2 µs, and a rewrite
    * costs each stored row about 2 µs.
    */
   static final int SORTED_RUN_TARGET = 48;

@@ -15,8 +15,8 @@ import java.util.stream.Collectors;
 /**
  * Writes one file that RocksDB can ingest. Keys must be added in ascending order, and at least one.
  *
- * <p>It replaces RocksDB's {@code SstFileWriter}, which takes half as much CPU time again, and
- * evicts its file from the page cache. {@code journal/row-store.md} has the measurements.
+ * <p>It replaces RocksDB's {@code SstFileWriter}, which takes a fifth more CPU time, and evicts its
+ * file from the page cache. {@code journal/row-store.md} has the measurements.
  */
 public final class TableWriter implements AutoCloseable {
   /** The bloom filter holds this many leading bytes of each key. No key may be shorter. */
