@@ -93,3 +93,32 @@ One history of 30 minutes at 45,000 rows/s would have 80 million writes, and the
 
 A rehearsal with TLS and seed 42 ran 10 rounds in 199 s, with 7.0 million recorded heavy writes, 35,000 per second of the 45,000 offered. It passed.
 The audit of a full period took 90 s.
+
+## A check of the changed tests
+
+A third auditor, who wrote none of the changes, compared each changed test and checker with the previous release.
+
+| change | verdict |
+| --- | --- |
+| `Audit`, `RecordedTables`, `Failovers` | As strict. Every table gets the same history checker and the same three sources. The scan only bypasses the delay proxies, and the rate only throttles `verify`. Under heavy load, an ended period is compared with its digest at the last audit only. |
+| `RandomFaults` | The same check of exits, moved. |
+| `DurableLogs` | At least as strict. A strict majority of a submitted membership is at least half of the one before it, which the old rule accepted. |
+| dropped tables in `CommittedRows` | As strict. Replicas must equal the remaining rows, so a row of a dropped table that stays is a failure. |
+| `RandomizedRaftTest`, `SnapshotTest` | The compaction floor had no caller in the product. The random test still compacts beyond a lagging follower. |
+| `AccessRulesTest` | It covers the same records, through the nested sealed type. |
+| `ExpiryScenarioTest`, `RetentionScenarioTest` | Split without a change of an assertion or a timing. |
+| `LinkFixture` | Each value keeps at least its old size in the log. |
+| `LossScanTest`, `RocksRowStoreTest`, `RowReaderTest` | The row count is still asserted, the saves scale with the compaction trigger, and the removed overload had no caller. |
+| `LimitsTest`, `MemoryBoundsTest` | **Weaker, and corrected.** The largest row was one repeated character, so record compression left a quarter of its bytes for the log, its cache and the peers' queues. It is now random text, and both pass. |
+
+The other tests that depend on a log's size write random bytes, write records below the threshold of compression, or assert
+that the snapshot or backfill took place.
+
+The same auditor read the product's other changes, and found no lost write or wrong answer: record compression, the release
+of held writes, deferred role records, `LogRewrite`, `SyncMonitor`, `FollowerSink`, the byte limits, the Java table files,
+`TombstoneHold` and the founding placement. Two limits remain:
+
+- Compressed records are a new type under the same format version, so an earlier release cannot apply them. The manual now
+  says to upgrade both clusters together.
+- `FrameGate` gives a large frame 5 s while others wait, whatever its size. Slow clients that together exceed the budget can
+  therefore time each other out repeatedly. This was found by reading, and not reproduced.

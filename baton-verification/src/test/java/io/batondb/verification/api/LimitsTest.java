@@ -17,9 +17,11 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Base64;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.function.IntConsumer;
@@ -48,7 +50,9 @@ class LimitsTest {
   /** The encoding adds 2 bytes to this key and 3 bytes to this value. */
   private static final String LARGEST_ID = "k".repeat(Limits.MAX_KEY_BYTES - 2);
 
-  static final String LARGEST_NOTE = "v".repeat(Limits.MAX_ROW_BYTES - 3);
+  /** Random, because a repeated character would take a quarter of its size in the log. */
+  static final String LARGEST_NOTE = generateText(Limits.MAX_ROW_BYTES - 3);
+
   private static final Map<String, Object> LARGEST_ROW =
       Map.of("id", LARGEST_ID, "note", LARGEST_NOTE);
 
@@ -136,6 +140,12 @@ class LimitsTest {
   void clientSplitsABatchThatExceedsARequest() {
     pair.client.putAll(table, createLargeRows("", 48)).forEach(WriteResult::getReceiptOrThrow);
     requireRowCount(48);
+  }
+
+  private static String generateText(int length) {
+    var bytes = new byte[length];
+    new SplittableRandom(1).nextBytes(bytes);
+    return Base64.getUrlEncoder().encodeToString(bytes).substring(0, length);
   }
 
   static void runConcurrently(int taskCount, IntConsumer task) {
