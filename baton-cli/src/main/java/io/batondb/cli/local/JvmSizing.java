@@ -77,9 +77,7 @@ record JvmSizing(int coreCount, long memoryBytes) {
     // The compiler must keep the branches that only a role change takes, or the first switchover
     // discards the compiled write path. See journal/switchover-wait.md.
     options.addAll(List.of("-XX:PerMethodTrapLimit=0", "-XX:PerBytecodeTrapLimit=0"));
-    if (System.getProperty("os.name").equals("Linux")) {
-      options.add("-XX:+UseTransparentHugePages");
-    }
+
     if (settings.jvmOptions().stream().noneMatch(COLLECTOR_OPTION.asMatchPredicate())) {
       options.addAll(
           coreCount < MIN_CORES_FOR_BACKGROUND_WORK
