@@ -23,12 +23,30 @@ of about 50 s. Runs with more than 40 s of waiting count as disturbed, so most c
 - BBR paces its packets, and was suspected of slowing the burst after a switchover. Changing it made no difference.
 - The first collapse at high rates looked like a server problem. It was the client: it kept sending while its responses
   waited in an inbox that is meant to protect Raft, and each silence check walked every request in flight.
-- A fixed cycle would make a caller that waits for each answer eight times slower. The pacer therefore compares the rate
-  before and after it starts, and stops for a second if the rate falls by a quarter. That may not be enough: with 64 look-ups
-  in flight, p50 is 4 ms on an almost idle machine. Whether the pacer causes that has not been tested.
+- A fixed cycle would make a caller that waits for each answer eight times slower. The first pacer therefore compared the
+  rate before and after it started, once. A cold JVM is so slow that pacing makes no difference, so the loops started and
+  never stopped. Trying the other mode every 1 to 1.5 s raised look-ups from 15,000 to 59,000/s with 64 in flight, and from
+  103,000 to 162,000/s with 512 (one run each, on a loaded machine).
+- The peak looked limited by CPU alone. The disk came first: see `disk-bandwidth.md`.
+- A cold JVM took the full rate from the first second, and the backlog lasted into the measurement. The benchmark's rates now
+  rise during the warm-up.
+
+## JVM options
+
+At the peak, one run each. The machine is close to saturation there, so a disturbed host changes latency tenfold.
+
+| option | result | kept |
+| --- | --- | --- |
+| G1 with a pause goal of 10 ms | 1.4 cores of collection, and 333 safepoints with a median of 18 ms | no |
+| G1 with a young generation of 400 MiB, or a goal of 40 ms | under 0.3 cores; 88 to 175 safepoints with a median of 6-10 ms. The survivors are the cached log entries, so a pause is as long with a small generation as with a large one. | 40 ms |
+| ZGC | no pause above 6 ms, but more CPU on the request threads: p99 1.2 s against 87 ms, and switchover waits of 2.0-4.3 s against 0.6-1.1 s | no |
+| Compact object headers | not separated from the noise | yes |
+| Transparent huge pages | not separated from the noise with a heap whose memory the host has backed. Without that, on 6 overloaded cores: pauses of up to 2.9 s against 0.25 s, 5 to 15 elections per partition against none, and 32,968 failed writes against none. They were the default for 17 minutes. | no |
+| 2 I/O loops instead of 3, and 8 generator threads instead of 12 | less waiting for a CPU, no better latency | no |
 
 ## What is left
 
-At the peak, the generator takes 7 cores, the Active 10 to 11, the Standby 3.5 and the third cluster 1.3. That is 25 of 32
-vCPUs, and threads queue for a CPU. Storing rows six times takes 3.5 cores before compaction and up to 6 with it. Building
-the files once per cluster is the largest saving that has not been tried.
+At the peak the machine uses about 23 of 32 vCPUs: the generator 7.5, the Active's I/O loops 4.5, the owners 2.3 and 1.3,
+flushes 2.2, look-ups 1.4 and the third cluster 1.2. The kernel has 70% of an I/O loop's samples and 50% of the generator's,
+spread over the TCP code with no function above 5%: each request touches two of 24,000 cold sockets. `io_uring` would save the
+entry into the kernel, which is a small part of that, and was not tried.

@@ -20,5 +20,24 @@ training run in the build, and was not tried.
 **Not built: ZooKeeper's leader in the target's site.** It would save 70 ms, but ZooKeeper has no way to move its leader, and
 a leader in a cluster's site makes a failover of that site 4 s slower.
 
-**What limits it now.** The wait exceeds the pause by the time to work off the backlog. On one machine that also runs the
-generator, little CPU is left for that at the peak.
+## At the peak
+
+Once the peak held (`disk-bandwidth.md`), the waits were 1,109, 886, 640 and 572 ms, for pauses of 306 to 414 ms. Each run is
+listed with its first switchover first.
+
+| change | result | kept |
+| --- | --- | --- |
+| Together: (1) held writes are admitted oldest first, 48 per partition and iteration, (2) loads and links wait for 500 ms after that, (3) one server per cluster pushes a client's role records, and the catch-up's record is deferred, (4) the fence is shipped at once | three runs: 1,090, 507, 309, 515; 1,624, 445, 399, 489; 851, 425, 387, 455 ms, for later pauses of 195-265 ms. Half the peak: 961, 328, 269, 310 ms. The four were not measured apart. By count, (3) cuts the pushes during a switchover from 72,000 to 16,000; by construction, (4) saves up to 5 ms. | yes |
+| `-XX:PerMethodTrapLimit=0 -XX:PerBytecodeTrapLimit=0` | first switchover, servers and generator: 604 ms, and 1,300 on a disturbed host; only the generator 1,338; only the servers 1,949 (disturbed); neither 2,896 (badly disturbed). The compilers use 0.6 instead of 1.2 cores; the request threads use about 5% more. | yes |
+
+Admitting the backlog in one step made its oldest write wait for the newest at every stage: admission, fsync, apply and the
+answer. In order of arrival, the oldest is answered while the newest, which has a whole pause of slack, still waits.
+
+**Wrong guess: the rehearsal had compiled the switchover.** `-Xlog:deoptimization` showed about 50 optimized methods
+discarded in each server and in the generator within a second of the first real switchover. The compiler had removed every
+branch that the rehearsal did not take, such as those of a large backlog. A server that switches over monthly has mostly first
+switchovers, so the servers run without that pruning. A failed run in a new sandbox misled us twice: its first run is always
+slow, because the host has not backed its memory yet.
+
+**What limits it now.** The servers' logs put the promotion 200 to 260 ms after the fence, of which 175 are the network. The
+rest of the wait is the backlog, on a machine that also runs the generator and has a quarter of its CPU left.
