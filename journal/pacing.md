@@ -37,11 +37,11 @@ At the peak, one run each. The machine is close to saturation there, so a distur
 
 | option | result | kept |
 | --- | --- | --- |
-| G1 with a pause goal of 10 ms | 1.4 cores of collection, and 333 safepoints with a median of 18 ms | no |
+| G1 with a pause goal of 10 ms | 0.5 cores of collection and 194 safepoints; 1.4 cores and 333 in an overloaded run | no |
 | G1 with a young generation of 400 MiB, or a goal of 40 ms | under 0.3 cores; 88 to 175 safepoints with a median of 6-10 ms. The survivors are the cached log entries, so a pause is as long with a small generation as with a large one. | 40 ms |
 | ZGC | no pause above 6 ms, but more CPU on the request threads: p99 1.2 s against 87 ms, and switchover waits of 2.0-4.3 s against 0.6-1.1 s | no |
 | Compact object headers | not separated from the noise | yes |
-| Transparent huge pages | not separated from the noise with a heap whose memory the host has backed. Without that, on 6 overloaded cores: pauses of up to 2.9 s against 0.25 s, 5 to 15 elections per partition against none, and 32,968 failed writes against none. They were the default for 17 minutes. | no |
+| Transparent huge pages | not separated from the noise with a heap whose memory the host has backed. Without that, on 6 overloaded cores: pauses of up to 2.9 s against 0.25 s, Raft terms of 6 to 16 against 1 to 2, and 32,968 failed writes against none. They were the default for 17 minutes. | no |
 | 2 I/O loops instead of 3, and 8 generator threads instead of 12 | less waiting for a CPU, no better latency | no |
 
 ## What is left

@@ -27,7 +27,7 @@ listed with its first switchover first.
 
 | change | result | kept |
 | --- | --- | --- |
-| Together: (1) held writes are admitted oldest first, 48 per partition and iteration, (2) loads and links wait for 500 ms after that, (3) one server per cluster pushes a client's role records, and the catch-up's record is deferred, (4) the fence is shipped at once | three runs: 1,090, 507, 309, 515; 1,624, 445, 399, 489; 851, 425, 387, 455 ms, for later pauses of 195-265 ms. Half the peak: 961, 328, 269, 310 ms. The four were not measured apart. By count, (3) cuts the pushes during a switchover from 72,000 to 16,000; by construction, (4) saves up to 5 ms. | yes |
+| Together: (1) held writes are admitted oldest first, 48 per partition and iteration, (2) loads and links wait for 500 ms after that, (3) one server per cluster pushes a client's role records, and the catch-up's record is deferred | three runs: 1,090, 507, 309, 515; 1,624, 445, 399, 489; 851, 425, 387, 455 ms, for later pauses of 195-265 ms. Half the peak: 961, 328, 269, 310 ms. The three were not measured apart. By count, (3) cuts the pushes during a switchover from 72,000 to 16,000. | yes |
 | `-XX:PerMethodTrapLimit=0 -XX:PerBytecodeTrapLimit=0` | first switchover, servers and generator: 604 ms, and 1,300 on a disturbed host; only the generator 1,338; only the servers 1,949 (disturbed); neither 2,896 (badly disturbed). The compilers use 0.6 instead of 1.2 cores; the request threads use about 5% more. | yes |
 
 Admitting the backlog in one step made its oldest write wait for the newest at every stage: admission, fsync, apply and the

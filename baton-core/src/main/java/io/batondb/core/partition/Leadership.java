@@ -99,10 +99,7 @@ final class Leadership {
   void onApplied() {
     receiver.onApplied();
     sender.onApplied();
-    if (log.getHead().role().fence()) {
-      // Writes are waiting, and no later record will share the push.
-      sender.shipRecords();
-    }
+
     requestShipping();
     if (log.getHead().role().epoch() > drainedEpoch) {
       reportDrain();
