@@ -36,7 +36,7 @@ answer. In order of arrival, the oldest is answered while the newest, which has 
 **Wrong guess: the rehearsal had compiled the switchover.** `-Xlog:deoptimization` showed about 50 optimized methods
 discarded in each server and in the generator within a second of the first real switchover. The compiler had removed every
 branch that the rehearsal did not take, such as those of a large backlog. A server that switches over monthly has mostly first
-switchovers, so the servers run without that pruning. A failed run in a new sandbox misled us twice: its first run is always
+switchovers, so the servers run without that pruning. A new virtual machine misled us twice: its first run is always
 slow, because the host has not backed its memory yet.
 
 **What limits it now.** The servers' logs put the promotion 200 to 260 ms after the fence, of which 175 are the network. The

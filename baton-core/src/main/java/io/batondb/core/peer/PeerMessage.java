@@ -143,15 +143,12 @@ public sealed interface PeerMessage extends Message {
    */
   record RemoteSilence(long roleVersion, long millis) {}
 
-  /**
-   * The state of one server, and of the partitions that it leads. An older one has no {@code
-   * silence}.
-   */
+  /** The state of one server, and of the partitions that it leads. */
   record Report(
       long requestId,
       PairStatus.ServerStatus server,
       List<PairStatus.PartitionStatus> partitions,
       List<PairStatus.LinkStatus> links,
-      @Nullable RemoteSilence silence)
+      RemoteSilence silence)
       implements PeerMessage {}
 }

@@ -258,9 +258,9 @@ public final class PeerNetwork {
         TimeUnit.NANOSECONDS.toMillis(environment.scheduler().getNanoTime() - silenceStartNanos));
   }
 
-  public void recordSilence(int serverId, PeerMessage.@Nullable RemoteSilence silence) {
+  public void recordSilence(int serverId, PeerMessage.RemoteSilence silence) {
     Peer peer = peers.get(serverId);
-    if (peer != null && silence != null) {
+    if (peer != null) {
       peer.recordSilence(silence);
     }
   }

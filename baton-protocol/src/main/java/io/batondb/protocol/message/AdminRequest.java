@@ -15,7 +15,6 @@ import io.batondb.protocol.schema.Catalog;
 import io.batondb.protocol.schema.Column;
 import io.batondb.protocol.schema.TableSchema;
 import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -115,10 +114,6 @@ public sealed interface AdminRequest extends Message {
    * acceptedTables}; see {@link InboundLinks#listTablesWithMissedDeletes}.
    */
   record CreateLink(InboundLink link, List<String> acceptedTables) implements AdminRequest {
-    /** An older command sends no {@code acceptedTables}. */
-    public CreateLink {
-      acceptedTables = Objects.requireNonNullElse(acceptedTables, List.of());
-    }
 
     public CreateLink(InboundLink link) {
       this(link, List.of());

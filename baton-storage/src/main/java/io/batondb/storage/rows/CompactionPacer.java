@@ -6,7 +6,8 @@ import java.util.concurrent.TimeUnit;
  * Chooses the rate at which compaction may write. All shards and all replicas reach their trigger
  * together, and at full speed that burst takes the disk from the write-ahead log. The rate of
  * flushes suffices to merge all shards before their next trigger, because compaction compresses
- * better. Only the flush thread uses it. {@code journal/row-store.md} has the measurements.
+ * better. Only the flush thread uses it. {@code journal/flush-and-compaction.md} has the
+ * measurements.
  */
 final class CompactionPacer {
   static final long MIN_BYTES_PER_SECOND = 32 << 20;

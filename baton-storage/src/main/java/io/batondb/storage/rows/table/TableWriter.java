@@ -16,7 +16,7 @@ import java.util.stream.Collectors;
  * Writes one file that RocksDB can ingest. Keys must be added in ascending order, and at least one.
  *
  * <p>It replaces RocksDB's {@code SstFileWriter}, which takes a fifth more CPU time, and evicts its
- * file from the page cache. {@code journal/row-store.md} has the measurements.
+ * file from the page cache. {@code journal/flush-and-compaction.md} has the measurements.
  */
 public final class TableWriter implements AutoCloseable {
   /** The bloom filter holds this many leading bytes of each key. No key may be shorter. */
