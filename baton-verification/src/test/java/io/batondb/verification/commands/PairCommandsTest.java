@@ -282,6 +282,32 @@ final class PairCommandsTest {
         .isEqualTo("absent");
   }
 
+  @Test
+  void serverIsSafeToStopOnlyWhileTheOthersKeepAMajority() throws Exception {
+    String deadServer = standby + "-3";
+    String check = "node safe-to-stop " + standby + "-2";
+    waitForExitStatus(ExitStatus.OK, check);
+    deployment.kill(deadServer);
+    try {
+      waitForExitStatus(ExitStatus.FAILED, check);
+      assertThat(commands.run(check).out()).contains("Do not stop " + standby + "-2");
+      waitForExitStatus(ExitStatus.OK, "node safe-to-stop " + deadServer);
+      waitForExitStatus(ExitStatus.OK, "node safe-to-stop " + active + "-2");
+    } finally {
+      deployment.start(deadServer);
+    }
+    waitForExitStatus(ExitStatus.OK, check);
+  }
+
+  private static void waitForExitStatus(int expectedStatus, String commandLine) throws Exception {
+    assertThat(
+            Polling.waitUntil(
+                CommandRunner.TIMEOUT,
+                () -> commands.run(commandLine).exitStatus() == expectedStatus))
+        .as("'%s' exits with status=%d", commandLine, expectedStatus)
+        .isTrue();
+  }
+
   /** Writes a row to a stopped server's row store, past its log. */
   private static void insertRow(Path dataDirectory, int tableId, String id) throws Exception {
     var codec =

@@ -6,11 +6,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.batondb.core.NodeSettings;
 import io.batondb.protocol.runtime.Lane;
 import io.batondb.protocol.runtime.Scheduler;
+import io.batondb.verification.history.Write;
 import io.batondb.verification.simulation.Scenario.SeededTest;
 import io.batondb.verification.simulation.cluster.DeploymentSettings;
 import io.batondb.verification.simulation.cluster.SimulatedServer;
 import io.batondb.verification.simulation.runtime.EventQueue;
 import io.batondb.verification.simulation.runtime.PathFilter;
+import io.batondb.verification.simulation.workload.ClientWorkload;
+import io.batondb.verification.simulation.workload.RowKey;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -19,6 +22,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** States in which a healthy majority must not wait for a server that does not return. */
 class StallScenarioTest {
   private static final int LOG_BUDGET_BYTES = 1 << 14;
+  private static final Duration MAX_WAIT_AFTER_STOP = Duration.ofMillis(100);
 
   @SeededTest
   void leaderWithAHungDiskPassesItsPartitionsOn(long seed) {
@@ -33,6 +37,29 @@ class StallScenarioTest {
     hang.cancel();
     hung.kill();
     hung.start();
+    simulation.finishAndVerify();
+    Scenario.assertNoApplicationErrors(simulation);
+  }
+
+  @SeededTest
+  void stoppingServerTransfersItsLeadershipsBeforeAnElectionTimeout(long seed) {
+    var simulation = new Simulation(seed);
+    Scenario.startLoad(simulation);
+    ClientWorkload client = simulation.getWorkloads().addClient(EAST, Scenario.LONG_TIMEOUT);
+
+    for (SimulatedServer server : simulation.getPair().getServers(EAST)) {
+      simulation.runFor(Duration.ofSeconds(10));
+      server.stopGracefully();
+      simulation.runUntil("the server had exited", () -> server.findView() == null);
+      List<Write> writes =
+          RowKey.listKeysByPartition(simulation.getPair().getPartitionCount()).stream()
+              .map(client::put)
+              .toList();
+      simulation.runFor(MAX_WAIT_AFTER_STOP);
+
+      assertThat(writes).extracting(Write::getOutcome).containsOnly(Write.Outcome.ACKNOWLEDGED);
+      server.start();
+    }
     simulation.finishAndVerify();
     Scenario.assertNoApplicationErrors(simulation);
   }
