@@ -16,5 +16,8 @@ at 1.5 TB per server it would have been about 8 hours.
 | 64 job slots, with the thread pools as the real limit | chosen; `CompactionBacklogTest` times out without it |
 | 50 ms of delay per flush and file above the limit, in place of a stop | chosen too: long compactions above the last level can also occupy every thread |
 
+With both, the same filling had no failed write, and took 679 s against 813 s. The longest wait of a concurrent write in its first
+7 minutes was 3.7 s. The second run also had the limit at 96 files, not 48, and cheaper flushes.
+
 The price of the second change is that level 0 has no fixed bound under a lasting overload. It grows with the square root of the
 time, to about 500 files after an hour, and each file costs a look-up about 1 µs.

@@ -22,6 +22,74 @@ is near its limit at 29,000 requests per second.
 Clusters of up to 5 servers are unchanged. The second run also had other commits of the same half hour. The wait is still
 above 500 ms. It includes a round trip of 70 ms to west and the resending of half a second of requests.
 
+## Throughput against cluster size
+
+The first measurement gave 75% of linear at 10 servers and 49% at 40, with 500 writes in flight per server. **That method was
+wrong.** Nothing was saturated at 3 servers: the owner thread was 54% busy, and the rate was the concurrency divided by the
+tunnel's latency. With 4,000 in flight, 3 servers take twice as much, so the honest ratios are worse: 75% and 27%.
+
+**Wrong guess: Raft messages spread over more peers.** The placement is a ring, so a server has four Raft peers at any size.
+Packets per second on one Active server, at 16,500 requests/s, from the sockets' counters:
+
+| servers | with clients | inside the cluster | to the Standby | server CPU per write |
+| --- | --- | --- | --- | --- |
+| 3 | 38,700 | 5,100 | 630 | 133 µs |
+| 10 | 47,200 | 7,400 | 750 | 139 µs |
+| 40, with bulk and inbound rows | 59,000 | 7,200 | 1,500 | 148 µs |
+
+What grows is the clients' share. With 4,000 clients and 40 servers a connection carries 4 requests per second, so each request
+and response is a packet, and most get a separate TCP acknowledgement.
+
+| design, 10 servers | 500 in flight | 4,000 in flight | p50 and CPU per write at 150,000 writes/s | kept |
+| --- | --- | --- | --- | --- |
+| ring, 1 ms event loop cycle | 201,000 | 446,000 | 18 ms, 139 µs | yes |
+| disjoint copysets of 3, 3 and 4 servers | 215,000 | 406,000 | 20 ms, 140 µs | no: within the noise, and a rebuild has only two senders |
+| 3 ms cycle, which halves the Raft packets | 182,000 | | 26 ms, 120 µs | no: it adds 7 ms |
+| each client uses one server, which forwards in batches | | | | not built: with 39 peers, a 5 ms batch has 2 requests, which gives 3.9 packets per request |
+
+The control, an epoll echo program with the same connections, sizes and replication packets, scales to 61% and 32%, with the
+tunnel's thread at 89 to 98%. So no change of the server reaches 80% on these machines. But the product gets only 57% of the
+control at 40 servers, against 67% and 82% at 3 and 10. That run was on a cluster that had already moved hot partitions. We did
+not separate that from the hosts' withholding of CPU, which hits the product's three dependent threads harder than the control.
+
+The control's first run at 40 servers was invalid: its connections were not open at the start, and the benchmark still scanned.
+
+## Drain notices from every server to every server
+
+At 80 servers the longest wait in a switchover was 1.59 times that at 3. Each Standby leader told all 79 other servers of its
+drained partitions, although only the controller uses that. One cluster, with the variant toggled after every two switchovers:
+
+| notices go to | writes refused, ms | longest wait, ms |
+| --- | --- | --- |
+| every server | (486, 384), 343, 264, 313, 283 | (837, 621), 408, 360, 358, 447 |
+| the two lowest live servers | (383, 258), 269, 205, 295, 233 | (601, 347), 350, 331, 365, 323 |
+
+The second is chosen, for about 50 ms. After 500 ms the notices go to everyone, because a leader that misses the controller's
+heartbeats would otherwise cause a rollback. The figures in parentheses show the larger cause: at this load, 80 servers never
+reach the log size that starts the rehearsal, and were still compiling. With both changes the ratio is 1.31.
+
+## Snapshots
+
+A server sends at most 64 MiB/s to each cluster. The delay is on the sender, after the page is read, because only then is its size
+known, and the receiver already waits for each page. A replica that catches up from the log is not limited.
+
+That did not protect the receiver. While a server with an empty disk copied 18 GB, the write p99 was 576 ms and the longest wait
+2.8 s. It leads the partitions that it has finished, and snapshots filled its write buffers to the level at which applying stops.
+Snapshots now wait one buffer earlier: 33 ms and 122 ms, with a rebuild of 373 s against 397 s. The receiver also had zstd and
+paced compaction in the second run. `verify` was stopped after 94 of 146 million rows, with no difference.
+
+Filling those servers found [a stall behind compactions](compaction-stalls.md).
+
+## Open at 40 + 40 servers
+
+- The runs had huge pages without pre-touching, a default for half an hour. We read the collector's logs only after the machines
+  were gone: pauses reached 1.3 s, above the election timeout. They may explain much of what follows, and of the 40-server rate.
+- At the full load, a few writes that were due in the last 5 s waited for up to 25 s, while the benchmark's scans had begun.
+  Retransmission backoff in the saturated tunnel is a guess; there is no packet trace.
+- At 60%, writes waited for 2 to 10 s during most of the 45 s after the old Active returned from a failover. It was not profiled.
+- The balancer moved hot partitions while the link was cut. The Standby then needed a snapshot of one partition, probably because
+  its new leader had no older log. With partitions of 29 GB, that would delay a switchover by minutes.
+
 ## Topologies
 
 A topology has about 30 KB, and changes every second during a rebalance. Pushing it cost 80 x 4,000 copies, about 10 GB,
