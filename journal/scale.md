@@ -88,7 +88,8 @@ Filling those servers found [a stall behind compactions](compaction-stalls.md).
   Retransmission backoff in the saturated tunnel is a guess; there is no packet trace.
 - At 60%, writes waited for 2 to 10 s during most of the 45 s after the old Active returned from a failover. It was not profiled.
 - The balancer moved hot partitions while the link was cut. The Standby then needed a snapshot of one partition, probably because
-  its new leader had no older log. With partitions of 29 GB, that would delay a switchover by minutes.
+  its new leader had no older log. With partitions of 29 GB, that would delay a switchover by minutes. The set of hot
+  partitions now stays as it is while any partition's lag is unknown or above 2 s. Only a unit test covers that.
 
 ## Topologies
 

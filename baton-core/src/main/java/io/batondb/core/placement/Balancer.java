@@ -137,7 +137,10 @@ public final class Balancer {
     if (partitions.isEmpty()) {
       return true;
     }
-    detector.measureIfDue(partitions, context.getMonotonicMillis());
+    boolean hasStandby =
+        context.getRole().isOwner()
+            && context.metadata().getRoles().getPeer(context.getCluster()) != null;
+    detector.measureIfDue(partitions, hasStandby, context.getMonotonicMillis());
     Set<Integer> hotPartitions = detector.getHotPartitions();
     var joining = new HashMap<Integer, List<Integer>>();
     IntStream.range(0, topology.partitionCount())

@@ -12,6 +12,7 @@ final class HotPartitionDetector {
   private static final long INTERVAL_MILLIS = 30_000;
   private static final int HOT_LOAD_FACTOR = 3;
   private static final long MIN_HOT_ROWS_PER_SECOND = 2000;
+  private static final long MAX_LAG_MILLIS = 2000;
 
   private final Map<Integer, Long> measuredPositions = new HashMap<>();
   private Set<Integer> hotPartitions = Set.of();
@@ -21,7 +22,14 @@ final class HotPartitionDetector {
     return nowMillis - measuredAtMillis >= INTERVAL_MILLIS;
   }
 
-  void measureIfDue(List<PairStatus.PartitionStatus> partitions, long nowMillis) {
+  /**
+   * Keeps the previous result while the Standby lags: a moved replica has no old log, so the
+   * Standby could need a snapshot from it.
+   *
+   * @param hasStandby whether this cluster replicates to another one
+   */
+  void measureIfDue(
+      List<PairStatus.PartitionStatus> partitions, boolean hasStandby, long nowMillis) {
     long elapsedMillis = nowMillis - measuredAtMillis;
     if (!isDue(nowMillis)) {
       return;
@@ -39,8 +47,14 @@ final class HotPartitionDetector {
             HOT_LOAD_FACTOR
                 * rates.values().stream().mapToLong(Long::longValue).average().orElse(0));
     rates.values().removeIf(rate -> rate < threshold);
-    hotPartitions = rates.keySet();
+    if (!hasStandby || partitions.stream().noneMatch(HotPartitionDetector::isLagging)) {
+      hotPartitions = rates.keySet();
+    }
     measuredAtMillis = nowMillis;
+  }
+
+  private static boolean isLagging(PairStatus.PartitionStatus partition) {
+    return partition.lagMillis() == null || partition.lagMillis() > MAX_LAG_MILLIS;
   }
 
   Set<Integer> getHotPartitions() {
