@@ -1,6 +1,7 @@
 package io.batondb.verification.simulation.check;
 
 import io.batondb.core.loss.LostRow;
+import io.batondb.protocol.message.ProducerId;
 import io.batondb.verification.simulation.cluster.SimulatedPair;
 import io.batondb.verification.simulation.storage.StoredRow;
 import io.batondb.verification.simulation.workload.RowKey;
@@ -14,6 +15,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** The conditions of a deployment that has caught up. Every server must be running. */
 public final class Convergence {
@@ -49,15 +51,20 @@ public final class Convergence {
     return rows.stream().map(StoredRow::withoutPosition).collect(Collectors.toSet());
   }
 
-  private static Map<Long, Long> countRowsByVersion(CommittedRows rows) {
-    return rows.getSurvivingRows().stream()
-        .collect(Collectors.groupingBy(row -> row.row().version(), Collectors.counting()));
+  private static Map<Long, Long> countRowsByVersion(Stream<StreamRow> rows) {
+    return rows.collect(Collectors.groupingBy(row -> row.row().version(), Collectors.counting()));
   }
 
-  /** Returns whether {@code target} has applied as many rows of each version as {@code source}. */
+  /**
+   * Returns whether {@code target} has applied as many inbound rows of each version as {@code
+   * source} has rows. A direct write to {@code target} can have the version of a pending row.
+   */
   public static boolean hasReceivedInboundRows(CommittedRows source, CommittedRows target) {
-    Map<Long, Long> receivedCounts = countRowsByVersion(target);
-    return countRowsByVersion(source).entrySet().stream()
+    Map<Long, Long> receivedCounts =
+        countRowsByVersion(
+            target.getSurvivingRows().stream()
+                .filter(row -> row.kind() == ProducerId.Kind.INBOUND));
+    return countRowsByVersion(source.getSurvivingRows().stream()).entrySet().stream()
         .allMatch(sent -> receivedCounts.getOrDefault(sent.getKey(), 0L) >= sent.getValue());
   }
 
