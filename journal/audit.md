@@ -122,3 +122,59 @@ of held writes, deferred role records, `LogRewrite`, `SyncMonitor`, `FollowerSin
   says to upgrade both clusters together.
 - `FrameGate` gives a large frame 5 s while others wait, whatever its size. Slow clients that together exceed the budget can
   therefore time each other out repeatedly. This was found by reading, and not reproduced.
+
+## The final audit
+
+A fourth auditor, who wrote none of the product, repeated the audit with default settings and TLS. It found no lost write and no
+wrong answer. It changed only tests and documents.
+
+### 100,000 new seeds
+
+| commit | seeds | failed | acknowledged writes | reads | forced failovers |
+| --- | --- | --- | --- | --- | --- |
+| 1afdb72 | 5,000,000 to 5,099,999 | 1 | 115 million | 128 million | 93,985 |
+| e8b35be | the same | 0 | 115 million | 128 million | 93,985 |
+
+Seed 5049012 reported that the last write of the inbound link was missing. **The simulator was wrong.** It took the link as
+caught up once the pair had as many rows of each version as the source. The source's clock was ahead, so the pair's hybrid clock
+followed the link's rows, and a client write got exactly the version of the row that was still pending. The trace shows both
+receipts, and the link retrying when the check ran. The wait now counts only inbound rows, which is stricter, and the seed is in
+`SeedRegressionTest`. The other 15 batches of 6,250 seeds kept their trace digests.
+
+In these runs `StreamReceiver` logged 56 times that replication "has stopped" at a record that does not continue its stream. It
+refused those records, and every seed converged. A delayed push from before a failover's cut is the likely cause, but none was traced.
+
+### Power loss and role changes on separate machines
+
+Setup: 3 + 3 servers of 8 cores, three role store members, a third cluster of three servers, 16 partitions, 70 ms between the clusters.
+`baton bench` offered 90,000 rows/s on three machines, and all were acknowledged: 60,000 from 1,500 clients, 20,000 in bulk and 10,000
+inbound, with 6,000 look-ups/s. A power loss drops unsynced writes, and the processes started again 1 to 4 s later. At each power loss, a
+server of the pair had at least 29 row files, and had deleted at least 9 log segments, so the log alone could not restore its rows.
+
+| commit | faults, in order | checked writes | lost, unreported | wrong reads | failed requests | longest write wait | `verify` |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 1afdb72 | power loss of one server, a majority, the Active, the Standby, and all 12 machines | 18,901,794 | 0 | 0 | 0 | 19.0 s | equal |
+| 1afdb72 | a switchover; another with a power loss on the Active; a cut link for 4 s, power loss of the Active, failover, rejoin, switchover | 17,100,196 | 0 | 0 | 0 | 16.2 s | equal |
+| e8b35be | power loss of one server, a majority and the Active; failover from a running Active that is cut off; its power loss before the report is final; power loss of the new Active during the rejoin; switchover | 21,601,194 | 0 | 0 | 0 | 15.6 s | equal |
+
+| failover | exported rows | acknowledged rows that `bench` found absent | `missing` in the report | `missing` after a replay | rejoin under load |
+| --- | --- | --- | --- | --- | --- |
+| second run | 360,601 | 234,638 | 234,638 | 0 | 26 s |
+| third run | 428,954 | 280,380 | 280,380 | 0 | 70 s, with the power loss |
+
+The generator and the report count independently, and agree exactly. The four switchovers paused writes for 131 to 534 ms.
+
+These runs were too short to fill 48 sorted runs at the usual flush size, so they do not show a power loss during a large compaction.
+In the third run the new Active had 250 to 387 row files during the rejoin, against about 140 at that data size in the first. That
+was not investigated.
+
+### Promises and changed tests
+
+| subject | result |
+| --- | --- |
+| the names in the documents | Every test, method pattern and link exists. |
+| promises outside `docs/guarantees.md` | 15 rows were added to it. Two had no assertion anywhere: `node safe-to-stop`, and the leadership transfer on SIGTERM. Both now have a test that passes. The second fails if the server is killed instead. |
+| the removal of a grantor | Correct by reading: the removal checks the versions of both documents, and a removed server counts as confirmed, but never as silent. On real processes with two dead grantors, `node remove` was refused and a failover was blocked. With `--powered-off` the removal and the failover completed, and the removed server halted at its next start. That check was manual: only the simulator repeats it. |
+| `node remove` of a server whose partition has no majority | It waits for ever, and reports "0 replicas left". The wait is now a documented limit. |
+| `compactionKeepsTheHighestVersionAndBoundsTheFileCount` | As strict: it saves 1.5 times the permitted file count, against 1.56 before. With compaction disabled it does not end within 150 s, and with last-write-wins merging it fails. |
+| the random text of `LimitsTest` and `MemoryBoundsTest` | Base64 has 6 bits a byte, so entropy coding leaves about three quarters of it in the log. Accepted: the paused replica's backlog is still over 400 MiB, against a heap of 256 MiB. |
