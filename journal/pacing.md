@@ -44,6 +44,14 @@ At the peak, one run each. The machine is close to saturation there, so a distur
 | Transparent huge pages | not separated from the noise with a heap whose memory the host has backed. Without that, on 6 overloaded cores: pauses of up to 2.9 s against 0.25 s, Raft terms of 6 to 16 against 1 to 2, and 32,968 failed writes against none. They were the default for 17 minutes. | no |
 | 2 I/O loops instead of 3, and 8 generator threads instead of 12 | less waiting for a CPU, no better latency | no |
 
+## Elections under overload
+
+Nine servers on 6 cores were offered 200,000 writes/s, on a loaded host, one run each. With the default options no term
+changed, and the longest safepoint was 187 ms. With one I/O loop per server (`-XX:ActiveProcessorCount=4`, which also adds
+collector threads), the Active's terms stayed, but the Standby had 23 new ones, beside safepoints of 815 and 1,147 ms. So a
+pause above the election timeout is the likely cause of the new terms in `docs/performance.md`, and more threads do not help.
+Smaller queues under overload would leave the collector less to copy; that is untried.
+
 ## What is left
 
 At the peak the machine uses about 23 of 32 vCPUs: the generator 7.5, the Active's I/O loops 4.5, the owners 2.3 and 1.3,
