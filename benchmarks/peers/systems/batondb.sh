@@ -17,10 +17,14 @@ run_bench() {
 
 # 256 and 64 clients match PostgreSQL's connections. 4 clients, one per generator thread, resemble Cassandra's session.
 run_workloads() {
-  run_bench write/256-clients --rate max --concurrency 2048 --clients 256 --warmup 20s --duration 8s
-  run_bench write/4000-clients --rate max --concurrency 2048 --clients 4000 --warmup 10s --duration 6s
-  run_bench read/4-clients --read-rate max --concurrency 512 --clients 4 --warmup 10s --duration 5s
-  run_bench read/64-clients --read-rate max --concurrency 64 --clients 64 --warmup 5s --duration 4s
-  run_bench write/4-clients --rate max --concurrency 2048 --clients 4 --warmup 5s --duration 5s
+  run_bench write/256-clients/8192 --rate max --concurrency 8192 --clients 256 --warmup 20s --duration 8s
+  run_bench write/4000-clients/8192 --rate max --concurrency 8192 --clients 4000 --warmup 6s --duration 6s
+  run_bench read/4-clients/512 --read-rate max --concurrency 512 --clients 4 --warmup 8s --duration 4s
+  run_bench read/4-clients/2048 --read-rate max --concurrency 2048 --clients 4 --warmup 2s --duration 4s
+  run_bench read/64-clients/64 --read-rate max --concurrency 64 --clients 64 --warmup 2s --duration 4s
+  run_bench write/4-clients/8192 --rate max --concurrency 8192 --clients 4 --warmup 4s --duration 5s
+  run_bench write/4-clients/16384 --rate max --concurrency 16384 --clients 4 --warmup 3s --duration 5s
+  # Like the peers, the bulk path is warmed up on a table that is then dropped.
+  run_bench bulk/warm-up --bulk-rate max --warmup 0s --duration 3s
   run_bench bulk --bulk-rate max --warmup 3s --duration 5s
 }
