@@ -128,6 +128,17 @@ of held writes, deferred role records, `LogRewrite`, `SyncMonitor`, `FollowerSin
 A fourth auditor, who wrote none of the product, repeated the audit with default settings and TLS. It found no lost write and no
 wrong answer. It changed only tests and documents.
 
+### The random fault test
+
+At e55ce05, seed 90417 passed on its first attempt, with 30,000 rows/s offered, on 16 cores that other jobs shared.
+
+| time under faults | with audits | rounds | surviving writes | key reads | promoted failovers | exported rows |
+| --- | --- | --- | --- | --- | --- | --- |
+| 30 min 13 s | 51 min | 75 | 43,956,573 | 793,612 | 16 of 21 | 625,811 |
+
+The heavy load achieved 23,700 rows/s, since its clients wait during faults. Every export was complete, and had every lost receipt.
+Three small changes of the product followed that commit: 44d5806, 7f21d23 and d4da48b. The last runs below include them.
+
 ### 100,000 new seeds
 
 | commit | seeds | failed | acknowledged writes | reads | forced failovers |
@@ -173,7 +184,7 @@ was not investigated.
 | subject | result |
 | --- | --- |
 | the names in the documents | Every test, method pattern and link exists. |
-| promises outside `docs/guarantees.md` | 15 rows were added to it. Two had no assertion anywhere: `node safe-to-stop`, and the leadership transfer on SIGTERM. Both now have a test that passes. The second fails if the server is killed instead. |
+| promises outside `docs/guarantees.md` | 16 rows were added to it. Two had no assertion anywhere: `node safe-to-stop`, and the leadership transfer on SIGTERM. Both now have a test that passes. The second fails if the server is killed instead. |
 | the removal of a grantor | Correct by reading: the removal checks the versions of both documents, and a removed server counts as confirmed, but never as silent. On real processes with two dead grantors, `node remove` was refused and a failover was blocked. With `--powered-off` the removal and the failover completed, and the removed server halted at its next start. That check was manual: only the simulator repeats it. |
 | `node remove` of a server whose partition has no majority | It waits for ever, and reports "0 replicas left". The wait is now a documented limit. |
 | `compactionKeepsTheHighestVersionAndBoundsTheFileCount` | As strict: it saves 1.5 times the permitted file count, against 1.56 before. With compaction disabled it does not end within 150 s, and with last-write-wins merging it fails. |
