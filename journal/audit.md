@@ -150,7 +150,7 @@ Seed 5049012 reported that the last write of the inbound link was missing. **The
 caught up once the pair had as many rows of each version as the source. The source's clock was ahead, so the pair's hybrid clock
 followed the link's rows, and a client write got exactly the version of the row that was still pending. The trace shows both
 receipts, and the link retrying when the check ran. The wait now counts only inbound rows, which is stricter, and the seed is in
-`SeedRegressionTest`. The other 15 batches of 6,250 seeds kept their trace digests.
+`SeedRegressionTest`. The other 15 batches of 6,250 seeds kept their trace digests. A second reader confirmed that the wait is stricter.
 
 In these runs `StreamReceiver` logged 56 times that replication "has stopped" at a record that does not continue its stream. It
 refused those records, and every seed converged. A delayed push from before a failover's cut is the likely cause, but none was traced.

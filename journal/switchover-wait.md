@@ -39,5 +39,9 @@ branch that the rehearsal did not take, such as those of a large backlog. A serv
 switchovers, so the servers run without that pruning. A new virtual machine misled us twice: its first run is always
 slow, because the host has not backed its memory yet.
 
+**Not explained.** The three runs in the table's first row had huge pages and a preset initial heap. With the final defaults, later
+switchovers on a quiet host waited 727 to 1,860 ms instead of 309 to 515. Those runs also lasted 40 s instead of 16, and had no
+pruning. Huge pages on a pre-touched heap, which avoids the stalls in `pacing.md`, are the first thing to measure alone.
+
 **What limits it now.** The servers' logs put the promotion 200 to 260 ms after the fence, of which 175 are the network. The
 rest of the wait is the backlog, on a machine that also runs the generator and has a quarter of its CPU left.
