@@ -4,15 +4,20 @@ import io.batondb.protocol.BatonException;
 import io.batondb.protocol.net.Address;
 import io.batondb.protocol.net.TransportSecurity;
 import java.io.IOException;
-import java.net.ServerSocket;
+import java.net.Socket;
 
 /** Guards the addresses that a process binds. */
 public final class ListenAddresses {
   private ListenAddresses() {}
 
-  /** Binds {@code address} and releases it, so that the exception says why a listener could not. */
+  /**
+   * Binds {@code address} and releases it, so that the exception says why a listener could not.
+   *
+   * <p>The socket does not listen. A process that another thread is starting holds a copy of it for
+   * a moment, and a listening copy would block the next bind.
+   */
   public static void requireBindable(Address address) throws IOException {
-    try (var socket = new ServerSocket()) {
+    try (var socket = new Socket()) {
       socket.setReuseAddress(true);
       socket.bind(address.resolve());
     }

@@ -1,7 +1,10 @@
 package io.batondb.verification.process;
 
+import io.batondb.protocol.net.Address;
+import io.batondb.server.config.ListenAddresses;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.BindException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import org.jspecify.annotations.Nullable;
@@ -41,20 +44,21 @@ public final class PortRange implements AutoCloseable {
   }
 
   private static boolean hasFreePorts(int basePort) throws IOException {
-    for (int port = basePort + 1; port < basePort + PORT_COUNT; port++) {
-      try (ServerSocket socket = tryBind(port)) {
-        if (socket == null) {
-          return false;
-        }
+    String host = InetAddress.getLoopbackAddress().getHostAddress();
+    try {
+      for (int port = basePort + 1; port < basePort + PORT_COUNT; port++) {
+        ListenAddresses.requireBindable(new Address(host, port));
       }
+      return true;
+    } catch (BindException _) {
+      return false;
     }
-    return true;
   }
 
   private static @Nullable ServerSocket tryBind(int port) throws IOException {
     try {
       return new ServerSocket(port, 1, InetAddress.getLoopbackAddress());
-    } catch (java.net.BindException _) {
+    } catch (BindException _) {
       return null;
     }
   }
