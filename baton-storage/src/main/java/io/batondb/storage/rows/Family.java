@@ -1,7 +1,7 @@
 package io.batondb.storage.rows;
 
-import java.util.HashSet;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import org.rocksdb.ColumnFamilyHandle;
 
 /** One column family of rows. Its handle stays readable after a drop, until it is closed. */
@@ -9,8 +9,8 @@ final class Family {
   private final FamilyName name;
   private final ColumnFamilyHandle handle;
 
-  /** The segments that may have rows here. Only the flush thread uses it. */
-  private final Set<Long> segmentIds = new HashSet<>();
+  /** The segments that may have rows here. */
+  private final Set<Long> segmentIds = ConcurrentHashMap.newKeySet();
 
   /**
    * An estimate of the bytes that deletes hide, and that only a compaction frees. Only the flush

@@ -33,6 +33,7 @@ final class FlushPipeline {
   private final RowFiles files;
   private final Workers workers;
   private final ScheduledExecutorService flushThread;
+  private final FlushPacer pacer;
   private final SpaceReclaimer reclaimer;
   private final ChunkPool chunkPool;
   private final long bufferBytes;
@@ -63,8 +64,8 @@ final class FlushPipeline {
     this.workers = workers;
     this.bufferBytes = bufferBytes;
     chunkPool = new ChunkPool(OVERLOAD_BUFFER_COUNT * bufferBytes);
-    flushThread = workers.createPool("rows-flush", 1);
-    flushThread.execute(workers.guardTask(BackgroundPriority::lowerCurrentThread));
+    flushThread = workers.createBackgroundPool("rows-flush", 1);
+    pacer = new FlushPacer(workers);
     reclaimer = new SpaceReclaimer(files, workers, () -> publishView(() -> {}));
     view = shareView(files.openView());
     flushThread.scheduleWithFixedDelay(
@@ -110,6 +111,7 @@ final class FlushPipeline {
     openBytes += addedBytes;
     pendingBytes += addedBytes;
     unsavedBytes += addedBytes;
+    pacer.setBacklog((double) pendingBytes / bufferBytes);
     // The margin lets the save that is due at bufferBytes share its flush with the rows.
     if (openBytes >= bufferBytes + bufferBytes / 4
         || getEndNumber() - firstOpenNumber > MAX_OPEN_FLUSHES) {
@@ -178,7 +180,10 @@ final class FlushPipeline {
       }
       Thread.sleep(COMPACTION_POLL_INTERVAL);
     }
-    FlushWriter.writeBuffers(files, inputs);
+    pacer.runTasks(FlushWriter.createTasks(files, inputs));
+    if (workers.isStopped()) {
+      return; // A task has failed or was skipped, so the metadata must not be saved.
+    }
     if (metadata != null) {
       files.writeMetadata(metadata);
     }
@@ -189,6 +194,7 @@ final class FlushPipeline {
     Flush flush = pendingFlushes.removeFirst();
     firstPendingNumber++;
     pendingBytes -= flush.memoryBytes;
+    pacer.setBacklog((double) pendingBytes / bufferBytes);
     flush.buffersBySegment.keySet().forEach(Segment::removeOldestBuffer);
     flush.callbacks.forEach(Runnable::run);
   }

@@ -29,22 +29,27 @@ final class FlushWriter implements AutoCloseable {
   }
 
   /**
-   * Makes {@code inputs} durable, one file at a time. Readers see none of it before the next view.
+   * Returns the tasks that make {@code inputs} durable. They are independent of each other. Readers
+   * see none of it before the next view.
    */
-  static void writeBuffers(RowFiles files, List<Input> inputs)
+  static List<Workers.Task> createTasks(RowFiles files, List<Input> inputs) {
+    return inputs.stream()
+        .sorted(Comparator.comparingLong(Input::segmentId))
+        .collect(Collectors.groupingBy(input -> FamilyName.getShard(input.segmentId())))
+        .values()
+        .stream()
+        .<Workers.Task>map(shardInputs -> () -> writeShard(files, shardInputs))
+        .toList();
+  }
+
+  private static void writeShard(RowFiles files, List<Input> inputs)
       throws IOException, RocksDBException {
-    Map<Integer, List<Input>> inputsByShard =
-        inputs.stream()
-            .sorted(Comparator.comparingLong(Input::segmentId))
-            .collect(Collectors.groupingBy(input -> FamilyName.getShard(input.segmentId())));
-    for (List<Input> shardInputs : inputsByShard.values()) {
-      try (var writer = new FlushWriter(files)) {
-        for (Input input : shardInputs) {
-          writer.writeSegment(input);
-        }
-        for (Output output : writer.outputs.values()) {
-          files.ingestFile(output.family(), output.file());
-        }
+    try (var writer = new FlushWriter(files)) {
+      for (Input input : inputs) {
+        writer.writeSegment(input);
+      }
+      for (Output output : writer.outputs.values()) {
+        files.ingestFile(output.family(), output.file());
       }
     }
   }
@@ -107,7 +112,7 @@ final class FlushWriter implements AutoCloseable {
       throws IOException, RocksDBException {
     Output output = outputs.get(name);
     if (output == null) {
-      output = new Output(files.getOrCreateFamily(name), files.createFile(outputs.size()));
+      output = new Output(files.getOrCreateFamily(name), files.createFile());
       outputs.put(name, output);
     }
     output.family().getSegmentIds().add(segmentId);

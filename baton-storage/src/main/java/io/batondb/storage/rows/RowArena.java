@@ -4,15 +4,13 @@ import io.batondb.protocol.schema.RowBlock;
 import io.batondb.protocol.schema.RowKeys;
 import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.function.IntUnaryOperator;
-import org.jspecify.annotations.Nullable;
 
 /**
- * An append-only copy of mutations, numbered from 0, with a hash index by partition key.
+ * An append-only copy of mutations, numbered from 0.
  *
  * <p>The owner thread appends while other threads read, without locks: a row is complete before
- * {@code rowCount} or its bucket publishes it, and an array that grows is replaced by a copy.
+ * {@code rowCount} publishes it, and an array that grows is replaced by a copy.
  */
 final class RowArena {
   private static final int CHUNK_BITS = ChunkPool.CHUNK_BITS;
@@ -20,7 +18,7 @@ final class RowArena {
   private static final int MIN_CHUNK_BYTES = 512;
   private static final int INITIAL_ROW_CAPACITY = 16;
 
-  /** A hash, an address, a link, a bucket and a sorted entry. */
+  /** A hash, an address, a sorted entry, and a link and a bucket of the {@link HashIndex}. */
   private static final int INDEX_BYTES_PER_ROW = Long.BYTES + 4 * Integer.BYTES;
 
   /** Each row starts with the lengths of its ordered key and its value, 32 bits each. */
@@ -45,26 +43,8 @@ final class RowArena {
   @SuppressWarnings("UnusedVariable")
   private int prefetchedSum;
 
-  /** Arrays by row number. Each bucket is a list from its newest row to its oldest. */
-  private record Index(
-      long[] hashes, int[] addresses, int[] previousRows, AtomicIntegerArray buckets) {
-    Index(long[] hashes, int[] addresses) {
-      this(hashes, addresses, new int[hashes.length], new AtomicIntegerArray(hashes.length));
-    }
-
-    int getBucket(long hash) {
-      return (int) hash & (hashes.length - 1);
-    }
-
-    /**
-     * Links {@code row} into its bucket, which holds the row number plus 1 so that 0 means empty.
-     */
-    void linkRow(int row) {
-      int bucket = getBucket(hashes[row]);
-      previousRows[row] = buckets.getPlain(bucket) - 1;
-      buckets.setRelease(bucket, row + 1);
-    }
-  }
+  /** Arrays by row number. */
+  private record Index(long[] hashes, int[] addresses) {}
 
   RowArena(ChunkPool pool) {
     this.pool = pool;
@@ -136,14 +116,12 @@ final class RowArena {
       target =
           new Index(
               Arrays.copyOf(target.hashes, row * 2), Arrays.copyOf(target.addresses, row * 2));
-      for (int existingRow = 0; existingRow < row; existingRow++) {
-        target.linkRow(existingRow);
-      }
+
       index = target;
     }
     target.hashes[row] = hash;
     target.addresses[row] = address;
-    target.linkRow(row);
+
     rowCount.setRelease(row + 1);
   }
 
@@ -197,28 +175,5 @@ final class RowArena {
     target.wrapKey(chunk, offset + LENGTHS_BYTES, keyLength);
     target.wrapValue(chunk, offset + LENGTHS_BYTES + keyLength, (int) lengths);
     return target;
-  }
-
-  /**
-   * Returns the rows from {@code firstRow} on that have {@code hash}, or null if their bucket has
-   * over {@code maxCount}.
-   */
-  int @Nullable [] findRows(long hash, int firstRow, int maxCount) {
-    Index current = index;
-    int[] rows = new int[0];
-    int matchCount = 0;
-    int visitedCount = 0;
-    for (int row = current.buckets.getAcquire(current.getBucket(hash)) - 1;
-        row >= firstRow;
-        row = current.previousRows[row]) {
-      if (++visitedCount > maxCount) {
-        return null;
-      }
-      if (current.hashes[row] == hash) {
-        rows = matchCount < rows.length ? rows : Arrays.copyOf(rows, 2 * matchCount + 8);
-        rows[matchCount++] = row;
-      }
-    }
-    return matchCount == rows.length ? rows : Arrays.copyOf(rows, matchCount);
   }
 }

@@ -15,6 +15,7 @@ import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.CompactRangeOptions;
 import org.rocksdb.IngestExternalFileOptions;
@@ -28,7 +29,8 @@ import org.rocksdb.Slice;
 
 /**
  * The RocksDB database and its column families. Its methods block. Once the store is open, only the
- * flush thread calls them, except where one says otherwise.
+ * flush thread calls them, except where one says otherwise. While it waits for a flush, one {@link
+ * FlushWriter} per shard may call them concurrently.
  */
 final class RowFiles implements AutoCloseable {
   static final int UNDELAYED_LEVEL0_FILES =
@@ -49,7 +51,8 @@ final class RowFiles implements AutoCloseable {
   private final SequencedMap<FileView, List<Runnable>> actionsByView = new LinkedHashMap<>();
 
   private final CompactionPacer pacer = new CompactionPacer(System.nanoTime());
-  private long flushedBytes;
+  private final AtomicLong flushedBytes = new AtomicLong();
+  private final AtomicLong stagingFileCount = new AtomicLong();
 
   RowFiles(StoreDirectory directory, RowStoreSettings settings) throws RocksDBException {
     this.directory = directory;
@@ -117,13 +120,13 @@ final class RowFiles implements AutoCloseable {
     return List.copyOf(families.values());
   }
 
-  List<Family> findFamilies(long segmentId) {
+  synchronized List<Family> findFamilies(long segmentId) {
     return families.values().stream()
         .filter(family -> family.getSegmentIds().contains(segmentId))
         .toList();
   }
 
-  Family getOrCreateFamily(FamilyName name) throws RocksDBException {
+  synchronized Family getOrCreateFamily(FamilyName name) throws RocksDBException {
     Family family = families.get(name);
     if (family == null) {
       family = new Family(name, database.createColumnFamily(options.describeFamily(name.encode())));
@@ -149,9 +152,9 @@ final class RowFiles implements AutoCloseable {
     family.getHandle().close();
   }
 
-  /** Starts a file. Files that are open together need different values of {@code fileIndex}. */
-  TableWriter createFile(int fileIndex) throws IOException {
-    return new TableWriter(directory.getStagingFile(fileIndex));
+  /** Starts a file for {@link #ingestFile}. */
+  TableWriter createFile() throws IOException {
+    return new TableWriter(directory.getStagingFile(stagingFileCount.getAndIncrement()));
   }
 
   /** Makes {@code file} a durable part of {@code family}, atomically. */
@@ -159,7 +162,7 @@ final class RowFiles implements AutoCloseable {
     Path path = file.finishFile();
     long sizeBytes = Files.size(path);
     family.ingestedBytes += sizeBytes;
-    flushedBytes += sizeBytes;
+    flushedBytes.addAndGet(sizeBytes);
     ingestFile(family.getHandle(), path);
   }
 
@@ -174,7 +177,7 @@ final class RowFiles implements AutoCloseable {
 
   /** Makes {@code metadata} durable, atomically. */
   void writeMetadata(StoreMetadata metadata) throws IOException, RocksDBException {
-    try (TableWriter file = createFile(0)) {
+    try (TableWriter file = createFile()) {
       metadata.writeTo(file);
       ingestFile(database.getDefaultColumnFamily(), file.finishFile());
     }
@@ -192,7 +195,7 @@ final class RowFiles implements AutoCloseable {
   /** Adapts the rate of compaction to that of the flushes, and to the backlog. */
   void paceCompaction() throws RocksDBException {
     options.setCompactionRate(
-        pacer.updateRate(System.nanoTime(), flushedBytes, getMaxLevel0FileCount()));
+        pacer.updateRate(System.nanoTime(), flushedBytes.get(), getMaxLevel0FileCount()));
   }
 
   private int getMaxLevel0FileCount() throws RocksDBException {

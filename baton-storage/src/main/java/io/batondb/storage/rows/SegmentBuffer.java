@@ -6,8 +6,8 @@ import java.util.stream.IntStream;
 /**
  * The mutations of one segment that will be flushed together.
  *
- * <p>The owner thread only appends. Sorting is left to the threads that read or flush, which share
- * its result.
+ * <p>The owner thread only appends. Indexing and sorting are left to the threads that read or
+ * flush, which share the results.
  */
 final class SegmentBuffer {
   /**
@@ -18,6 +18,7 @@ final class SegmentBuffer {
 
   private final long flushNumber;
   private final RowArena arena;
+  private final HashIndex index;
   private volatile SortedPrefix sortedPrefix;
 
   /** The first {@code rowCount} rows of the arena. */
@@ -26,6 +27,7 @@ final class SegmentBuffer {
   SegmentBuffer(long flushNumber, ChunkPool pool) {
     this.flushNumber = flushNumber;
     arena = new RowArena(pool);
+    index = new HashIndex(arena);
     sortedPrefix = new SortedPrefix(0, SortedRows.sortRows(arena, new int[0]));
   }
 
@@ -45,7 +47,7 @@ final class SegmentBuffer {
     SortedPrefix prefix = sortedPrefix;
     int[] unsortedRows =
         interval.singlePartitionKey()
-            ? arena.findRows(interval.getHash(), prefix.rowCount(), MAX_UNSORTED_LOOKUP_ROWS)
+            ? index.findRows(interval.getHash(), prefix.rowCount(), MAX_UNSORTED_LOOKUP_ROWS)
             : null;
     SortedRows sortedRows = unsortedRows == null ? sortAllRows() : prefix.rows();
     if (!sortedRows.isEmpty()) {

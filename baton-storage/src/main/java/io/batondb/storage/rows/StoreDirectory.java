@@ -2,6 +2,7 @@ package io.batondb.storage.rows;
 
 import io.batondb.storage.files.FileTrees;
 import java.io.IOException;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.stream.Stream;
@@ -13,13 +14,13 @@ record StoreDirectory(Path path) {
   private static final String CORRUPTION_MARKER = "CORRUPT";
 
   /** Returns a file that a flush writes before RocksDB ingests it. */
-  Path getStagingFile(int fileIndex) {
+  Path getStagingFile(long fileIndex) {
     return path.resolve("flush-" + fileIndex + ".tmp");
   }
 
   /**
-   * Creates the directory if necessary, and refuses one that RocksDB would take for new although it
-   * has rows.
+   * Creates the directory if necessary, deletes the staging files of a crashed run, and refuses one
+   * that RocksDB would take for new although it has rows.
    */
   void prepareForOpen() throws IOException {
     Files.createDirectories(path);
@@ -31,6 +32,11 @@ record StoreDirectory(Path path) {
     }
     if (!Files.exists(path.resolve("CURRENT")) && hasTableFiles()) {
       throw new CorruptRowStoreException(path, "the file CURRENT is missing", null);
+    }
+    try (DirectoryStream<Path> stagingFiles = Files.newDirectoryStream(path, "flush-*.tmp")) {
+      for (Path file : stagingFiles) {
+        Files.delete(file);
+      }
     }
   }
 

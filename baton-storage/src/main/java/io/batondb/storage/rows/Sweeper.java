@@ -155,7 +155,7 @@ final class Sweeper {
             (double) chunk.garbageBytes / chunk.byteCount,
             (double) chunk.changes.size() / chunk.rowCount);
     family.garbageBytes += (long) (share * rangeBytes);
-    try (TableWriter file = files.createFile(0)) {
+    try (TableWriter file = files.createFile()) {
       for (Change change : chunk.changes) {
         if (change.tombstone() == null) {
           file.addDelete(change.fileKey());

@@ -8,6 +8,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
@@ -41,11 +42,29 @@ final class Workers implements AutoCloseable {
    * Returns a pool that discards tasks once it is closed. With one thread, it runs them in order.
    */
   ScheduledExecutorService createPool(String name, int threadCount) {
+    return createPool(threadCount, createThreadFactory(name));
+  }
+
+  /** Like {@link #createPool}, with threads that yield to those that answer requests. */
+  ScheduledExecutorService createBackgroundPool(String name, int threadCount) {
+    ThreadFactory factory = createThreadFactory(name);
+    return createPool(
+        threadCount,
+        work ->
+            factory.newThread(() -> {
+              guardTask(BackgroundPriority::lowerCurrentThread).run();
+              work.run();
+            }));
+  }
+
+  private static ThreadFactory createThreadFactory(String name) {
+    return Thread.ofPlatform().name(name + "-", 0).daemon().factory();
+  }
+
+  private ScheduledExecutorService createPool(int threadCount, ThreadFactory factory) {
     var pool =
         new ScheduledThreadPoolExecutor(
-            threadCount,
-            Thread.ofPlatform().name(name + "-", 0).daemon().factory(),
-            new ThreadPoolExecutor.DiscardPolicy());
+            threadCount, factory, new ThreadPoolExecutor.DiscardPolicy());
     executors.add(pool);
     return pool;
   }
@@ -91,7 +110,9 @@ final class Workers implements AutoCloseable {
     stopped.set(true);
   }
 
-  /** Waits for the running tasks. */
+  /**
+   * Waits for the running tasks. A task may still use the pools that were created after its own.
+   */
   @Override
   public void close() {
     stop();

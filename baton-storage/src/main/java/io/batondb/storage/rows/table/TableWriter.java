@@ -1,7 +1,6 @@
 package io.batondb.storage.rows.table;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.Arrays;
@@ -58,11 +57,10 @@ public final class TableWriter implements AutoCloseable {
     }
   }
 
-  /** Replaces any file at {@code path}. */
+  /** Creates a file at {@code path}, which must not exist. */
   public TableWriter(Path path) throws IOException {
     this.path = path;
-    // After a crash the path may be a hard link to an ingested file, so it must not be truncated.
-    Files.deleteIfExists(path);
+
     file = new BlockFile(path);
   }
 

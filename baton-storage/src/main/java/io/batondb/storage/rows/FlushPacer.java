@@ -1,0 +1,64 @@
+package io.batondb.storage.rows;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+
+/**
+ * Runs the tasks of a flush only as fast as the buffers fill, because a burst of them slows
+ * requests and the write-ahead log. See journal/owner-thread.md.
+ */
+final class FlushPacer {
+  private static final int THREAD_COUNT = 3;
+
+  /** From this backlog on, the flush thread does not sleep. */
+  private static final double UNPACED_BACKLOG = 1.5;
+
+  private static final double PARALLEL_BACKLOG = 1.75;
+
+  private final Workers workers;
+  private final ExecutorService threads;
+  private volatile Speed speed = Speed.HALF;
+
+  private enum Speed {
+    HALF,
+    FULL,
+    PARALLEL
+  }
+
+  FlushPacer(Workers workers) {
+    this.workers = workers;
+    threads = workers.createBackgroundPool("rows-flush-backlog", THREAD_COUNT);
+  }
+
+  /** Takes the size of the rows that are not in files, in units of the buffer size. */
+  void setBacklog(double backlog) {
+    Speed next =
+        backlog >= PARALLEL_BACKLOG
+            ? Speed.PARALLEL
+            : backlog >= UNPACED_BACKLOG ? Speed.FULL : Speed.HALF;
+    // This runs for every write, and a volatile store is expensive.
+
+    if (next != speed) {
+      speed = next;
+    }
+  }
+
+  /** Returns when all {@code tasks} have ended. A failure stops the workers. */
+  void runTasks(List<Workers.Task> tasks) throws InterruptedException {
+    Deque<Runnable> remaining =
+        tasks.stream().map(workers::guardTask).collect(Collectors.toCollection(ArrayDeque::new));
+    while (!remaining.isEmpty() && speed != Speed.PARALLEL) {
+      long startNanos = System.nanoTime();
+      remaining.removeFirst().run();
+      if (speed == Speed.HALF && !remaining.isEmpty()) {
+        TimeUnit.NANOSECONDS.sleep(System.nanoTime() - startNanos);
+      }
+    }
+    threads.invokeAll(remaining.stream().map(Executors::callable).toList());
+  }
+}
