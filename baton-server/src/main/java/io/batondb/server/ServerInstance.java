@@ -98,6 +98,8 @@ final class ServerInstance implements Disk {
     var roleStore =
         ZooKeeperRoleStore.open(config.roleStore(), config.addressMap(), login, scheduler);
     closeActions.addFirst(roleStore::close);
+    var codecPool = new ThreadedCodecPool(scheduler);
+    closeActions.addFirst(codecPool::close);
     var environment =
         new NodeEnvironment(
             scheduler,
@@ -106,6 +108,7 @@ final class ServerInstance implements Disk {
             rows,
             roleStore,
             this,
+            codecPool,
             ServerInstance::getCpuMicros);
     var created =
         new Node(

@@ -56,6 +56,8 @@ public final class AppliedLog {
   private long savedInstallCount;
   private boolean applyPending;
 
+  private record DecodedEntry(LogEntry entry, List<StreamRecord> records) {}
+
   /** Learns of applied records. */
   public interface Listener {
     /** Called with the state and the row store exactly at the position of a checkpoint record. */
@@ -176,11 +178,32 @@ public final class AppliedLog {
           appliedIndex + 1,
           raft.getCommitIndex(),
           APPLY_BATCH_BYTES,
-          entries -> {
-            context.memory().finishApplyRead();
-            applyEntries(expectedInstallCount, entries);
-          });
+          entries ->
+              context
+                  .environment()
+                  .codecPool()
+                  .submit(
+                      countBytes(entries),
+                      () -> decodeEntries(entries),
+                      decoded -> {
+                        context.memory().finishApplyRead();
+                        applyEntries(expectedInstallCount, decoded);
+                      }));
     }
+  }
+
+  private static int countBytes(List<LogEntry> entries) {
+    return entries.stream().mapToInt(entry -> entry.payload().length).sum();
+  }
+
+  private static List<DecodedEntry> decodeEntries(List<LogEntry> entries) {
+    var decoded = new ArrayList<DecodedEntry>(entries.size());
+    for (LogEntry entry : entries) {
+      List<StreamRecord> records = parseRecords(entry);
+      records.forEach(StreamRecord::getBatches);
+      decoded.add(new DecodedEntry(entry, records));
+    }
+    return decoded;
   }
 
   private void resumeApplying() {
@@ -188,7 +211,7 @@ public final class AppliedLog {
     applyCommitted();
   }
 
-  private void applyEntries(long expectedInstallCount, List<LogEntry> entries) {
+  private void applyEntries(long expectedInstallCount, List<DecodedEntry> entries) {
     if (installCount != expectedInstallCount) {
       resumeApplying();
       return;
@@ -200,8 +223,9 @@ public final class AppliedLog {
     }
     List<RowBatch> rows = new ArrayList<>();
     boolean awaitsDisk = false;
-    for (LogEntry entry : entries) {
-      List<StreamRecord> records = parseRecords(entry);
+    for (DecodedEntry decoded : entries) {
+      LogEntry entry = decoded.entry();
+      List<StreamRecord> records = decoded.records();
       awaitsDisk =
           entry.index() > raft.getDurableIndex()
               && records.stream().anyMatch(AppliedLog::isCheckpoint);

@@ -10,20 +10,28 @@ import io.batondb.core.stream.TableHorizon;
 import io.batondb.protocol.message.Batch;
 import io.batondb.protocol.message.ProducerId;
 import io.batondb.raft.RaftNode;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The end of a leader's log, committed or not, and the only way to append to it. It exists for one
  * term, from the moment that the leader has applied all earlier terms.
  *
- * <p>The batches of one event loop iteration form one record, which {@link #seal} proposes.
+ * <p>Batches collect in the open record until {@link #sealIfDue} closes it. Closed records are
+ * encoded on other threads, and proposed in order.
  */
 public final class StreamTail {
   private static final int MAX_RECORD_BYTES = 1 << 20;
   private static final int MAX_PENDING_LOCAL_ENTRIES = 4;
+  private static final int MIN_UNDELAYED_RECORD_BYTES = 64 << 10;
+  private static final int MAX_UNCOMMITTED_SMALL_RECORDS = 3;
 
   private final RaftNode raft;
   private final AppliedLog log;
@@ -34,7 +42,8 @@ public final class StreamTail {
   /** The last sequence of each producer that has batches which are appended and not yet applied. */
   private final Map<ProducerId, Long> pendingSequences = new HashMap<>();
 
-  private final List<Batch> openBatches = new ArrayList<>();
+  private final Deque<ClosedRecord> closedRecords = new ArrayDeque<>();
+  private List<Batch> openBatches = new ArrayList<>();
 
   /** The last horizon record of this term, which may not be applied yet. */
   private List<HorizonChange> horizonChanges = List.of();
@@ -42,11 +51,23 @@ public final class StreamTail {
   private long horizonPosition;
   private StreamHead head;
   private int openBytes;
+  private long closedBytes;
   private long position;
   private long timeMillis;
   private long clock;
   private long receivedPosition;
   private boolean replaced;
+
+  private static final class ClosedRecord {
+    final Supplier<StreamRecord> encoder;
+    final int byteCount;
+    @Nullable StreamRecord encoded;
+
+    ClosedRecord(long timeMillis, List<Batch> batches, int byteCount) {
+      encoder = () -> StreamRecord.encodeRows(timeMillis, batches);
+      this.byteCount = byteCount;
+    }
+  }
 
   public StreamTail(RaftNode raft, AppliedLog log, NodeContext context) {
     this.raft = raft;
@@ -97,7 +118,7 @@ public final class StreamTail {
 
   /** Returns the bytes that are appended and not yet applied. */
   public long getPendingBytes() {
-    return head.byteCount() + openBytes - log.getHead().byteCount();
+    return head.byteCount() + closedBytes + openBytes - log.getHead().byteCount();
   }
 
   /** Returns the highest row version that has been appended. */
@@ -111,7 +132,8 @@ public final class StreamTail {
    */
   public long advanceTime() {
     if (openBatches.isEmpty()) {
-      timeMillis = Math.max(head.timeMillis(), context.getScheduler().getWallMillis());
+      timeMillis =
+          Math.max(Math.max(timeMillis, head.timeMillis()), context.getScheduler().getWallMillis());
     }
     return timeMillis;
   }
@@ -134,7 +156,7 @@ public final class StreamTail {
     clock = Math.max(clock, batch.version());
     pendingSequences.put(batch.producer(), batch.sequence());
     if (openBytes >= MAX_RECORD_BYTES) {
-      seal();
+      sealIfDue();
     }
   }
 
@@ -143,14 +165,55 @@ public final class StreamTail {
     pendingSequences.remove(batch.producer(), batch.sequence());
   }
 
-  /** Proposes the open record, if there is one. */
-  public void seal() {
-    if (!openBatches.isEmpty()) {
-      proposeRecords(
-          List.of(StreamRecord.encodeRows(head, head.role().epoch(), timeMillis, openBatches)));
-      openBatches.clear();
-      openBytes = 0;
+  /**
+   * Starts to encode and propose the open record, unless it is small and enough earlier ones are
+   * uncommitted. Each of six replicas pays a fixed cost per record.
+   */
+  public void sealIfDue() {
+    long uncommittedCount = closedRecords.size() + raft.getLastIndex() - raft.getCommitIndex();
+    if (openBytes >= MIN_UNDELAYED_RECORD_BYTES
+        || (openBytes > 0 && uncommittedCount < MAX_UNCOMMITTED_SMALL_RECORDS)) {
+      ClosedRecord record = closeRecord();
+      context
+          .environment()
+          .codecPool()
+          .submit(
+              record.byteCount,
+              record.encoder,
+              encoded -> {
+                record.encoded = encoded;
+                while (isCurrent()
+                    && !closedRecords.isEmpty()
+                    && closedRecords.getFirst().encoded != null) {
+                  proposeOldestClosed();
+                }
+              });
     }
+  }
+
+  /** Proposes all batches inside this call, without waiting for other threads. */
+  public void seal() {
+    if (openBytes > 0) {
+      closeRecord();
+    }
+    while (!closedRecords.isEmpty()) {
+      proposeOldestClosed();
+    }
+  }
+
+  private ClosedRecord closeRecord() {
+    closedRecords.add(new ClosedRecord(timeMillis, openBatches, openBytes));
+    closedBytes += openBytes;
+    openBatches = new ArrayList<>();
+    openBytes = 0;
+    return closedRecords.getLast();
+  }
+
+  private void proposeOldestClosed() {
+    ClosedRecord record = closedRecords.removeFirst();
+    closedBytes -= record.byteCount;
+    proposeRecords(
+        List.of(Objects.requireNonNullElseGet(record.encoded, record.encoder).linkTo(head)));
   }
 
   /**
@@ -234,7 +297,7 @@ public final class StreamTail {
     for (StreamRecord record : records) {
       head = head.advance(record);
     }
-    position = head.position();
+    position = Math.max(position, head.position());
     raft.propose(StreamRecord.concatenate(records));
   }
 }

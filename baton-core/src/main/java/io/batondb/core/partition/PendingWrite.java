@@ -1,5 +1,6 @@
 package io.batondb.core.partition;
 
+import io.batondb.core.peer.MemoryLimits;
 import io.batondb.core.peer.Responder;
 import io.batondb.protocol.Receipt;
 import io.batondb.protocol.message.Batch;
@@ -12,4 +13,13 @@ import org.jspecify.annotations.Nullable;
  * @param receipt null for a duplicate, which gets the original's receipt
  */
 record PendingWrite(
-    long endPosition, @Nullable Batch batch, @Nullable Receipt receipt, Responder responder) {}
+    long endPosition,
+    @Nullable Batch batch,
+    @Nullable Receipt receipt,
+    Responder responder,
+    long byteCount) {
+  PendingWrite(
+      long endPosition, @Nullable Batch batch, @Nullable Receipt receipt, Responder responder) {
+    this(endPosition, batch, receipt, responder, MemoryLimits.estimateBytes(batch));
+  }
+}

@@ -178,13 +178,19 @@ public final class Replica {
       return;
     }
     flushRequested = false;
-    updateLeadership();
-    if (leadership != null) {
-      leadership.getTail().seal();
-    }
+    sealIfDue();
     raft.flush();
+    // A commit may have made the open record due.
+    sealIfDue();
     log.applyCommitted();
     writePath.acknowledgeApplied();
+  }
+
+  private void sealIfDue() {
+    updateLeadership();
+    if (leadership != null) {
+      leadership.getTail().sealIfDue();
+    }
   }
 
   private void updateLeadership() {

@@ -2,7 +2,6 @@ package io.batondb.core.partition;
 
 import io.batondb.core.log.AppliedLog;
 import io.batondb.core.log.StreamTail;
-import io.batondb.core.peer.MemoryLimits;
 import io.batondb.core.peer.NodeContext;
 import io.batondb.core.peer.Responder;
 import io.batondb.core.stream.CursorTable;
@@ -115,12 +114,12 @@ final class WritePath {
       pendingEpoch = epoch;
     }
     pendingWrites.add(write);
-    context.memory().addPendingBytes(MemoryLimits.estimateBytes(write.batch()));
+    context.memory().addPendingBytes(write.byteCount());
   }
 
   private PendingWrite removePendingWrite() {
     PendingWrite write = pendingWrites.removeFirst();
-    context.memory().addPendingBytes(-MemoryLimits.estimateBytes(write.batch()));
+    context.memory().addPendingBytes(-write.byteCount());
     return write;
   }
 

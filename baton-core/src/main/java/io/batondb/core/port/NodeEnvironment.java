@@ -16,4 +16,5 @@ public record NodeEnvironment(
     RowStore rowStore,
     RoleStore roleStore,
     Disk disk,
+    CodecPool codecPool,
     LongSupplier cpuMicros) {}

@@ -4,9 +4,10 @@ import io.batondb.protocol.Receipt;
 import io.batondb.protocol.message.Batch;
 import io.batondb.protocol.message.ProducerId;
 import io.netty.buffer.ByteBuf;
+import java.util.Arrays;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -17,8 +18,14 @@ import org.jspecify.annotations.Nullable;
  * clusters agree on it, whenever each of them frees the memory.
  */
 public final class CursorTable {
+  private static final long[] NO_HASHES = {};
+
   private final CursorSlots slots = new CursorSlots();
-  private final Map<ProducerId, CursorHistory> histories = new HashMap<>();
+  private final Map<ProducerId, long[]> contentHashes = new HashMap<>();
+  private ReceiptLog receipts = new ReceiptLog();
+
+  /** The size of {@link #receipts} at which its discarded entries are freed. */
+  private int maxEntryCount;
 
   /** Returns how long the cursor of an idle producer is kept. */
   public static long getRetentionMillis(ProducerId.Kind kind) {
@@ -75,18 +82,24 @@ public final class CursorTable {
   /** Returns the receipt that {@code batch} was saved with, if it is still kept. */
   public @Nullable Receipt findReceipt(int partition, Batch batch) {
     int slot = slots.findSlot(batch.producer());
-    if (slot != CursorSlots.NONE && slots.getSequence(slot) == batch.sequence()) {
-      return slots.getReceipt(slot, partition);
+    if (slot == CursorSlots.NONE) {
+      return null;
     }
-    CursorHistory history = histories.get(batch.producer());
-    return history == null ? null : history.findReceipt(partition, batch.sequence());
+    return slots.getSequence(slot) == batch.sequence()
+        ? slots.getReceipt(slot, partition)
+        : receipts.findReceipt(slots.getLastEntry(slot), partition, batch.sequence());
   }
 
   /** Returns whether the sequence of {@code batch} was saved with another content hash. */
   public boolean hasOtherContent(Batch batch) {
-    CursorHistory history = histories.get(batch.producer());
-    long savedHash = history == null ? 0 : history.getContentHash(batch.sequence());
+    long[] hashes = contentHashes.getOrDefault(batch.producer(), NO_HASHES);
+    long savedHash = batch.sequence() < hashes.length ? hashes[(int) batch.sequence()] : 0;
     return savedHash != 0 && batch.contentHash() != 0 && savedHash != batch.contentHash();
+  }
+
+  /** Speeds up {@link #advance} for {@code batches}. */
+  void prefetchCursors(List<Batch> batches) {
+    slots.prefetchSlots(batches);
   }
 
   /**
@@ -106,37 +119,50 @@ public final class CursorTable {
     if (slot == CursorSlots.NONE) {
       slot = slots.addSlot(producer);
     } else if (cursor == 0) {
-      histories.remove(producer);
-    }
-    boolean hasHistory =
-        (slots.hasHistory(slot) || cursor > batch.confirmed() || batch.contentHash() != 0)
-            && updateHistory(slot, cursor, batch);
-    slots.setBatch(slot, batch, epoch, position, timeMillis, hasHistory);
-  }
-
-  /**
-   * Moves the receipt of {@code cursor} to the history unless {@code batch} confirms it, and
-   * returns whether a history remains.
-   */
-  private boolean updateHistory(int slot, long cursor, Batch batch) {
-    CursorHistory history = histories.computeIfAbsent(batch.producer(), _ -> new CursorHistory());
-    history.discardReceipts(batch.confirmed());
-    if (cursor > Math.max(0, batch.confirmed())) {
-      history.addReceipt(cursor, slots.getReceipt(slot, 0));
+      contentHashes.remove(producer);
     }
     if (batch.contentHash() != 0) {
-      history.setContentHash(batch.sequence(), batch.contentHash());
+      saveContentHash(batch);
     }
-    if (history.isEmpty()) {
-      histories.remove(batch.producer());
+    slots.setLastEntry(
+        slot,
+        cursor > Math.max(0, batch.confirmed())
+            ? receipts.addReceipt(
+                slots.getLastEntry(slot), cursor, slots.getReceipt(slot, 0), batch.confirmed())
+            : ReceiptLog.NONE);
+    slots.setBatch(slot, batch, epoch, position, timeMillis);
+    if (receipts.getEntryCount() > maxEntryCount) {
+      compactReceipts();
     }
-    return !history.isEmpty();
+  }
+
+  private void saveContentHash(Batch batch) {
+    int sequence = Math.toIntExact(batch.sequence());
+    long[] hashes = contentHashes.getOrDefault(batch.producer(), NO_HASHES);
+    if (sequence >= hashes.length) {
+      hashes = Arrays.copyOf(hashes, sequence + sequence / 4 + 1);
+      contentHashes.put(batch.producer(), hashes);
+    }
+    hashes[sequence] = batch.contentHash();
+  }
+
+  /** Frees the discarded receipts. The next limit keeps the cost per write constant. */
+  private void compactReceipts() {
+    ReceiptLog previous = receipts;
+    receipts = new ReceiptLog();
+    slots
+        .streamSlots()
+        .forEach(slot ->
+            slots.setLastEntry(
+                slot, receipts.addReceipts(previous.getReceipts(slots.getLastEntry(slot)))));
+    maxEntryCount = 4 * (receipts.getEntryCount() + slots.getCount());
   }
 
   /** Frees the cursors that have expired at {@code timeMillis}. */
   void removeExpired(long timeMillis) {
     slots.retainSlots(slot -> !isExpired(slot, slots.getProducer(slot), timeMillis));
-    histories.keySet().removeIf(producer -> slots.findSlot(producer) == CursorSlots.NONE);
+    contentHashes.keySet().removeIf(producer -> slots.findSlot(producer) == CursorSlots.NONE);
+    compactReceipts();
   }
 
   private boolean isExpired(int slot, ProducerId producer, long timeMillis) {
@@ -148,13 +174,24 @@ public final class CursorTable {
   }
 
   void writeTo(ByteBuf output) {
-    slots.writeTo(
-        output,
-        slot -> Objects.requireNonNull(histories.get(slots.getProducer(slot))).writeTo(output));
+    slots.writeTo(output, this::findHistory);
+  }
+
+  private @Nullable CursorHistory findHistory(int slot) {
+    long[] hashes = contentHashes.getOrDefault(slots.getProducer(slot), NO_HASHES);
+    return slots.getLastEntry(slot) == ReceiptLog.NONE && hashes.length == 0
+        ? null
+        : new CursorHistory(receipts.getReceipts(slots.getLastEntry(slot)), hashes);
   }
 
   void readFrom(ByteBuf input) {
-    slots.readFrom(
-        input, slot -> histories.put(slots.getProducer(slot), CursorHistory.readFrom(input)));
+    slots.readFrom(input, this::restoreHistory);
+  }
+
+  private void restoreHistory(CursorHistory history, int slot) {
+    slots.setLastEntry(slot, receipts.addReceipts(history.receipts()));
+    if (history.contentHashes().length > 0) {
+      contentHashes.put(slots.getProducer(slot), history.contentHashes());
+    }
   }
 }

@@ -1,6 +1,7 @@
 package io.batondb.core.stream;
 
 import io.batondb.core.port.RowBatch;
+import io.batondb.protocol.message.Batch;
 import io.batondb.protocol.wire.WireFields;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
@@ -147,19 +148,30 @@ public final class PartitionState {
     } else if (record.getType() == StreamRecord.Type.HORIZON) {
       record.getHorizonChanges().forEach(this::applyHorizon);
     }
-    record.forEachBatch((batch, position) -> {
+    List<Batch> batches = record.getBatches();
+    cursors.prefetchCursors(batches);
+    long position = previous.position() + 1;
+    for (Batch batch : batches) {
       cursors.advance(batch, record.getEpoch(), position, head.timeMillis());
-      clock = Math.max(clock, batch.version());
-      if (batch.rows().rowCount() > 0) {
-        tables
-            .computeIfAbsent(batch.tableId(), _ -> new TableState(position))
-            .applyBatch(batch, position);
-        rows.add(new RowBatch(batch.tableId(), position, batch.version(), batch.rows()));
-      }
-    });
+      applyRows(batch, position, rows);
+      position += batch.getPositionCount();
+    }
     if (head.timeMillis() / SWEEP_INTERVAL_MILLIS
         != previous.timeMillis() / SWEEP_INTERVAL_MILLIS) {
       cursors.removeExpired(head.timeMillis());
+    }
+  }
+
+  private void applyRows(Batch batch, long position, List<RowBatch> rows) {
+    clock = Math.max(clock, batch.version());
+    if (batch.rows().rowCount() > 0) {
+      TableState table = tables.get(batch.tableId());
+      if (table == null) {
+        table = new TableState(position);
+        tables.put(batch.tableId(), table);
+      }
+      table.applyBatch(batch, position);
+      rows.add(new RowBatch(batch.tableId(), position, batch.version(), batch.rows()));
     }
   }
 

@@ -16,7 +16,7 @@ final class RecordCompression {
   private static final int MIN_BODY_BYTES = 1024;
 
   /** From this size on, level 1's entropy coding of literals repays the cost of its tables. */
-  private static final int MIN_ENTROPY_CODED_BYTES = 16 << 10;
+  private static final int MIN_ENTROPY_CODED_BYTES = 64 << 10;
 
   /**
    * A result is padded to keep this ratio, so that a limit on the bytes of records also bounds the

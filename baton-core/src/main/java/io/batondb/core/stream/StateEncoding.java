@@ -8,10 +8,10 @@ import java.util.Arrays;
 final class StateEncoding {
   private StateEncoding() {}
 
-  static void writeLongs(ByteBuf output, long[] values, int count) {
-    output.writeInt(count);
-    for (int index = 0; index < count; index++) {
-      output.writeLong(values[index]);
+  static void writeLongs(ByteBuf output, long[] values) {
+    output.writeInt(values.length);
+    for (long value : values) {
+      output.writeLong(value);
     }
   }
 

@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.ObjLongConsumer;
 import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A view of one encoded stream record. {@code docs/formats/stream.md} describes the encoding.
@@ -47,6 +48,7 @@ public final class StreamRecord {
   private final byte[] data;
   private final ByteBuffer buffer;
   private final int offset;
+  private @Nullable List<Batch> batches;
 
   private StreamRecord(byte[] data, int offset) {
     this.data = data;
@@ -54,16 +56,16 @@ public final class StreamRecord {
     this.offset = offset;
   }
 
-  /** Returns a {@link Type#ROWS} record that follows {@code head}. */
-  public static StreamRecord encodeRows(
-      StreamHead head, long epoch, long timeMillis, List<Batch> batches) {
+  /** Returns a {@link Type#ROWS} record that needs {@link #linkTo}. Any thread may call this. */
+  public static StreamRecord encodeRows(long timeMillis, List<Batch> batches) {
     int bodyBytes = 0;
     int positionCount = 0;
     for (Batch batch : batches) {
       bodyBytes += batch.getEncodedSize();
       positionCount += batch.getPositionCount();
     }
-    ByteBuf body = encodeHeader(Type.ROWS, head, epoch, timeMillis, positionCount, bodyBytes);
+    ByteBuf body =
+        encodeHeader(Type.ROWS, StreamHead.EMPTY, 0, timeMillis, positionCount, bodyBytes);
     batches.forEach(batch -> batch.writeTo(body));
     byte[] compressed = RecordCompression.compressBody(body.array(), HEADER_BYTES);
     if (compressed == null) {
@@ -71,6 +73,15 @@ public final class StreamRecord {
     }
     ByteBuffer.wrap(compressed).put(COMPRESSED_ROWS_CODE).putInt(compressed.length);
     return new StreamRecord(compressed, 0);
+  }
+
+  /** Makes a result of {@link #encodeRows} follow {@code head}, in its epoch. */
+  public StreamRecord linkTo(StreamHead head) {
+    buffer
+        .putLong(offset + EPOCH_OFFSET, head.role().epoch())
+        .putLong(offset + PREVIOUS_POSITION_OFFSET, head.position())
+        .putLong(offset + PREVIOUS_CHECKSUM_OFFSET, head.checksum());
+    return this;
   }
 
   /** Returns a control record of {@code cluster} that follows {@code head}. */
@@ -202,16 +213,27 @@ public final class StreamRecord {
    * Passes each batch of a {@link Type#ROWS} record, with its first position, to {@code visitor}.
    */
   public void forEachBatch(ObjLongConsumer<Batch> visitor) {
-    if (getType() != Type.ROWS) {
-      return;
-    }
-    ByteBuf body = wrapBody();
     long position = getPreviousPosition() + 1;
-    while (body.isReadable()) {
-      Batch batch = Batch.readFrom(body, true);
+    for (Batch batch : getBatches()) {
       visitor.accept(batch, position);
       position += batch.getPositionCount();
     }
+  }
+
+  /**
+   * Returns the batches of a {@link Type#ROWS} record, and none for other types. Only the first
+   * call decodes them.
+   */
+  public List<Batch> getBatches() {
+    if (batches == null) {
+      batches = new ArrayList<>();
+      if (getType() == Type.ROWS) {
+        for (ByteBuf body = wrapBody(); body.isReadable(); ) {
+          batches.add(Batch.readFrom(body, true));
+        }
+      }
+    }
+    return batches;
   }
 
   /** Returns the changes of a {@link Type#HORIZON} record. */

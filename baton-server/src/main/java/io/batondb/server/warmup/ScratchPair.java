@@ -9,6 +9,7 @@ import io.batondb.core.port.NodeEnvironment;
 import io.batondb.core.port.RoleStore;
 import io.batondb.protocol.cluster.ServerInfo;
 import io.batondb.protocol.net.NettyRuntime;
+import io.batondb.server.ThreadedCodecPool;
 import io.batondb.storage.log.LogSettings;
 import io.batondb.storage.log.WriteAheadLog;
 import io.batondb.storage.rows.RocksRowStore;
@@ -44,6 +45,8 @@ final class ScratchPair implements AutoCloseable, Disk {
   /** Starts the servers, and returns their addresses. */
   List<String> start(Path directory) throws IOException {
     var roleStore = new ScratchRoleStore(runtime.getScheduler());
+    var codecPool = new ThreadedCodecPool(runtime.getScheduler());
+    closeActions.add(codecPool::close);
     var servers = new ArrayList<ServerInfo>();
     var nodes = new ArrayList<Node>();
     for (String name : CLUSTERS) {
@@ -72,6 +75,7 @@ final class ScratchPair implements AutoCloseable, Disk {
                   rows,
                   roleStore,
                   this,
+                  codecPool,
                   () -> 0)));
       String address = runtime.listenOnLoopback(nodes.getLast());
       servers.add(new ServerInfo(nodes.size(), name, name, name, address, "http://" + address));

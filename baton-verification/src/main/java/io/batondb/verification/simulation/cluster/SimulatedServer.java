@@ -91,6 +91,7 @@ public final class SimulatedServer {
                 rowStore,
                 pair.getRoleStore().openSession(process),
                 createDiskPort(process),
+                new SimulatedCodecPool(process),
                 () -> 0));
     incarnation = new Incarnation(process, node, logStore, rowStore);
     process.setExitHandler(exception -> handleExit(process, exception));
