@@ -1,11 +1,13 @@
-# A local deployment with its defaults: 3 + 3 servers, 70 ms between the sites, role stores and an idle third cluster.
+# A local deployment of 3 + 3 servers, 70 ms between the sites, role stores and an idle third cluster.
 
-start_servers() { "$BATON" local up --base-port 26100 >up.log 2>&1; }
+source "$(dirname "${BASH_SOURCE[0]}")/../../jvm-options.sh"
+
+start_servers() { "$BATON" local up --base-port 26100 "${UP_OPTIONS[@]}" >up.log 2>&1; }
 stop_servers() { "$BATON" local down >down.log; }
 
 # run_bench LABEL OPTION...: prints the report of "baton bench" in the driver's format.
 run_bench() {
-  "$BATON" bench --json "${@:2}" 2>>bench.log | jq --raw-output --arg label_text "$1" '
+  BATON_JAVA_OPTIONS=$GENERATOR_OPTIONS "$BATON" bench --json "${@:2}" 2>>bench.log | jq --raw-output --arg label_text "$1" '
     def format_decimal: if . == null then "-" else . * 10 | round / 10 end;
     (if .readRate > 0 then .readLatencyMillis elif .clientRate > 0 then .writeLatencyMillis else {} end) as $latency
     | "batondb \($label_text) per_s=\(.clientRate + .bulkRate + .readRate | round)"

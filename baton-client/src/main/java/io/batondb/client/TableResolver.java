@@ -6,18 +6,17 @@ import io.batondb.protocol.message.AdminRequest;
 import io.batondb.protocol.routing.Destination;
 import io.batondb.protocol.routing.Router;
 import io.batondb.protocol.schema.Catalog;
-import io.batondb.protocol.schema.Column;
 import io.batondb.protocol.schema.RowCodec;
 import io.batondb.protocol.schema.Table;
+import io.batondb.protocol.schema.TableSchema;
+import java.lang.ref.WeakReference;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.Deque;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.Map;
-import java.util.Set;
+import java.util.WeakHashMap;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,10 +32,11 @@ final class TableResolver {
       Consumer<TableHandle> onResolved,
       Consumer<BatonException> onFailure) {}
 
-  private record Entry(TableHandle handle, Set<String> columns) {}
+  /** The clients of one process share their codecs, which keeps those in the processor's cache. */
+  private static final Map<TableSchema, WeakReference<RowCodec>> CODECS = new WeakHashMap<>();
 
   private final Router router;
-  private final Map<String, Entry> entries = new HashMap<>();
+  private final Map<String, TableHandle> handles = new HashMap<>();
 
   /** By table name. A queue exists only while it is being served. */
   private final Map<String, Deque<Lookup>> queues = new HashMap<>();
@@ -72,48 +72,55 @@ final class TableResolver {
    * dropped.
    */
   TableHandle refreshHandle(TableHandle handle) {
-    Entry entry = findEntry(handle.table().name());
-    return entry != null && entry.handle().table().id() == handle.table().id()
-        ? entry.handle()
-        : handle;
+    TableHandle newest = findHandle(handle.table().name());
+    return newest != null && newest.table().id() == handle.table().id() ? newest : handle;
   }
 
   private boolean tryResolve(Lookup lookup) {
-    Entry entry = findEntry(lookup.table());
-    if (entry == null || !entry.columns().containsAll(lookup.columns())) {
+    TableHandle handle = findHandle(lookup.table());
+    if (handle == null) {
       return false;
     }
-    lookup.onResolved().accept(entry.handle());
+    for (String column : lookup.columns()) {
+      if (!handle.codec().hasColumn(column)) {
+        return false;
+      }
+    }
+    lookup.onResolved().accept(handle);
     return true;
   }
 
-  private @Nullable Entry findEntry(String name) {
+  private @Nullable TableHandle findHandle(String name) {
     PairView view = router.getView();
     if (view == null) {
       return null;
     }
     if (view.catalog().version() != catalogVersion) {
       catalogVersion = view.catalog().version();
-      entries.clear();
+      handles.clear();
     }
-    Entry entry = entries.get(name);
-    Table table = entry == null ? view.catalog().findTable(name) : null;
+    TableHandle handle = handles.get(name);
+    Table table = handle == null ? view.catalog().findTable(name) : null;
     if (table != null) {
-      var handle =
+      handle =
           new TableHandle(
               table,
               catalogVersion,
               view.topology().partitionCount(),
-              new RowCodec(table.schema()));
-      entry =
-          new Entry(
-              handle,
-              table.schema().columns().stream()
-                  .map(Column::name)
-                  .collect(Collectors.toCollection(HashSet::new)));
-      entries.put(name, entry);
+              getSharedCodec(table.schema()));
+      handles.put(name, handle);
     }
-    return entry;
+    return handle;
+  }
+
+  private static synchronized RowCodec getSharedCodec(TableSchema schema) {
+    WeakReference<RowCodec> reference = CODECS.get(schema);
+    RowCodec codec = reference == null ? null : reference.get();
+    if (codec == null) {
+      codec = new RowCodec(schema);
+      CODECS.put(schema, new WeakReference<>(codec));
+    }
+    return codec;
   }
 
   private void enqueueLookup(Lookup lookup) {
@@ -155,11 +162,11 @@ final class TableResolver {
     for (int index = 0; !queue.isEmpty(); index++) {
       Lookup lookup = queue.getFirst();
       if (index < coveredCount) {
-        Entry entry = findEntry(table);
-        if (entry == null) {
+        TableHandle handle = findHandle(table);
+        if (handle == null) {
           lookup.onFailure().accept(Catalog.createNotFound(table));
         } else {
-          lookup.onResolved().accept(entry.handle());
+          lookup.onResolved().accept(handle);
         }
       } else if (!tryResolve(lookup)) {
         fetchCatalog(table, queue);

@@ -6,7 +6,11 @@ import io.batondb.cli.load.LoadTable;
 import io.batondb.client.ClientCore;
 import io.batondb.client.TableHandle;
 import io.batondb.protocol.cluster.LossReport;
+import io.batondb.server.warmup.WarmUp;
+import io.batondb.storage.files.FileTrees;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.EnumMap;
@@ -15,10 +19,15 @@ import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
 
 /** The generator in this process. */
 public final class LocalWorker implements Worker {
+  private static final int MIN_REHEARSING_CLIENT_COUNT = 500;
+  private static final int REHEARSAL_WRITE_COUNT = 3000;
+
   private record RunningRequests(RequestKind kind, CompletableFuture<Measurement> result) {}
 
   private final WorkerPlan plan;
@@ -40,6 +49,9 @@ public final class LocalWorker implements Worker {
   @Override
   public void prepareRun() throws IOException, InterruptedException {
     Workload workload = plan.workload();
+    if (workload.clientCount() >= MIN_REHEARSING_CLIENT_COUNT) {
+      rehearseSwitchovers();
+    }
     for (int index = 0; index < plan.threadCount(); index++) {
       var group =
           new ClientGroup(
@@ -65,6 +77,21 @@ public final class LocalWorker implements Worker {
       inboundWriter.waitUntilDelivered();
     }
     groups.parallelStream().forEach(ClientGroup::prepareClients);
+  }
+
+  /**
+   * Links the client's code for a switchover. Otherwise the first one would discard the compiled
+   * code that all clients share, which one application server would not notice.
+   */
+  private static void rehearseSwitchovers() throws IOException, InterruptedException {
+    Path directory = Files.createTempDirectory("baton-bench-");
+    try {
+      WarmUp.runWorkload(directory, REHEARSAL_WRITE_COUNT);
+    } catch (ExecutionException | TimeoutException exception) {
+      throw new IOException("the generator's rehearsal failed", exception);
+    } finally {
+      FileTrees.deleteTree(directory);
+    }
   }
 
   @Override

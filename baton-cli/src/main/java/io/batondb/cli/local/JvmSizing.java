@@ -76,7 +76,9 @@ record JvmSizing(int coreCount, long memoryBytes) {
                 "-XX:+UseCompactObjectHeaders"));
     // The compiler must keep the branches that only a role change takes, or the first switchover
     // discards the compiled write path. See journal/switchover-wait.md.
-    options.addAll(List.of("-XX:PerMethodTrapLimit=0", "-XX:PerBytecodeTrapLimit=0"));
+    options.addAll(
+        List.of(
+            "-XX:PerMethodTrapLimit=0", "-XX:PerBytecodeTrapLimit=0", "-XX:-UseTypeSpeculation"));
 
     if (settings.jvmOptions().stream().noneMatch(COLLECTOR_OPTION.asMatchPredicate())) {
       options.addAll(

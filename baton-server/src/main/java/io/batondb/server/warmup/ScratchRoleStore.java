@@ -1,21 +1,25 @@
 package io.batondb.server.warmup;
 
 import io.batondb.core.port.RoleStore;
+import io.batondb.protocol.runtime.Scheduler;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A role store in memory, for nodes that share one thread. */
 final class ScratchRoleStore implements RoleStore {
-  private final Executor owner;
+  /** Makes a pause long enough for writes and reads to arrive during it. */
+  private static final Duration COMMIT_DELAY = Duration.ofMillis(40);
+
+  private final Scheduler owner;
   private final Map<String, Document> documents = new TreeMap<>();
   private final List<Consumer<Document>> watchers = new ArrayList<>();
 
-  ScratchRoleStore(Executor owner) {
+  ScratchRoleStore(Scheduler owner) {
     this.owner = owner;
   }
 
@@ -42,6 +46,10 @@ final class ScratchRoleStore implements RoleStore {
 
   @Override
   public void commit(List<Operation> operations, Consumer<Outcome> onOutcome) {
+    owner.schedule(COMMIT_DELAY, () -> applyOperations(operations, onOutcome));
+  }
+
+  private void applyOperations(List<Operation> operations, Consumer<Outcome> onOutcome) {
     boolean matches =
         operations.stream()
             .allMatch(operation ->

@@ -34,6 +34,11 @@ import java.util.stream.Stream;
 public final class WarmUp {
   private static final int CLIENT_COUNT = 64;
   private static final int WRITES_PER_READ = 8;
+  private static final int WRITES_PER_LARGE_ROW = 1000;
+
+  /** Arrives in several reads, like a chunk of a load. */
+  private static final int LARGE_ROW_BYTES = 256 << 10;
+
   private static final Duration TIMEOUT = Duration.ofSeconds(60);
   private static final String TABLE = "warm_up";
   private static final TableSchema SCHEMA =
@@ -67,9 +72,7 @@ public final class WarmUp {
         .execute(() -> {
           routers.forEach(Router::start);
           routers.forEach(clientRouter -> clients.add(new ClientCore(clientRouter, TIMEOUT)));
-          continueAfter(
-              clients.getFirst().createTable(TABLE, SCHEMA),
-              () -> clients.forEach(this::sendRequest));
+          continueAfter(clients.getFirst().createTable(TABLE, SCHEMA), this::startRequests);
         });
   }
 
@@ -91,7 +94,25 @@ public final class WarmUp {
     }
   }
 
-  private void sendRequest(ClientCore client) {
+  private void startRequests() {
+    clients.forEach(this::sendWrite);
+    clients.subList(0, CLIENT_COUNT / WRITES_PER_READ).forEach(this::sendRead);
+  }
+
+  /** Reads do not wait for writes, so that they continue during a pause. */
+  private void sendRead(ClientCore client) {
+    if (!result.isDone()) {
+      continueAfter(
+          client.query(TABLE, KeyRange.of(formatId(sentCount / 2)), ReadOptions.STRONG),
+          () -> sendRead(client));
+    }
+  }
+
+  private String formatId(int number) {
+    return "parcel-" + number % (writeCount / WRITES_PER_READ);
+  }
+
+  private void sendWrite(ClientCore client) {
     int number = sentCount++;
     long epoch = router.getView() == null ? 0 : router.getView().roles().epoch();
     if (number >= writeCount && epoch > ScratchPair.CLUSTERS.size()) {
@@ -104,7 +125,7 @@ public final class WarmUp {
       requestedEpoch = epoch;
       startSwitchover(epoch);
     }
-    String id = "parcel-" + number % (writeCount / WRITES_PER_READ);
+    String id = formatId(number);
     CompletableFuture<Receipt> write =
         client.put(
             TABLE,
@@ -120,12 +141,8 @@ public final class WarmUp {
                 "ratio",
                 0.5,
                 "data",
-                new byte[64]));
-    continueAfter(
-        number % WRITES_PER_READ == 0
-            ? write.thenCompose(_ -> client.query(TABLE, KeyRange.of(id), ReadOptions.STRONG))
-            : write,
-        () -> sendRequest(client));
+                new byte[number % WRITES_PER_LARGE_ROW == 0 ? LARGE_ROW_BYTES : 64]));
+    continueAfter(write, () -> sendWrite(client));
   }
 
   private void startSwitchover(long epoch) {
