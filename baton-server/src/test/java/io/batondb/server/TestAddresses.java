@@ -1,8 +1,8 @@
 package io.batondb.server;
 
+import io.batondb.protocol.net.Address;
+import io.batondb.server.config.ListenAddresses;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /**
@@ -29,8 +29,9 @@ public final class TestAddresses {
   }
 
   private static boolean isUnused(int port) {
-    try (var socket = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
-      return socket.isBound();
+    try {
+      ListenAddresses.requireBindable(new Address("127.0.0.1", port));
+      return true;
     } catch (IOException e) {
       return false;
     }

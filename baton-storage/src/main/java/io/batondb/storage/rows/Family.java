@@ -18,7 +18,10 @@ final class Family {
    */
   long garbageBytes;
 
-  /** Since a window was last checked for its final compaction. Only the flush thread uses them. */
+  /**
+   * Since a window was last checked for its final compaction. Only the flush thread uses them, or
+   * the shard's {@link FlushWriter} while that thread waits.
+   */
   long ingestedBytes;
 
   long checkedAtNanos = System.nanoTime();

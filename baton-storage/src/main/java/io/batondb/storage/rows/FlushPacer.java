@@ -1,11 +1,13 @@
 package io.batondb.storage.rows;
 
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 
 /**
@@ -20,7 +22,13 @@ final class FlushPacer {
 
   private static final double PARALLEL_BACKLOG = 1.75;
 
+  /**
+   * The duration of a task includes any pause of the process or the disk, which must not repeat.
+   */
+  private static final long MAX_SLEEP_NANOS = Duration.ofSeconds(1).toNanos();
+
   private final Workers workers;
+  private final LongSupplier nanoClock;
   private final ExecutorService threads;
   private volatile Speed speed = Speed.HALF;
 
@@ -30,8 +38,9 @@ final class FlushPacer {
     PARALLEL
   }
 
-  FlushPacer(Workers workers) {
+  FlushPacer(Workers workers, LongSupplier nanoClock) {
     this.workers = workers;
+    this.nanoClock = nanoClock;
     threads = workers.createBackgroundPool("rows-flush-backlog", THREAD_COUNT);
   }
 
@@ -42,7 +51,6 @@ final class FlushPacer {
             ? Speed.PARALLEL
             : backlog >= UNPACED_BACKLOG ? Speed.FULL : Speed.HALF;
     // This runs for every write, and a volatile store is expensive.
-
     if (next != speed) {
       speed = next;
     }
@@ -53,10 +61,10 @@ final class FlushPacer {
     Deque<Runnable> remaining =
         tasks.stream().map(workers::guardTask).collect(Collectors.toCollection(ArrayDeque::new));
     while (!remaining.isEmpty() && speed != Speed.PARALLEL) {
-      long startNanos = System.nanoTime();
+      long startNanos = nanoClock.getAsLong();
       remaining.removeFirst().run();
       if (speed == Speed.HALF && !remaining.isEmpty()) {
-        TimeUnit.NANOSECONDS.sleep(System.nanoTime() - startNanos);
+        TimeUnit.NANOSECONDS.sleep(Math.min(nanoClock.getAsLong() - startNanos, MAX_SLEEP_NANOS));
       }
     }
     threads.invokeAll(remaining.stream().map(Executors::callable).toList());

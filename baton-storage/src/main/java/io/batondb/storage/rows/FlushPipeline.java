@@ -65,7 +65,7 @@ final class FlushPipeline {
     this.bufferBytes = bufferBytes;
     chunkPool = new ChunkPool(OVERLOAD_BUFFER_COUNT * bufferBytes);
     flushThread = workers.createBackgroundPool("rows-flush", 1);
-    pacer = new FlushPacer(workers);
+    pacer = new FlushPacer(workers, System::nanoTime);
     reclaimer = new SpaceReclaimer(files, workers, () -> publishView(() -> {}));
     view = shareView(files.openView());
     flushThread.scheduleWithFixedDelay(

@@ -85,6 +85,7 @@ public final class RocksRowStore implements RowStore, AutoCloseable {
     RocksRowStore store = null;
     try {
       files = new RowFiles(storeDirectory, settings);
+      storeDirectory.deleteStagingFiles();
       StoreMetadata recovered = files.recoverMetadata();
       List<Long> orphanIds = files.findOrphanSegments(recovered);
       store =

@@ -116,12 +116,10 @@ final class RowArena {
       target =
           new Index(
               Arrays.copyOf(target.hashes, row * 2), Arrays.copyOf(target.addresses, row * 2));
-
       index = target;
     }
     target.hashes[row] = hash;
     target.addresses[row] = address;
-
     rowCount.setRelease(row + 1);
   }
 

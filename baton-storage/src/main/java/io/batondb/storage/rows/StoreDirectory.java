@@ -19,8 +19,8 @@ record StoreDirectory(Path path) {
   }
 
   /**
-   * Creates the directory if necessary, deletes the staging files of a crashed run, and refuses one
-   * that RocksDB would take for new although it has rows.
+   * Creates the directory if necessary, and refuses one that RocksDB would take for new although it
+   * has rows.
    */
   void prepareForOpen() throws IOException {
     Files.createDirectories(path);
@@ -33,6 +33,13 @@ record StoreDirectory(Path path) {
     if (!Files.exists(path.resolve("CURRENT")) && hasTableFiles()) {
       throw new CorruptRowStoreException(path, "the file CURRENT is missing", null);
     }
+  }
+
+  /**
+   * Deletes the staging files of a crashed run. The caller must hold RocksDB's lock, or they may
+   * belong to a running store.
+   */
+  void deleteStagingFiles() throws IOException {
     try (DirectoryStream<Path> stagingFiles = Files.newDirectoryStream(path, "flush-*.tmp")) {
       for (Path file : stagingFiles) {
         Files.delete(file);

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.batondb.storage.rows.table.TableWriter;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -39,12 +40,15 @@ final class RowStoreRecoveryTest {
           driver
               .getStore()
               .write(saveNumber % 3, createRows(saveNumber, 0, ROWS_PER_SAVE, saveNumber % 7 * 50));
-          driver.saveStates(
-              Map.of(0, ByteBuffer.allocate(Integer.BYTES).putInt(saveNumber).array()));
+          driver.saveStates(createStates(saveNumber));
           System.out.println(saveNumber);
         }
       }
     }
+  }
+
+  private static Map<Integer, byte[]> createStates(int saveNumber) {
+    return Map.of(0, ByteBuffer.allocate(Integer.BYTES).putInt(saveNumber).array());
   }
 
   private static int getSaveNumber(StoreDriver driver) {
@@ -159,6 +163,46 @@ final class RowStoreRecoveryTest {
           .hasMessageContaining("lock");
     }
     openAndClose();
+  }
+
+  @Test
+  void refusedOpenKeepsTheStagingFilesOfTheRunningStore() throws IOException {
+    try (var _ = new StoreDriver(directory, BUFFER_BYTES)) {
+      Path stagingFile = Files.createFile(new StoreDirectory(directory).getStagingFile(7));
+      assertThatThrownBy(this::openAndClose).hasMessageContaining("lock");
+      assertThat(stagingFile).exists();
+    }
+  }
+
+  /** A crash during an ingestion leaves the staging file as a hard link to the ingested one. */
+  @Test
+  void openDeletesStagingFilesAndKeepsTheirLinkedRows() throws IOException {
+    Path table = createStoreWithRows();
+    var storeDirectory = new StoreDirectory(directory);
+    Files.createLink(storeDirectory.getStagingFile(0), table);
+    Files.write(storeDirectory.getStagingFile(12), new byte[100]);
+    try (var driver = new StoreDriver(directory, BUFFER_BYTES)) {
+      assertThat(directory).isDirectoryNotContaining("glob:**.tmp");
+      assertThat(driver.readPage(0, createLookup(1, 1000, false)).rows().rowCount())
+          .isEqualTo(1000);
+    }
+  }
+
+  @Test
+  void failedShardOfAFlushSavesNoState() throws IOException {
+    try (var driver = new StoreDriver(directory, 4 << 20)) {
+      driver.saveStates(createStates(1));
+      // The open and the save have used the indexes 0 and 1, so a shard's file is next.
+      Files.createFile(new StoreDirectory(directory).getStagingFile(2));
+      for (int keyspace = 0; keyspace < FamilyName.SHARD_COUNT; keyspace++) {
+        driver.getStore().write(keyspace, createRows(1, 0, 100, 50));
+      }
+      assertThatThrownBy(() -> driver.saveStates(createStates(2)))
+          .hasRootCauseInstanceOf(FileAlreadyExistsException.class);
+    }
+    try (var driver = new StoreDriver(directory, BUFFER_BYTES)) {
+      assertThat(getSaveNumber(driver)).isEqualTo(1);
+    }
   }
 
   @Test

@@ -60,7 +60,6 @@ public final class TableWriter implements AutoCloseable {
   /** Creates a file at {@code path}, which must not exist. */
   public TableWriter(Path path) throws IOException {
     this.path = path;
-
     file = new BlockFile(path);
   }
 
