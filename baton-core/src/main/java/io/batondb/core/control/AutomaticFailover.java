@@ -1,7 +1,6 @@
 package io.batondb.core.control;
 
 import io.batondb.core.disk.ServerRecord;
-import io.batondb.core.metadata.Documents;
 import io.batondb.core.peer.Lease;
 import io.batondb.core.peer.NodeContext;
 import io.batondb.core.peer.Responder;
@@ -11,12 +10,10 @@ import io.batondb.protocol.cluster.FailoverPolicy;
 import io.batondb.protocol.cluster.PairStatus;
 import io.batondb.protocol.cluster.Role;
 import io.batondb.protocol.cluster.RoleRecord;
-import io.batondb.protocol.cluster.ServerInfo;
 import io.batondb.protocol.cluster.Transition;
 import io.batondb.protocol.message.AdminRequest;
 import io.batondb.protocol.message.Failure;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -36,7 +33,6 @@ public final class AutomaticFailover {
   private final Map<Integer, Long> recordVersions = new HashMap<>();
   private long aliveAtMillis;
   private long lastRecordTimeMillis;
-  private int pendingReadCount;
   private boolean deciding;
 
   public AutomaticFailover(
@@ -58,24 +54,21 @@ public final class AutomaticFailover {
         || !context.peers().isController()
         || context.peers().isAnyAlive(roles.getOwner())) {
       aliveAtMillis = context.getMonotonicMillis();
-    } else if (pendingReadCount == 0 && !deciding) {
-      List<ServerInfo> servers = context.metadata().getTopology().getServers(roles.getOwner());
-      pendingReadCount = servers.size();
-      servers.forEach(server ->
-          context
-              .environment()
-              .roleStore()
-              .read(
-                  Documents.getServerPath(server.id()),
-                  document -> {
-                    recordActivity(server.id(), document);
-                    if (--pendingReadCount == 0
-                        && context.getMonotonicMillis() - aliveAtMillis >= policy.silenceMillis()) {
-                      deciding = true;
-                      statusCollector.collectStatus(
-                          status -> startIfLossIsAcceptable(roles, policy, status));
-                    }
-                  }));
+    } else if (!deciding) {
+      deciding = true;
+      ServerRecord.readDocuments(
+          context.environment().roleStore(),
+          context.metadata().getTopology().getServers(roles.getOwner()),
+          (server, document) -> recordActivity(server.id(), document),
+          () -> startIfSilent(roles, policy));
+    }
+  }
+
+  private void startIfSilent(RoleRecord roles, FailoverPolicy policy) {
+    if (context.getMonotonicMillis() - aliveAtMillis >= policy.silenceMillis()) {
+      statusCollector.collectStatus(status -> startIfLossIsAcceptable(roles, policy, status));
+    } else {
+      deciding = false;
     }
   }
 

@@ -86,20 +86,14 @@ final class LeaseExpiry {
 
   private void readRecords(List<ServerInfo> servers) {
     var renewalTimes = new ArrayList<Long>();
-    for (ServerInfo server : servers) {
-      context
-          .environment()
-          .roleStore()
-          .read(
-              Documents.getServerPath(server.id()),
-              document -> {
-                renewalTimes.add(computeRenewalTime(document));
-                if (renewalTimes.size() == servers.size()) {
-                  storeRenewedAtMillis = Collections.max(renewalTimes);
-                  reading = false;
-                }
-              });
-    }
+    ServerRecord.readDocuments(
+        context.environment().roleStore(),
+        servers,
+        (_, document) -> renewalTimes.add(computeRenewalTime(document)),
+        () -> {
+          storeRenewedAtMillis = Collections.max(renewalTimes);
+          reading = false;
+        });
   }
 
   /** A server without a record has never started. */

@@ -1,7 +1,14 @@
 package io.batondb.core.disk;
 
+import io.batondb.core.metadata.Documents;
 import io.batondb.core.port.NodeEnvironment;
+import io.batondb.core.port.RoleStore;
 import io.batondb.core.port.ServerLog;
+import io.batondb.protocol.cluster.ServerInfo;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a server last told the role store about its disk and its lease.
@@ -21,5 +28,27 @@ public record ServerRecord(
         environment.logStore().getDurableSequence(),
         environment.scheduler().getWallMillis(),
         renewalAgeMillis);
+  }
+
+  /**
+   * Passes the document of each of {@code servers} to {@code onRead}, or null if the store is
+   * unreachable, and runs {@code onFinished} after the last one.
+   */
+  public static void readDocuments(
+      RoleStore store,
+      List<ServerInfo> servers,
+      BiConsumer<ServerInfo, RoleStore.@Nullable Document> onRead,
+      Runnable onFinished) {
+    var pendingCount = new AtomicInteger(servers.size());
+    for (ServerInfo server : servers) {
+      store.read(
+          Documents.getServerPath(server.id()),
+          document -> {
+            onRead.accept(server, document);
+            if (pendingCount.decrementAndGet() == 0) {
+              onFinished.run();
+            }
+          });
+    }
   }
 }

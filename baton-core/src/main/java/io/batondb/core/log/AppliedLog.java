@@ -2,6 +2,7 @@ package io.batondb.core.log;
 
 import io.batondb.core.disk.DiskIdentity;
 import io.batondb.core.peer.NodeContext;
+import io.batondb.core.port.CodecPool;
 import io.batondb.core.port.RowBatch;
 import io.batondb.core.port.RowStore;
 import io.batondb.core.retention.Reclaimer;
@@ -114,7 +115,7 @@ public final class AppliedLog {
     return recoveredIndex;
   }
 
-  /** Returns whether no entries are being read or applied. */
+  /** Returns whether no entries are being read, decoded or applied. */
   public boolean isIdle() {
     return !applyPending;
   }
@@ -178,24 +179,22 @@ public final class AppliedLog {
           appliedIndex + 1,
           raft.getCommitIndex(),
           APPLY_BATCH_BYTES,
-          entries ->
-              context
-                  .environment()
-                  .codecPool()
-                  .submit(
-                      countBytes(entries),
-                      () -> decodeEntries(entries),
-                      decoded -> {
-                        context.memory().finishApplyRead();
-                        applyEntries(expectedInstallCount, decoded);
-                      }));
+          entries -> decodeAndApply(expectedInstallCount, entries));
     }
   }
 
-  private static int countBytes(List<LogEntry> entries) {
-    return entries.stream().mapToInt(entry -> entry.payload().length).sum();
+  private void decodeAndApply(long expectedInstallCount, List<LogEntry> entries) {
+    CodecPool codecPool = context.environment().codecPool();
+    codecPool.submit(
+        entries.stream().mapToInt(entry -> entry.payload().length).sum(),
+        () -> decodeEntries(entries),
+        decoded -> {
+          context.memory().finishApplyRead();
+          applyEntries(expectedInstallCount, decoded);
+        });
   }
 
+  /** Runs on any thread. Each record keeps its decoded batches. */
   private static List<DecodedEntry> decodeEntries(List<LogEntry> entries) {
     var decoded = new ArrayList<DecodedEntry>(entries.size());
     for (LogEntry entry : entries) {

@@ -1,6 +1,7 @@
 package io.batondb.core.log;
 
 import io.batondb.core.peer.NodeContext;
+import io.batondb.core.port.CodecPool;
 import io.batondb.core.stream.HorizonChange;
 import io.batondb.core.stream.PartitionState;
 import io.batondb.core.stream.RoleEntry;
@@ -174,24 +175,23 @@ public final class StreamTail {
     if (openBytes >= MIN_UNDELAYED_RECORD_BYTES
         || (openBytes > 0 && uncommittedCount < MAX_UNCOMMITTED_SMALL_RECORDS)) {
       ClosedRecord record = closeRecord();
-      context
-          .environment()
-          .codecPool()
-          .submit(
-              record.byteCount,
-              record.encoder,
-              encoded -> {
-                record.encoded = encoded;
-                while (isCurrent()
-                    && !closedRecords.isEmpty()
-                    && closedRecords.getFirst().encoded != null) {
-                  proposeOldestClosed();
-                }
-              });
+      CodecPool codecPool = context.environment().codecPool();
+      codecPool.submit(record.byteCount, record.encoder, encoded -> onEncoded(record, encoded));
     }
   }
 
-  /** Proposes all batches inside this call, without waiting for other threads. */
+  /** {@link #seal} may have proposed {@code record} meanwhile, or the term may have ended. */
+  private void onEncoded(ClosedRecord record, StreamRecord encoded) {
+    record.encoded = encoded;
+    while (isCurrent() && !closedRecords.isEmpty() && closedRecords.getFirst().encoded != null) {
+      proposeOldestClosed();
+    }
+  }
+
+  /**
+   * Proposes all batches inside this call, without waiting for other threads. It must precede any
+   * other entry, and a leadership transfer, during which Raft refuses proposals.
+   */
   public void seal() {
     if (openBytes > 0) {
       closeRecord();

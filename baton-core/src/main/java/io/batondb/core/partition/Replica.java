@@ -170,7 +170,7 @@ public final class Replica {
   }
 
   /**
-   * Proposes this iteration's writes, lets Raft write and send, and applies what has been
+   * Seals the open record if it is due, lets Raft write and send, and applies what has been
    * committed.
    */
   public void flush() {

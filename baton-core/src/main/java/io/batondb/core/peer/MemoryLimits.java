@@ -48,7 +48,7 @@ public final class MemoryLimits {
     heldBytes += byteCount;
   }
 
-  /** Counts a read of entries to apply, unless too many partitions wait for one from the disk. */
+  /** Counts a read of entries to apply, unless too many are being read or decoded. */
   public boolean tryStartApplyRead() {
     if (applyReadCount >= Math.max(MIN_APPLY_READ_COUNT, writeLimitBytes / APPLY_READ_BYTES)) {
       return false;

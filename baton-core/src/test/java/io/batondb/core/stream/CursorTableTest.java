@@ -11,17 +11,21 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Random;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import java.util.zip.CRC32C;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Compares the table with a model that keeps each producer's receipts in a sorted map. */
 class CursorTableTest {
   private static final int PARTITION = 3;
+  private static final int CHUNK_COUNT = 100;
   private static final long TIME_MILLIS = 1_800_000_000_000L;
 
+  /** Compares the table with a model that keeps each producer's receipts in a sorted map. */
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
   void keepsUnconfirmedReceiptsWithinTheWindow(long seed) {
@@ -57,14 +61,87 @@ class CursorTableTest {
     }
   }
 
+  @Test
+  void contentHashesSurviveEncodingAndEndWithTheirCursor() {
+    ProducerId load = ProducerId.forLoad(1, "load");
+    var table = new CursorTable();
+    for (long sequence = 1; sequence <= CHUNK_COUNT; sequence++) {
+      table.advance(createChunk(load, sequence, -sequence), 1, sequence, TIME_MILLIS);
+      table = copyThroughEncoding(table);
+    }
+    for (long sequence = 1; sequence <= CHUNK_COUNT; sequence++) {
+      assertThat(table.hasOtherContent(createChunk(load, sequence, -sequence))).isFalse();
+      assertThat(table.hasOtherContent(createChunk(load, sequence, 0))).isFalse();
+      assertThat(table.hasOtherContent(createChunk(load, sequence, 7))).isTrue();
+    }
+    assertThat(table.hasOtherContent(createChunk(load, CHUNK_COUNT + 1, 7))).isFalse();
+
+    long expiredAtMillis = TIME_MILLIS + CursorTable.getRetentionMillis(load.kind()) + 1;
+    table.advance(createChunk(load, 1, 7), 1, CHUNK_COUNT + 1, expiredAtMillis);
+    table = copyThroughEncoding(table);
+    assertThat(table.hasOtherContent(createChunk(load, 1, -1))).isTrue();
+    assertThat(table.hasOtherContent(createChunk(load, 2, 7))).isFalse();
+  }
+
+  /** The expected checksum comes from the first release, whose servers exchange this encoding. */
+  @Test
+  void encodingEqualsThatOfTheFirstRelease() {
+    var random = new Random(1);
+    var table = new CursorTable();
+    var checksum = new CRC32C();
+    long timeMillis = TIME_MILLIS;
+    for (long position = 1; position <= 50_000; position++) {
+      int index = random.nextInt(1 + random.nextInt(200));
+      boolean isLoad = index % 3 == 1;
+      ProducerId producer =
+          isLoad ? ProducerId.forLoad(1, "load" + index) : ProducerId.forName("name" + index);
+      timeMillis += random.nextInt(60_000);
+      long cursor = table.getSequence(producer, timeMillis);
+      long confirmed = random.nextInt(50) == 0 ? Math.max(0, cursor - random.nextInt(5)) : 0;
+      long contentHash = isLoad ? random.nextLong() : 0;
+      table.advance(
+          new Batch(
+              producer,
+              cursor,
+              cursor + 1,
+              confirmed,
+              contentHash,
+              index,
+              random.nextLong(),
+              RowBlock.EMPTY),
+          1,
+          position,
+          timeMillis);
+      if (position % 1000 == 0) {
+        table.removeExpired(timeMillis);
+      }
+      if (position % 700 == 0) {
+        table = copyThroughEncoding(table);
+      }
+      if (position % 300 == 0) {
+        checksum.update(encodeTable(table).nioBuffer());
+      }
+    }
+    assertThat(checksum.getValue()).isEqualTo(4_145_939_929L);
+  }
+
+  private static Batch createChunk(ProducerId load, long sequence, long contentHash) {
+    return new Batch(load, sequence - 1, sequence, sequence - 1, contentHash, 1, 1, RowBlock.EMPTY);
+  }
+
+  private static ByteBuf encodeTable(CursorTable table) {
+    ByteBuf buffer = Unpooled.buffer();
+    table.writeTo(buffer);
+    return buffer;
+  }
+
   private static Batch createBatch(
       ProducerId producer, long previous, long sequence, long confirmed) {
     return new Batch(producer, previous, sequence, confirmed, 0, 1, 0, RowBlock.EMPTY);
   }
 
   private static CursorTable copyThroughEncoding(CursorTable table) {
-    ByteBuf buffer = Unpooled.buffer();
-    table.writeTo(buffer);
+    ByteBuf buffer = encodeTable(table);
     var copy = new CursorTable();
     copy.readFrom(buffer);
     assertThat(buffer.isReadable()).isFalse();

@@ -33,7 +33,8 @@ import java.util.stream.Stream;
  */
 public final class WarmUp {
   private static final int CLIENT_COUNT = 64;
-  private static final int WRITES_PER_READ = 8;
+  private static final int READING_CLIENT_COUNT = 8;
+  private static final int WRITES_PER_KEY = 8;
   private static final int WRITES_PER_LARGE_ROW = 1000;
 
   /** Arrives in several reads, like a chunk of a load. */
@@ -96,7 +97,7 @@ public final class WarmUp {
 
   private void startRequests() {
     clients.forEach(this::sendWrite);
-    clients.subList(0, CLIENT_COUNT / WRITES_PER_READ).forEach(this::sendRead);
+    clients.subList(0, READING_CLIENT_COUNT).forEach(this::sendRead);
   }
 
   /** Reads do not wait for writes, so that they continue during a pause. */
@@ -109,7 +110,7 @@ public final class WarmUp {
   }
 
   private String formatId(int number) {
-    return "parcel-" + number % (writeCount / WRITES_PER_READ);
+    return "parcel-" + number % (writeCount / WRITES_PER_KEY);
   }
 
   private void sendWrite(ClientCore client) {
