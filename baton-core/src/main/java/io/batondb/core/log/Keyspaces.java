@@ -28,6 +28,7 @@ public final class Keyspaces {
   private final int partition;
   private final RowStore rowStore;
   private int generation;
+  private long dropCount;
 
   /** The tables of the keyspace that is being staged through the log, or null if there is none. */
   private @Nullable SortedSet<Integer> stagedTables;
@@ -54,8 +55,18 @@ public final class Keyspaces {
     return stagedTables == null ? null : List.copyOf(stagedTables);
   }
 
+  /** Returns how many keyspaces have been dropped since start-up. */
+  public long getDropCount() {
+    return dropCount;
+  }
+
+  private void dropKeyspace(int keyspace) {
+    dropCount++;
+    rowStore.dropKeyspace(keyspace);
+  }
+
   void beginStaging() {
-    rowStore.dropKeyspace(getStaged());
+    dropKeyspace(getStaged());
     stagedTables = new TreeSet<>();
   }
 
@@ -67,7 +78,7 @@ public final class Keyspaces {
   void cancelStaging() {
     if (stagedTables != null) {
       stagedTables = null;
-      rowStore.dropKeyspace(getStaged());
+      dropKeyspace(getStaged());
     }
   }
 
@@ -83,14 +94,14 @@ public final class Keyspaces {
 
   public void dropAll() {
     beginRestore();
-    rowStore.dropKeyspace(getStaged());
-    rowStore.dropKeyspace(getLive());
+    dropKeyspace(getStaged());
+    dropKeyspace(getLive());
   }
 
   /** Discards what an earlier snapshot from the group's leader has left. */
   public void beginRestore() {
-    rowStore.dropKeyspace(getKeyspace(RESTORE_OFFSET));
-    rowStore.dropKeyspace(getKeyspace(RESTORE_OFFSET + 1));
+    dropKeyspace(getKeyspace(RESTORE_OFFSET));
+    dropKeyspace(getKeyspace(RESTORE_OFFSET + 1));
   }
 
   public void restoreRows(boolean staged, int tableId, RowBlock rows) {
@@ -107,7 +118,7 @@ public final class Keyspaces {
    */
   private void advanceGeneration(int offset, @Nullable List<Integer> nextStagedTables) {
     for (int skipped = 0; skipped < offset; skipped++) {
-      rowStore.dropKeyspace(getKeyspace(skipped));
+      dropKeyspace(getKeyspace(skipped));
     }
     generation = (generation + offset) % GENERATION_COUNT;
     stagedTables = nextStagedTables == null ? null : new TreeSet<>(nextStagedTables);

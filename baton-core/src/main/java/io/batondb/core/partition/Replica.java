@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * One server's replica of one partition. It connects the Raft group to the write path, the read
  * path and replication.
  */
-public final class Replica {
+public final class Replica implements PendingSave.Source {
   /** A replica with more committed entries left to apply answers no reads. */
   private static final int MAX_READABLE_APPLY_LAG = 1000;
 
@@ -288,8 +288,14 @@ public final class Replica {
   }
 
   /** See {@link AppliedLog#prepareSave}. */
+  @Override
   public Runnable prepareSave(Map<Integer, byte[]> states) {
     return log.prepareSave(states);
+  }
+
+  @Override
+  public long getDropCount() {
+    return log.getKeyspaces().getDropCount();
   }
 
   public int getPartition() {

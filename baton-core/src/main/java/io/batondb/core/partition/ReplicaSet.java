@@ -10,13 +10,13 @@ import io.batondb.core.snapshot.SnapshotSlots;
 import io.batondb.protocol.cluster.RoleChange;
 import io.batondb.protocol.message.LeaderUpdate;
 import io.batondb.protocol.message.PartitionRequest;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +25,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ReplicaSet implements ReplicaHost {
   private static final long MIN_CACHE_GROWTH_BYTES = 4 << 20;
+  private static final long MAX_SAVE_TASK_BYTES = 1 << 20;
+  private static final Duration SAVE_TASK_INTERVAL = Duration.ofMillis(2);
 
   private final NodeContext context;
   private final Listener listener;
@@ -157,25 +159,33 @@ public final class ReplicaSet implements ReplicaHost {
             || context.getElapsedMillis(savedAtNanos)
                 >= context.settings().saveInterval().toMillis())) {
       saving = true;
-      var states = new TreeMap<Integer, byte[]>();
-      directory.prepareSave(states);
-      List<Runnable> callbacks =
-          Stream.concat(
-                  getReplicas().stream().map(replica -> replica.prepareSave(states)),
-                  saveRequests.stream())
-              .toList();
+      // A request that arrives during the encoding needs a later state, and so the next save.
+      List<Runnable> requests = List.copyOf(saveRequests);
       saveRequests.clear();
-      context
-          .environment()
-          .rowStore()
-          .saveStates(
-              states,
-              () -> {
-                saving = false;
-                savedAtNanos = context.getNanoTime();
-                callbacks.forEach(Runnable::run);
-              });
+      continueSave(new PendingSave(), requests);
     }
+  }
+
+  private void continueSave(PendingSave save, List<Runnable> requests) {
+    long maxBytes = Math.clamp(context.settings().cacheBytes() / 64, 1, MAX_SAVE_TASK_BYTES);
+    if (!save.encodeStates(getReplicas(), maxBytes)) {
+      context.getScheduler().schedule(SAVE_TASK_INTERVAL, () -> continueSave(save, requests));
+      return;
+    }
+    var states = new TreeMap<Integer, byte[]>();
+    directory.prepareSave(states);
+    List<Runnable> callbacks = save.collectStates(getReplicas(), states);
+    context
+        .environment()
+        .rowStore()
+        .saveStates(
+            states,
+            () -> {
+              saving = false;
+              savedAtNanos = context.getNanoTime();
+              callbacks.forEach(Runnable::run);
+              requests.forEach(Runnable::run);
+            });
   }
 
   @Override

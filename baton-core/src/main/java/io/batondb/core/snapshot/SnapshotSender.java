@@ -27,6 +27,7 @@ import org.slf4j.LoggerFactory;
 public final class SnapshotSender {
   private static final Logger LOGGER = LoggerFactory.getLogger(SnapshotSender.class);
   private static final long IDLE_TIMEOUT_MILLIS = 120_000;
+  private static final long SILENCE_TIMEOUT_MILLIS = 10_000;
   private static final int PAGE_ROWS = 4096;
 
   private final NodeContext context;
@@ -51,6 +52,7 @@ public final class SnapshotSender {
     final RowStore.Snapshot liveRows;
     final RowStore.Snapshot stagedRows;
     long usedAtNanos;
+    long respondedAtNanos;
 
     /** Whether a page is being read, or waits for the rate. */
     boolean reading;
@@ -64,6 +66,7 @@ public final class SnapshotSender {
       liveRows = context.environment().rowStore().openSnapshot(log.getKeyspaces().getLive());
       stagedRows = context.environment().rowStore().openSnapshot(log.getKeyspaces().getStaged());
       usedAtNanos = context.getNanoTime();
+      respondedAtNanos = usedAtNanos;
     }
   }
 
@@ -79,6 +82,11 @@ public final class SnapshotSender {
    * cluster needs one.
    */
   public void offerSnapshots(int remoteServerId) {
+    sessions.forEach((receiver, session) -> {
+      if (raft.hasRecentResponse(receiver.memberId())) {
+        session.respondedAtNanos = context.getNanoTime();
+      }
+    });
     List<Receiver> receivers =
         Stream.concat(
                 raft.getMembersNeedingSnapshot().stream()
@@ -113,9 +121,15 @@ public final class SnapshotSender {
                     log.getPartition(), session.id, receiver.memberId())));
   }
 
-  /** A server's former member never answers, and must not hold a slot. */
+  /**
+   * A server's former member never answers, and must not hold a slot. An open session outlasts a
+   * pause of its receiver, because the next session would start from the first row.
+   */
   private boolean isResponding(Receiver receiver) {
-    return raft.hasRecentResponse(receiver.memberId());
+    Session session = sessions.get(receiver);
+    return session == null
+        ? raft.hasRecentResponse(receiver.memberId())
+        : context.getElapsedMillis(session.respondedAtNanos) < SILENCE_TIMEOUT_MILLIS;
   }
 
   private boolean isObsolete(Receiver receiver, Session session) {

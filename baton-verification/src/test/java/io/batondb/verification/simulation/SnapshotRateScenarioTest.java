@@ -4,6 +4,7 @@ import static io.batondb.verification.simulation.cluster.Deployment.EAST;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.batondb.core.peer.PeerMessage;
+import io.batondb.protocol.runtime.Scheduler;
 import io.batondb.verification.simulation.Scenario.SeededTest;
 import io.batondb.verification.simulation.cluster.DeploymentSettings;
 import io.batondb.verification.simulation.cluster.SimulatedServer;
@@ -13,7 +14,10 @@ import io.batondb.verification.simulation.storage.DiskImage;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
+import java.util.Set;
 
 /** The rate of snapshots. Every test also runs the checks of {@link Simulation}. */
 class SnapshotRateScenarioTest {
@@ -52,6 +56,43 @@ class SnapshotRateScenarioTest {
     pagesBySender.values().forEach(SnapshotRateScenarioTest::assertWithinRate);
     simulation.finishAndVerify();
     Scenario.assertNoApplicationErrors(simulation);
+  }
+
+  @SeededTest
+  void snapshotContinuesAfterAPauseOfItsReceiver(long seed) {
+    var simulation =
+        new Simulation(
+            new EventQueue(seed),
+            DeploymentSettings.DEFAULT.withNode(
+                Scenario.saveEvery(Duration.ofSeconds(1)).withSnapshotRate(BYTES_PER_SECOND)));
+    Scenario.startLoad(simulation);
+    simulation.runFor(Duration.ofSeconds(3));
+    SimulatedServer replaced = simulation.getPair().getServers(EAST).getLast();
+    var pauses = new ArrayList<Scheduler.Cancellable>();
+    var idsByPartition = new HashMap<Integer, Set<Long>>();
+    simulation
+        .getNetwork()
+        .addObserver((_, _, message) -> {
+          if (message instanceof PeerMessage.SnapshotRequest request) {
+            if (pauses.isEmpty()) {
+              pauses.add(Objects.requireNonNull(replaced.getMachine().findProcess()).pause());
+            }
+            idsByPartition
+                .computeIfAbsent(request.partition(), _ -> new HashSet<>())
+                .add(request.snapshotId());
+          }
+        });
+    replaced.kill();
+    replaced.getDisk().restoreImage(new DiskImage());
+    replaced.start();
+    simulation.runUntil("a snapshot had begun", () -> !pauses.isEmpty());
+
+    simulation.runFor(Duration.ofSeconds(5));
+    pauses.getFirst().cancel();
+    simulation.runUntil("the server was rebuilt", replaced::isReady);
+
+    assertThat(idsByPartition).allSatisfy((_, snapshotIds) -> assertThat(snapshotIds).hasSize(1));
+    simulation.finishAndVerify();
   }
 
   private static void assertWithinRate(List<SentPage> pages) {
