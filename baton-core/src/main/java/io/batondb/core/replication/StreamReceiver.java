@@ -6,6 +6,7 @@ import io.batondb.core.peer.NodeContext;
 import io.batondb.core.peer.PeerMessage;
 import io.batondb.core.stream.StreamHead;
 import io.batondb.core.stream.StreamRecord;
+import io.batondb.protocol.cluster.RoleRecord;
 import io.batondb.protocol.runtime.Lane;
 import java.util.List;
 import java.util.function.BooleanSupplier;
@@ -110,10 +111,11 @@ public final class StreamReceiver {
 
   /**
    * Returns whether a mismatch of {@code record} is the expected result of a cut, on either side of
-   * it.
+   * it. An old Active can get the new epoch's records before the role record of the failover.
    */
   private boolean isAfterFailover(StreamRecord record) {
+    RoleRecord roles = context.metadata().getRoles();
     return record.getEpoch() != tail.getRole().epoch()
-        && context.metadata().getRoles().abandonment() != null;
+        && (roles.abandonment() != null || record.getEpoch() > roles.epoch());
   }
 }

@@ -2,9 +2,13 @@ package io.batondb.verification.simulation;
 
 import java.util.List;
 import java.util.Locale;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.LongConsumer;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -31,9 +35,13 @@ public final class SeedRunner {
 
   private SeedRunner() {}
 
-  /** Runs the selected seeds, prints a summary, and exits with status 1 if any has failed. */
+  /**
+   * Runs the selected seeds, prints a summary, and exits with status 1 if any has failed. Each log
+   * line names its seed.
+   */
   static void main() {
     System.setProperty("org.slf4j.simpleLogger.log.io.batondb.core", "error");
+    System.setProperty("org.slf4j.simpleLogger.showThreadName", "true");
     long startNanos = System.nanoTime();
     Summary summary = runSelectedSeeds();
     if (summary.firstFailure() != null) {
@@ -71,16 +79,25 @@ public final class SeedRunner {
     var failures = new ConcurrentSkipListMap<Long, String>();
     var firstFailure = new AtomicReference<@Nullable AssertionError>();
     var results = new ConcurrentLinkedQueue<RandomScenario.Result>();
-    LongStream.range(firstSeed, firstSeed + seedCount)
-        .parallel()
-        .forEach(seed -> {
+    LongConsumer runSeed =
+        seed -> {
+          Thread.currentThread().setName("seed-" + seed);
           try {
             results.add(RandomScenario.runSeed(seed));
           } catch (AssertionError e) {
             failures.put(seed, String.valueOf(e.getMessage()).lines().findFirst().orElseThrow());
             firstFailure.compareAndSet(null, e);
           }
-        });
+        };
+    // A parallel stream would assign large ranges, and leave cores idle at the end of them.
+    try (ExecutorService threads =
+        Executors.newFixedThreadPool(Runtime.getRuntime().availableProcessors())) {
+      CompletableFuture.allOf(
+              LongStream.range(firstSeed, firstSeed + seedCount)
+                  .mapToObj(seed -> CompletableFuture.runAsync(() -> runSeed.accept(seed), threads))
+                  .toArray(CompletableFuture<?>[]::new))
+          .join();
+    }
     return new Summary(
         seedCount,
         results.stream().mapToLong(RandomScenario.Result::finalEpoch).sum(),

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.batondb.protocol.cluster.FailoverPolicy;
 import io.batondb.protocol.cluster.LossReport;
+import io.batondb.protocol.cluster.PairStatus;
 import io.batondb.protocol.cluster.RoleChange;
 import io.batondb.protocol.message.Failure;
 import io.batondb.protocol.message.Message;
@@ -171,6 +172,38 @@ class FailoverScenarioTest {
 
     assertThat(tail).allMatch(write -> report.isLost(write.getReceipt()));
     Scenario.readEveryKey(simulation);
+    Scenario.completeRejoin(simulation, false);
+    simulation.finishAndVerify();
+  }
+
+  @SeededTest
+  void oldActiveThatHasMissedTheFailoverRefusesTheNewStreamWithoutAnError(long seed) {
+    var simulation = new Simulation(seed);
+    Scenario.writeKeys(simulation, RowKey.listKeys(), ClientWorkload::put);
+    Scheduler.Cancellable lag = Scenario.blockStream(simulation);
+    Scenario.writeKeys(simulation, RowKey.listKeys(), ClientWorkload::put);
+    Scheduler.Cancellable isolation = Scenario.isolateCluster(simulation, EAST);
+    Scenario.completeFailover(simulation);
+    for (int round = 0; round < 3; round++) {
+      Scenario.writeKeys(simulation, RowKey.listKeys(), ClientWorkload::put);
+    }
+    isolation.cancel();
+    Predicate<Machine> east = Deployment.selectSite(EAST);
+    Scheduler.Cancellable freeze =
+        simulation
+            .getNetwork()
+            .block(PathFilter.fromTo(east.negate(), east).restrictToLane(Lane.CONTROL));
+    lag.cancel();
+    simulation.runFor(Duration.ofSeconds(3));
+    freeze.cancel();
+    Scenario.awaitFinalReport(simulation);
+
+    PairStatus status = simulation.awaitResult(simulation.getOperator().getStatus());
+
+    assertThat(status.clusters().get(EAST).partitions())
+        .hasSize(simulation.getPair().getPartitionCount())
+        .extracting(PairStatus.PartitionStatus::error)
+        .containsOnlyNulls();
     Scenario.completeRejoin(simulation, false);
     simulation.finishAndVerify();
   }
