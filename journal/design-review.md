@@ -85,3 +85,46 @@ A simulated port can be kinder than the real one; [the audit](audit.md) has a fa
 | A few constructors, `Router.send` and `Membership.withLearner` have only tests and the simulator as callers. | Each is a few lines, and would otherwise be repeated in the tests. |
 | `RouterPool` keeps a router whose seeds have changed. | Their number is bounded by the topology changes in one run of a server. |
 | Chains such as `context.environment().rowStore()`. | They are long but unambiguous. Shortcuts on `NodeContext` would touch most of the core for little gain. |
+
+## Second review: the codec pool, the cursors and paced flushes
+
+Another model that wrote none of it read the changes from `0959549` to `3d59ded`. It found no fault that loses data or gives a
+wrong answer.
+
+| finding | fix |
+| --- | --- |
+| `FlushPacer` slept as long as the last task had taken. A pause of the process or the disk during a task was therefore repeated as a sleep, whatever the backlog became, and writes stopped once the buffers were full. `close` waited for it too. | The sleep ends after 1 s. `FlushPacerTest` advances the clock by an hour. |
+| The row store deleted staging files before it had RocksDB's lock, so a refused second open could delete a file that the running store was about to ingest. In a server, the log's lock comes first and hid that. | They are deleted after the open. |
+| The server tests' port probe still listened. | It uses `ListenAddresses.requireBindable`. The protocol module's probe stays, because those tests start no process. |
+| The simulator's codec delay of at most 2 ms never outlasted a term or met a snapshot, see below. | `CodecScenarioTest` stalls the pool for seconds. |
+| `LeaseExpiry` and `AutomaticFailover` had the same loop. | `ServerRecord.readDocuments` |
+
+Each guard around the codec pool was removed in turn:
+
+| removed | failures in 200 random seeds | `CodecScenarioTest` |
+| --- | --- | --- |
+| `seal` before a control record | 91 | not run |
+| `seal` before a leadership transfer | 2 | not run |
+| the term check of an encoded record | 0 | fails |
+| the install count check of decoded entries | 0 | fails |
+
+With the unchanged code, 400 seeds also passed when one delay in a hundred lasted up to 3 s. In one of them, an old Active that had
+not learned of a failover refused a record of the new epoch, correctly, but logged that replication had stopped. That message stays.
+
+What holds, and why:
+
+- **No open record stays unsealed.** It waits only for a commit, `Replica.flush` checks it after each, and every tick requests a flush.
+- **The cursors' encoding is unchanged.** 50,000 random batches with expiry give the same checksum at `0959549` and now;
+  `CursorTableTest` keeps it.
+- **`HashIndex` sees complete rows.** It acquires the row count before it reads the arena's volatile arrays, and it uses no recycled chunk.
+- **Parallel flush tasks share no family,** since a family belongs to one shard. A failed task stops the workers before the
+  metadata is written (`RowStoreRecoveryTest#failedShardOfAFlushSavesNoState`).
+- **Both paths still read in order.** A write gains two named callbacks, `StreamTail.onEncoded` and `AppliedLog.decodeAndApply`. The
+  switchover is unchanged. The simulator replaces one more port, and `ThreadedCodecPool` has its own test.
+
+| what stays | why |
+| --- | --- |
+| A read to apply is budgeted at 4 MiB, but small compressible rows take up to about 10 MiB once decoded (computed). All reads can now be in that state at once: a sixth of the heap. | The count is bounded, and fewer reads would change the measured write path. `docs/installation.md` states the size. |
+| `ReceiptLog` can take 12 times the memory of the live receipts (computed): 48 bytes instead of 32, four times the entries, and an array that doubles. | It is bounded, and compacted every minute. Few receipts are live outside a backlog. |
+| `PartitionState.applyRecord` counts positions as `StreamRecord.forEachBatch` does. | It is three lines in the hottest loop, and sharing them would put a lambda back into it. |
+| The `with` methods of `NodeSettings`. | A builder would list the 11 components three times instead of four, and lose the compiler's check. |

@@ -37,7 +37,10 @@ order of the calls.
 | assumption | source | verdict |
 | --- | --- | --- |
 | An ingestion is durable when it returns, so rows are durable before the state that follows them. | `strace`: `fdatasync` of the file, `link`, `fdatasync`, `fsync` of the directory, `fdatasync` of the manifest | holds |
-| The staging path may still be a link to an ingested file after a crash. | `strace`: the `unlink` comes last | holds; `FamilyFile` deletes it first |
+| The staging path may still be a link to an ingested file after a crash. | `strace`: the `unlink` comes last | holds; the next open deletes it, and a staging file is created only if it does not exist |
+| Ingestion removes the staging path, whose name is never used again. | `ExternalSstFileIngestionJob::Cleanup` deletes it whenever `move_files` is set, and only logs a failure. | holds; the next open deletes what is left |
+| Several threads may ingest into different families at once. | An older `DBImpl::IngestExternalFile` prepares the file concurrently, and assigns sequence numbers alone in the write queue (`EnterUnbatched`). | holds |
+| Several threads may create families. | `RocksDB.createColumnFamily` adds to `ownedColumnFamilyHandles` without a lock. | only with our lock: `RowFiles.getOrCreateFamily` is synchronized |
 | An ingested file is invisible to earlier snapshots, and newer than every older file. | `IngestExternalFileOptions.setSnapshotConsistency`; the ingestion job assigns a sequence number whenever a snapshot exists, and one always does. | holds |
 | The `max` merge operator keeps the bytewise greater value. | `RowStoreModelTest` | holds; test only |
 | `close` closes the handles, and closing one twice is harmless. | `RocksDB.close`, `ColumnFamilyHandle` | holds |
@@ -51,8 +54,20 @@ order of the calls.
 | --- | --- | --- |
 | Turning `autoRead` off stops the reads, also under TLS. | `SslHandler.readIfNeeded` reads on only until a record is complete. `FrameChannel` overrides the decoder's own extra read. | holds |
 | Netty bounds no write queue; the watermarks only report. | The transport has its own limit, and a test of it. | holds; test only |
+| A codec thread may hand over a result after the owner thread has ended. | `SingleThreadEventExecutor` rejects it, and `Loop.executeUnlessShutDown` discards the rejection. | holds |
 | Direct memory is bounded. | The limits were per connection only. | fixed separately: [memory bounds](memory-bounds.md) |
 | `endpointIdentificationAlgorithm` works through a wrapping trust manager, with BoringSSL too. | `TlsTest#clientVerifiesTheServersNameAndPair` | holds; test only |
+
+## zstd-jni, the JDK and sockets
+
+| assumption | source | verdict |
+| --- | --- | --- |
+| A zstd context serves one thread. | The lock in `AutoCloseBase` is shared, and only guards against `close`. | holds; `RecordCompression` has one per thread |
+| A context is freed with its thread. | `AutoCloseBase` has no finalizer and no cleaner. | **no**: the contexts of the warm-up's three threads stay allocated, as do a server's after a restart inside its process. Both are rare, so it stays. |
+| `invokeAll` returns after every task, and reports no failure. | `AbstractExecutorService`. It would wait for ever for a task that a closed pool discards. | holds; `Workers` records failures, and closes the flush thread before the pacer's pool |
+| A bound socket that does not listen blocks no other bind. | Linux's `inet_hashtables.h`: only if all of the sockets have `SO_REUSEADDR`. | holds; the probe, `Sockets` and `LinkProxy` set it. ZooKeeper's listeners: test only |
+| `-XDstringConcat=inline` changes no result. | `StringConcat.makeConcat` in the JDK's source. In JDK-8273914, the inline strategy is the one with the specified order of evaluation. | holds; the option is undocumented |
+| The JIT and heap options need no unlocking. | `-XX:+PrintFlagsFinal` lists `UseTypeSpeculation`, both trap limits, `AlwaysPreTouch` and `UseTransparentHugePages` as product flags. | holds; `UseTypeSpeculation` belongs to C2 |
 
 ## Files
 

@@ -31,7 +31,8 @@ public final class SimulatedServer {
       SimulatedProcess process,
       Node node,
       SimulatedLogStore logStore,
-      SimulatedRowStore rowStore) {}
+      SimulatedRowStore rowStore,
+      SimulatedCodecPool codecPool) {}
 
   private ServerInfo info;
   private final Machine machine;
@@ -80,6 +81,7 @@ public final class SimulatedServer {
     var rowStore =
         new SimulatedRowStore(
             process, disk, (partition, row) -> pair.notifyRowObservers(this, partition, row));
+    var codecPool = new SimulatedCodecPool(process);
     var node =
         new Node(
             info.name(),
@@ -91,9 +93,9 @@ public final class SimulatedServer {
                 rowStore,
                 pair.getRoleStore().openSession(process),
                 createDiskPort(process),
-                new SimulatedCodecPool(process),
+                codecPool,
                 () -> 0));
-    incarnation = new Incarnation(process, node, logStore, rowStore);
+    incarnation = new Incarnation(process, node, logStore, rowStore, codecPool);
     process.setExitHandler(exception -> handleExit(process, exception));
     process.listen(node);
     process.execute(node::start);
@@ -109,6 +111,13 @@ public final class SimulatedServer {
       incarnation.logStore().crash();
       incarnation.rowStore().crash();
       incarnation = null;
+    }
+  }
+
+  /** Lets the process, if there is one, encode and decode no record for {@code duration}. */
+  public void stallCodecPool(Duration duration) {
+    if (incarnation != null) {
+      incarnation.codecPool().stallFor(duration);
     }
   }
 
