@@ -101,7 +101,10 @@ public final class SnapshotSender {
           }
         });
     for (Receiver receiver : receivers) {
-      if (!sessions.containsKey(receiver) && slots.tryAcquire(receiver.isRemote())) {
+      // A silent member whose session has just become obsolete must not start a new timeout.
+      if (!sessions.containsKey(receiver)
+          && (receiver.isRemote() || isResponding(receiver))
+          && slots.tryAcquire(receiver.isRemote())) {
         LOGGER.info(
             "sending a snapshot of partition={} at position={} to serverId={}",
             log.getPartition(),

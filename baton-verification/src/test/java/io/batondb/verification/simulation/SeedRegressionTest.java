@@ -28,7 +28,7 @@ class SeedRegressionTest {
       longs = {
         1006435, 1000760, 1007759, 1025530, 1027966, 1033613, 1034183, 1073564, 1085414, 1092531,
         1015525, 1073483, 1013475, 1028306, 1083311, 1086118, 1085974, 1013882, 1025896, 1032242,
-        1033154, 1049119, 1052673, 1065918, 5049012
+        1033154, 1049119, 1052673, 1065918, 5049012, 7023210
       })
   void formerlyFailingSeedPasses(long seed) {
     assertThat(RandomScenario.runSeed(seed).acknowledgedCount()).isPositive();

@@ -4,12 +4,14 @@ import static io.batondb.verification.simulation.cluster.Deployment.EAST;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.batondb.core.peer.PeerMessage;
+import io.batondb.protocol.runtime.Lane;
 import io.batondb.protocol.runtime.Scheduler;
 import io.batondb.verification.simulation.Scenario.SeededTest;
 import io.batondb.verification.simulation.cluster.DeploymentSettings;
 import io.batondb.verification.simulation.cluster.SimulatedServer;
 import io.batondb.verification.simulation.runtime.EventQueue;
 import io.batondb.verification.simulation.runtime.Machine;
+import io.batondb.verification.simulation.runtime.PathFilter;
 import io.batondb.verification.simulation.storage.DiskImage;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -92,6 +94,47 @@ class SnapshotRateScenarioTest {
     simulation.runUntil("the server was rebuilt", replaced::isReady);
 
     assertThat(idsByPartition).allSatisfy((_, snapshotIds) -> assertThat(snapshotIds).hasSize(1));
+    simulation.finishAndVerify();
+  }
+
+  @SeededTest
+  void snapshotForADeadReceiverEndsAlthoughTheLogKeepsOvertakingIt(long seed) {
+    var simulation =
+        new Simulation(
+            new EventQueue(seed),
+            DeploymentSettings.DEFAULT.withNode(
+                Scenario.saveEvery(Duration.ofSeconds(1)).withDiskLimits(16 << 10, 1 << 20)));
+    Scenario.startLoad(simulation);
+    simulation.runFor(Duration.ofSeconds(3));
+    SimulatedServer replaced = simulation.getPair().getServers(EAST).getLast();
+    var offers = new ArrayList<PeerMessage.SnapshotOffer>();
+    simulation
+        .getNetwork()
+        .addObserver((_, destination, message) -> {
+          if (message instanceof PeerMessage.SnapshotOffer offer
+              && destination.equals(replaced.getMachine())) {
+            offers.add(offer);
+          }
+        });
+    replaced.kill();
+    replaced.getDisk().restoreImage(new DiskImage());
+    replaced.start();
+    Scheduler.Cancellable lag =
+        simulation
+            .getNetwork()
+            .block(PathFilter.around(replaced.getMachine()::equals).restrictToLane(Lane.STREAM));
+    simulation.runUntil("a snapshot was offered", () -> !offers.isEmpty());
+
+    replaced.kill();
+    replaced.getDisk().restoreImage(new DiskImage());
+    simulation.runFor(Duration.ofSeconds(15));
+    long formerMemberId = offers.getFirst().memberId();
+    offers.clear();
+    lag.cancel();
+    replaced.start();
+    simulation.runUntil("the server was rebuilt", replaced::isReady);
+
+    assertThat(offers).isNotEmpty().noneMatch(offer -> offer.memberId() == formerMemberId);
     simulation.finishAndVerify();
   }
 
