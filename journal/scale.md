@@ -80,13 +80,79 @@ paced compaction in the second run. `verify` was stopped after 94 of 146 million
 
 Filling those servers found [a stall behind compactions](compaction-stalls.md).
 
+## Waits after the failover
+
+At 60% of the load, the longest wait per second was 2 to 10 s during most of the 45 s after the old Active returned. There was no
+profile, so this is from the servers' logs, the collector's logs and the benchmark's histograms.
+
+**Wrong guess: the old Active's return.** The waits began before it. Six seconds after the promotion, the balancer started to move
+hot partitions in the new Active, and those snapshots did not finish:
+
+| | after the failover | earlier runs on the same servers |
+| --- | --- | --- |
+| sessions per snapshot | 67 for 13 snapshots; at most 14, over 50 s | at most 3 |
+| allocation on the busiest receivers | 600 to 1,250 MB/s, for up to 30 s | |
+| allocation on the median server, between its saves | 110 to 130 MB/s | 60 to 110 MB/s |
+
+Two faults formed a loop. A save encoded the state of all 77 replicas in one task of the owner thread. The sender closed a snapshot
+when its receiver was silent for one election timeout. The next session dropped the partial keyspace, and a drop starts a save.
+Seven of the moving partitions also changed their leader.
+
+The state was large because seven runs of 4,000 clients had left up to 28,000 cursors per partition, and a forced activation keeps a
+second copy for the rewind. Encoding 77 states on an otherwise idle JVM:
+
+| cursors per partition | states | allocated | CPU of the one task |
+| --- | --- | --- | --- |
+| 4,000 | 18 MiB | 85 MiB | 22 ms |
+| 28,000 | 131 MiB | 637 MiB | 190 ms |
+| 28,000, after a failover | 263 MiB | 1,362 MiB | 300 ms |
+
+In the run, page faults, collections of up to 0.5 s and withheld CPU came on top. The periodic saves are probably also why an
+undisturbed second had waits of 220 to 450 ms.
+
+| change | result |
+| --- | --- |
+| encode 1 MiB, or one state, per task (`PendingSave`) | p99 186, 184 ms before and 119, 119 ms after; longest wait 425, 442 ms before and 178, 219 ms after |
+| an open snapshot outlasts 10 s of silence | in the simulator, a pause of 5 s restarted the snapshot with each of three seeds, and now with none |
+| save only the cursors that changed | not built: it changes the disk format |
+
+The first row is from four alternating runs on the 3 + 3 virtual machines, with 28,000 cursors after a failover, 15,000 writes/s, and
+70 ms between the clients and the Active. A state is now older than the rows that are saved with it, which a replay tolerates. A
+replica that drops a keyspace in between is encoded again, because the drop becomes durable with the same save.
+
+With both changes, the slice's longest wait during the return and the `rejoin` was 815 ms. Three servers move no partitions, so
+**the loop itself was not reproduced**, and the old build did not run that failover.
+
+| other suspect | finding |
+| --- | --- |
+| the export and the rewind of the tail | 10,591 rows in all; too few |
+| clients that reconnect, or follow stale leaders | not the main cause: outside the failover itself, few writes waited for over 2 s, and all 40 client machines had the same waits in the same seconds |
+| the clients' collector | at most 165 ms on the machine that was checked |
+| the rewind's transfer of the cut's state | not excluded: 1.8 MB for each of 1,024 partitions at once, by calculation. The old cluster's collections took up to 0.9 s in the next 8 s. It is unchanged. |
+| waits of 5 to 9 s for writes that were due 3 to 8 s after the promotion | not explained; they overlap the failover's backlog, collections of up to 1.3 s, and the first snapshots |
+
+## The slice, and the tunnel's limit
+
+[docs/sizing.md](../docs/sizing.md#one-slice-of-the-full-load) has the figures. Three servers with 4,000 clients have as many
+client connections to each server as 40, and the same rate on each connection.
+
+- **Wrong guess: more peers need more packets.** The control needs 57,000 packets/s per server at both sizes. What grows is the
+  tunnel's cost per packet: 61% of its thread against 76%. The two sizes ran on different machines, hours apart.
+- BatonDB needed 68,000 at 40 servers and 57,000 in the slice. The difference is the server's separate acknowledgements, 13,700
+  against 800 per second. Probably a response that takes over 40 ms misses TCP's delayed acknowledgement, so a backlog adds packets.
+- **An earlier figure was wrong.** 170,000 packets/s came from the kernel's totals, which include the tunnel's own connections.
+- Sharing clients is the setting that lowers the packets: 3.5, 3.1 and 1.7 per request with 3,996, 300 and 12 clients. Halving them
+  lowered the tunnel's use only from 61% to 57%, and the p50 stayed at 10 ms. With 300 clients, four switchovers had longest waits of
+  277, 322, 219 and 310 ms.
+- The control's first run had a p99 of 174 ms, and the faster ones after it 19 and 24 ms. We did not find out why. Its run with
+  12 clients completed only 78% of its rate, and is not used.
+
 ## Open at 40 + 40 servers
 
 - The runs had huge pages without pre-touching, a default for half an hour. We read the collector's logs only after the machines
   were gone: pauses reached 1.3 s, above the election timeout. They may explain much of what follows, and of the 40-server rate.
 - At the full load, a few writes that were due in the last 5 s waited for up to 25 s, while the benchmark's scans had begun.
   Retransmission backoff in the saturated tunnel is a guess; there is no packet trace.
-- At 60%, writes waited for 2 to 10 s during most of the 45 s after the old Active returned from a failover. It was not profiled.
 - The balancer moved hot partitions while the link was cut. The Standby then needed a snapshot of one partition, probably because
   its new leader had no older log. With partitions of 29 GB, that would delay a switchover by minutes. The set of hot
   partitions now stays as it is while any partition's lag is unknown or above 2 s. Only a unit test covers that.
