@@ -189,3 +189,59 @@ was not investigated.
 | `node remove` of a server whose partition has no majority | It waits for ever, and reports "0 replicas left". The wait is now a documented limit. |
 | `compactionKeepsTheHighestVersionAndBoundsTheFileCount` | As strict: it saves 1.5 times the permitted file count, against 1.56 before. With compaction disabled it does not end within 150 s, and with last-write-wins merging it fails. |
 | the random text of `LimitsTest` and `MemoryBoundsTest` | Base64 has 6 bits a byte, so entropy coding leaves about three quarters of it in the log. Accepted: the paused replica's backlog is still over 400 MiB, against a heap of 256 MiB. |
+
+## The audit of the threaded write path
+
+A fifth auditor, who wrote none of the product, repeated the audit after the codec threads, deferred sealing, `ReceiptLog`, the lazy
+hash index and the paced flushes. It used default settings and TLS, and found no lost write and no wrong answer.
+
+| finding | how it showed | fix |
+| --- | --- | --- |
+| A replaced disk was never rebuilt. Since 666cbde an open snapshot session outlasts 10 s of silence. When the log overtook it, it was opened again with a new timeout, so a server's former members held both of the leader's slots for ever. | Seed 7023210: the disk was erased during two snapshots, with a log budget of 16 KiB. | 5d5bd84: only a member that has answered recently gets a new session. |
+| "Replication has stopped" was a false alarm. A cut-off old Active got the new epoch's records before the failover's role record, and rightly refused them. It then kept an error in its status, which raises a critical alert, until its rejoin. | 37 log lines in about 50,000 seeds. All four traced seeds (7015429, 7015519, 7070189, 7095676) had this cause. The earlier guess, a delayed push from before the cut, was wrong. | 3f52a91: a record of an epoch that the server does not know yet is refused without an error. The next 100,000 seeds logged none. |
+
+Each fix has a scripted scenario, which failed on all three of its seeds before the fix.
+
+### Seeds
+
+| commit | seeds | completed | failed |
+| --- | --- | --- | --- |
+| 3d59ded | 7,000,000 to 7,014,999, and from 7,065,000 | 50,000; stopped for the first fix | 0 |
+| 3f52a91 | 7,000,000 to 7,099,999 | 100,000, with 115 million writes, 128 million reads and 93,893 forced failovers | 1 |
+| 5d5bd84 | from 7,020,000 | 20,000; there was no time for the rest | 0 |
+
+`SeedRunner` used a parallel stream, which left about a third of its threads idle for most of a batch. It now hands out single seeds, and
+each log line names its seed.
+
+### The random fault test
+
+Each run passed on its first attempt, with 15,000 rows/s offered, on cores that it shared with the simulator.
+
+| commit | seed | time under faults | rounds | surviving writes | key reads | promoted failovers | exported rows |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 3d59ded | 61553 | 15 min 2 s | 32 | 11,162,895 | 351,133 | 9 | 166,518 |
+| 175eb6a | 28841 | 10 min 7 s | 23 | 7,938,399 | 253,003 | 6 | 56,341 |
+
+### Power loss and role changes on separate machines
+
+Setup: 3 + 3 servers of 8 cores, three role store members, a third cluster of one server, 16 partitions, 70 ms between the clusters.
+`baton bench` offered 60,000 rows/s from 500 clients, 25,000 in bulk and 5,000 inbound, with 6,000 look-ups/s. The third run offered
+150,000 in bulk, and achieved 122,000.
+
+| commit | faults, in order | checked writes | lost, unreported | wrong reads | failed requests | longest write wait | `verify` |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 3d59ded | power loss of one server, a majority, the Active, the Standby, and all ten machines | 18,675,001 | 0 | 0 | 0 | 14.0 s | equal |
+| 3d59ded | a switchover; another with a power loss on the Active; a cut link for 4 s, power loss of the Active, failover; power loss of the new Active during the rejoin; switchover | 18,675,001 | 0 | 0 | 0 | 17.4 s | equal |
+| 3f52a91 | power loss of the Standby for 20 s and of one Active server; of the Standby again during its catch-up; of the Active; switchover | 18,568,156 | 0 | 0 | 0 | 10.3 s | equal |
+
+The failover exported 364,012 rows. `bench` found 236,301 acknowledged rows absent, the report listed exactly as many as `missing`, and
+none after a replay. The four switchovers paused writes for 93 to 103 ms.
+
+Several power losses hit a flush, and left a staging file. In the third run, all three Standby servers had used their parallel flush
+threads before their second power loss. No restart found more than one staging file, so these runs do not show a power loss between
+two concurrent flush tasks. As in the earlier audit, the new Active had many row files during the rejoin, 319 to 340. That was not investigated.
+
+### Promises
+
+`docs/guarantees.md` lacked `--expect-epoch`, the renewal of certificates, that a cut link starts no automatic failover, and the
+warm-up's plaintext ports. Every test, method pattern and link that it names exists.
