@@ -32,6 +32,13 @@ final class Admission {
   private static final int CACHE_BYTES_PER_PENDING_BYTE = 16;
   private static final long MAX_PENDING_BYTES = 32 << 20;
   private static final long MAX_PENDING_BULK_BYTES = 8 << 20;
+
+  /**
+   * Bounds the bulk rows in front of an application's write, as when a load works off a backlog.
+   */
+  private static final long MAX_SHARED_BULK_BYTES = 1 << 20;
+
+  private static final long APP_WRITE_WINDOW_MILLIS = 100;
   private static final int MAX_PRODUCERS_PER_KIND = 100_000;
   private static final long BULK_DELAY_NANOS = Duration.ofMillis(500).toNanos();
 
@@ -39,6 +46,9 @@ final class Admission {
   private final AppliedLog log;
   private boolean diskFull;
   private long bulkResumeNanos = Long.MIN_VALUE;
+
+  /** The stream time of the last write that was not part of a load or link. */
+  private long appWriteMillis;
 
   /** What the roles say about a write of one epoch. */
   enum Verdict {
@@ -134,7 +144,7 @@ final class Admission {
     if (batch.producer().kind().isBulk()) {
       BatchValidator.validateHorizon(request, tail.getHorizon(batch.tableId()));
     }
-    String overload = findOverload(batch, cursor == 0, tail);
+    String overload = findOverload(batch, cursor == 0, tail, timeMillis);
     if (overload != null) {
       responder.fail(ErrorCode.OVERLOADED, overload);
       return null;
@@ -146,6 +156,9 @@ final class Admission {
     var receipt =
         new Receipt(request.epoch(), request.partition(), tail.getPosition() + 1, version);
     tail.appendBatch(batch.withVersion(version));
+    if (!batch.producer().kind().isBulk()) {
+      appWriteMillis = timeMillis;
+    }
     return new PendingWrite(tail.getPosition(), batch, receipt, responder);
   }
 
@@ -185,7 +198,8 @@ final class Admission {
    * Returns why a batch must wait, or null. Loads and links reach their limits before applications
    * do.
    */
-  private @Nullable String findOverload(Batch batch, boolean newProducer, StreamTail tail) {
+  private @Nullable String findOverload(
+      Batch batch, boolean newProducer, StreamTail tail, long timeMillis) {
     ProducerId.Kind kind = batch.producer().kind();
     if (kind.isBulk() && context.metadata().getRoles().hasTransition(Transition.Kind.SWITCHOVER)) {
       return "loads and inbound links wait while the Standby catches up for a switchover";
@@ -195,7 +209,11 @@ final class Admission {
           + log.getPartition()
           + " saves a backlog of writes";
     }
-    if (tail.getPendingBytes() > computePendingLimit(kind)) {
+    boolean yielding = kind.isBulk() && timeMillis - appWriteMillis < APP_WRITE_WINDOW_MILLIS;
+    if (yielding && context.environment().rowStore().isBacklogged()) {
+      return "loads and inbound links wait while server=" + context.self().name() + " flushes rows";
+    }
+    if (tail.getPendingBytes() > (yielding ? MAX_SHARED_BULK_BYTES : computePendingLimit(kind))) {
       return "partition="
           + log.getPartition()
           + " has "
