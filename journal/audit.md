@@ -209,6 +209,7 @@ Each fix has a scripted scenario, which failed on all three of its seeds before 
 | 3d59ded | 7,000,000 to 7,014,999, and from 7,065,000 | 50,000; stopped for the first fix | 0 |
 | 3f52a91 | 7,000,000 to 7,099,999 | 100,000, with 115 million writes, 128 million reads and 93,893 forced failovers | 1 |
 | 5d5bd84 | from 7,020,000 | 20,000; there was no time for the rest | 0 |
+| 22d0b9c | from 9,000,000 | 15,000 | 0 |
 
 `SeedRunner` used a parallel stream, which left about a third of its threads idle for most of a batch. It now hands out single seeds, and
 each log line names its seed.

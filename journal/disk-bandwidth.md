@@ -34,7 +34,4 @@ held for the first time.
 Compression would let 1 MiB of records hold gigabytes of rows, and every memory limit counts record bytes. So a compressed
 body is padded to a quarter of its size. Tests that filled the log with one repeated character had to use random content.
 
-## What is left
-
-The cost is on the owner thread, which is now the busiest one at about 0.75 cores. With one of three servers down, the other
-two owners are saturated at the peak. Compressing on another thread would put a hand-off into every commit, and was not tried.
+The compression made the owner thread the limit; see `owner-thread.md`.

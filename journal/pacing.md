@@ -49,8 +49,8 @@ At the peak, one run each. The machine is close to saturation there, so a distur
 Nine servers on 6 cores were offered 200,000 writes/s, on a loaded host, one run each. With the default options no term
 changed, and the longest safepoint was 187 ms. With one I/O loop per server (`-XX:ActiveProcessorCount=4`, which also adds
 collector threads), the Active's terms stayed, but the Standby had 23 new ones, beside safepoints of 815 and 1,147 ms. So a
-pause above the election timeout is the likely cause of the new terms in `docs/performance.md`, and more threads do not help.
-Smaller queues under overload would leave the collector less to copy; that is untried.
+pause above the election timeout is the likely cause of the new terms, and more threads do not help.
+With a reserved heap, and the changes of `owner-thread.md`, no term changed during two overloaded runs.
 
 ## What is left
 

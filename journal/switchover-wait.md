@@ -39,9 +39,18 @@ branch that the rehearsal did not take, such as those of a large backlog. A serv
 switchovers, so the servers run without that pruning. A new virtual machine misled us twice: its first run is always
 slow, because the host has not backed its memory yet.
 
-**Not explained.** The three runs in the table's first row had huge pages and a preset initial heap. With the final defaults, later
-switchovers on a quiet host waited 727 to 1,860 ms instead of 309 to 515. Those runs also lasted 40 s instead of 16, and had no
-pruning. Huge pages on a pre-touched heap, which avoids the stalls in `pacing.md`, are the first thing to measure alone.
+**The heap.** With a heap that grows on small pages, later switchovers on a quiet host waited 727 to 1,860 ms. The runs below
+reserve it on huge pages, and have the first three changes of `owner-thread.md`, which were not measured apart from that.
+
+| change | waits, the first switchover first | kept |
+| --- | --- | --- |
+| G1 in the servers and the generator | 882, 509, 337 ms; pauses of the generator up to 69 ms | in the servers |
+| Shenandoah in the generator | 927, 947, 327 ms, with more steal; later, pauses up to 14 ms | yes |
+| Shenandoah in the servers too | 1,884, 1,314, 1,566 ms | no |
+| That with the default trap limits; with `-XX:-C1ProfileBranches` | 2,029, 1,079, 416; 3,592, 1,821, 827 ms | no |
+| G1, no type speculation, inline string concatenation, a rehearsal with a real pause that the generator runs too, and 8 s more warm-up | 517, 474, 343, 575 ms. Deoptimized sites in the first switchover: 2 in the pair's servers, from 4 to 8 in each. | yes |
+
+A trap limit of 0 also turns off the intrinsic that allocates a capturing lambda, which costs about 4% of the owner thread.
 
 **What limits it now.** The servers' logs put the promotion 200 to 260 ms after the fence, of which 175 are the network. The
 rest of the wait is the backlog, on a machine that also runs the generator and has a quarter of its CPU left.
