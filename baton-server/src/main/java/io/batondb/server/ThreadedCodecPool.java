@@ -1,8 +1,7 @@
 package io.batondb.server;
 
 import io.batondb.core.port.CodecPool;
-import java.util.ArrayList;
-import java.util.List;
+import io.batondb.protocol.runtime.Batcher;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -26,35 +25,22 @@ public final class ThreadedCodecPool implements CodecPool, AutoCloseable {
   private final ExecutorService threads =
       Executors.newFixedThreadPool(
           THREAD_COUNT, Thread.ofPlatform().name("baton-codec-", 0).daemon().factory());
-  private List<Runnable> batch = new ArrayList<>();
-  private int batchBytes;
+  private final Batcher<Runnable> batcher;
 
   /** An exception of the work is thrown in a task of {@code owner}. */
   public ThreadedCodecPool(Executor owner) {
     this.owner = owner;
+    batcher =
+        new Batcher<>(
+            owner, MAX_BATCH_BYTES, tasks -> threads.execute(() -> tasks.forEach(Runnable::run)));
   }
 
   @Override
   public <T> void submit(int byteCount, Supplier<T> work, Consumer<T> onResult) {
     if (byteCount < MIN_OFFLOADED_BYTES) {
       onResult.accept(work.get());
-      return;
-    }
-    batch.add(() -> runWork(work, onResult));
-    batchBytes += byteCount;
-    if (batchBytes >= MAX_BATCH_BYTES) {
-      dispatchBatch();
-    } else if (batch.size() == 1) {
-      owner.execute(this::dispatchBatch);
-    }
-  }
-
-  private void dispatchBatch() {
-    if (!batch.isEmpty()) {
-      List<Runnable> tasks = batch;
-      batch = new ArrayList<>();
-      batchBytes = 0;
-      threads.execute(() -> tasks.forEach(Runnable::run));
+    } else {
+      batcher.add(() -> runWork(work, onResult), byteCount);
     }
   }
 

@@ -15,7 +15,6 @@ import io.batondb.protocol.cluster.Transition;
 import io.batondb.protocol.message.Batch;
 import io.batondb.protocol.message.ProducerId;
 import io.batondb.protocol.message.WriteRequest;
-import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -33,22 +32,12 @@ final class Admission {
   private static final long MAX_PENDING_BYTES = 32 << 20;
   private static final long MAX_PENDING_BULK_BYTES = 8 << 20;
 
-  /**
-   * Bounds the bulk rows in front of an application's write, as when a load works off a backlog.
-   */
-  private static final long MAX_SHARED_BULK_BYTES = 1 << 20;
-
-  private static final long APP_WRITE_WINDOW_MILLIS = 100;
   private static final int MAX_PRODUCERS_PER_KIND = 100_000;
-  private static final long BULK_DELAY_NANOS = Duration.ofMillis(500).toNanos();
 
   private final NodeContext context;
   private final AppliedLog log;
+  private final BulkThrottle bulkThrottle = new BulkThrottle();
   private boolean diskFull;
-  private long bulkResumeNanos = Long.MIN_VALUE;
-
-  /** The stream time of the last write that was not part of a load or link. */
-  private long appWriteMillis;
 
   /** What the roles say about a write of one epoch. */
   enum Verdict {
@@ -144,7 +133,7 @@ final class Admission {
     if (batch.producer().kind().isBulk()) {
       BatchValidator.validateHorizon(request, tail.getHorizon(batch.tableId()));
     }
-    String overload = findOverload(batch, cursor == 0, tail, timeMillis);
+    String overload = findOverload(batch, cursor == 0, tail);
     if (overload != null) {
       responder.fail(ErrorCode.OVERLOADED, overload);
       return null;
@@ -157,7 +146,7 @@ final class Admission {
         new Receipt(request.epoch(), request.partition(), tail.getPosition() + 1, version);
     tail.appendBatch(batch.withVersion(version));
     if (!batch.producer().kind().isBulk()) {
-      appWriteMillis = timeMillis;
+      bulkThrottle.recordAppWrite(context.getNanoTime());
     }
     return new PendingWrite(tail.getPosition(), batch, receipt, responder);
   }
@@ -184,7 +173,7 @@ final class Admission {
 
   /** Refuses loads and inbound links for a moment, so that applications get the servers' time. */
   void delayBulkWrites() {
-    bulkResumeNanos = context.getNanoTime() + BULK_DELAY_NANOS;
+    bulkThrottle.recordBacklog(context.getNanoTime());
   }
 
   private static boolean isExpiredClient(ProducerId producer, long timeMillis) {
@@ -198,22 +187,23 @@ final class Admission {
    * Returns why a batch must wait, or null. Loads and links reach their limits before applications
    * do.
    */
-  private @Nullable String findOverload(
-      Batch batch, boolean newProducer, StreamTail tail, long timeMillis) {
+  private @Nullable String findOverload(Batch batch, boolean newProducer, StreamTail tail) {
     ProducerId.Kind kind = batch.producer().kind();
     if (kind.isBulk() && context.metadata().getRoles().hasTransition(Transition.Kind.SWITCHOVER)) {
       return "loads and inbound links wait while the Standby catches up for a switchover";
     }
-    if (kind.isBulk() && context.getNanoTime() < bulkResumeNanos) {
+    if (kind.isBulk()
+        && bulkThrottle.mustWait(
+            context.getNanoTime(),
+            tail.getPendingBytes(),
+            context.environment().rowStore().isBacklogged())) {
       return "loads and inbound links wait while partition="
           + log.getPartition()
-          + " saves a backlog of writes";
+          + " on server="
+          + context.self().name()
+          + " is busy with the writes of applications";
     }
-    boolean yielding = kind.isBulk() && timeMillis - appWriteMillis < APP_WRITE_WINDOW_MILLIS;
-    if (yielding && context.environment().rowStore().isBacklogged()) {
-      return "loads and inbound links wait while server=" + context.self().name() + " flushes rows";
-    }
-    if (tail.getPendingBytes() > (yielding ? MAX_SHARED_BULK_BYTES : computePendingLimit(kind))) {
+    if (tail.getPendingBytes() > computePendingLimit(kind)) {
       return "partition="
           + log.getPartition()
           + " has "

@@ -148,14 +148,11 @@ public final class PartitionState {
     } else if (record.getType() == StreamRecord.Type.HORIZON) {
       record.getHorizonChanges().forEach(this::applyHorizon);
     }
-    List<Batch> batches = record.getBatches();
-    cursors.prefetchCursors(batches);
-    long position = previous.position() + 1;
-    for (Batch batch : batches) {
+    cursors.prefetchCursors(record.getBatches());
+    record.forEachBatch((batch, position) -> {
       cursors.advance(batch, record.getEpoch(), position, head.timeMillis());
       applyRows(batch, position, rows);
-      position += batch.getPositionCount();
-    }
+    });
     if (head.timeMillis() / SWEEP_INTERVAL_MILLIS
         != previous.timeMillis() / SWEEP_INTERVAL_MILLIS) {
       cursors.removeExpired(head.timeMillis());

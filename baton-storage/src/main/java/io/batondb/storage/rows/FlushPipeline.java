@@ -2,6 +2,7 @@ package io.batondb.storage.rows;
 
 import io.batondb.core.port.Retention;
 import io.batondb.core.port.RowBatch;
+import io.batondb.protocol.runtime.Batcher;
 import io.batondb.protocol.schema.RowBlock;
 import java.io.IOException;
 import java.time.Duration;
@@ -44,7 +45,7 @@ final class FlushPipeline {
    */
   private final List<Flush> pendingFlushes = new ArrayList<>();
 
-  private final List<Long> unreferencedSegmentIds = new ArrayList<>();
+  private final Batcher<Long> unreferencedSegmentIds;
   private long firstPendingNumber = 1;
   private long firstOpenNumber = 1;
   private long openBytes;
@@ -67,6 +68,8 @@ final class FlushPipeline {
     flushThread = workers.createBackgroundPool("rows-flush", 1);
     pacer = new FlushPacer(workers, System::nanoTime);
     reclaimer = new SpaceReclaimer(files, workers, () -> publishView(() -> {}));
+    unreferencedSegmentIds =
+        new Batcher<>(workers::runOnOwner, Integer.MAX_VALUE, this::deleteSegments);
     view = shareView(files.openView());
     flushThread.scheduleWithFixedDelay(
         workers.guardTask(files::closeIdleIterators),
@@ -223,13 +226,7 @@ final class FlushPipeline {
    * together.
    */
   void deleteSegment(Segment segment) {
-    unreferencedSegmentIds.add(segment.getId());
-    if (unreferencedSegmentIds.size() == 1) {
-      workers.runOnOwner(() -> {
-        deleteSegments(List.copyOf(unreferencedSegmentIds));
-        unreferencedSegmentIds.clear();
-      });
-    }
+    unreferencedSegmentIds.add(segment.getId(), 1);
   }
 
   /** Frees the space of {@code segmentIds}. Any thread may call this. */

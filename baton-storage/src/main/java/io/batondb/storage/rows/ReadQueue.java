@@ -2,6 +2,7 @@ package io.batondb.storage.rows;
 
 import io.batondb.core.port.RowQuery;
 import io.batondb.protocol.Limits;
+import io.batondb.protocol.runtime.Batcher;
 import io.batondb.protocol.schema.RowPage;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,9 +24,7 @@ final class ReadQueue {
 
   private final Semaphore deliverableBytes = new Semaphore(MAX_UNDELIVERED_BYTES);
   private final Workers workers;
-  private final Executor pool;
-  private final int maxBatchSize;
-  private List<Read> batch = new ArrayList<>();
+  private final Batcher<Read> batcher;
 
   /**
    * A read that holds a reference to {@code segment}, {@code files} and {@code buffers} until its
@@ -40,8 +39,11 @@ final class ReadQueue {
 
   ReadQueue(Workers workers, Executor pool, int maxBatchSize) {
     this.workers = workers;
-    this.pool = pool;
-    this.maxBatchSize = maxBatchSize;
+    batcher =
+        new Batcher<>(
+            workers::runOnOwner,
+            maxBatchSize,
+            reads -> pool.execute(workers.guardTask(() -> readPages(reads))));
   }
 
   /**
@@ -52,20 +54,7 @@ final class ReadQueue {
     read.segment().retain();
     read.files().retain();
     read.buffers().forEach(Shared::retain);
-    batch.add(read);
-    if (batch.size() == maxBatchSize) {
-      dispatchBatch();
-    } else if (batch.size() == 1) {
-      workers.runOnOwner(this::dispatchBatch);
-    }
-  }
-
-  private void dispatchBatch() {
-    if (!batch.isEmpty()) {
-      List<Read> reads = batch;
-      batch = new ArrayList<>();
-      pool.execute(workers.guardTask(() -> readPages(reads)));
-    }
+    batcher.add(read, 1);
   }
 
   private void readPages(List<Read> reads) throws RocksDBException, InterruptedException {
