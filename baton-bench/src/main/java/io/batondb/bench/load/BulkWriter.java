@@ -13,7 +13,10 @@ import io.batondb.core.load.LoadSettings;
 import io.batondb.protocol.BatonException;
 import io.batondb.protocol.schema.RowBlock;
 import io.batondb.protocol.schema.RowCodec;
+import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +26,9 @@ final class BulkWriter implements AutoCloseable {
   private static final int CHUNKS_PER_SECOND = 10;
   private static final int MAX_CHUNK_ROW_COUNT = 8192;
 
+  /** One thread generates fewer rows than the servers accept. */
+  private static final int PARALLEL_CHUNK_COUNT = 4;
+
   private final WorkerContext context;
   private final Loader loader;
   private final LoadTable table;
@@ -31,6 +37,7 @@ final class BulkWriter implements AutoCloseable {
   private final int chunkRowCount;
   private final RowCodec codec = new RowCodec(ScanRows.SCHEMA);
   private final ExecutorService threads;
+  private final Map<Long, CompletableFuture<LoadChunk>> nextChunks = new ConcurrentHashMap<>();
 
   /** The loader asks for one chunk at a time, so there is one writer. */
   private volatile long highestChunk;
@@ -96,18 +103,16 @@ final class BulkWriter implements AutoCloseable {
    * made up.
    */
   private @Nullable LoadChunk awaitChunk(long chunkNumber, Timeline timeline) {
-    long firstRow = (chunkNumber - 1) * chunkRowCount;
-    long dueNanos = timeline.getDueNanos((double) firstRow, rate);
+    long dueNanos = timeline.getDueNanos((double) getFirstRow(chunkNumber), rate);
     if (chunkNumber > highestChunk
         && (timeline.isAfterEnd(dueNanos) || timeline.isAfterEnd(System.nanoTime()))) {
       return null;
     }
-    var rows = new RowBlock.Builder();
-    for (int row = 0; row < chunkRowCount; row++) {
-      Object[] values = series.createRow(Math.toIntExact(firstRow + row)).toArray();
-      rows.add(codec.encodeKey(values), codec.encodeValue(values), RowBlock.NO_VERSION);
+    for (long next = chunkNumber; next < chunkNumber + PARALLEL_CHUNK_COUNT; next++) {
+      nextChunks.computeIfAbsent(
+          next, number -> CompletableFuture.supplyAsync(() -> createChunk(number), threads));
     }
-    LoadChunk chunk = LoadChunk.split(rows.build(), table.partitionCount());
+    LoadChunk chunk = Objects.requireNonNull(nextChunks.remove(chunkNumber)).join();
     try {
       Timeline.sleepUntil(dueNanos);
     } catch (InterruptedException _) {
@@ -116,6 +121,19 @@ final class BulkWriter implements AutoCloseable {
     }
     highestChunk = Math.max(highestChunk, chunkNumber);
     return chunk;
+  }
+
+  private long getFirstRow(long chunkNumber) {
+    return (chunkNumber - 1) * chunkRowCount;
+  }
+
+  private LoadChunk createChunk(long chunkNumber) {
+    var rows = new RowBlock.Builder();
+    for (int row = 0; row < chunkRowCount; row++) {
+      Object[] values = series.createRow(Math.toIntExact(getFirstRow(chunkNumber) + row)).toArray();
+      rows.add(codec.encodeKey(values), codec.encodeValue(values), RowBlock.NO_VERSION);
+    }
+    return LoadChunk.split(rows.build(), table.partitionCount());
   }
 
   @Override
