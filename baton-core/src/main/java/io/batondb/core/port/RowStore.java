@@ -85,8 +85,9 @@ public interface RowStore {
   boolean isOverloaded();
 
   /**
-   * Returns whether the buffers are nearly full. A snapshot then waits, which leaves the rest to
-   * the writes that clients wait for.
+   * Returns whether the buffers are nearly full. A snapshot then waits, and so do the loads and
+   * inbound links of a partition that applications write to. That leaves the rest of the buffers to
+   * the applications.
    */
   boolean isBacklogged();
 

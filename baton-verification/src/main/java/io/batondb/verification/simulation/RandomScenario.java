@@ -27,6 +27,12 @@ public final class RandomScenario {
   private static final Duration SWITCHOVER_RETRY_DELAY = Duration.ofMillis(500);
 
   /**
+   * Only the multiples of this get flush backlogs. A random draw would change the schedule of every
+   * seed, including the regression seeds.
+   */
+  private static final int FLUSH_BACKLOG_SEED_DIVISOR = 9;
+
+  /**
    * What a run has done.
    *
    * @param traceDigest equal for two runs only if all their events and messages were
@@ -49,7 +55,7 @@ public final class RandomScenario {
   public static Result runSeed(long seed) {
     var events = new EventQueue(seed);
     try {
-      return runPhases(events);
+      return runPhases(events, seed % FLUSH_BACKLOG_SEED_DIVISOR == 0);
     } catch (AssertionError | RuntimeException e) {
       events.logEvent("failed");
       throw new AssertionError(
@@ -57,7 +63,7 @@ public final class RandomScenario {
     }
   }
 
-  private static Result runPhases(EventQueue events) {
+  private static Result runPhases(EventQueue events, boolean flushBacklogs) {
     var simulation = new Simulation(events, DeploymentSettings.drawSettings(events));
     LoadWorkload loader =
         simulation
@@ -66,6 +72,9 @@ public final class RandomScenario {
     events.schedule(events.drawDuration(2000, FAULT_PHASE.toMillis()), loader::restart);
     var operator = new RandomOperator(simulation.getOperator(), simulation.getPair(), events);
     var faults = new FaultInjector(simulation.getDeployment());
+    if (flushBacklogs) {
+      faults.enableFlushBacklogs();
+    }
     if (events.drawChance(0.3)) {
       loseTail(simulation, events);
     }

@@ -194,6 +194,11 @@ public final class Simulation {
         () -> deployment.getServers().stream().allMatch(SimulatedServer::isReady));
   }
 
+  /** Returns whether the pair has applied every row that the third cluster has applied. */
+  public boolean hasInboundLinkCaughtUp() {
+    return Convergence.hasReceivedInboundRows(thirdRows, pairRows);
+  }
+
   /** Stops the workloads, and runs until their pending requests have ended. */
   public void stopWorkloads() {
     workloads.getAll().forEach(Workload::stop);
@@ -217,7 +222,7 @@ public final class Simulation {
         CONVERGENCE_POLL_INTERVAL);
     runUntil(
         "the inbound link had caught up",
-        () -> Convergence.hasReceivedInboundRows(thirdRows, pairRows),
+        this::hasInboundLinkCaughtUp,
         PROGRESS_TIMEOUT,
         CONVERGENCE_POLL_INTERVAL);
     runUntil(

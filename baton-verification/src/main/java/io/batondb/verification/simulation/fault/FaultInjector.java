@@ -54,6 +54,11 @@ public final class FaultInjector {
     }
   }
 
+  /** Adds flush backlogs to the kinds of this run. */
+  public void enableFlushBacklogs() {
+    enabledFaults.add(MachineFaults::backlogFlushes);
+  }
+
   public void start() {
     deployment
         .getPair()

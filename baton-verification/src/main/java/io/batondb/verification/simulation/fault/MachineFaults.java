@@ -77,6 +77,13 @@ final class MachineFaults {
         servers.stream().map(server -> server.getDisk().addLatency(latency)).toList());
   }
 
+  static Fault.Injection backlogFlushes(Deployment deployment) {
+    List<SimulatedServer> servers = Targets.drawServers(deployment);
+    return Fault.Injection.combine(
+        "backlog the flushes of " + servers,
+        servers.stream().map(server -> server.getDisk().addFlushBacklog()).toList());
+  }
+
   /** Cuts the power of every server in one of the pair's sites. */
   static Fault.Injection loseSite(Deployment deployment) {
     SimulatedPair pair = deployment.getPair();

@@ -17,6 +17,7 @@ public final class SimulatedDisk {
   private final EventQueue events;
   private DiskImage image = new DiskImage();
   private long extraLatencyNanos;
+  private int flushBacklogCount;
   private Duration readLatency = Duration.ZERO;
   private final List<Long> usableByteLimits = new ArrayList<>(List.of(1L << 40));
   private @Nullable DiskImage backup;
@@ -50,6 +51,19 @@ public final class SimulatedDisk {
   public Scheduler.Cancellable addReadLatency(Duration latency) {
     readLatency = readLatency.plus(latency);
     return () -> readLatency = readLatency.minus(latency);
+  }
+
+  /**
+   * Makes the row store backlogged, but not overloaded, until the result is cancelled. It delays no
+   * operation.
+   */
+  public Scheduler.Cancellable addFlushBacklog() {
+    flushBacklogCount++;
+    return () -> flushBacklogCount--;
+  }
+
+  boolean hasFlushBacklog() {
+    return flushBacklogCount > 0;
   }
 
   void startRead(SimulatedProcess process, Runnable completion) {

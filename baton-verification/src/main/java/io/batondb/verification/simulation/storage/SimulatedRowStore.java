@@ -179,7 +179,7 @@ public final class SimulatedRowStore implements RowStore {
 
   @Override
   public boolean isBacklogged() {
-    return isOverloaded();
+    return isOverloaded() || disk.hasFlushBacklog();
   }
 
   /** Returns the rows and tombstones that a read of {@code keyspace} would see now. */
