@@ -35,6 +35,7 @@ import java.util.stream.IntStream;
 
 /** An inbound link whose source's log no longer reaches back to the target's cursors. */
 final class BackfillScenarioTest {
+  private static final String APP_TABLE = "app";
   private static final int KEY_COUNT = 600;
   private static final int VALUE_BYTES = 10_000;
   private static final long LOG_BUDGET_BYTES = 1 << 20;
@@ -134,6 +135,33 @@ final class BackfillScenarioTest {
 
     fixture.verifyTarget();
     assertThat(fixture.countBackfillPages()).isPositive();
+  }
+
+  @SeededTest
+  void throttledLinkStaysWithinTheLogBudgetAndLosesNoDelete(long seed) {
+    LinkFixture fixture = startLinkWithSmallBudget(seed);
+    fixture.awaitResult(fixture.target.client().createTable(APP_TABLE, RowKey.SCHEMA));
+    List<Scheduler.Cancellable> flushBacklogs =
+        fixture.target.pair().getServers(Deployment.EAST).stream()
+            .map(server -> server.getDisk().addFlushBacklog())
+            .toList();
+    startAppWrites(fixture);
+    exceedLogBudget(fixture);
+    fixture.waitForError("the target has confirmed nothing");
+
+    flushBacklogs.forEach(Scheduler.Cancellable::cancel);
+
+    fixture.verifyTarget();
+    assertThat(fixture.countBackfillPages()).isPositive();
+  }
+
+  /** Writes to every partition of the target once per {@link Scenario#REQUEST_INTERVAL}. */
+  @SuppressWarnings("FutureReturnValueIgnored")
+  private static void startAppWrites(LinkFixture fixture) {
+    for (RowKey key : RowKey.listKeysByPartition(fixture.target.pair().getPartitionCount())) {
+      fixture.target.client().delete(APP_TABLE, key.toColumns());
+    }
+    fixture.events.schedule(Scenario.REQUEST_INTERVAL, () -> startAppWrites(fixture));
   }
 
   private static LinkFixture startLinkWithSmallBudget(long seed) {
