@@ -84,6 +84,34 @@ class ProducerPipelineTest {
   }
 
   @Test
+  void refusalKeepsItsCodeWhenThePreviousServerRefusesLater() {
+    fixture.pair.servers.forEach(server -> server.forcedError = ErrorCode.FORBIDDEN);
+    CompletableFuture<Receipt> write = putValueAndMoveTheLeader();
+
+    assertThat(fixture.awaitFailure(write).getCode()).isEqualTo(ErrorCode.FORBIDDEN);
+    fixture.pair.servers.forEach(server -> server.forcedError = null);
+    fixture.awaitResult(fixture.putValue(2));
+    assertThat(fixture.getStoredValues(0)).containsExactly(2L);
+  }
+
+  @Test
+  void lateAcknowledgementOfThePreviousServerOverridesARefusal() {
+    fixture.pair.getServer(2).forcedError = ErrorCode.FORBIDDEN;
+
+    assertThat(fixture.awaitResult(putValueAndMoveTheLeader())).isEqualTo(new Receipt(1, 0, 1, 1));
+    assertThat(fixture.getStoredValues(0)).containsExactly(1L);
+  }
+
+  /** The second server answers the write before the first one's answer arrives. */
+  private CompletableFuture<Receipt> putValueAndMoveTheLeader() {
+    fixture.pair.getServer(1).oneWayDelay = Duration.ofMillis(100);
+    CompletableFuture<Receipt> write = fixture.putValue(1);
+    fixture.scheduler.runFor(Duration.ofMillis(101));
+    fixture.pair.electLeader(fixture.pair.getServer(2), 0);
+    return write;
+  }
+
+  @Test
   void clientRelinksToACursorThatMovedBack() {
     fixture.awaitResult(CompletableFuture.allOf(fixture.putValue(1), fixture.putValue(2)));
     fixture.pair.partitions.get(0).rewindCursors(1);

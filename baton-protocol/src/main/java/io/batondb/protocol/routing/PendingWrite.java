@@ -4,6 +4,7 @@ import io.batondb.protocol.BatonException;
 import io.batondb.protocol.message.Batch;
 import io.batondb.protocol.message.ProducerId;
 import io.batondb.protocol.message.WriteResponse;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +30,9 @@ final class PendingWrite {
   /** The acknowledgement, kept until all earlier writes have left the window. */
   @Nullable WriteResponse response;
 
+  /** The route of the first attempt since all earlier ones were answered. */
+  private @Nullable Route firstRoute;
+
   PendingWrite(
       long previous,
       long sequence,
@@ -42,6 +46,23 @@ final class PendingWrite {
     this.deadlineNanos = deadlineNanos;
     this.onResponse = onResponse;
     this.onFailure = onFailure;
+  }
+
+  void recordAttempt(long attemptId, Route route) {
+    currentAttemptId = attemptId;
+    if (unansweredCount++ == 0) {
+      firstRoute = route;
+    }
+  }
+
+  /**
+   * Returns whether a responsive server has yet to answer an earlier attempt. A failure now would
+   * have the code OUTCOME_UNKNOWN, although the outcome is about to be known.
+   */
+  boolean isAwaitingOutcome() {
+    return unansweredCount > 0
+        && !indeterminate
+        && Objects.requireNonNull(firstRoute).connection().isResponsive();
   }
 
   /** Returns false only if every attempt was refused, so that none can ever take effect. */

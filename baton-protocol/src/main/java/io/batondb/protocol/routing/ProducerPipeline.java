@@ -289,8 +289,7 @@ public final class ProducerPipeline {
     // A NAMED producer never says which receipts it has, and may ask for an earlier one again.
     long confirmed = producer.kind() == ProducerId.Kind.NAMED ? 0 : window.get(0).sequence - 1;
     var attempt = new Attempt(pending, ++attemptCount, attemptRoute, index == 0);
-    pending.currentAttemptId = attempt.id();
-    pending.unansweredCount++;
+    pending.recordAttempt(attempt.id(), attemptRoute);
     router.sendAttempt(
         attemptRoute,
         new WriteRequest(
@@ -325,10 +324,12 @@ public final class ProducerPipeline {
     PendingWrite pending = attempt.pending();
     ErrorCode code = failure.code();
     boolean isExpiredId = code == ErrorCode.UNKNOWN_PRODUCER && onGap == null;
+    boolean isFinal =
+        !code.isRetryable() && (producer.kind().isBulk() || !pending.isAwaitingOutcome());
     if (code == ErrorCode.SEQUENCE_GAP && attempt.isHead() && onGap != null) {
       clear();
       onGap.accept(failure.detail());
-    } else if (isExpiredId ? attempt.isHead() && pending.mayBeApplied() : !code.isRetryable()) {
+    } else if (isExpiredId ? attempt.isHead() && pending.mayBeApplied() : isFinal) {
       BatonException cause = failure.toException();
       failWrite(pending, producer.kind().isBulk() ? cause : pending.qualifyFailure(cause));
     } else {
