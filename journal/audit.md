@@ -246,3 +246,41 @@ two concurrent flush tasks. As in the earlier audit, the new Active had many row
 
 `docs/guarantees.md` lacked `--expect-epoch`, the renewal of certificates, that a cut link starts no automatic failover, and the
 warm-up's plaintext ports. Every test, method pattern and link that it names exists.
+
+## The audit of the bulk throttle
+
+A sixth auditor, who wrote none of the product, read its changes since 3f52a91 (`BulkThrottle`, `Batcher`, the snapshot fix) and repeated
+the audit. Every run is of 741114a, and passed on its first attempt. Real processes had default settings and TLS. It found no lost
+write and no wrong answer, and changed only documents.
+
+| run | seeds | writes | reads | forced failovers | failed |
+| --- | --- | --- | --- | --- | --- |
+| simulator | 11,000,000 to 11,099,999 | 115 million acknowledged | 129 million | 94,526 | 0 |
+| random faults for 15 min 13 s, 42 rounds, 15,000 rows/s offered, on cores shared with the simulator | 47219 | 11,513,156 surviving | 404,355 | 8 promoted, with 221,877 exported rows | 0 |
+
+### Power loss and role changes on separate machines
+
+Setup: 3 + 3 servers of 4 cores, three role store members, a third cluster of one server, 16 partitions, 70 ms between the three sites.
+The first two runs shared a pair. `baton bench` offered 25,000 rows/s from 200 clients, 4,000 inbound and 3,000 look-ups/s, with 40,000 and
+50,000 in bulk, of which it achieved 40,000 and 42,000. The third run had only `--bulk-rate max`, which achieved 311,000, and 1,000 look-ups/s.
+
+| faults, in order | checked writes | lost, unreported | wrong reads | failed requests | longest write wait | `verify` |
+| --- | --- | --- | --- | --- | --- | --- |
+| power loss of one server, the Active and the Standby; switchover | 8,452,500 | 0 | 0 | 0 | 12.0 s | equal |
+| `switchover --now` over a cut link, and power loss of the whole Active before it could drain; a cut link for 4 s, power loss of the Active, failover; power loss of one server of the new Active during the rejoin | 8,887,500 | 0 | 0 | 0 | 13.5 s | equal |
+| power loss of the Standby for 12 s; then, during parallel flushes, of the Standby, the Active and the Standby again | 29,442,048 | 0 | 0 | 0 | no client writes | equal |
+
+The failover exported 317,717 rows. `bench` found 98,513 acknowledged rows absent, the report listed exactly as many as `missing`, and
+none after a replay. The plain switchover paused writes for 282 ms. The other had `--max-pause 60s`, and completed after 11.8 s.
+
+Timed power losses had never hit parallel flushes. In the third run, a script therefore sent SIGSTOP to a server once it had at least two
+staging files and two running flush threads, and the power loss followed. That caught 8 of the 9 servers in three power losses, and
+six restarts found two or three staging files. The first `verify` of that run was ended by the auditor's timeout of 90 s, with no
+difference in 22 million rows. The second compared all rows.
+
+These runs do not show a power loss of the role store or the third cluster, or during a large compaction. The earlier audits cover the first two.
+
+### Promises
+
+`docs/guarantees.md` lacked that loads and links yield to applications, and that they then have no minimum rate. The throttle follows the
+duplicate and sequence checks and precedes the append, so it can only delay a batch. Every test, method pattern and link that the page names exists.
