@@ -368,9 +368,7 @@ public final class ProducerPipeline {
     }
   }
 
-  /**
-   * One transmission. {@code isHead} says whether no earlier write was in the window at the time.
-   */
+  /** One transmission. {@code isHead} says whether the write was the first in the window. */
   private record Attempt(PendingWrite pending, long id, Route route, boolean isHead) {}
 
   private final class WindowOperation implements Operation {
