@@ -250,7 +250,7 @@ warm-up's plaintext ports. Every test, method pattern and link that it names exi
 ## The audit of the bulk throttle
 
 A sixth auditor, who wrote none of the product, read its changes since 3f52a91 (`BulkThrottle`, `Batcher`, the snapshot fix) and repeated
-the audit. Every run is of 741114a, and passed on its first attempt. Real processes had default settings and TLS. It found no lost
+the audit. Every run in the tables is of 741114a, and passed on its first attempt. Real processes had default settings and TLS. It found no lost
 write and no wrong answer, and changed only documents.
 
 | run | seeds | writes | reads | forced failovers | failed |
@@ -284,3 +284,9 @@ These runs do not show a power loss of the role store or the third cluster, or d
 
 `docs/guarantees.md` lacked that loads and links yield to applications, and that they then have no minimum rate. The throttle follows the
 duplicate and sequence checks and precedes the append, so it can only delay a batch. Every test, method pattern and link that the page names exists.
+
+### A later change
+
+f6efb51 followed these runs. A client now retries a refused write while a responsive server has yet to answer an earlier attempt. By reading,
+that is safe: the retry keeps its producer and sequence, the deadline still ends it, and every failure still becomes `OUTCOME_UNKNOWN` if an attempt
+is unanswered. Seeds 11,000,000 to 11,000,999 pass with it. There was no time for more, or for a run on real processes.
