@@ -290,3 +290,19 @@ duplicate and sequence checks and precedes the append, so it can only delay a ba
 f6efb51 followed these runs. A client now retries a refused write while a responsive server has yet to answer an earlier attempt. By reading,
 that is safe: the retry keeps its producer and sequence, the deadline still ends it, and every failure still becomes `OUTCOME_UNKNOWN` if an attempt
 is unanswered. Seeds 11,000,000 to 11,000,999 pass with it. There was no time for more, or for a run on real processes.
+
+## The audit of the later change
+
+On 2 cores, `TlsTest.clientWithoutWritePermissionFailsAtOnce` once got `OUTCOME_UNKNOWN` instead of `FORBIDDEN`, because a new client's first
+write goes to a guessed leader, and again to the announced one. f6efb51 fixes the client, and the test was not changed. A seventh auditor, who wrote
+none of the product, read the fix and found no defect. Its two tests fail without it. Both runs are of 848a402, and passed on their first attempt.
+
+| run | seeds | writes | reads | forced failovers | failed |
+| --- | --- | --- | --- | --- | --- |
+| simulator, stopped for lack of time before the planned 100,000 seeds | 12,000,000 to 12,071,999 | 83 million acknowledged | 93 million | 68,290 | 0 |
+| random faults for 8 min 24 s, 16 rounds, default settings, TLS, 15,000 rows/s offered, on cores shared with the simulator | 120419 | 6,221,190 surviving | 184,911 | 4 promoted, with 78,928 exported rows | 0 |
+
+A temporary variant of `ClientPropertyTest`, with frequent leader changes to a refusing server, passed 4,000 runs. The fix costs time: the refused
+write and those behind it wait for the previous server, and are resent with the usual backoff. In virtual time, a paused server delayed the failure
+by 2.0 s. One that answered pings but never the write delayed it until the deadline, with 164 attempts in 30 s. A real leader without a quorum
+steps down after 0.9 s, and then answers its pending writes. The runs on separate machines were not repeated.
