@@ -1,5 +1,6 @@
 package io.batondb.bench;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import io.batondb.bench.check.Findings;
 import io.batondb.bench.load.RequestKind;
 import io.batondb.bench.load.WorkerResult;
@@ -16,11 +17,14 @@ import org.jspecify.annotations.Nullable;
 /**
  * The output of {@code baton bench}; docs/benchmark.md defines the fields.
  *
+ * @param hasLoad whether a load ran. It can yield to the clients for a whole measurement, so that
+ *     {@code bulkRate} is 0.
  * @param partialResult the input of {@code --merge}; null once it covers all workers
  */
 record BenchReport(
     long clientRate,
     long bulkRate,
+    @JsonIgnore boolean hasLoad,
     long inboundRate,
     long httpRate,
     long readRate,
@@ -85,6 +89,7 @@ record BenchReport(
     return new BenchReport(
         getRate.applyAsLong(RequestKind.CLIENT),
         getRate.applyAsLong(RequestKind.BULK),
+        result.measurements().containsKey(RequestKind.BULK),
         getRate.applyAsLong(RequestKind.INBOUND),
         getRate.applyAsLong(RequestKind.HTTP),
         getRate.applyAsLong(RequestKind.READ),
@@ -151,7 +156,9 @@ record BenchReport(
     var paths = new TextTable("", "PER SECOND", "P50 MS", "P99 MS", "P99.9 MS", "MAX MS");
     addPath(paths, "client writes", clientRate, writeLatencyMillis);
     addPath(paths, "HTTP writes", httpRate, httpLatencyMillis);
-    addPath(paths, "bulk rows", bulkRate, null);
+    if (hasLoad) {
+      addRate(paths, "bulk rows", bulkRate, null);
+    }
     addPath(paths, "inbound rows", inboundRate, null);
     addPath(paths, "look-ups", readRate, readLatencyMillis);
     var text = new StringBuilder().append(paths).append('\n');
@@ -204,14 +211,18 @@ record BenchReport(
   private static void addPath(
       TextTable paths, String name, long rate, @Nullable Percentiles latency) {
     if (rate > 0) {
-      Stream<@Nullable String> millis =
-          latency == null
-              ? Stream.of("-", "-", "-", "-")
-              : Stream.of(latency.p50(), latency.p99(), latency.p999(), latency.max())
-                  .map(value -> String.format(Locale.ROOT, "%.1f", value));
-      paths.addRow(
-          Stream.concat(Stream.of(name, String.format(Locale.ROOT, "%,d", rate)), millis)
-              .toArray());
+      addRate(paths, name, rate, latency);
     }
+  }
+
+  private static void addRate(
+      TextTable paths, String name, long rate, @Nullable Percentiles latency) {
+    Stream<@Nullable String> millis =
+        latency == null
+            ? Stream.of("-", "-", "-", "-")
+            : Stream.of(latency.p50(), latency.p99(), latency.p999(), latency.max())
+                .map(value -> String.format(Locale.ROOT, "%.1f", value));
+    paths.addRow(
+        Stream.concat(Stream.of(name, String.format(Locale.ROOT, "%,d", rate)), millis).toArray());
   }
 }
