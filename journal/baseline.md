@@ -20,3 +20,14 @@ the generator could not keep up.
 
 `bin/baton demo` from a fresh clone of the tag passed in 30 s, the build included, on a machine that was busy with other
 work: 17,200 writes checked, none lost, a pause of 377 ms and a longest wait of 565 ms.
+
+## Later comparisons
+
+The longest wait of three alternating runs each, with a warm-up of 14 s and three switchovers in 9 s:
+
+| commit | `baseline` | the commit | machine |
+| --- | --- | --- | --- |
+| 22d0b9c | 709, 695, 695 ms | 334, 297, 317 ms | the first |
+| 28db45b | 1,077, 1,628, 869 ms | 376, 830, 674 ms | a slower one, on which both use about 30% more CPU per row |
+
+In two runs of 28db45b the third switchover was the slow one; its other seven waits were 260 to 376 ms. The cause was not investigated.

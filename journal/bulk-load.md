@@ -100,3 +100,28 @@ limit. Six flushes are about 7 µs of a row's cost.
 
 Chunks sorted by the loader were not built. The sort is about 2% of a flush, and a chunk has only 512 rows per partition, so
 it could not be ingested as a file of its own.
+
+## The benchmark was the limit
+
+Changes to the servers left the bulk rate near 500,000 rows/s, and the disk was blamed. A profile of a warm pair on 16 cores
+showed 5 cores idle and the disk busy for 70% of the time. `baton bench` generated one chunk at a time, although `baton load`
+encodes on six threads and PostgreSQL's driver has 32 connections. The second and third load of a pair, over 8 and 11 s:
+
+| the benchmark generates | rows/s | server µs per row | server cores | the disk, MB/s | lag p99, ms |
+| --- | --- | --- | --- | --- | --- |
+| one chunk at a time | 463,872; 469,923 | 18.3; 17.5 | 8.5; 8.2 | 555; 590 | 116; 101 |
+| four chunks at a time | 785,408; 790,156 | 14.8; 14.6 | 11.7; 11.5 | 990; 957 | 458; 531 |
+
+This is a correction of the measurement, and the servers did not change. The cores are now the limit.
+
+The profile, with one chunk at a time, as a share of one server's samples:
+
+| thread | Active | Standby | largest parts |
+| --- | --- | --- | --- |
+| flushes | 42% | 53% | LZ4 15-20%, fetching rows from memory 11-12% |
+| codec | 23% | 13% | zstd |
+| owner | 20% | 19% | |
+
+So 12 µs needs a cheaper flush. Without compression a flush costs half, but writes 1.7 times the bytes to a disk that is already busy
+for 80-90% of the time. Building the files once per cluster would save an extrapolated 4 µs; [its costs](flush-and-compaction.md#building-the-files-once-per-cluster)
+ruled it out.

@@ -29,9 +29,13 @@ The peers' workloads moved both ways with all of this together: 256 clients 246,
 
 - The write p99 far above the look-up p99 looked like the disk. It also appears whenever a generator thread is saturated,
   because that thread sends at most 256 writes per iteration and its look-ups have a pacer of their own.
-- Bulk throughput was expected to gain from the codec threads and parallel flushes. It did not.
+- Bulk throughput was expected to gain from the codec threads and parallel flushes. It did not, because
+  [the benchmark was its limit](bulk-load.md#the-benchmark-was-the-limit).
 
 ## What is left
 
 The kernel's TCP code has 10 of the 25 busy vCPUs, at 2.8 segments per request. Building the row files once per cluster would
-save about 1.4 cores, and is the likeliest way to reach the bulk target; it is not built.
+save about 1.4 cores, and is the likeliest way to reach the bulk target for CPU; it is not built.
+
+Compactions add 3.5 to 7 cores, because six servers with equal loads start them at the same moment. The one run at the peak that
+reached them did not hold it, but its machine was slow before them too, so their own effect is not known.

@@ -45,3 +45,10 @@ under a light load, not a benchmark.
 | ten switchovers | 2 | 981, 1023, 410, 416, 407, 281, 287, 267, 315, 291 |
 | catch-up from 46 s of lag, three runs | 32 | 235, 237, 246 |
 | catch-up from 48 s of lag | 2 | 418 |
+
+## A load that the demo did not show
+
+On 2 cores of a busy machine, `DemoCommandTest` found no `bulk rows` in the summary. Writes took seconds there, and no chunk was
+acknowledged during the 6 s of the measurement, probably because a load waits for a switchover. The summary left out every path with
+a rate of 0, so a starved load looked like no load. It now has a row whenever a load ran. The test is unchanged, but its `bulk rows`
+now shows only that a load ran; the demo still fails unless that load completes and all its rows are found.
