@@ -50,5 +50,6 @@ under a light load, not a benchmark.
 
 On 2 cores of a busy machine, `DemoCommandTest` found no `bulk rows` in the summary. Writes took seconds there, and no chunk was
 acknowledged during the 6 s of the measurement, probably because a load waits for a switchover. The summary left out every path with
-a rate of 0, so a starved load looked like no load. It now has a row whenever a load ran. The test is unchanged, but its `bulk rows`
-now shows only that a load ran; the demo still fails unless that load completes and all its rows are found.
+a rate of 0, so a starved load looked like no load. It now has a row whenever a load ran. That alone would have weakened the unchanged test, as an
+independent reader found: a load without rows would have passed. So every load of `bench` now sends at least one chunk, and once it
+completes, the final check must find every row that was sent.

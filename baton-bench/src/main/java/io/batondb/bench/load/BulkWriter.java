@@ -39,8 +39,11 @@ final class BulkWriter implements AutoCloseable {
   private final ExecutorService threads;
   private final Map<Long, CompletableFuture<LoadChunk>> nextChunks = new ConcurrentHashMap<>();
 
-  /** The loader asks for one chunk at a time, so there is one writer. */
-  private volatile long highestChunk;
+  /**
+   * The loader asks for one chunk at a time, so there is one writer. The first chunk is sent even
+   * after the end of the run.
+   */
+  private volatile long highestChunk = 1;
 
   BulkWriter(WorkerContext context, LoadTable table) {
     this.context = context;
@@ -84,18 +87,28 @@ final class BulkWriter implements AutoCloseable {
     long warmupRowCount = load.getState().rowCount();
     Timeline.sleepUntil(timeline.endNanos());
     long measuredRowCount = load.getState().rowCount() - warmupRowCount;
+    long savedCount = awaitSavedCount(load);
+    series.recordLoad(highestChunk * chunkRowCount, savedCount);
+    return Measurement.forCount(measuredRowCount);
+  }
+
+  /**
+   * Returns how many rows the final check must find. A load that completes has acknowledged all.
+   */
+  private long awaitSavedCount(RunningLoad load) throws InterruptedException {
     try {
       PairSession.await(load.getResult());
+      return highestChunk * chunkRowCount;
     } catch (BatonException exception) {
+      long savedCount = load.getState().rowCount();
       context
           .getFindings()
           .addFindings(
               Findings.Kind.FAILED_WRITE,
-              Math.max(1, highestChunk * chunkRowCount - load.getState().rowCount()),
+              Math.max(1, highestChunk * chunkRowCount - savedCount),
               () -> "the load failed: " + exception.getMessage());
+      return savedCount;
     }
-    series.recordLoad(highestChunk * chunkRowCount, load.getState().rowCount());
-    return Measurement.forCount(measuredRowCount);
   }
 
   /**
