@@ -306,3 +306,9 @@ A temporary variant of `ClientPropertyTest`, with frequent leader changes to a r
 write and those behind it wait for the previous server, and are resent with the usual backoff. In virtual time, a paused server delayed the failure
 by 2.0 s. One that answered pings but never the write delayed it until the deadline, with 164 attempts in 30 s. A real leader without a quorum
 steps down after 0.9 s, and then answers its pending writes. The runs on separate machines were not repeated.
+
+## A loss report that stopped being final
+
+`FailoverProcessTest` once failed after 24 s, because `loss-report --wait 3m` said that the report was not final. By reading, the command
+polled any server until the report was final, and then fetched it again, possibly from a server with an older copy. It now uses the
+report that ended the wait. The race was not reproduced, and the test is unchanged.
