@@ -1,6 +1,5 @@
 package io.batondb.bench;
 
-import com.fasterxml.jackson.annotation.JsonIgnore;
 import io.batondb.bench.check.Findings;
 import io.batondb.bench.load.RequestKind;
 import io.batondb.bench.load.WorkerResult;
@@ -17,14 +16,14 @@ import org.jspecify.annotations.Nullable;
 /**
  * The output of {@code baton bench}; docs/benchmark.md defines the fields.
  *
- * @param hasLoad whether a load ran. It can yield to the clients for a whole measurement, so that
- *     {@code bulkRate} is 0.
+ * @param offeredKinds the paths that ran. Their rate can be 0: a load can yield to the clients for
+ *     a whole measurement.
  * @param partialResult the input of {@code --merge}; null once it covers all workers
  */
 record BenchReport(
+    List<RequestKind> offeredKinds,
     long clientRate,
     long bulkRate,
-    @JsonIgnore boolean hasLoad,
     long inboundRate,
     long httpRate,
     long readRate,
@@ -87,9 +86,9 @@ record BenchReport(
     List<SwitchoverReport> switchovers =
         run.switchovers().stream().map(attempt -> createSwitchoverReport(attempt, result)).toList();
     return new BenchReport(
+        result.measurements().keySet().stream().sorted().toList(),
         getRate.applyAsLong(RequestKind.CLIENT),
         getRate.applyAsLong(RequestKind.BULK),
-        result.measurements().containsKey(RequestKind.BULK),
         getRate.applyAsLong(RequestKind.INBOUND),
         getRate.applyAsLong(RequestKind.HTTP),
         getRate.applyAsLong(RequestKind.READ),
@@ -154,13 +153,16 @@ record BenchReport(
   /** Returns the rates, the switchovers and the result of the checks. */
   String formatSummary() {
     var paths = new TextTable("", "PER SECOND", "P50 MS", "P99 MS", "P99.9 MS", "MAX MS");
-    addPath(paths, "client writes", clientRate, writeLatencyMillis);
-    addPath(paths, "HTTP writes", httpRate, httpLatencyMillis);
-    if (hasLoad) {
-      addRate(paths, "bulk rows", bulkRate, null);
+    for (RequestKind kind : offeredKinds) {
+      paths.addRow(
+          switch (kind) {
+            case CLIENT -> formatPath("client writes", clientRate, writeLatencyMillis);
+            case HTTP -> formatPath("HTTP writes", httpRate, httpLatencyMillis);
+            case BULK -> formatPath("bulk rows", bulkRate, null);
+            case INBOUND -> formatPath("inbound rows", inboundRate, null);
+            case READ -> formatPath("look-ups", readRate, readLatencyMillis);
+          });
     }
-    addPath(paths, "inbound rows", inboundRate, null);
-    addPath(paths, "look-ups", readRate, readLatencyMillis);
     var text = new StringBuilder().append(paths).append('\n');
     switchovers.forEach(switchover -> text.append(switchover.formatText()).append('\n'));
     text.append(
@@ -208,21 +210,13 @@ record BenchReport(
         .toString();
   }
 
-  private static void addPath(
-      TextTable paths, String name, long rate, @Nullable Percentiles latency) {
-    if (rate > 0) {
-      addRate(paths, name, rate, latency);
-    }
-  }
-
-  private static void addRate(
-      TextTable paths, String name, long rate, @Nullable Percentiles latency) {
+  private static Object[] formatPath(String name, long rate, @Nullable Percentiles latency) {
     Stream<@Nullable String> millis =
         latency == null
             ? Stream.of("-", "-", "-", "-")
             : Stream.of(latency.p50(), latency.p99(), latency.p999(), latency.max())
                 .map(value -> String.format(Locale.ROOT, "%.1f", value));
-    paths.addRow(
-        Stream.concat(Stream.of(name, String.format(Locale.ROOT, "%,d", rate)), millis).toArray());
+    return Stream.concat(Stream.of(name, String.format(Locale.ROOT, "%,d", rate)), millis)
+        .toArray();
   }
 }

@@ -18,9 +18,13 @@ class BenchReportTest {
   }
 
   @Test
-  void loadThatYieldedForTheWholeMeasurementHasTheRateZero() {
-    assertThat(createReport(Map.of(RequestKind.BULK, Measurement.EMPTY)).formatSummary())
-        .containsPattern("bulk rows +0 ");
+  void offeredPathWithoutAnAnswerHasTheRateZero() {
+    var measurements =
+        Map.of(RequestKind.BULK, Measurement.EMPTY, RequestKind.READ, Measurement.EMPTY);
+
+    assertThat(createReport(measurements).formatSummary())
+        .containsPattern("bulk rows +0 ")
+        .containsPattern("look-ups +0 ");
   }
 
   @Test
@@ -30,7 +34,7 @@ class BenchReportTest {
 
   @Test
   void reportCanBeReadBackForAMerge() {
-    BenchReport report = createReport(Map.of());
+    BenchReport report = createReport(Map.of(RequestKind.BULK, Measurement.EMPTY));
 
     assertThat(Json.decode(Json.encode(report), BenchReport.class)).isEqualTo(report);
   }

@@ -137,8 +137,12 @@ public final class LocalWorker implements Worker {
       requests.add(new RunningRequests(RequestKind.INBOUND, inboundWriter.startWrites(timeline)));
     }
     for (ClientGroup group : groups) {
-      requests.add(new RunningRequests(RequestKind.CLIENT, group.startWrites(timeline)));
-      requests.add(new RunningRequests(RequestKind.READ, group.startReads(timeline)));
+      if (plan.workload().clientRate() > 0) {
+        requests.add(new RunningRequests(RequestKind.CLIENT, group.startWrites(timeline)));
+      }
+      if (plan.workload().readRate() > 0) {
+        requests.add(new RunningRequests(RequestKind.READ, group.startReads(timeline)));
+      }
     }
     if (httpWriter != null) {
       requests.add(new RunningRequests(RequestKind.HTTP, httpWriter.startWrites(timeline)));

@@ -71,8 +71,8 @@ final class RequestPacer {
   }
 
   /**
-   * Starts to send {@code rate} requests per second. The result completes when the run is over and
-   * every request has ended.
+   * Starts to send {@code rate} requests per second, which must be positive. The result completes
+   * when the run is over and every request has ended.
    */
   static CompletableFuture<Measurement> startRequests(
       Scheduler scheduler,
@@ -81,9 +81,7 @@ final class RequestPacer {
       int maxInFlightCount,
       Sender sender,
       Findings findings) {
-    if (rate == 0) {
-      return CompletableFuture.completedFuture(Measurement.EMPTY);
-    }
+
     var pacer = new RequestPacer(scheduler, timeline, rate, maxInFlightCount, sender, findings);
     scheduler.execute(() -> pacer.scheduleTick(timeline.startNanos() - System.nanoTime()));
     return pacer.result;

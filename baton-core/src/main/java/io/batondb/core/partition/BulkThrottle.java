@@ -4,7 +4,7 @@ import java.time.Duration;
 
 /**
  * Makes the loads and inbound links of one partition yield to applications. See
- * journal/switchover-wait.md.
+ * journal/switchover-wait.md and journal/owner-thread.md.
  */
 final class BulkThrottle {
   /**
