@@ -311,4 +311,6 @@ steps down after 0.9 s, and then answers its pending writes. The runs on separat
 
 `FailoverProcessTest` once failed after 24 s, because `loss-report --wait 3m` said that the report was not final. By reading, the command
 polled any server until the report was final, and then fetched it again, possibly from a server with an older copy. It now uses the
-report that ended the wait. The race was not reproduced, and the test is unchanged.
+report that ended the wait. That left the same race between two commands, and for HTTP and the client's listener. A server therefore confirms
+a report that is not final with a check in the role store, and refuses with a retryable error if its copy is old. A full read was rejected,
+because every client with a listener asks after a failover. `LossScanTest` reproduces the race with delayed watches. The process test is unchanged.

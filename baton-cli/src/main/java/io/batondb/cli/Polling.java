@@ -2,6 +2,7 @@ package io.batondb.cli;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.function.Predicate;
 
 /** Waits for conditions that give no notification. */
 public final class Polling {
@@ -13,18 +14,32 @@ public final class Polling {
     boolean isMet() throws IOException, InterruptedException;
   }
 
+  /** A supplier that may do I/O. */
+  @FunctionalInterface
+  public interface Source<T> {
+    T fetch() throws IOException, InterruptedException;
+  }
+
   private Polling() {}
 
   /** Returns true as soon as {@code condition} is met, or false after {@code timeout}. */
   public static boolean waitUntil(Duration timeout, Condition condition)
       throws IOException, InterruptedException {
+    return fetchUntil(timeout, condition::isMet, isMet -> isMet);
+  }
+
+  /**
+   * Returns the first value of {@code source} that {@code isExpected}, or the last one after {@code
+   * timeout}.
+   */
+  public static <T> T fetchUntil(Duration timeout, Source<T> source, Predicate<T> isExpected)
+      throws IOException, InterruptedException {
     long startNanos = System.nanoTime();
-    while (!condition.isMet()) {
-      if (System.nanoTime() - startNanos >= timeout.toNanos()) {
-        return false;
-      }
+    T value = source.fetch();
+    while (!isExpected.test(value) && System.nanoTime() - startNanos < timeout.toNanos()) {
       Thread.sleep(INTERVAL);
+      value = source.fetch();
     }
-    return true;
+    return value;
   }
 }

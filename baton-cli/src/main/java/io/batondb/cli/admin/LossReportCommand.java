@@ -19,7 +19,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -65,7 +64,12 @@ public final class LossReportCommand implements Subcommand {
   public Integer call() throws IOException, InterruptedException {
     output.requireUsage(replay || !dryRun, "--dry-run needs --replay");
     try (PairSession session = connection.openSession()) {
-      LossReportView view = awaitReport(session, selectEpoch(session));
+      long reportEpoch = selectEpoch(session);
+      LossReportView view =
+          Polling.fetchUntil(
+              Objects.requireNonNullElse(finalityTimeout, Duration.ZERO),
+              () -> LossReportView.fetch(session, Destination.ANY_SERVER, reportEpoch),
+              fetched -> fetched.report().isFinal());
       if (finalityTimeout != null || replay || rowsFile != null) {
         view.report().requireFinal();
       }
@@ -76,23 +80,6 @@ public final class LossReportCommand implements Subcommand {
       }
     }
     return ExitStatus.OK;
-  }
-
-  /**
-   * Returns the first final report, or the last one at the timeout. Another fetch could reach a
-   * server with an older copy.
-   */
-  private LossReportView awaitReport(PairSession session, long reportEpoch)
-      throws IOException, InterruptedException {
-    var latest = new AtomicReference<LossReportView>();
-    Polling.waitUntil(
-        Objects.requireNonNullElse(finalityTimeout, Duration.ZERO),
-        () -> {
-          LossReportView view = LossReportView.fetch(session, Destination.ANY_SERVER, reportEpoch);
-          latest.set(view);
-          return view.report().isFinal();
-        });
-    return Objects.requireNonNull(latest.get());
   }
 
   private long selectEpoch(PairSession session) throws InterruptedException {

@@ -8,6 +8,7 @@ import io.batondb.core.peer.Lease;
 import io.batondb.core.peer.NodeContext;
 import io.batondb.core.peer.Responder;
 import io.batondb.core.placement.ServerChanges;
+import io.batondb.core.port.RoleStore;
 import io.batondb.protocol.BatonException;
 import io.batondb.protocol.ErrorCode;
 import io.batondb.protocol.cluster.FailoverPolicy;
@@ -86,7 +87,8 @@ public final class AdminService {
           transitions.awaitResult(await.transitionId(), false, responder);
       case AdminRequest.AbortTransition abort ->
           transitions.awaitResult(abort.transitionId(), true, responder);
-      case AdminRequest.GetLossReport get -> responder.respond(getLossReport(get.epoch()));
+      case AdminRequest.GetLossReport get ->
+          respondWithCurrentReport(getLossReport(get.epoch()), responder);
       case AdminRequest.SetFailoverPolicy set -> setFailoverPolicy(set.policy(), responder);
       case AdminRequest.AddServer add ->
           changeTopology(
@@ -186,6 +188,29 @@ public final class AdminService {
     throw new BatonException(
         expected ? ErrorCode.UNAVAILABLE : ErrorCode.NOT_FOUND,
         "this server has no loss report for epoch=" + epoch);
+  }
+
+  /**
+   * A report that is not final has version 1, and the role store may have the final one. Without
+   * the role store {@code report} is still answered, since its cuts never change.
+   */
+  private void respondWithCurrentReport(LossReport report, Responder responder) {
+    RoleStore roleStore = context.environment().roleStore();
+    if (report.isFinal() || !roleStore.isConnected()) {
+      responder.respond(report);
+      return;
+    }
+    roleStore.commit(
+        List.of(new RoleStore.Check(Documents.getLossPath(report.epoch()), 1)),
+        outcome -> {
+          if (outcome == RoleStore.Outcome.CONFLICT) {
+            responder.fail(
+                ErrorCode.UNAVAILABLE,
+                "this server has not received the final loss report of epoch=" + report.epoch());
+          } else {
+            responder.respond(report);
+          }
+        });
   }
 
   private void setFailoverPolicy(FailoverPolicy policy, Responder responder) {

@@ -22,6 +22,8 @@ import io.batondb.verification.simulation.cluster.DeploymentSettings;
 import io.batondb.verification.simulation.cluster.SimulatedPair;
 import io.batondb.verification.simulation.cluster.SimulatedServer;
 import io.batondb.verification.simulation.runtime.EventQueue;
+import io.batondb.verification.simulation.runtime.Network;
+import io.batondb.verification.simulation.runtime.PathFilter;
 import io.batondb.verification.simulation.workload.RowKey;
 import java.time.Duration;
 import java.time.Instant;
@@ -48,6 +50,7 @@ final class LossScanTest {
 
   private final Map<Long, String> expectedValues = new HashMap<>();
   private EventQueue events;
+  private Network network;
   private SimulatedPair pair;
   private Router router;
   private ClientCore client;
@@ -135,6 +138,34 @@ final class LossScanTest {
     assertThat(scanRows(report, false)).hasSize(5).noneMatch(MarkedRow::isReplayable);
   }
 
+  @Scenario.SeededTest
+  void serverWithAnOldCopyNeverAnswersThatAFinalReportIsNotFinal(long seed) {
+    startPair(seed);
+    failOverToWest();
+    runUntil(() -> !awaitResult(client.getLossReports()).isEmpty());
+    events.runFor(Duration.ofSeconds(1));
+    pair.getRoleStore().addReadLag(_ -> true, Duration.ofSeconds(5));
+    pair.getServers(Deployment.EAST).forEach(SimulatedServer::start);
+    runUntil(() -> pair.getLossReports().getLast().isFinal());
+
+    assertThat(awaitResult(client.getLossReports()))
+        .extracting(LossReport::isFinal)
+        .containsExactly(true);
+  }
+
+  @Scenario.SeededTest
+  void reportThatIsNotFinalIsAnsweredWithoutTheRoleStore(long seed) {
+    startPair(seed);
+    failOverToWest();
+    runUntil(() -> !awaitResult(client.getLossReports()).isEmpty());
+    events.runFor(Duration.ofSeconds(1));
+    network.block(PathFilter.around(pair.getRoleStore().getMachine()::equals));
+
+    assertThat(awaitResult(client.getLossReports()))
+        .extracting(LossReport::isFinal)
+        .containsExactly(false);
+  }
+
   private LossReport awaitFinalReport() {
     runUntil(() -> !awaitResult(client.getLossReports()).isEmpty());
     pair.getServers(Deployment.EAST).forEach(SimulatedServer::start);
@@ -152,6 +183,7 @@ final class LossScanTest {
     events = new EventQueue(seed);
     var deployment = new Deployment(events, DeploymentSettings.DEFAULT);
     pair = deployment.getPair();
+    network = deployment.getNetwork();
     pair.getServers().forEach(SimulatedServer::start);
     router = pair.startRouter(deployment.addClientMachine("client", "office").startProcess(), null);
     client = new ClientCore(router, TIMEOUT);
