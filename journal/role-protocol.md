@@ -43,3 +43,21 @@ The two that do not leak put the fence into the commit order and drain to it. Ev
   leader has to scan and append.
 - **The sender never resends on a timer.** On a capped link, timed resends would fill the link with copies. The receiver
   rejects a gap, and an idle sender probes for one.
+
+## How long a catch-up waits for an unhealthy pair
+
+The controller ended a catch-up once the pair had been unhealthy for 5 s. One limit served two purposes: refusing a switchover to a broken
+Standby, and giving up after a fault. `SwitchoverCrashProcessTest` showed that it is too short for the second. It killed the Standby's controller
+during the catch-up, on a machine that also ran a build, and the switchover ended as `notStarted`. The logs show that a second server of the Standby
+noticed the death 5 s later than all others, so it was stalled, and the cluster really had no quorum. Both survivors took seconds for flush steps
+that take 0.1 s on the Active. What stalled the server is not known; the row store's calls were ruled out by reading, since the owner thread makes none.
+The same limit had refused switchovers on an overloaded host and after a failover at 80 servers.
+
+| option | why not |
+| --- | --- |
+| 60 s from the request on | An operator who names a dead Standby waits a minute for the refusal, and loads wait with them. |
+| Wait until `--timeout`, 10 minutes by default | Loads and links are held for the whole catch-up. |
+| Store "the check has passed" in the role record | A commit and a push to all clients more, and a format change, to refuse sooner in one rare case. |
+
+Chosen: 5 s until the controller has seen the pair healthy once, and 60 s afterwards. A controller's successor uses 60 s. Two scenarios with a
+killed and a paused server fail on the old code with every seed. The process test is unchanged.

@@ -12,13 +12,22 @@ import java.util.List;
 final class SwitchoverSteps implements TransitionSteps {
   private static final long LAG_MARGIN_MILLIS = 100;
   private static final long STALL_MILLIS = 3000;
-  private static final long MAX_UNHEALTHY_MILLIS = 5000;
+
+  /** How long the pair may be unhealthy from the request on. */
+  private static final long HEALTH_CHECK_MILLIS = 5000;
+
+  /**
+   * How long the pair may be unhealthy after the health check. It covers a stall or a restart, and
+   * is bounded because loads and links wait meanwhile. See journal/role-protocol.md.
+   */
+  private static final long MAX_OUTAGE_MILLIS = 60_000;
 
   private final NodeContext context;
   private final Controller controller;
   private final Transition request;
   private final DrainTracker drainTracker;
   private final long startMillis;
+  private long maxUnhealthyMillis;
   private long unhealthySinceMillis = -1;
   private long improvedAtMillis;
   private long bestLagMillis = Long.MAX_VALUE;
@@ -30,6 +39,8 @@ final class SwitchoverSteps implements TransitionSteps {
     this.request = request;
     this.drainTracker = drainTracker;
     startMillis = context.getMonotonicMillis();
+    // A controller's successor cannot know whether the health check has passed, and assumes so.
+    maxUnhealthyMillis = context.peers().isController() ? HEALTH_CHECK_MILLIS : MAX_OUTAGE_MILLIS;
   }
 
   @Override
@@ -49,13 +60,14 @@ final class SwitchoverSteps implements TransitionSteps {
     long nowMillis = context.getMonotonicMillis();
     Long lagMillis = status.lagMillis();
     if (lagMillis != null && status.switchoverBlockers().isEmpty()) {
+      maxUnhealthyMillis = MAX_OUTAGE_MILLIS;
       unhealthySinceMillis = -1;
       if (isCaughtUp(lagMillis, nowMillis)) {
         controller.commit(RoleTransitions.fence(roles), List.of());
       }
     } else if (unhealthySinceMillis < 0) {
       unhealthySinceMillis = nowMillis;
-    } else if (nowMillis - unhealthySinceMillis > MAX_UNHEALTHY_MILLIS) {
+    } else if (nowMillis - unhealthySinceMillis > maxUnhealthyMillis) {
       controller.abort(roles, String.join("; ", status.switchoverBlockers()));
     }
   }

@@ -115,6 +115,47 @@ class RollbackScenarioTest {
     assertSecondSwitchoverCompletes(simulation);
   }
 
+  @SeededTest
+  void switchoverToAnUnhealthyStandbyIsRefusedByTheHealthCheck(long seed) {
+    var simulation = new Simulation(seed);
+    Scenario.startLoad(simulation);
+    simulation.getPair().getServers(WEST).subList(0, 2).forEach(SimulatedServer::kill);
+    simulation.runFor(Duration.ofSeconds(2));
+
+    assertCatchUpEnds(
+        simulation,
+        simulation.getOperator().startSwitchover(false, MAX_PAUSE, LONG_TIMEOUT),
+        Duration.ofSeconds(8));
+  }
+
+  @SeededTest
+  void longOutageEndsTheCatchUpBeforeItsTimeout(long seed) {
+    var simulation = new Simulation(seed);
+    Scenario.startLoad(simulation);
+    Scheduler.Cancellable lag = Scenario.blockStream(simulation);
+    simulation.runFor(Duration.ofSeconds(5));
+    CompletableFuture<RoleChange> switchover =
+        simulation.getOperator().startSwitchover(false, MAX_PAUSE, LONG_TIMEOUT);
+    simulation.runFor(Duration.ofSeconds(2));
+    simulation.getPair().getServers(WEST).subList(0, 2).forEach(SimulatedServer::kill);
+    lag.cancel();
+    simulation.runFor(Duration.ofSeconds(55));
+
+    assertThat(switchover).isNotDone();
+    assertCatchUpEnds(simulation, switchover, Duration.ofSeconds(10));
+  }
+
+  private static void assertCatchUpEnds(
+      Simulation simulation, CompletableFuture<RoleChange> switchover, Duration timeout) {
+    RoleChange change = simulation.awaitResult(switchover, timeout);
+    assertThat(change.outcome()).isEqualTo(RoleChange.Outcome.NOT_STARTED);
+    assertThat(change.reason()).contains("cluster=west has no leader with a quorum");
+    assertThat(change.epoch()).isEqualTo(1);
+    simulation.getPair().getServers(WEST).forEach(SimulatedServer::start);
+    simulation.runFor(Duration.ofSeconds(10));
+    assertSecondSwitchoverCompletes(simulation);
+  }
+
   private static void assertRolledBack(Simulation simulation, RoleChange change) {
     assertThat(change.outcome()).isEqualTo(RoleChange.Outcome.ROLLED_BACK);
     assertThat(change.active()).isEqualTo(EAST);

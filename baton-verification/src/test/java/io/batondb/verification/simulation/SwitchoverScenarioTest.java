@@ -128,6 +128,42 @@ class SwitchoverScenarioTest {
   }
 
   @SeededTest
+  void catchUpOutlastsATemporaryLossOfTheStandbysQuorum(long seed) {
+    assertCatchUpOutlastsAnOutage(seed, Duration.ofSeconds(2), List.of(WEST));
+  }
+
+  @SeededTest
+  void successorOfTheControllerDoesNotRepeatTheHealthCheck(long seed) {
+    assertCatchUpOutlastsAnOutage(seed, Duration.ofMillis(500), List.of(EAST, WEST));
+  }
+
+  /** Kills the controllers of {@code clusters}, and pauses a second server of the Standby. */
+  private static void assertCatchUpOutlastsAnOutage(
+      long seed, Duration faultDelay, List<String> clusters) {
+    var simulation = new Simulation(seed);
+    SimulatedPair pair = simulation.getPair();
+    Scenario.startLoad(simulation);
+    Scheduler.Cancellable lag = Scenario.blockStream(simulation);
+    simulation.runFor(Duration.ofSeconds(5));
+    CompletableFuture<RoleChange> switchover =
+        simulation.getOperator().startSwitchover(false, Duration.ofSeconds(10), LONG_TIMEOUT);
+    simulation.runFor(faultDelay);
+
+    clusters.forEach(cluster -> pair.getServers(cluster).getFirst().kill());
+    Scheduler.Cancellable pause = pair.getServers(WEST).get(1).getMachine().findProcess().pause();
+    lag.cancel();
+    simulation.runFor(Duration.ofSeconds(20));
+    assertThat(switchover).isNotDone();
+    assertThat(pair.getRoles().getActive()).isEqualTo(EAST);
+    pause.cancel();
+
+    Scenario.requireCompleted(simulation.awaitResult(switchover));
+    pair.getServers().forEach(SimulatedServer::start);
+    simulation.finishAndVerify();
+    Scenario.assertNoApplicationErrors(simulation);
+  }
+
+  @SeededTest
   void partlySavedChunkAndLaggingInboundLinkFinishOnTheNewActive(long seed) {
     var simulation = new Simulation(seed);
     SimulatedPair pair = simulation.getPair();
