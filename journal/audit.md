@@ -311,6 +311,9 @@ steps down after 0.9 s, and then answers its pending writes. The runs on separat
 
 `FailoverProcessTest` once failed after 24 s, because `loss-report --wait 3m` said that the report was not final. By reading, the command
 polled any server until the report was final, and then fetched it again, possibly from a server with an older copy. It now uses the
-report that ended the wait. That left the same race between two commands, and for HTTP and the client's listener. A server therefore confirms
-a report that is not final with a check in the role store, and refuses with a retryable error if its copy is old. A full read was rejected,
-because every client with a listener asks after a failover. `LossScanTest` reproduces the race with delayed watches. The process test is unchanged.
+report that ended the wait. That left the same race between two commands. The commands now ask the server to confirm
+a report that is not final with a check in the role store, and it refuses with a retryable error if its copy is old. `LossScanTest` reproduces the
+race with delayed watches. The process test is unchanged.
+
+The first version confirmed every request. An independent reviewer measured what 4,000 clients with a listener would cost after a failover: a commit
+behind their checks took 482 to 1,098 ms, against 3 to 14. Clients and HTTP therefore get the server's copy. They need only its cuts, which never change.

@@ -53,3 +53,6 @@ acknowledged during the 6 s of the measurement, probably because a load waits fo
 a rate of 0, so a starved load looked like no load. It now has a row whenever a load ran. That alone would have weakened the unchanged test, as an
 independent reader found: a load without rows would have passed. So every load of `bench` now sends at least one chunk, and once it
 completes, the final check must find every row that was sent.
+
+The summary later got a row for every offered path, which weakened the same test for the other paths; a reviewer noticed, and it now requires their
+rates to be positive. The reviewer also saw it fail because a process test started servers beside it, and it counts all children of the JVM. It now runs alone.

@@ -59,5 +59,7 @@ The same limit had refused switchovers on an overloaded host and after a failove
 | Wait until `--timeout`, 10 minutes by default | Loads and links are held for the whole catch-up. |
 | Store "the check has passed" in the role record | A commit and a push to all clients more, and a format change, to refuse sooner in one rare case. |
 
-Chosen: 5 s until the controller has seen the pair healthy once, and 60 s afterwards. A controller's successor uses 60 s. Two scenarios with a
-killed and a paused server fail on the old code with every seed. The process test is unchanged.
+Chosen: 5 s until the controller has seen the pair healthy once, and 60 s afterwards. A controller's successor uses 60 s, counted anew, so the
+death of a controller after 50 s of outage held loads for 110 s. Scenarios with a killed and a paused server fail on the old code with every seed.
+The process test is unchanged. The first version missed a restarted controller, which took itself for the first one and gave up after 8 s; an independent
+reviewer reproduced that.

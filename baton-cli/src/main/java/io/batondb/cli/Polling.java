@@ -29,8 +29,8 @@ public final class Polling {
   }
 
   /**
-   * Returns the first value of {@code source} that {@code isExpected}, or the last one after {@code
-   * timeout}.
+   * Returns the first value of {@code source} for which {@code isExpected} is true, or the last one
+   * after {@code timeout}.
    */
   public static <T> T fetchUntil(Duration timeout, Source<T> source, Predicate<T> isExpected)
       throws IOException, InterruptedException {

@@ -94,7 +94,7 @@ final class LossTracker {
       Consumer<BatonException> onFailure) {
     return router.call(
         Destination.ANY_SERVER,
-        new AdminRequest.GetLossReport(epoch),
+        new AdminRequest.GetLossReport(epoch, false),
         LossReport.class,
         deadlineNanos,
         onReport,

@@ -81,7 +81,6 @@ final class RequestPacer {
       int maxInFlightCount,
       Sender sender,
       Findings findings) {
-
     var pacer = new RequestPacer(scheduler, timeline, rate, maxInFlightCount, sender, findings);
     scheduler.execute(() -> pacer.scheduleTick(timeline.startNanos() - System.nanoTime()));
     return pacer.result;

@@ -21,7 +21,7 @@ record LossReportView(LossReport report, Catalog catalog) {
   static LossReportView fetch(PairSession session, Destination destination, long epoch)
       throws InterruptedException {
     LossReport report =
-        session.call(destination, new AdminRequest.GetLossReport(epoch), LossReport.class);
+        session.call(destination, new AdminRequest.GetLossReport(epoch, true), LossReport.class);
     return new LossReportView(report, session.getView().catalog());
   }
 

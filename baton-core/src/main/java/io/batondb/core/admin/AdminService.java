@@ -87,8 +87,7 @@ public final class AdminService {
           transitions.awaitResult(await.transitionId(), false, responder);
       case AdminRequest.AbortTransition abort ->
           transitions.awaitResult(abort.transitionId(), true, responder);
-      case AdminRequest.GetLossReport get ->
-          respondWithCurrentReport(getLossReport(get.epoch()), responder);
+      case AdminRequest.GetLossReport get -> respondWithLossReport(get, responder);
       case AdminRequest.SetFailoverPolicy set -> setFailoverPolicy(set.policy(), responder);
       case AdminRequest.AddServer add ->
           changeTopology(
@@ -192,11 +191,12 @@ public final class AdminService {
 
   /**
    * A report that is not final has version 1, and the role store may have the final one. Without
-   * the role store {@code report} is still answered, since its cuts never change.
+   * the role store the cached report is still answered, since its cuts never change.
    */
-  private void respondWithCurrentReport(LossReport report, Responder responder) {
+  private void respondWithLossReport(AdminRequest.GetLossReport request, Responder responder) {
+    LossReport report = getLossReport(request.epoch());
     RoleStore roleStore = context.environment().roleStore();
-    if (report.isFinal() || !roleStore.isConnected()) {
+    if (!request.confirmed() || report.isFinal() || !roleStore.isConnected()) {
       responder.respond(report);
       return;
     }

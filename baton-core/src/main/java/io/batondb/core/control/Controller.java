@@ -35,6 +35,9 @@ public final class Controller {
   private boolean committing;
   private boolean collecting;
 
+  /** False until the first role record. A transition in that one began without this process. */
+  private boolean hasSeenRoles;
+
   /** What this server has seen of the latest role change, on its own monotonic clock. */
   private static final class Progress {
     final String id;
@@ -62,6 +65,7 @@ public final class Controller {
     if (transition != null && (progress == null || !progress.id.equals(transition.id()))) {
       progress = new Progress(transition.id(), createSteps(transition));
     }
+    hasSeenRoles = true;
     if (progress == null) {
       return;
     }
@@ -92,7 +96,13 @@ public final class Controller {
 
   private TransitionSteps createSteps(Transition transition) {
     return switch (transition.kind()) {
-      case SWITCHOVER -> new SwitchoverSteps(context, this, transition, drainTracker);
+      case SWITCHOVER ->
+          new SwitchoverSteps(
+              context,
+              this,
+              transition,
+              drainTracker,
+              hasSeenRoles && context.peers().isController());
       case FAILOVER -> new FailoverSteps(context, this);
       case REJOIN -> new RejoinSteps(context, this, transition.target());
       case OFFLINE -> roles -> complete(roles, RoleTransitions.end(roles), List.of(), List.of());

@@ -32,15 +32,22 @@ final class SwitchoverSteps implements TransitionSteps {
   private long improvedAtMillis;
   private long bestLagMillis = Long.MAX_VALUE;
 
+  /**
+   * @param isFirstController whether this process was the controller when the switchover began. A
+   *     later one cannot know whether the health check has passed, and assumes so.
+   */
   SwitchoverSteps(
-      NodeContext context, Controller controller, Transition request, DrainTracker drainTracker) {
+      NodeContext context,
+      Controller controller,
+      Transition request,
+      DrainTracker drainTracker,
+      boolean isFirstController) {
     this.context = context;
     this.controller = controller;
     this.request = request;
     this.drainTracker = drainTracker;
     startMillis = context.getMonotonicMillis();
-    // A controller's successor cannot know whether the health check has passed, and assumes so.
-    maxUnhealthyMillis = context.peers().isController() ? HEALTH_CHECK_MILLIS : MAX_OUTAGE_MILLIS;
+    maxUnhealthyMillis = isFirstController ? HEALTH_CHECK_MILLIS : MAX_OUTAGE_MILLIS;
   }
 
   @Override

@@ -85,8 +85,13 @@ public sealed interface AdminRequest extends Message {
    */
   record CancelLoad(int tableId, String loadId) implements AdminRequest {}
 
-  /** Returns the {@link LossReport} of an epoch in {@link RoleRecord#lossEpochs}, or NOT_FOUND. */
-  record GetLossReport(long epoch) implements Query {}
+  /**
+   * Returns the {@link LossReport} of an epoch in {@link RoleRecord#lossEpochs}, or NOT_FOUND.
+   *
+   * @param confirmed whether the role store must confirm that a report is not final yet. That is a
+   *     transaction, so it is too expensive for every client.
+   */
+  record GetLossReport(long epoch, boolean confirmed) implements Query {}
 
   /** Stores and returns {@code policy}. */
   record SetFailoverPolicy(FailoverPolicy policy) implements AdminRequest {}

@@ -53,7 +53,10 @@ record HistoryEndpoints(Router router) {
             .limit(MAX_ENTRY_COUNT)
             .map(epoch ->
                 Futures.callAdmin(
-                    router, new AdminRequest.GetLossReport(epoch), LossReport.class, deadlineNanos))
+                    router,
+                    new AdminRequest.GetLossReport(epoch, false),
+                    LossReport.class,
+                    deadlineNanos))
             .toList();
     return CompletableFuture.allOf(reports.toArray(CompletableFuture<?>[]::new))
         .thenApply(_ -> reports.stream().map(CompletableFuture::join).toList());

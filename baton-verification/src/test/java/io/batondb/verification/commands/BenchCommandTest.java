@@ -73,6 +73,8 @@ class BenchCommandTest {
                 "serverCpuMicrosPerRow",
                 "generatorCpuMicrosPerRow"))
         .allSatisfy(field -> assertThat(report.get(field).asDouble()).as(field).isPositive());
+    assertThat(report.get("offeredKinds").valueStream().map(JsonNode::asString))
+        .containsExactly("CLIENT", "HTTP", "BULK", "INBOUND", "READ");
     assertThat(report.get("writeLatencyMillis").propertyNames())
         .containsExactly("p50", "p99", "p999", "max");
     assertThat(runner.expectSuccess("table list").out())

@@ -10,7 +10,10 @@ import java.io.StringWriter;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Isolated;
 
+/** It is isolated because it compares the child processes of the whole JVM. */
+@Isolated
 class DemoCommandTest {
   @AutoClose private static final PortRange PORTS = PortRange.reserve();
 
@@ -28,14 +31,10 @@ class DemoCommandTest {
             Integer.toString(PORTS.getBasePort()));
     assertThat(exitStatus).as("%s%s", err, out).isEqualTo(ExitStatus.OK);
     assertThat(out.toString())
-        .contains(
-            "client writes",
-            "HTTP writes",
-            "bulk rows",
-            "inbound rows",
-            "Switchover to west",
-            ": 0 lost",
-            "The demo passed.");
+        .containsPattern("client writes +[1-9]")
+        .containsPattern("HTTP writes +[1-9]")
+        .containsPattern("inbound rows +[1-9]")
+        .contains("bulk rows", "Switchover to west", ": 0 lost", "The demo passed.");
     assertThat(
             ProcessHandle.current().children().filter(child -> child.info().command().isPresent()))
         .isSubsetOf(childrenBefore);

@@ -12,6 +12,7 @@ import io.batondb.protocol.Receipt;
 import io.batondb.protocol.cluster.LossReport;
 import io.batondb.protocol.cluster.Transition;
 import io.batondb.protocol.message.AdminRequest;
+import io.batondb.protocol.message.Message;
 import io.batondb.protocol.routing.Destination;
 import io.batondb.protocol.routing.Router;
 import io.batondb.protocol.schema.Column;
@@ -148,9 +149,7 @@ final class LossScanTest {
     pair.getServers(Deployment.EAST).forEach(SimulatedServer::start);
     runUntil(() -> pair.getLossReports().getLast().isFinal());
 
-    assertThat(awaitResult(client.getLossReports()))
-        .extracting(LossReport::isFinal)
-        .containsExactly(true);
+    assertThat(fetchConfirmedReport().isFinal()).isTrue();
   }
 
   @Scenario.SeededTest
@@ -161,9 +160,25 @@ final class LossScanTest {
     events.runFor(Duration.ofSeconds(1));
     network.block(PathFilter.around(pair.getRoleStore().getMachine()::equals));
 
-    assertThat(awaitResult(client.getLossReports()))
-        .extracting(LossReport::isFinal)
-        .containsExactly(false);
+    assertThat(fetchConfirmedReport().isFinal()).isFalse();
+  }
+
+  private LossReport fetchConfirmedReport() {
+    return callServer(
+        Destination.ANY_SERVER, new AdminRequest.GetLossReport(2, true), LossReport.class);
+  }
+
+  private <T extends Message> T callServer(
+      Destination destination, AdminRequest request, Class<T> type) {
+    var result = new CompletableFuture<T>();
+    router.call(
+        destination,
+        request,
+        type,
+        router.computeDeadline(TIMEOUT),
+        result::complete,
+        result::completeExceptionally);
+    return awaitResult(result);
   }
 
   private LossReport awaitFinalReport() {
@@ -194,17 +209,12 @@ final class LossScanTest {
     pair.getServers(Deployment.EAST).forEach(SimulatedServer::kill);
     pair.getServers(Deployment.WEST).forEach(SimulatedServer::start);
     runUntil(() -> awaitResult(client.getStatus()).failoverBlockers().isEmpty());
-    var started = new CompletableFuture<AdminRequest.TransitionResponse>();
-    router.call(
+    callServer(
         new Destination.AnyServer(Deployment.WEST),
         new AdminRequest.StartTransition(
             new Transition("failover", Transition.Kind.FAILOVER, Deployment.WEST, false, "test", 0),
             1),
-        AdminRequest.TransitionResponse.class,
-        router.computeDeadline(TIMEOUT),
-        started::complete,
-        started::completeExceptionally);
-    awaitResult(started);
+        AdminRequest.TransitionResponse.class);
   }
 
   private static Map<String, Object> createKey(long key) {

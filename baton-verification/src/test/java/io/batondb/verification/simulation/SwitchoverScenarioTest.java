@@ -23,6 +23,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 
 /** Switchovers that complete. Every test also runs the checks of {@link Simulation}. */
 class SwitchoverScenarioTest {
@@ -129,17 +130,30 @@ class SwitchoverScenarioTest {
 
   @SeededTest
   void catchUpOutlastsATemporaryLossOfTheStandbysQuorum(long seed) {
-    assertCatchUpOutlastsAnOutage(seed, Duration.ofSeconds(2), List.of(WEST));
+    assertCatchUpOutlastsAnOutage(seed, _ -> {});
   }
 
   @SeededTest
   void successorOfTheControllerDoesNotRepeatTheHealthCheck(long seed) {
-    assertCatchUpOutlastsAnOutage(seed, Duration.ofMillis(500), List.of(EAST, WEST));
+    assertCatchUpOutlastsAnOutage(seed, SimulatedServer::kill);
   }
 
-  /** Kills the controllers of {@code clusters}, and pauses a second server of the Standby. */
+  @SeededTest
+  void restartedControllerDoesNotRepeatTheHealthCheck(long seed) {
+    assertCatchUpOutlastsAnOutage(
+        seed,
+        controller -> {
+          controller.kill();
+          controller.start();
+        });
+  }
+
+  /**
+   * Kills one server of the Standby, pauses another, and passes the Active's controller to {@code
+   * injectFault}.
+   */
   private static void assertCatchUpOutlastsAnOutage(
-      long seed, Duration faultDelay, List<String> clusters) {
+      long seed, Consumer<SimulatedServer> injectFault) {
     var simulation = new Simulation(seed);
     SimulatedPair pair = simulation.getPair();
     Scenario.startLoad(simulation);
@@ -147,9 +161,10 @@ class SwitchoverScenarioTest {
     simulation.runFor(Duration.ofSeconds(5));
     CompletableFuture<RoleChange> switchover =
         simulation.getOperator().startSwitchover(false, Duration.ofSeconds(10), LONG_TIMEOUT);
-    simulation.runFor(faultDelay);
+    simulation.runFor(Duration.ofSeconds(2));
 
-    clusters.forEach(cluster -> pair.getServers(cluster).getFirst().kill());
+    injectFault.accept(pair.getServers(EAST).getFirst());
+    pair.getServers(WEST).getFirst().kill();
     Scheduler.Cancellable pause = pair.getServers(WEST).get(1).getMachine().findProcess().pause();
     lag.cancel();
     simulation.runFor(Duration.ofSeconds(20));
