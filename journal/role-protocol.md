@@ -49,9 +49,8 @@ The two that do not leak put the fence into the commit order and drain to it. Ev
 The controller ended a catch-up once the pair had been unhealthy for 5 s. One limit served two purposes: refusing a switchover to a broken
 Standby, and giving up after a fault. `SwitchoverCrashProcessTest` showed that it is too short for the second. It killed the Standby's controller
 during the catch-up, on a machine that also ran a build, and the switchover ended as `notStarted`. The logs show that a second server of the Standby
-noticed the death 5 s later than all others, so it was stalled, and the cluster really had no quorum. Both survivors took seconds for flush steps
-that take 0.1 s on the Active. What stalled the server is not known; the row store's calls were ruled out by reading, since the owner thread makes none.
-The same limit had refused switchovers on an overloaded host and after a failover at 80 servers.
+noticed the death 5 s later than all others, so it was evidently stalled, and the cluster had no quorum. Both survivors took seconds for flush steps
+that take 0.1 s on the Active. What stalled the server is not known.
 
 | option | why not |
 | --- | --- |
