@@ -18,18 +18,12 @@ import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Posts single rows to the HTTP API. After a retryable error, it sends the row to a server of the
- * cluster that the error names.
- */
+/** Posts single rows to the HTTP API, and retries them through role changes. */
 final class HttpWriter implements AutoCloseable {
   private static final int MAX_IN_FLIGHT_COUNT = 128;
   private static final Duration ATTEMPT_TIMEOUT = Duration.ofSeconds(5);
@@ -41,9 +35,8 @@ final class HttpWriter implements AutoCloseable {
   private final WorkerContext context;
   private final NettyRuntime runtime;
   private final HttpClient client;
-  private final Map<String, List<URI>> urisByCluster = new HashMap<>();
+  private final HttpRoutes routes;
   private final Series series;
-  private volatile String activeCluster = "";
 
   HttpWriter(WorkerContext context, PairStatus status) {
     this.context = context;
@@ -56,21 +49,23 @@ final class HttpWriter implements AutoCloseable {
         .ifPresent(tls -> builder.sslContext(tls.createSslContext(TrustRule.SERVER)));
     client = builder.build();
     series = context.createOrdinarySeries();
-    status
-        .clusters()
-        .forEach((name, cluster) -> {
-          urisByCluster.put(
-              name,
-              cluster.servers().stream()
-                  .map(server ->
-                      URI.create(
-                          "%s/v1/tables/%s/rows"
-                              .formatted(server.httpUrl(), context.getPlan().table())))
-                  .toList());
-          if (activeCluster.isEmpty() || cluster.role() == Role.ACTIVE) {
-            activeCluster = name;
-          }
-        });
+    routes = createRoutes(status, context.getPlan().table());
+  }
+
+  private static HttpRoutes createRoutes(PairStatus status, String table) {
+    var urisByCluster = new HashMap<String, List<URI>>();
+    String activeCluster = status.clusters().firstKey();
+    for (var cluster : status.clusters().entrySet()) {
+      urisByCluster.put(
+          cluster.getKey(),
+          cluster.getValue().servers().stream()
+              .map(server -> URI.create("%s/v1/tables/%s/rows".formatted(server.httpUrl(), table)))
+              .toList());
+      if (cluster.getValue().role() == Role.ACTIVE) {
+        activeCluster = cluster.getKey();
+      }
+    }
+    return new HttpRoutes(urisByCluster, activeCluster);
   }
 
   CompletableFuture<Measurement> startWrites(Timeline timeline) {
@@ -105,9 +100,10 @@ final class HttpWriter implements AutoCloseable {
     String lastError;
     try {
       do {
+        URI uri = routes.selectUri();
         try {
           HttpResponse<String> response =
-              client.send(createRequest(body), HttpResponse.BodyHandlers.ofString());
+              client.send(createRequest(uri, body), HttpResponse.BodyHandlers.ofString());
           if (response.statusCode() == 200) {
             return Json.MAPPER.readValue(response.body(), Receipt.class);
           }
@@ -117,6 +113,7 @@ final class HttpWriter implements AutoCloseable {
           }
         } catch (IOException exception) {
           lastError = exception.toString();
+          routes.recordFailedConnection(uri);
         }
         Thread.sleep(RETRY_DELAY);
       } while (System.nanoTime() - startNanos < BatonClient.DEFAULT_TIMEOUT.toNanos());
@@ -127,9 +124,8 @@ final class HttpWriter implements AutoCloseable {
     throw new OutcomeUnknownException("an HTTP write failed: " + lastError);
   }
 
-  private HttpRequest createRequest(byte[] body) {
-    List<URI> uris = Objects.requireNonNull(urisByCluster.get(activeCluster));
-    return HttpRequest.newBuilder(uris.get(ThreadLocalRandom.current().nextInt(uris.size())))
+  private static HttpRequest createRequest(URI uri, byte[] body) {
+    return HttpRequest.newBuilder(uri)
         .timeout(ATTEMPT_TIMEOUT)
         .header("Content-Type", "application/json")
         .POST(HttpRequest.BodyPublishers.ofByteArray(body))
@@ -138,9 +134,7 @@ final class HttpWriter implements AutoCloseable {
 
   /** Returns whether to retry. */
   private boolean followError(ErrorBody body) {
-    if (body.active() != null && urisByCluster.containsKey(body.active())) {
-      activeCluster = body.active();
-    }
+    routes.followHint(body.active());
     return body.retryable() || ErrorCode.OUTCOME_UNKNOWN.name().equals(body.error());
   }
 
