@@ -317,3 +317,33 @@ race with delayed watches. The process test is unchanged.
 
 The first version confirmed every request. An independent reviewer measured what 4,000 clients with a listener would cost after a failover: a commit
 behind their checks took 482 to 1,098 ms, against 3 to 14. Clients and HTTP therefore get the server's copy. They need only its cuts, which never change.
+
+## The audit of the waiting catch-up
+
+The auditors wrote none of the product. No promise was violated. On 2943753, seeds 13,000,000 to 13,099,999 passed (115.5 million acknowledged writes,
+94,222 failovers), and so did 12 min 4 s of random faults on their first attempt (seed 130877, TLS, 34 rounds, 9.1 million writes, 9 failovers).
+
+Two runs used separate machines, with one core per server, TLS and 70 ms between the clusters. `baton bench` offered 3,530 rows/s on all paths and 200 reads/s.
+Neither had a wrong read or an unreported loss, and `verify` found all replicas equal.
+
+| run | fault | result |
+| --- | --- | --- |
+| 1, 2943753; 1,182,491 writes | power loss of the Active | Failover, replay and rejoin passed. The report had 4,912 missing rows and the benchmark 4,911. The extra one is probably an unacknowledged HTTP write; that is not confirmed. 59 HTTP writes failed. |
+| 1 | power loss of two Standby servers during a catch-up, with `--max-pause 1500ms` | The catch-up outlasted 30 s without a quorum. The drain then exceeded the limit, and rolled back after 1,553 ms. |
+| 1 | power loss of the role store's leader | no failed request |
+| 2, 11e6095; 892,850 writes | none: a switchover | completed, with a pause of 432 ms |
+| 2 | power loss of the third cluster, restarted after 4 s | every inbound row arrived |
+| 2 | power loss of two Standby servers as a switchover starts | `notStarted` after 6 s, and no write was refused |
+| 2 | the same for 15 s during a catch-up, at a lag of 19.8 s from a cut link and a disk cap | The catch-up outlasted about 35 s of an unhealthy Standby, and completed with a pause of 390 ms. |
+| 2 | power loss of the Active, restarted after 32 s | Failover, replay and rejoin passed. The report and the benchmark both had 46 missing rows. No HTTP write failed, and the slowest took 5.8 s. |
+
+### What failed
+
+- The benchmark's HTTP writer learned the Active only from an error response, which a dead cluster does not send. That caused the 59 failures, and 11e6095 fixes it.
+- The `notStarted` was an error of the audit's script. It took the command's first line of output for the start of the catch-up, so the power loss came
+  before the health check had passed. The corrected script waited for a reported lag, and ran once.
+- Run 1 fenced 2 to 5 s into the warm-up of both restarted servers, which took 35 and 42 s. The documents had said "a few seconds". Over both runs it
+  took 6 to 10 s on the Active, which runs fewer writes, and 22 to 63 s on the other cluster. The longest ended with a timeout, which the server only logs.
+
+One option is not to fence while a Standby server warms up. It is not built. A rollback loses nothing, and the wait would add up to a minute to the catch-up.
+The warm-up is also only the probable cause: run 2 fenced 12 to 15 s into that of both servers, and paused for 390 ms.
