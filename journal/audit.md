@@ -1,5 +1,6 @@
 # The independent audit
 
+Every auditor and reviewer in this journal is a model.
 The auditor wrote none of the product. It listed the promises (`docs/guarantees.md`), read admission, reads, leases, role
 changes, the disk check, loss export, rewind, snapshots, producers, loads and links against them, and recorded what
 clients sent and got back while real processes failed.

@@ -29,5 +29,6 @@ The longest wait of three alternating runs each, with a warm-up of 14 s and thre
 | --- | --- | --- | --- |
 | 22d0b9c | 709, 695, 695 ms | 334, 297, 317 ms | the first |
 | 28db45b | 1,077, 1,628, 869 ms | 376, 830, 674 ms | a slower one, on which both use about 30% more CPU per row |
+| 11e6095 | 6,567, 667, 863 ms | 379, 324, 381 ms | a slower one, without preparing its memory; the first run reached 41,815 writes/s |
 
 In two runs of 28db45b the third switchover was the slow one; its other seven waits were 260 to 376 ms. The cause was not investigated.
