@@ -38,4 +38,12 @@ The kernel's TCP code has 10 of the 25 busy vCPUs, at 2.8 segments per request. 
 save about 1.4 cores, and is the likeliest way to reach the bulk target for CPU; it is not built.
 
 Compactions add 3.5 to 7 cores, because six servers with equal loads start them at the same moment. The one run at the peak that
-reached them did not hold it, but its machine was slow before them too, so their own effect is not known.
+reached them did not hold it, but its machine was slow before them too, so their own effect was not known.
+
+## The same code on a faster machine
+
+Every scenario was measured again at 11e6095, which has no speed work after 28db45b. On a slower machine, ten switchovers at the peak
+did not fit into 40 s and the longest wait was 4,028 ms; on a faster one with prepared memory, three runs had 504, 790 and 536 ms. So the
+better figures in the manual are the machine's gain, not the code's. The same goes for the bulk load's 9.6 to 13.6 µs per row, against
+14.0 before. There the peak held for 170 s, with a write p99 of 339 ms against 77 ms over 120 s. The first compactions are the
+likely cause of that difference, but the longer run also had more steal, 0.5 against 0.2.
