@@ -8,11 +8,13 @@ import io.batondb.protocol.runtime.Scheduler;
 import io.batondb.verification.history.History;
 import io.batondb.verification.history.Write;
 import io.batondb.verification.simulation.cluster.DeploymentSettings;
+import io.batondb.verification.simulation.fault.Fault;
 import io.batondb.verification.simulation.fault.FaultInjector;
 import io.batondb.verification.simulation.operator.RandomOperator;
 import io.batondb.verification.simulation.runtime.EventQueue;
 import io.batondb.verification.simulation.workload.LoadWorkload;
 import java.time.Duration;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
@@ -53,9 +55,14 @@ public final class RandomScenario {
    * @throws AssertionError with the seed and the log of faults and role changes, if a check fails
    */
   public static Result runSeed(long seed) {
+    return runSeed(seed, List.of());
+  }
+
+  /** Runs {@code seed} with {@code accidents} among its faults. */
+  public static Result runSeed(long seed, List<Fault> accidents) {
     var events = new EventQueue(seed);
     try {
-      return runPhases(events, seed % FLUSH_BACKLOG_SEED_DIVISOR == 0);
+      return runPhases(events, seed % FLUSH_BACKLOG_SEED_DIVISOR == 0, accidents);
     } catch (AssertionError | RuntimeException e) {
       events.logEvent("failed");
       throw new AssertionError(
@@ -63,7 +70,7 @@ public final class RandomScenario {
     }
   }
 
-  private static Result runPhases(EventQueue events, boolean flushBacklogs) {
+  private static Result runPhases(EventQueue events, boolean flushBacklogs, List<Fault> accidents) {
     var simulation = new Simulation(events, DeploymentSettings.drawSettings(events));
     LoadWorkload loader =
         simulation
@@ -71,7 +78,7 @@ public final class RandomScenario {
             .startAllPaths(events.drawDuration(300, 20_000), events.drawDuration(30, 200));
     events.schedule(events.drawDuration(2000, FAULT_PHASE.toMillis()), loader::restart);
     var operator = new RandomOperator(simulation.getOperator(), simulation.getPair(), events);
-    var faults = new FaultInjector(simulation.getDeployment());
+    var faults = new FaultInjector(simulation.getDeployment(), accidents);
     if (flushBacklogs) {
       faults.enableFlushBacklogs();
     }

@@ -1,7 +1,13 @@
 package io.batondb.verification.simulation;
 
+import io.batondb.verification.simulation.fault.Accident;
+import io.batondb.verification.simulation.fault.Fault;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ConcurrentSkipListMap;
@@ -9,17 +15,21 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.LongConsumer;
+import java.util.function.LongFunction;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Runs many seeds of {@link RandomScenario} on all cores. The system properties {@code
  * batondb.simulation.firstSeed} and {@code batondb.simulation.seedCount} select them, and {@code
- * batondb.simulation.trace} adds every message to the log of a failure.
+ * batondb.simulation.trace} adds every message to the log of a failure. {@code
+ * batondb.simulation.accidents} is {@code all} or a list of {@link Accident} names, of which each
+ * seed combines up to three.
  */
 public final class SeedRunner {
   private static final int SEEDS_PER_CORE = 32;
   private static final int MIN_SEED_COUNT = 200;
+  private static final int MAX_COMBINED_ACCIDENT_COUNT = 3;
 
   /** The totals of some runs, with the first line of each failure and the whole first failure. */
   public record Summary(
@@ -67,15 +77,44 @@ public final class SeedRunner {
    * Runs the seeds that the system properties select. By default their number grows with the cores.
    */
   public static Summary runSelectedSeeds() {
+    String names = System.getProperty("batondb.simulation.accidents", "");
+    return runSelectedSeeds(
+        names.equals("all")
+            ? List.of(Accident.values())
+            : Arrays.stream(names.split(",", -1))
+                .filter(name -> !name.isEmpty())
+                .map(Accident::valueOf)
+                .toList());
+  }
+
+  static Summary runSelectedSeeds(List<Accident> accidents) {
     long firstSeed = Long.getLong("batondb.simulation.firstSeed", 1);
     long seedCount =
         Long.getLong(
             "batondb.simulation.seedCount",
             Math.max(MIN_SEED_COUNT, SEEDS_PER_CORE * Runtime.getRuntime().availableProcessors()));
-    return runSeeds(firstSeed, seedCount);
+    return runSeeds(firstSeed, seedCount, seed -> drawAccidents(seed, accidents));
+  }
+
+  /**
+   * Returns the faults of one to three of {@code candidates}, which depend only on {@code seed}.
+   */
+  static List<Fault> drawAccidents(long seed, List<Accident> candidates) {
+    var random = new SplittableRandom(seed);
+    var shuffled = new ArrayList<>(candidates);
+    Collections.shuffle(shuffled, random);
+    return shuffled.stream()
+        .limit(1 + random.nextInt(MAX_COMBINED_ACCIDENT_COUNT))
+        .sorted()
+        .flatMap(accident -> accident.getFaults().stream())
+        .toList();
   }
 
   static Summary runSeeds(long firstSeed, long seedCount) {
+    return runSeeds(firstSeed, seedCount, _ -> List.of());
+  }
+
+  static Summary runSeeds(long firstSeed, long seedCount, LongFunction<List<Fault>> getAccidents) {
     var failures = new ConcurrentSkipListMap<Long, String>();
     var firstFailure = new AtomicReference<@Nullable AssertionError>();
     var results = new ConcurrentLinkedQueue<RandomScenario.Result>();
@@ -83,7 +122,7 @@ public final class SeedRunner {
         seed -> {
           Thread.currentThread().setName("seed-" + seed);
           try {
-            results.add(RandomScenario.runSeed(seed));
+            results.add(RandomScenario.runSeed(seed, getAccidents.apply(seed)));
           } catch (AssertionError e) {
             failures.put(seed, String.valueOf(e.getMessage()).lines().findFirst().orElseThrow());
             firstFailure.compareAndSet(null, e);

@@ -37,15 +37,19 @@ public final class FaultInjector {
   private static final long MAX_FAULT_MILLIS = 14_000;
   private static final double LONG_FAULT_PROBABILITY = 0.25;
   private static final double ROLE_CHANGE_FAULT_PROBABILITY = 0.3;
+  private static final double ACCIDENT_PROBABILITY = 0.4;
 
   private final Deployment deployment;
   private final EventQueue events;
   private final List<Fault> enabledFaults = new ArrayList<>();
   private final List<Fault.Injection> injections = new ArrayList<>();
+  private final List<Fault> accidents;
   private final Duration meanInterval;
   private boolean stopped;
 
-  public FaultInjector(Deployment deployment) {
+  /** Draws a share of the faults from {@code accidents}, unless that is empty. */
+  public FaultInjector(Deployment deployment, List<Fault> accidents) {
+    this.accidents = accidents;
     this.deployment = deployment;
     events = deployment.getEvents();
     meanInterval = events.drawDuration(300, 3000);
@@ -88,7 +92,9 @@ public final class FaultInjector {
 
   private void injectFault() {
     if (!stopped) {
-      Fault.Injection injection = events.drawElement(enabledFaults).inject(deployment);
+      boolean accident = !accidents.isEmpty() && events.drawChance(ACCIDENT_PROBABILITY);
+      Fault.Injection injection =
+          events.drawElement(accident ? accidents : enabledFaults).inject(deployment);
       events.logEvent("inject: " + injection.description());
       injections.add(injection);
       events.schedule(
