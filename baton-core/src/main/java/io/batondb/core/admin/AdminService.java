@@ -113,8 +113,7 @@ public final class AdminService {
           changeLinks(
               responder,
               (links, catalog) ->
-                  LinkChanges.dropLink(
-                      links, catalog, drop.name(), context.getScheduler().getWallMicros()));
+                  LinkChanges.dropLink(links, catalog, drop.name(), context.getTimeMicros()));
       case AdminRequest.OpenLoad open -> loads.openLoad(open, responder);
       case AdminRequest.GetLoad get -> loads.getLoad(get, responder);
       case AdminRequest.CompleteLoad complete -> loads.completeLoad(complete, responder);

@@ -40,7 +40,7 @@ final class LoadRequests {
                     request.tableId(),
                     request.loadId(),
                     request.rowVersion(),
-                    context.getScheduler().getWallMillis()));
+                    context.getTimeMillis()));
   }
 
   void getLoad(AdminRequest.GetLoad request, Responder responder) {

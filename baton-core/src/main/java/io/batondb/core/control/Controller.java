@@ -201,7 +201,7 @@ public final class Controller {
         getPauseMillis(request.id()),
         watermarks,
         reason,
-        context.getScheduler().getWallMillis(),
+        context.getTimeMillis(),
         roles.lastTransitionId());
   }
 

@@ -35,7 +35,7 @@ public final class TombstoneHold {
       return true;
     }
     long limitMicros =
-        context.getScheduler().getWallMicros()
+        context.getTimeMicros()
             - TimeUnit.MICROSECONDS.convert(context.settings().tombstoneGrace());
     InboundLinks next =
         stored.withContents(

@@ -133,8 +133,7 @@ public final class StreamTail {
    */
   public long advanceTime() {
     if (openBatches.isEmpty()) {
-      timeMillis =
-          Math.max(Math.max(timeMillis, head.timeMillis()), context.getScheduler().getWallMillis());
+      timeMillis = Math.max(Math.max(timeMillis, head.timeMillis()), context.getTimeMillis());
     }
     return timeMillis;
   }

@@ -141,7 +141,7 @@ final class Admission {
     long version =
         batch.producer().kind().isBulk()
             ? suppliedVersion
-            : Math.max(context.getScheduler().getWallMicros(), tail.getClock() + 1);
+            : Math.max(context.getTimeMicros(), tail.getClock() + 1);
     var receipt =
         new Receipt(request.epoch(), request.partition(), tail.getPosition() + 1, version);
     tail.appendBatch(batch.withVersion(version));

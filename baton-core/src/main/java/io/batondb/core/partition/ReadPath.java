@@ -80,8 +80,7 @@ final class ReadPath {
           long stalenessMillis =
               request.consistency() == Consistency.STRONG
                   ? 0
-                  : Math.max(
-                      0, context.getScheduler().getWallMillis() - log.getHead().timeMillis());
+                  : Math.max(0, context.getTimeMillis() - log.getHead().timeMillis());
           readRows(
               query.withRetention(new Retention(rule, log.getHead().timeMillis() * 1000, 0)),
               stalenessMillis,
@@ -146,7 +145,7 @@ final class ReadPath {
           counted.respond(
               new CursorResponse(
                   state.getCursors().getSequence(request.producer(), state.getHead().timeMillis()),
-                  Math.max(state.getClock(), context.getScheduler().getWallMicros())));
+                  Math.max(state.getClock(), context.getTimeMicros())));
         });
   }
 

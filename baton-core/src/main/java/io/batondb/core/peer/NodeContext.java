@@ -37,6 +37,15 @@ public record NodeContext(
     return environment.scheduler().getNanoTime();
   }
 
+  /** Returns the agreed time since the epoch, the only time of day that the core may use. */
+  public long getTimeMicros() {
+    return environment.scheduler().getWallMicros();
+  }
+
+  public long getTimeMillis() {
+    return getTimeMicros() / 1000;
+  }
+
   /** Returns the milliseconds since {@code startNanos} on the monotonic clock. */
   public long getElapsedMillis(long startNanos) {
     return TimeUnit.NANOSECONDS.toMillis(getNanoTime() - startNanos);

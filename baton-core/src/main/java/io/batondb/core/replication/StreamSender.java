@@ -224,7 +224,7 @@ public final class StreamSender {
         unconfirmedPushes.isEmpty()
             ? unsentTimeMillis
             : unconfirmedPushes.getFirst().firstTimeMillis();
-    return Math.max(1, context.getScheduler().getWallMillis() - oldestMillis);
+    return Math.max(1, context.getTimeMillis() - oldestMillis);
   }
 
   /**
