@@ -143,6 +143,7 @@ final class FakeServer {
                   FailoverPolicy.MANUAL,
                   List.of(),
                   List.of(),
+                  List.of(),
                   List.of()));
     } else {
       response = pair.changeCatalog((AdminRequest) request);

@@ -26,9 +26,11 @@ import io.batondb.core.peer.Responder;
 import io.batondb.core.placement.Balancer;
 import io.batondb.core.port.NodeEnvironment;
 import io.batondb.core.port.ServerLog;
+import io.batondb.core.problem.ProblemSource;
 import io.batondb.protocol.BatonException;
 import io.batondb.protocol.cluster.PairStatus;
 import io.batondb.protocol.cluster.PairView;
+import io.batondb.protocol.cluster.Problem;
 import io.batondb.protocol.cluster.Role;
 import io.batondb.protocol.cluster.ServerInfo;
 import io.batondb.protocol.message.AdminRequest;
@@ -37,6 +39,7 @@ import io.batondb.protocol.message.Message;
 import io.batondb.protocol.message.PartitionRequest;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -66,6 +69,7 @@ final class RunningNode implements ReplicaSet.Listener {
   private final RequestTracker requests;
   private final LogGrowth logGrowth = new LogGrowth();
   private final HealthLog healthLog;
+  private final List<ProblemSource> problemSources = new ArrayList<>();
   private long electionCount;
   private long tickCount;
   private boolean setAsideDeleted;
@@ -104,6 +108,8 @@ final class RunningNode implements ReplicaSet.Listener {
     balancer = new Balancer(context, statusCollector);
     healthLog = new HealthLog(context);
     automaticFailover = new AutomaticFailover(context, statusCollector, transitions);
+    problemSources.add(
+        problems -> replicas.getReplicas().forEach(replica -> replica.collectProblems(problems)));
   }
 
   void start() {
@@ -257,6 +263,8 @@ final class RunningNode implements ReplicaSet.Listener {
     var partitions = new ArrayList<PairStatus.PartitionStatus>();
     var links = new ArrayList<PairStatus.LinkStatus>();
     replicas.getReplicas().forEach(replica -> replica.collectStatus(partitions, links));
+    var problems = new ArrayList<Problem>();
+    problemSources.forEach(source -> source.collectProblems(problems));
     ServerInfo self = context.self();
     var server =
         new PairStatus.ServerStatus(
@@ -272,7 +280,7 @@ final class RunningNode implements ReplicaSet.Listener {
             isReady(),
             context.lease().isValid());
     return new PeerMessage.Report(
-        requestId, server, partitions, links, context.peers().getRemoteSilence());
+        requestId, server, partitions, links, problems, context.peers().getRemoteSilence());
   }
 
   NodeMetrics getMetrics() {

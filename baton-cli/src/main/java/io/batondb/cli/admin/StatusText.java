@@ -26,6 +26,9 @@ final class StatusText {
                     status.pairName(),
                     status.epoch(),
                     status.writable() ? "writable" : status.fenced() ? "fenced" : "not writable"));
+    status
+        .problems()
+        .forEach(problem -> text.append("Problem ").append(problem.describe()).append("\n\n"));
     text.append(formatServers(status)).append('\n');
     if (status.clusters().size() > 1) {
       text.append("Lag: ").append(formatLag(status)).append('\n');

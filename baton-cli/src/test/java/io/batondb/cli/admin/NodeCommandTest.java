@@ -113,6 +113,7 @@ final class NodeCommandTest {
         FailoverPolicy.MANUAL,
         List.of(),
         List.of(),
+        List.of(),
         List.of());
   }
 

@@ -4,6 +4,7 @@ import io.batondb.core.metadata.MetadataCache;
 import io.batondb.core.peer.PeerMessage;
 import io.batondb.protocol.cluster.LossReport;
 import io.batondb.protocol.cluster.PairStatus;
+import io.batondb.protocol.cluster.Problem;
 import io.batondb.protocol.cluster.Role;
 import io.batondb.protocol.cluster.RoleRecord;
 import io.batondb.protocol.cluster.ServerInfo;
@@ -30,12 +31,18 @@ final class StatusBuilder {
   private final Topology topology;
   private final Map<Integer, PeerMessage.Report> reportsByServer;
   private final SortedMap<String, PairStatus.ClusterStatus> clusters = new TreeMap<>();
+  private final List<Problem> problems;
 
   StatusBuilder(MetadataCache metadata, Map<Integer, PeerMessage.Report> reportsByServer) {
     this.metadata = metadata;
     this.reportsByServer = reportsByServer;
     roles = metadata.getRoles();
     topology = metadata.getTopology();
+    problems =
+        reportsByServer.values().stream()
+            .flatMap(report -> report.problems().stream())
+            .distinct()
+            .toList();
     roles.roles().forEach((cluster, role) -> clusters.put(cluster, buildCluster(cluster, role)));
   }
 
@@ -77,7 +84,10 @@ final class StatusBuilder {
     boolean active = roles.getActive() != null;
     boolean fenced = !active && countOwnerPartitions(true) == topology.partitionCount();
     boolean writable =
-        active && haveLeadersLeases() && countOwnerPartitions(false) == topology.partitionCount();
+        active
+            && describeProblems(Problem.Action.WRITE, roles.getOwner()).isEmpty()
+            && haveLeadersLeases()
+            && countOwnerPartitions(false) == topology.partitionCount();
     Long lagMillis = combineLag(PairStatus.PartitionStatus::lagMillis, Math::max);
     return new PairStatus(
         roles.pairId(),
@@ -94,7 +104,16 @@ final class StatusBuilder {
         metadata.getFailoverPolicy(),
         roles.lossEpochs().stream().filter(this::isReportOpen).toList(),
         combineLinks(),
-        metadata.getOpenLoads());
+        metadata.getOpenLoads(),
+        problems);
+  }
+
+  private List<String> describeProblems(Problem.Action action, String cluster) {
+    return problems.stream()
+        .filter(problem -> problem.kind().blocks(action) && problem.cluster().equals(cluster))
+        .limit(MAX_LISTED_PARTITIONS)
+        .map(Problem::describe)
+        .toList();
   }
 
   private boolean haveLeadersLeases() {
@@ -136,6 +155,9 @@ final class StatusBuilder {
                 blockers.add(
                     "cluster=%s, partition=%d: %s"
                         .formatted(name, partition.partition(), partition.error()))));
+    clusters
+        .keySet()
+        .forEach(name -> blockers.addAll(describeProblems(Problem.Action.SWITCHOVER, name)));
     long snapshotCount =
         getOwnerPartitions().stream().filter(PairStatus.PartitionStatus::awaitsSnapshot).count();
     if (snapshotCount > 0) {
@@ -161,6 +183,7 @@ final class StatusBuilder {
     }
     var blockers = new ArrayList<String>();
     addBlockers(target, blockers);
+    blockers.addAll(describeProblems(Problem.Action.FAILOVER, target));
     if (blockers.isEmpty()
         && roles.getGrantors(target).stream()
             .anyMatch(list ->

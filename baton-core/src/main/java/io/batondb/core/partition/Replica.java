@@ -7,10 +7,12 @@ import io.batondb.core.log.LogTrimmer;
 import io.batondb.core.peer.NodeContext;
 import io.batondb.core.peer.PeerMessage;
 import io.batondb.core.peer.Responder;
+import io.batondb.core.problem.ProblemSource;
 import io.batondb.core.replication.RemoteLeader;
 import io.batondb.core.snapshot.SnapshotFetcher;
 import io.batondb.core.snapshot.SnapshotSender;
 import io.batondb.protocol.cluster.PairStatus;
+import io.batondb.protocol.cluster.Problem;
 import io.batondb.protocol.message.CheckpointRead;
 import io.batondb.protocol.message.CheckpointRequest;
 import io.batondb.protocol.message.CursorRequest;
@@ -21,6 +23,7 @@ import io.batondb.protocol.message.ReadRequest;
 import io.batondb.protocol.message.WriteRequest;
 import io.batondb.raft.Membership;
 import io.batondb.raft.RaftNode;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -48,6 +51,7 @@ public final class Replica implements PendingSave.Source {
   private final GroupMembers members;
   private final SnapshotSender snapshotSender;
   private final SnapshotFetcher snapshotFetcher;
+  private final List<ProblemSource> problemSources = new ArrayList<>();
   private @Nullable Leadership leadership;
   private boolean flushRequested;
   private boolean closed;
@@ -382,6 +386,11 @@ public final class Replica implements PendingSave.Source {
       partitions.add(leadership.getStatus());
       links.addAll(leadership.getLinkStatuses());
     }
+  }
+
+  /** Adds the problems of this replica, whether it leads, follows or has no leader. */
+  public void collectProblems(List<Problem> problems) {
+    problemSources.forEach(source -> source.collectProblems(problems));
   }
 
   private final class LogListener implements AppliedLog.Listener {

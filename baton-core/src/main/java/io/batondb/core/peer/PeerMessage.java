@@ -1,6 +1,7 @@
 package io.batondb.core.peer;
 
 import io.batondb.protocol.cluster.PairStatus;
+import io.batondb.protocol.cluster.Problem;
 import io.batondb.protocol.cluster.RoleChange;
 import io.batondb.protocol.message.Message;
 import io.batondb.protocol.schema.RowPage;
@@ -149,6 +150,7 @@ public sealed interface PeerMessage extends Message {
       PairStatus.ServerStatus server,
       List<PairStatus.PartitionStatus> partitions,
       List<PairStatus.LinkStatus> links,
+      List<Problem> problems,
       RemoteSilence silence)
       implements PeerMessage {}
 }

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param failoverBlockers why the Standby could not take over now; empty if it could
  * @param openLossEpochs the epochs of the loss reports that are not final
  * @param links the inbound links that this cluster pushes to another pair
+ * @param problems what needs an operator, from all servers that responded
  */
 public record PairStatus(
     String pairId,
@@ -35,7 +36,8 @@ public record PairStatus(
     FailoverPolicy failoverPolicy,
     List<Long> openLossEpochs,
     List<LinkStatus> links,
-    List<LoadRecord> loads) {
+    List<LoadRecord> loads,
+    List<Problem> problems) {
 
   public ClusterStatus getCluster(String name) {
     return Objects.requireNonNull(clusters.get(name), name);

@@ -1,0 +1,75 @@
+package io.batondb.protocol.cluster;
+
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A condition that needs an operator's attention. All components but {@code message} identify it,
+ * so the message may contain values that change.
+ *
+ * @param cluster the affected cluster, which need not be that of the reporting server
+ * @param server the affected server, or null if it is the whole cluster or partition
+ * @param partition the affected partition, or null if it is every partition
+ * @param message the cause, and the command that corrects it
+ */
+public record Problem(
+    Kind kind,
+    String cluster,
+    @Nullable String server,
+    @Nullable Integer partition,
+    String message) {
+
+  /** An action that a problem can block. */
+  public enum Action {
+    /** Blocked if the problem is in the Active. */
+    WRITE,
+    /** Blocked if the problem is in either cluster. */
+    SWITCHOVER,
+    /** Blocked if the problem is in the Standby. */
+    FAILOVER
+  }
+
+  /** A class of problems. It blocks an action if that action fails while the problem exists. */
+  public enum Kind {
+    /** A server's clock disagrees with the majority of its cluster. */
+    CLOCK_OFFSET,
+    /** A cluster's time disagrees with the other sites. */
+    SITE_CLOCK_OFFSET,
+    /** A partition's stream has a time that is ahead of the agreed time. */
+    FUTURE_STREAM_TIME,
+    /** A server's disk may be old, empty or duplicated, so its replicas do not vote. */
+    UNTRUSTED_DISK,
+    /** A replica's log or rows are damaged. */
+    DAMAGED_REPLICA,
+    /** A partition has continued without records that may have been acknowledged. */
+    POSSIBLE_LOSS,
+    /** The two clusters have different records at one position of a partition's stream. */
+    STREAM_FORK(Action.WRITE, Action.SWITCHOVER),
+    /** A partition has no leader that a majority of its replicas follows. */
+    NO_QUORUM(Action.WRITE, Action.SWITCHOVER, Action.FAILOVER);
+
+    @SuppressWarnings("ImmutableEnumChecker") // Set.of is immutable.
+    private final Set<Action> blockedActions;
+
+    Kind(Action... blockedActions) {
+      this.blockedActions = Set.of(blockedActions);
+    }
+
+    public boolean blocks(Action action) {
+      return blockedActions.contains(action);
+    }
+  }
+
+  /** Returns the cluster, the server and the partition as {@code name=value} pairs. */
+  public String describeScope() {
+    return "cluster="
+        + cluster
+        + (server == null ? "" : ", server=" + server)
+        + (partition == null ? "" : ", partition=" + partition);
+  }
+
+  /** Returns the kind, the scope and the message in one line. */
+  public String describe() {
+    return "%s (%s): %s".formatted(kind, describeScope(), message);
+  }
+}
