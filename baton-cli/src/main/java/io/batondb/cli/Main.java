@@ -7,6 +7,7 @@ import io.batondb.cli.admin.LossReportCommand;
 import io.batondb.cli.admin.NodeCommand;
 import io.batondb.cli.admin.OfflineCommand;
 import io.batondb.cli.admin.RejoinCommand;
+import io.batondb.cli.admin.RepairTimeCommand;
 import io.batondb.cli.admin.StatusCommand;
 import io.batondb.cli.admin.SwitchoverCommand;
 import io.batondb.cli.admin.TableCommand;
@@ -55,6 +56,7 @@ public final class Main {
           RejoinCommand.class,
           HistoryCommand.class,
           VerifyCommand.class,
+          RepairTimeCommand.class,
           NodeCommand.class,
           TableCommand.class,
           PutCommand.class,

@@ -10,7 +10,9 @@ import io.batondb.protocol.message.LookupRequest;
 import io.batondb.protocol.message.Message;
 import io.batondb.protocol.message.Ping;
 import io.batondb.protocol.message.ReadRequest;
+import io.batondb.protocol.message.RestoreRowsRequest;
 import io.batondb.protocol.message.Subscribe;
+import io.batondb.protocol.message.TimeRepairRequest;
 import io.batondb.protocol.message.WriteRequest;
 import io.batondb.protocol.security.Permission;
 
@@ -41,6 +43,8 @@ final class AccessRules {
           AdminRequest.CancelLoad _ ->
           Permission.LOAD;
       case CheckpointRequest _,
+          TimeRepairRequest _,
+          RestoreRowsRequest _,
           AdminRequest.CreateTable _,
           AdminRequest.AddColumn _,
           AdminRequest.DropTable _,

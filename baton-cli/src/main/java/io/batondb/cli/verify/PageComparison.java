@@ -1,5 +1,6 @@
 package io.batondb.cli.verify;
 
+import io.batondb.protocol.message.RestoreRowsRequest;
 import io.batondb.protocol.schema.RowBlock;
 import io.batondb.protocol.schema.RowKeys;
 import io.batondb.protocol.schema.RowPage;
@@ -7,6 +8,7 @@ import io.batondb.protocol.schema.RowRange;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -34,8 +36,16 @@ record PageComparison(byte @Nullable [] lastKey, int rowCount, List<KeyDifferenc
               key -> RowKeys.hashPartitionKey(key, 0), Long::compareUnsigned)
           .thenComparing(Arrays::compareUnsigned);
 
-  /** A key, and a description of each server's row. */
-  record KeyDifference(byte[] key, SortedMap<String, String> replicas) {}
+  /** At an equal version, a tombstone is what reclaiming has left of the row. */
+  private static final Comparator<StoredRow> AGE_ORDER =
+      Comparator.comparingLong(StoredRow::version).thenComparing(row -> row.value() != null);
+
+  /** The newest row of a key on any server, and a description of each server's row. */
+  record KeyDifference(RestoreRowsRequest.Row newestRow, SortedMap<String, String> replicas) {
+    byte[] key() {
+      return newestRow.key();
+    }
+  }
 
   /** A row, or a tombstone if {@code value} is null. */
   private record StoredRow(long version, @Nullable ByteBuffer value) {
@@ -75,7 +85,10 @@ record PageComparison(byte @Nullable [] lastKey, int rowCount, List<KeyDifferenc
         var replicas = new TreeMap<String, String>();
         pagesByServer.keySet().forEach(server -> replicas.put(server, ABSENT));
         rows.forEach((server, row) -> replicas.put(server, row.describe()));
-        differences.add(new KeyDifference(key, replicas));
+        StoredRow newest = Collections.max(rows.values(), AGE_ORDER);
+        byte[] value = newest.value() == null ? null : newest.value().array();
+        differences.add(
+            new KeyDifference(new RestoreRowsRequest.Row(key, value, newest.version()), replicas));
       }
     });
     return new PageComparison(lastKey, coveredRows.size(), differences);

@@ -4,11 +4,14 @@ import io.batondb.cli.PairSession;
 import io.batondb.format.RowJson;
 import io.batondb.protocol.BatonException;
 import io.batondb.protocol.ErrorCode;
+import io.batondb.protocol.Limits;
 import io.batondb.protocol.cluster.ServerInfo;
 import io.batondb.protocol.cluster.Topology;
 import io.batondb.protocol.message.CheckpointPage;
 import io.batondb.protocol.message.CheckpointRead;
 import io.batondb.protocol.message.CheckpointRequest;
+import io.batondb.protocol.message.LookupRequest;
+import io.batondb.protocol.message.RestoreRowsRequest;
 import io.batondb.protocol.message.WriteResponse;
 import io.batondb.protocol.routing.Destination;
 import io.batondb.protocol.schema.RowCodec;
@@ -16,6 +19,7 @@ import io.batondb.protocol.schema.RowPage;
 import io.batondb.protocol.schema.RowRange;
 import io.batondb.protocol.schema.Table;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
@@ -100,6 +104,29 @@ final class PartitionVerifier {
                     position,
                     difference.replicas())));
     return comparison;
+  }
+
+  /** Has the leader replicate the newest row of each of {@code differences}. */
+  void restoreRows(Table table, List<PageComparison.KeyDifference> differences)
+      throws InterruptedException {
+    for (int index = 0; index < differences.size(); ) {
+      var rows = new ArrayList<RestoreRowsRequest.Row>();
+      for (int byteCount = 0;
+          index + rows.size() < differences.size()
+              && rows.size() < LookupRequest.MAX_KEYS
+              && byteCount < Limits.MAX_PAGE_BYTES; ) {
+        RestoreRowsRequest.Row row = differences.get(index + rows.size()).newestRow();
+        byteCount += row.key().length + (row.value() == null ? 0 : row.value().length);
+        rows.add(row);
+      }
+      index +=
+          session
+              .call(
+                  Destination.OWNER_LEADER,
+                  new RestoreRowsRequest(partition, table.id(), rows),
+                  RestoreRowsRequest.Response.class)
+              .rowCount();
+    }
   }
 
   /**

@@ -15,6 +15,8 @@ import java.util.function.Consumer;
 
 /** Compares every replica of a pair while it takes writes. Use an instance once. */
 public final class Verifier {
+  public static final long DEFAULT_ROWS_PER_SECOND = 200_000;
+
   private static final int CONCURRENCY = 16;
 
   /**
@@ -31,6 +33,7 @@ public final class Verifier {
   private long nextReadNanos = System.nanoTime();
   private long reportedAtNanos = System.nanoTime();
   private int finishedPartitionCount;
+  private boolean restoring;
 
   /**
    * Each replica's rows are read at {@code rowsPerSecond} at most. A replica may lag by the
@@ -40,6 +43,12 @@ public final class Verifier {
     this.session = session;
     this.rowsPerSecond = rowsPerSecond;
     this.progress = progress;
+  }
+
+  /** Like {@link #compareTables}, and gives every replica the newest row of each differing key. */
+  public VerifyReport restoreTables(List<Table> tables) throws InterruptedException {
+    restoring = true;
+    return compareTables(tables);
   }
 
   public VerifyReport compareTables(List<Table> tables) throws InterruptedException {
@@ -80,6 +89,9 @@ public final class Verifier {
     while (!cursor.tables.isEmpty()) {
       PageComparison page = verifier.comparePage(cursor.tables.getFirst(), cursor.range);
       findings.addRows(page.rowCount());
+      if (restoring) {
+        verifier.restoreRows(cursor.tables.getFirst(), page.differences());
+      }
       if (page.lastKey() != null) {
         cursor.range = RowRange.ALL.resumeAfter(page.lastKey());
       } else {

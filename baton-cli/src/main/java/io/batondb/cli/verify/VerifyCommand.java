@@ -32,7 +32,7 @@ public final class VerifyCommand implements Subcommand {
       names = "--rate",
       paramLabel = "ROWS_PER_SECOND",
       description = "The most rows to compare in a second. Default: 200000.")
-  long rowsPerSecond = 200_000;
+  long rowsPerSecond = Verifier.DEFAULT_ROWS_PER_SECOND;
 
   @Option(
       names = "--timeout",

@@ -7,6 +7,7 @@ import io.batondb.core.port.RowBatch;
 import io.batondb.core.port.RowStore;
 import io.batondb.core.retention.Reclaimer;
 import io.batondb.core.stream.PartitionState;
+import io.batondb.core.stream.RepairStep;
 import io.batondb.core.stream.StreamHead;
 import io.batondb.core.stream.StreamRecord;
 import io.batondb.protocol.schema.RowBlock;
@@ -78,7 +79,7 @@ public final class AppliedLog {
     rowStore = context.environment().rowStore();
     recoveredIndex = raft.getLastIndex();
     keyspaces = new Keyspaces(partition, rowStore);
-    reclaimer = new Reclaimer(context.metadata(), rowStore);
+    reclaimer = new Reclaimer(context.metadata(), rowStore, context::getTimeMillis);
     byte[] saved = rowStore.getRecoveredState(groupId);
     if (saved != null) {
       decodeState(Unpooled.wrappedBuffer(saved));
@@ -239,7 +240,12 @@ public final class AppliedLog {
       }
       for (StreamRecord record : records) {
         keyspaces.cancelStaging();
-        state.applyRecord(record, rows);
+        if (record.getType() == StreamRecord.Type.REPAIR || state.getRepair().running()) {
+          rows = storeRows(rows);
+          applyDuringRepair(record);
+        } else {
+          state.applyRecord(record, rows);
+        }
         if (isCheckpoint(record) && entry.index() > recoveredIndex) {
           rows = storeRows(rows);
           listener.onCheckpoint(record.getEndPosition());
@@ -255,6 +261,20 @@ public final class AppliedLog {
       applyPending = false;
     }
     listener.onApplied();
+  }
+
+  /** A stored row may have a version from the future, so each row replaces it unconditionally. */
+  private void applyDuringRepair(StreamRecord record) {
+    var batches = new ArrayList<RowBatch>();
+    state.applyRecord(record, batches);
+    for (RowBatch batch : batches) {
+      rowStore.removeKeys(keyspaces.getLive(), batch.tableId(), batch.rows());
+      rowStore.write(keyspaces.getLive(), List.of(batch));
+    }
+    if (record.getType() == StreamRecord.Type.REPAIR
+        && record.getRepairStep() instanceof RepairStep.ReplaceRows(int tableId, RowBlock rows)) {
+      keyspaces.replaceRows(tableId, rows, rows);
+    }
   }
 
   private static boolean isCheckpoint(StreamRecord record) {

@@ -4,6 +4,7 @@ import io.batondb.core.peer.NodeContext;
 import io.batondb.core.port.CodecPool;
 import io.batondb.core.stream.HorizonChange;
 import io.batondb.core.stream.PartitionState;
+import io.batondb.core.stream.RepairStep;
 import io.batondb.core.stream.RoleEntry;
 import io.batondb.core.stream.StreamHead;
 import io.batondb.core.stream.StreamRecord;
@@ -18,6 +19,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -59,6 +61,11 @@ public final class StreamTail {
   private long receivedPosition;
   private boolean replaced;
 
+  /** The position of the last record that has lowered the time, or 0. */
+  private long repairPosition;
+
+  private @Nullable Consumer<Batch> batchObserver;
+
   private static final class ClosedRecord {
     final Supplier<StreamRecord> encoder;
     final int byteCount;
@@ -94,10 +101,13 @@ public final class StreamTail {
 
   /**
    * Returns false during a leadership transfer, after the term, and after an entry that replaces
-   * the stream.
+   * the stream, and until a record that lowers the time is applied.
    */
   public boolean canAppend() {
-    return !replaced && isCurrent() && raft.canPropose();
+    return !replaced
+        && repairPosition <= log.getHead().position()
+        && isCurrent()
+        && raft.canPropose();
   }
 
   /** Returns the partition's own role: the last role record in the log. */
@@ -155,9 +165,17 @@ public final class StreamTail {
     position += batch.getPositionCount();
     clock = Math.max(clock, batch.version());
     pendingSequences.put(batch.producer(), batch.sequence());
+    if (batchObserver != null) {
+      batchObserver.accept(batch);
+    }
     if (openBytes >= MAX_RECORD_BYTES) {
       sealIfDue();
     }
+  }
+
+  /** Passes each later {@link #appendBatch} to {@code observer}. */
+  public void setBatchObserver(@Nullable Consumer<Batch> observer) {
+    batchObserver = observer;
   }
 
   /** Frees the memory of {@code batch}, which has been applied. */
@@ -263,6 +281,14 @@ public final class StreamTail {
     changes.forEach(change -> clock = Math.max(clock, getHorizon(change.tableId())));
   }
 
+  /** Appends {@code step} in the open epoch. */
+  public void appendRepair(RepairStep step) {
+    seal();
+    long stepTimeMillis =
+        step instanceof RepairStep.Begin ? context.getTimeMillis() : advanceTime();
+    proposeRecords(List.of(StreamRecord.encodeRepair(head, stepTimeMillis, step)));
+  }
+
   /** Appends {@code command}, which needs {@link #canAppend}. */
   public void appendLocal(LocalCommand command) {
     seal();
@@ -295,6 +321,11 @@ public final class StreamTail {
   private void proposeRecords(List<StreamRecord> records) {
     for (StreamRecord record : records) {
       head = head.advance(record);
+      if (record.beginsRepair()) {
+        repairPosition = head.position();
+        timeMillis = 0;
+        clock = 0;
+      }
     }
     position = Math.max(position, head.position());
     raft.propose(StreamRecord.concatenate(records));

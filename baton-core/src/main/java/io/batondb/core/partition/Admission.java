@@ -203,6 +203,11 @@ final class Admission {
           + context.self().name()
           + " is busy with the writes of applications";
     }
+    if (kind.isBulk() && log.getState().getRepair().running()) {
+      return "loads and inbound links wait while the time of partition="
+          + log.getPartition()
+          + " is repaired";
+    }
     if (tail.getPendingBytes() > computePendingLimit(kind)) {
       return "partition="
           + log.getPartition()

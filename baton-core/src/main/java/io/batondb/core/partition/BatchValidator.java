@@ -9,6 +9,7 @@ import io.batondb.protocol.Limits;
 import io.batondb.protocol.Timestamps;
 import io.batondb.protocol.message.Batch;
 import io.batondb.protocol.message.ProducerId;
+import io.batondb.protocol.message.RestoreRowsRequest;
 import io.batondb.protocol.message.WriteRequest;
 import io.batondb.protocol.schema.RowBlock;
 import io.batondb.protocol.schema.RowCodec;
@@ -112,6 +113,20 @@ public final class BatchValidator {
           "the rows have %d bytes; the limit is %d"
               .formatted(batch.rows().length(), Limits.MAX_REQUEST_BYTES));
     }
+  }
+
+  /** Checks the rows of {@code request} like those of an inbound link. */
+  static void validateRestoredRows(RestoreRowsRequest request, MetadataCache metadata) {
+    var rows = new RowBlock.Builder();
+    request.rows().forEach(row -> rows.add(row.key(), row.value(), row.version()));
+    var producer = new ProducerId(ProducerId.Kind.INBOUND, 0, 0);
+    validateRows(
+        new WriteRequest(
+            request.partition(),
+            0,
+            0,
+            new Batch(producer, 0, 1, 0, 0, request.tableId(), 0, rows.build())),
+        metadata);
   }
 
   private static long validateRows(WriteRequest request, MetadataCache metadata) {

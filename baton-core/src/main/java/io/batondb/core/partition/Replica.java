@@ -20,6 +20,8 @@ import io.batondb.protocol.message.CutStateRequest;
 import io.batondb.protocol.message.LookupRequest;
 import io.batondb.protocol.message.PartitionRequest;
 import io.batondb.protocol.message.ReadRequest;
+import io.batondb.protocol.message.RestoreRowsRequest;
+import io.batondb.protocol.message.TimeRepairRequest;
 import io.batondb.protocol.message.WriteRequest;
 import io.batondb.raft.Membership;
 import io.batondb.raft.RaftNode;
@@ -81,6 +83,7 @@ public final class Replica implements PendingSave.Source {
     members = new GroupMembers(context, partition, raft, memberId);
     snapshotSender = new SnapshotSender(context, raft, log, host.getSnapshotSlots());
     snapshotFetcher = SnapshotFetcher.forFollower(context, raft, log, host::requestSave);
+    problemSources.add(writePath::collectRepairProblems);
   }
 
   /** Starts an election at once if this is the preferred leader. */
@@ -96,6 +99,10 @@ public final class Replica implements PendingSave.Source {
     switch (request) {
       case WriteRequest write -> writePath.handleWrite(write, responder, context.getNanoTime());
       case CheckpointRequest checkpoint -> writePath.handleCheckpoint(checkpoint, responder);
+      case TimeRepairRequest _ ->
+          writePath.handleRepair(responder, repair -> repair.handleStart(responder));
+      case RestoreRowsRequest restore ->
+          writePath.handleRepair(responder, repair -> repair.handleRestore(restore, responder));
       case ReadRequest read -> readPath.handleRead(read, responder);
       case CursorRequest cursor -> readPath.handleCursorRead(cursor, responder);
       case CheckpointRead read -> checkpoints.handleRead(read, responder);
@@ -240,6 +247,7 @@ public final class Replica implements PendingSave.Source {
     snapshotFetcher.advance();
     if (leadership != null) {
       writePath.checkDisks();
+      writePath.advanceRepair();
       leadership.tick();
     }
   }

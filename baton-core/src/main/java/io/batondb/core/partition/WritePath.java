@@ -9,6 +9,7 @@ import io.batondb.core.stream.StreamRecord;
 import io.batondb.protocol.BatonException;
 import io.batondb.protocol.ErrorCode;
 import io.batondb.protocol.Receipt;
+import io.batondb.protocol.cluster.Problem;
 import io.batondb.protocol.cluster.Role;
 import io.batondb.protocol.message.Batch;
 import io.batondb.protocol.message.CheckpointRequest;
@@ -18,7 +19,9 @@ import io.batondb.raft.RaftNode;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,6 +46,7 @@ final class WritePath {
   private long pendingEpoch;
 
   private @Nullable StreamTail tail;
+  private @Nullable TimeRepair repair;
 
   WritePath(NodeContext context, RaftNode raft, AppliedLog log, Runnable requestFlush) {
     this.requestFlush = requestFlush;
@@ -55,7 +59,14 @@ final class WritePath {
 
   /** Starts a term as leader, or ends it if {@code nextTail} is null. */
   void setTail(@Nullable StreamTail nextTail) {
+    if (repair != null) {
+      repair.cancelRead();
+    }
     tail = nextTail;
+    repair =
+        nextTail == null
+            ? null
+            : new TimeRepair(context, log, nextTail, () -> admission.isOpen(nextTail));
     failPendingWrites("the leader changed before the write was committed");
   }
 
@@ -147,6 +158,30 @@ final class WritePath {
           new PendingWrite(tail.getPosition(), null, receipt, responder), request.epoch());
     } else {
       refuseWrite(verdict, request.epoch(), responder);
+    }
+  }
+
+  /** Passes the repair to {@code handleRequest} if the partition is open. */
+  void handleRepair(Responder responder, Consumer<TimeRepair> handleRequest) {
+    long epoch = context.metadata().getRoles().epoch();
+    Admission.Verdict verdict = admission.checkRole(epoch, tail);
+    if (verdict == Admission.Verdict.OPEN) {
+      handleRequest.accept(Objects.requireNonNull(repair));
+    } else {
+      refuseWrite(verdict, epoch, responder);
+    }
+  }
+
+  /** Runs on every tick. */
+  void advanceRepair() {
+    if (repair != null) {
+      repair.advance();
+    }
+  }
+
+  void collectRepairProblems(List<Problem> problems) {
+    if (repair != null) {
+      repair.collectProblems(problems);
     }
   }
 

@@ -4,6 +4,8 @@ import io.batondb.core.metadata.MetadataCache;
 import io.batondb.core.port.RowStore;
 import io.batondb.core.stream.Horizons;
 import io.batondb.core.stream.PartitionState;
+import io.batondb.core.stream.RepairState;
+import java.util.function.LongSupplier;
 
 /**
  * Tells the row store what one replica no longer needs. It follows the saved state, not the applied
@@ -12,10 +14,12 @@ import io.batondb.core.stream.PartitionState;
 public final class Reclaimer {
   private final MetadataCache metadata;
   private final RowStore rowStore;
+  private final LongSupplier getTimeMillis;
   private int savedKeyspace = -1;
   private Horizons savedHorizons = Horizons.NONE;
 
-  public Reclaimer(MetadataCache metadata, RowStore rowStore) {
+  public Reclaimer(MetadataCache metadata, RowStore rowStore, LongSupplier getTimeMillis) {
+    this.getTimeMillis = getTimeMillis;
     this.metadata = metadata;
     this.rowStore = rowStore;
   }
@@ -36,7 +40,12 @@ public final class Reclaimer {
    * replayed after a drop.
    */
   public void reclaimSpace(int keyspace) {
-    Horizons horizons = keyspace == savedKeyspace ? savedHorizons : Horizons.NONE;
+    // Rows that have expired only under a time from the future return with its repair.
+    Horizons horizons =
+        keyspace == savedKeyspace
+                && !RepairState.isInFuture(savedHorizons.timeMillis(), getTimeMillis.getAsLong())
+            ? savedHorizons
+            : Horizons.NONE;
     for (int tableId : rowStore.listTables(keyspace)) {
       if (metadata.isDropped(tableId)) {
         rowStore.dropTable(keyspace, tableId);

@@ -25,6 +25,7 @@ public final class PartitionState {
 
   private StreamHead head = StreamHead.EMPTY;
   private long clock;
+  private RepairState repair = RepairState.NONE;
   private Activation activation = new Activation(0, 0);
 
   /**
@@ -49,6 +50,10 @@ public final class PartitionState {
    */
   public static long raiseClock(long clock, long timeMillis) {
     return Math.max(clock + 3, timeMillis * 1000);
+  }
+
+  public RepairState getRepair() {
+    return repair;
   }
 
   public Activation getActivation() {
@@ -80,14 +85,15 @@ public final class PartitionState {
   }
 
   /**
-   * Returns whether rows that are visible in {@code target} may have been reclaimed under this
-   * state.
+   * Returns whether rows that are visible in {@code target} may have been reclaimed or repaired
+   * under this state.
    */
   public boolean hasReclaimedBeyond(PartitionState target) {
-    return target.getTableIds().stream()
-        .anyMatch(tableId ->
-            getHorizon(tableId).reclaimTimeMillis() > target.head.timeMillis()
-                || getHorizon(tableId).reclaimVersion() > target.getHorizon(tableId).version());
+    return repair.position() >= target.head.position()
+        || target.getTableIds().stream()
+            .anyMatch(tableId ->
+                getHorizon(tableId).reclaimTimeMillis() > target.head.timeMillis()
+                    || getHorizon(tableId).reclaimVersion() > target.getHorizon(tableId).version());
   }
 
   /**
@@ -147,6 +153,8 @@ public final class PartitionState {
       applyRole(previous);
     } else if (record.getType() == StreamRecord.Type.HORIZON) {
       record.getHorizonChanges().forEach(this::applyHorizon);
+    } else if (record.getType() == StreamRecord.Type.REPAIR) {
+      applyRepair(record.getRepairStep(), previous);
     }
     cursors.prefetchCursors(record.getBatches());
     record.forEachBatch((batch, position) -> {
@@ -159,7 +167,22 @@ public final class PartitionState {
     }
   }
 
+  private void applyRepair(RepairStep step, StreamHead previous) {
+    repair = repair.advance(step, head);
+    if (step instanceof RepairStep.Begin) {
+      // A cursor that has expired must not return with the earlier time.
+      cursors.removeExpired(previous.timeMillis());
+      clock = repair.version();
+      tables.values().forEach(table -> table.limitTime(head.timeMillis(), head.position()));
+    }
+  }
+
   private void applyRows(Batch batch, long position, List<RowBatch> rows) {
+    if (batch.producer().kind().isBulk() ? repair.running() : batch.version() <= clock) {
+      throw new IllegalStateException(
+          "version=%d of %s at position=%d cannot follow clock=%d and %s"
+              .formatted(batch.version(), batch.producer(), position, clock, repair));
+    }
     clock = Math.max(clock, batch.version());
     if (batch.rows().rowCount() > 0) {
       TableState table = tables.get(batch.tableId());
@@ -210,6 +233,7 @@ public final class PartitionState {
         cutState,
         output.writeLong(activation.previousTimeMillis()).writeLong(activation.version()),
         WireFields::writeBytes);
+    repair.writeTo(output);
     return ByteBufUtil.getBytes(output);
   }
 
@@ -234,6 +258,8 @@ public final class PartitionState {
     state.cursors.readFrom(input);
     state.activation = new Activation(input.readLong(), input.readLong());
     state.cutState = WireFields.readNullable(input, WireFields::readBytes);
+    // Release 0.1.0 ends the state here.
+    state.repair = input.isReadable() ? RepairState.readFrom(input) : RepairState.NONE;
     return state;
   }
 }

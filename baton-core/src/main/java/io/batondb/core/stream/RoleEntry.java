@@ -19,7 +19,7 @@ public record RoleEntry(long position, long epoch, String cluster, boolean fence
     return switch (type) {
       case ACTIVATE -> recordEpoch > epoch;
       case FENCE -> recordEpoch > epoch || isOpen(recordEpoch);
-      case ROWS, CHECKPOINT, HEARTBEAT, HORIZON -> isOpen(recordEpoch);
+      case ROWS, CHECKPOINT, HEARTBEAT, HORIZON, REPAIR -> isOpen(recordEpoch);
     };
   }
 }

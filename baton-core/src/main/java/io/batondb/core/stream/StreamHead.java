@@ -19,17 +19,21 @@ public record StreamHead(
   /**
    * Returns the head after {@code record}.
    *
-   * @throws IllegalStateException if the record does not continue the stream, or the partition's
-   *     role forbids it
+   * @throws IllegalStateException if the record does not continue the stream, its time goes back,
+   *     or the partition's role forbids it
    */
   public StreamHead advance(StreamRecord record) {
     StreamRecord.Type type = record.getType();
-    if (!isContinuedBy(record) || !role.allows(type, record.getEpoch())) {
+    if (!isContinuedBy(record)
+        || !role.allows(type, record.getEpoch())
+        || (record.getTimeMillis() < timeMillis && !record.beginsRepair())
+        || !hasEpochOwner(record)) {
       throw new IllegalStateException(
-          "record type=%s, epoch=%d, previousPosition=%d, previousChecksum=%d cannot follow %s"
+          "record type=%s, epoch=%d, timeMillis=%d, previousPosition=%d, previousChecksum=%d cannot follow %s"
               .formatted(
                   type,
                   record.getEpoch(),
+                  record.getTimeMillis(),
                   record.getPreviousPosition(),
                   record.getPreviousChecksum(),
                   this));
@@ -45,5 +49,14 @@ public record StreamHead(
         byteCount + record.getLength(),
         record.getTimeMillis(),
         nextRole);
+  }
+
+  /** An epoch names one cluster, so only that one appends the control records of the epoch. */
+  private boolean hasEpochOwner(StreamRecord record) {
+    return switch (record.getType()) {
+      case ACTIVATE, FENCE, CHECKPOINT, HEARTBEAT ->
+          record.getEpoch() != role.epoch() || record.getCluster().equals(role.cluster());
+      case ROWS, HORIZON, REPAIR -> true;
+    };
   }
 }

@@ -32,7 +32,9 @@ public final class StreamRecord {
     /** Advances the time of an idle stream, so that lag and staleness can be measured. */
     HEARTBEAT,
     /** Moves the horizons of tables, and removes dropped tables from the state. */
-    HORIZON
+    HORIZON,
+    /** A {@link RepairStep}. */
+    REPAIR
   }
 
   private static final Type[] TYPES = Type.values();
@@ -97,8 +99,20 @@ public final class StreamRecord {
       StreamHead head, long timeMillis, List<HorizonChange> changes) {
     ByteBuf body = Unpooled.buffer();
     WireFields.writeList(changes, body, HorizonChange::writeTo);
+    return encodeInEpoch(Type.HORIZON, head, timeMillis, body);
+  }
+
+  /** Returns a {@link Type#REPAIR} record that follows {@code head}. */
+  public static StreamRecord encodeRepair(StreamHead head, long timeMillis, RepairStep step) {
+    ByteBuf body = Unpooled.buffer();
+    step.writeTo(body);
+    return encodeInEpoch(Type.REPAIR, head, timeMillis, body);
+  }
+
+  private static StreamRecord encodeInEpoch(
+      Type type, StreamHead head, long timeMillis, ByteBuf body) {
     return new StreamRecord(
-        encodeHeader(Type.HORIZON, head, head.role().epoch(), timeMillis, 1, body.readableBytes())
+        encodeHeader(type, head, head.role().epoch(), timeMillis, 1, body.readableBytes())
             .writeBytes(body)
             .array(),
         0);
@@ -178,7 +192,7 @@ public final class StreamRecord {
     return buffer.getLong(offset + EPOCH_OFFSET);
   }
 
-  /** Returns the appending leader's wall clock. It never decreases along a stream. */
+  /** Returns the appending leader's agreed time. It decreases only where {@link #beginsRepair}. */
   public long getTimeMillis() {
     return buffer.getLong(offset + TIME_OFFSET);
   }
@@ -239,6 +253,16 @@ public final class StreamRecord {
   /** Returns the changes of a {@link Type#HORIZON} record. */
   List<HorizonChange> getHorizonChanges() {
     return WireFields.readList(wrapBody(), HorizonChange::readFrom);
+  }
+
+  /** Returns the body of a {@link Type#REPAIR} record. */
+  public RepairStep getRepairStep() {
+    return RepairStep.readFrom(wrapBody());
+  }
+
+  /** Returns whether this record lowers the stream time and the version clock. */
+  public boolean beginsRepair() {
+    return getType() == Type.REPAIR && data[offset + HEADER_BYTES] == RepairStep.BEGIN;
   }
 
   private ByteBuf wrapBody() {

@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * How far one table's history has ended in one partition. Only a {@link HorizonChange} moves it,
- * and never back.
+ * and only a {@link RepairStep} moves it back.
  *
  * @param version rows below it are refused, and tombstones below it are invisible
  * @param reclaimVersion an earlier {@code version} that the other cluster has too; tombstones below

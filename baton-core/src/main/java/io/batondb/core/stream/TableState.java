@@ -53,7 +53,32 @@ public final class TableState {
     }
   }
 
+  /** Lowers every version and time to at most {@code timeMillis}. */
+  void limitTime(long timeMillis, long position) {
+    long version = timeMillis * 1000;
+    lastDeleteVersion = Math.min(lastDeleteVersion, version);
+    setHorizon(
+        new TableHorizon(
+            Math.min(horizon.version(), version),
+            Math.min(horizon.reclaimVersion(), version),
+            Math.min(horizon.reclaimTimeMillis(), timeMillis)),
+        position);
+  }
+
+  /**
+   * @throws IllegalStateException if {@code next} goes back, or reclaims above its own version
+   */
   void applyHorizon(TableHorizon next, long position) {
+    if (next.version() < horizon.version()
+        || next.reclaimTimeMillis() < horizon.reclaimTimeMillis()
+        || next.reclaimVersion() > next.version()) {
+      throw new IllegalStateException(
+          "%s at position=%d cannot follow %s".formatted(next, position, horizon));
+    }
+    setHorizon(next, position);
+  }
+
+  private void setHorizon(TableHorizon next, long position) {
     if (next.version() != horizon.version()) {
       horizonPosition = position;
     }

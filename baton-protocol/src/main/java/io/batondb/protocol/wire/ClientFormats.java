@@ -19,7 +19,9 @@ import io.batondb.protocol.message.LookupResponse;
 import io.batondb.protocol.message.Ping;
 import io.batondb.protocol.message.ReadRequest;
 import io.batondb.protocol.message.ReadResponse;
+import io.batondb.protocol.message.RestoreRowsRequest;
 import io.batondb.protocol.message.Subscribe;
+import io.batondb.protocol.message.TimeRepairRequest;
 import io.batondb.protocol.message.TopologyNotice;
 import io.batondb.protocol.message.WriteRequest;
 import io.batondb.protocol.message.WriteResponse;
@@ -95,6 +97,10 @@ final class ClientFormats {
             buffer -> new LookupResponse(buffer.readInt(), WireFields.readRows(buffer)))
         .addJson(31, CutStateRequest.class)
         .addJson(32, CutStateRequest.Response.class)
+        .addJson(36, TimeRepairRequest.class)
+        .addJson(37, TimeRepairRequest.Response.class)
+        .addJson(38, RestoreRowsRequest.class)
+        .addJson(39, RestoreRowsRequest.Response.class)
         .addJson(40, AdminRequest.GetCatalog.class)
         .addJson(41, AdminRequest.CreateTable.class)
         .addJson(42, AdminRequest.AddColumn.class)
