@@ -1,6 +1,7 @@
 package io.batondb.core;
 
 import io.batondb.core.disk.DiskCheck;
+import io.batondb.core.disk.DiskObservation;
 import io.batondb.core.disk.DiskRegistration;
 import io.batondb.core.log.AppliedLog;
 import io.batondb.core.metadata.MetadataCache;
@@ -25,6 +26,7 @@ import io.batondb.protocol.runtime.Connection;
 import io.batondb.protocol.runtime.ConnectionListener;
 import io.batondb.protocol.security.Permission;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -48,7 +50,7 @@ public final class Node implements ConnectionListener {
   private final RequestTracker requests;
   private final ResponseBudget responseBudget;
   private @Nullable RunningNode running;
-  private boolean checkingDisk;
+  private @Nullable DiskCheck diskCheck;
 
   public Node(String serverName, NodeSettings settings, NodeEnvironment environment) {
     this.serverName = serverName;
@@ -75,15 +77,16 @@ public final class Node implements ConnectionListener {
   private void onViewChanged(PairView view) {
     if (running != null) {
       running.onViewChanged(view);
-    } else if (!checkingDisk) {
-      checkingDisk = true;
+    } else if (diskCheck == null) {
       ServerInfo self =
           Optional.ofNullable(view.topology().findServer(serverName))
               .orElseThrow(() ->
                   BatonException.invalid(
                       "name=%s is not a server of pair=%s", serverName, view.roles().pairName()));
-      new DiskCheck(self, environment, metadata, registration -> startRunning(self, registration))
-          .start();
+      diskCheck =
+          new DiskCheck(
+              self, environment, metadata, registration -> startRunning(self, registration));
+      diskCheck.start();
     }
   }
 
@@ -189,6 +192,10 @@ public final class Node implements ConnectionListener {
     try {
       if (request instanceof Ping) {
         responder.respond(request);
+      } else if (request instanceof PeerMessage.DiskQuery query
+          && diskCheck != null
+          && diskCheck.isDuplicate(query)) {
+        responder.respond(new PeerMessage.DiskAnswer(query.serverId(), List.of(), List.of()));
       } else if (running == null) {
         responder.fail(
             ErrorCode.UNAVAILABLE,
@@ -205,7 +212,13 @@ public final class Node implements ConnectionListener {
     if (running == null) {
       connection.close();
     } else if (running.isKnownPeer(hello)) {
-      peersByConnection.put(connection, hello);
+      DiskObservation objection = running.getWitness().admitRun(hello);
+      if (objection == null) {
+        peersByConnection.put(connection, hello);
+      } else {
+        connection.send(new PeerMessage.DiskObjection(objection));
+        connection.close();
+      }
     } else {
       String cause =
           "serverId=%d of pairId=%s is not a peer of server=%s"
@@ -218,7 +231,12 @@ public final class Node implements ConnectionListener {
   private void handlePeerMessage(Connection connection, Message message) {
     PeerMessage.Hello sender = peersByConnection.get(connection);
     if (running != null && sender != null && running.isKnownPeer(sender)) {
-      running.handlePeerMessage(sender, message);
+      if (running.getWitness().isLatest(sender)) {
+        running.handlePeerMessage(sender, message);
+      } else {
+        // If the sender still runs, its next hello gets the objection.
+        connection.close();
+      }
     } else {
       refuseConnection(
           connection,

@@ -42,6 +42,7 @@ public final class PeerMessages {
           .addJson(108, JoinRequest.class)
           .addJson(109, DiskQuery.class)
           .addJson(110, DiskAnswer.class)
+          .addJson(135, PeerMessage.DiskObjection.class)
           .addJson(111, SnapshotOffer.class)
           .addJson(112, SnapshotRequest.class)
           .addBinary(

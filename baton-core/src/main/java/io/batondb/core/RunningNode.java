@@ -7,7 +7,9 @@ import io.batondb.core.control.DrainTracker;
 import io.batondb.core.control.LossReporter;
 import io.batondb.core.control.StatusCollector;
 import io.batondb.core.control.TransitionRequests;
+import io.batondb.core.disk.DiskObservation;
 import io.batondb.core.disk.DiskRegistration;
+import io.batondb.core.disk.DiskWitness;
 import io.batondb.core.log.AppliedLog;
 import io.batondb.core.metadata.MetadataCache;
 import io.batondb.core.metrics.HealthLog;
@@ -28,6 +30,7 @@ import io.batondb.core.port.NodeEnvironment;
 import io.batondb.core.port.ServerLog;
 import io.batondb.core.problem.ProblemSource;
 import io.batondb.protocol.BatonException;
+import io.batondb.protocol.Diagnostics;
 import io.batondb.protocol.cluster.PairStatus;
 import io.batondb.protocol.cluster.PairView;
 import io.batondb.protocol.cluster.Problem;
@@ -64,7 +67,8 @@ final class RunningNode implements ReplicaSet.Listener {
   private final LossReporter lossReporter;
   private final Balancer balancer;
   private final AutomaticFailover automaticFailover;
-  private final DiskRegistration registration;
+  private final DiskGuard diskGuard;
+  private final DiskWitness witness = new DiskWitness();
   private final AdminService adminService;
   private final RequestTracker requests;
   private final LogGrowth logGrowth = new LogGrowth();
@@ -83,11 +87,16 @@ final class RunningNode implements ReplicaSet.Listener {
       DiskRegistration registration,
       RequestTracker requests) {
     this.requests = requests;
-    this.registration = registration;
+
     this.subscriptions = subscriptions;
     var peers =
         new PeerNetwork(
-            self, registration.getIdentity(), environment, metadata, this::reportUnreachable);
+            self,
+            registration.getIdentity(),
+            environment,
+            metadata,
+            this::reportUnreachable,
+            this::handleObjection);
     context =
         new NodeContext(
             self,
@@ -98,7 +107,9 @@ final class RunningNode implements ReplicaSet.Listener {
             new Lease(self.cluster(), environment, metadata, peers, registration),
             new MemoryLimits(settings, environment.logStore()),
             registration.getIdentity().generation());
-    replicas = new ReplicaSet(context, registration.getIdentity(), this);
+    replicas = new ReplicaSet(context, registration, this);
+    diskGuard = new DiskGuard(context, registration, replicas);
+    problemSources.add(diskGuard);
     leaderPolicy = new LeaderPolicy(context, replicas);
     statusCollector = new StatusCollector(context, this::createReport);
     controller = new Controller(context, statusCollector, drainTracker);
@@ -143,7 +154,7 @@ final class RunningNode implements ReplicaSet.Listener {
 
   private void runPerSecondTasks() {
     replicas.getReplicas().forEach(Replica::runPerSecondTasks);
-    registration.updateRecord();
+    diskGuard.advance();
     requests.adjustSampling();
     healthLog.logChanges();
     logGrowth.recordSize(context.environment().logStore().getSizeBytes());
@@ -199,11 +210,31 @@ final class RunningNode implements ReplicaSet.Listener {
   void handleRequest(Message request, Responder responder) {
     switch (request) {
       case PartitionRequest partitionRequest -> replicas.handleRequest(partitionRequest, responder);
-      case PeerMessage.DiskQuery query -> responder.respond(context.peers().answerDiskQuery(query));
+      case PeerMessage.DiskQuery query -> responder.respond(answerDiskQuery(query));
       case AdminRequest adminRequest -> adminService.handleRequest(adminRequest, responder);
       default ->
           throw BatonException.invalid("%s is not a request", request.getClass().getSimpleName());
     }
+  }
+
+  private PeerMessage.DiskAnswer answerDiskQuery(PeerMessage.DiskQuery query) {
+    if (!query.pairId().equals(context.metadata().getTopology().pairId())) {
+      throw BatonException.invalid(
+          "pairId=%s is not the pair of server=%s",
+          Diagnostics.describeValue(query.pairId()), context.self().name());
+    }
+    return new PeerMessage.DiskAnswer(
+        context.self().id(),
+        witness.getObservations(query.serverId()),
+        context.peers().listSilentServerIds());
+  }
+
+  private void handleObjection(DiskObservation observation) {
+    diskGuard.handleObjection(observation);
+  }
+
+  DiskWitness getWitness() {
+    return witness;
   }
 
   boolean isKnownPeer(PeerMessage.Hello hello) {
@@ -220,7 +251,7 @@ final class RunningNode implements ReplicaSet.Listener {
     switch (message) {
       case PeerMessage.ForPartition forPartition -> {
         if (message instanceof PeerMessage.RaftEnvelope envelope) {
-          context.peers().recordDisk(sender, envelope.durableSequence());
+          witness.recordSequence(serverId, envelope.durableSequence());
         }
         Replica replica = replicas.findReplica(forPartition.partition());
         if (replica != null) {
@@ -228,7 +259,7 @@ final class RunningNode implements ReplicaSet.Listener {
         }
       }
       case PeerMessage.Heartbeat heartbeat -> {
-        context.peers().recordDisk(sender, heartbeat.durableSequence());
+        witness.recordSequence(serverId, heartbeat.durableSequence());
         context.peers().onHeartbeat(serverId, heartbeat);
       }
       case PeerMessage.DrainNotice notice -> recordDrain(notice);

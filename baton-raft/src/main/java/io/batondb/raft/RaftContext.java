@@ -2,7 +2,7 @@ package io.batondb.raft;
 
 /** The identity, settings, clock and outputs that the parts of one node share. */
 final class RaftContext {
-  final long selfId;
+  long selfId;
   final RaftSettings settings;
   final long heartbeatNanos;
   final long minElectionNanos;

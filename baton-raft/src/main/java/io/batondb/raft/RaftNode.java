@@ -98,6 +98,18 @@ public final class RaftNode {
     context.requestFlush();
   }
 
+  public long getSelfId() {
+    return context.selfId;
+  }
+
+  /**
+   * Continues with the same log as the member {@code memberId}, which the group has never had. The
+   * node leaves its role at once, and takes no further part under its previous id.
+   */
+  public void changeSelfId(long memberId) {
+    roles.changeSelfId(memberId);
+  }
+
   public boolean isLeader() {
     return roles.getLeader() != null;
   }

@@ -221,6 +221,13 @@ final class RoleMachine {
             && state.getMembershipAt(state.getMembershipIndex() - 1).isVoter(context.selfId));
   }
 
+  /** See {@link RaftNode#changeSelfId}. */
+  void changeSelfId(long memberId) {
+    becomeIdle();
+    voteResponseDue = false;
+    context.selfId = memberId;
+  }
+
   /** See {@link RaftNode#restoreSnapshot}. */
   void restoreSnapshot(LogPoint point, Membership membership, Runnable onDurable) {
     if (point.term() > state.getTerm()) {

@@ -6,37 +6,38 @@ import io.batondb.core.metadata.MetadataCache;
 import io.batondb.core.peer.PeerMessage;
 import io.batondb.core.port.NodeEnvironment;
 import io.batondb.core.port.RoleStore;
+import io.batondb.protocol.BatonException;
 import io.batondb.protocol.Json;
 import io.batondb.protocol.cluster.PairView;
 import io.batondb.protocol.cluster.ServerInfo;
 import io.batondb.protocol.cluster.Topology;
-import io.batondb.protocol.message.Envelope;
-import io.batondb.protocol.message.Message;
-import io.batondb.protocol.runtime.Connection;
-import io.batondb.protocol.runtime.ConnectionListener;
-import io.batondb.protocol.runtime.Lane;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
-import java.util.function.LongConsumer;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides at start-up whether the disk is the one that the server last used, with everything that
- * it had synced. Any other disk is set aside, since Raft's safety rests on a member never
- * forgetting.
+ * Decides at start-up whether the disk has everything that its Raft members have ever synced, since
+ * Raft's safety rests on a member never forgetting. Any other disk keeps its data under new member
+ * ids. The check ends by registering the run, which supersedes every earlier one.
  */
 public final class DiskCheck {
   private static final Duration RETRY_DELAY = Duration.ofMillis(100);
-  private static final Duration PEER_TIMEOUT = Duration.ofSeconds(1);
 
   private final ServerInfo self;
   private final NodeEnvironment environment;
   private final MetadataCache metadata;
   private final Consumer<DiskRegistration> onPassed;
+  private final RandomGenerator random;
+  private final long runId;
+  private final long startSequence;
 
   private @Nullable DiskIdentity identity;
+  private @Nullable WitnessQuery query;
 
   /** By the time of {@code onPassed}, the server's view has been confirmed by a transaction. */
   public DiskCheck(
@@ -49,11 +50,40 @@ public final class DiskCheck {
     this.metadata = metadata;
     this.onPassed = onPassed;
 
+    random = environment.scheduler().getRandom();
+    runId = random.nextLong(1, Long.MAX_VALUE);
+    startSequence = environment.logStore().getDurableSequence();
     identity = DiskIdentity.read(environment.logStore());
   }
 
+  /** Asks the role store and the other servers at the same time. */
   public void start() {
+    if (!environment.roleStore().isConnected()) {
+      scheduleRetry();
+      return;
+    }
     PairView view = metadata.getView();
+    Topology topology = view.topology();
+    if (query == null || query.isFinished()) {
+      var request = new PeerMessage.DiskQuery(topology.pairId(), self.id(), runId);
+      query = new WitnessQuery(self, topology.servers(), request, environment);
+    }
+    WitnessQuery witnesses = query;
+    readRecord(
+        view,
+        document ->
+            witnesses.whenFinished(
+                () -> checkDisk(topology, document, witnesses.getObservations())));
+  }
+
+  /** Returns whether {@code request} comes from another process that is starting as this server. */
+  public boolean isDuplicate(PeerMessage.DiskQuery request) {
+    return request.pairId().equals(metadata.getTopology().pairId())
+        && request.serverId() == self.id()
+        && request.runId() != runId;
+  }
+
+  private void readRecord(PairView view, Consumer<RoleStore.Document> onRead) {
     var checks =
         List.<RoleStore.Operation>of(
             new RoleStore.Check(Documents.ROLES, view.roles().version()),
@@ -70,13 +100,8 @@ public final class DiskCheck {
                     document -> {
                       if (document == null) {
                         scheduleRetry();
-                      } else if (identity == null) {
-                        registerOrSetAside(view.topology(), document, 0);
                       } else {
-                        queryPeers(
-                            view.topology(),
-                            identity.diskId(),
-                            sequence -> registerOrSetAside(view.topology(), document, sequence));
+                        onRead.accept(document);
                       }
                     }));
   }
@@ -99,71 +124,83 @@ public final class DiskCheck {
     environment.scheduler().schedule(RETRY_DELAY, this::start);
   }
 
-  /**
-   * Passes the highest sequence of {@code diskId} that a reachable server of this cluster has seen
-   * to {@code onSequence}.
-   */
-  private void queryPeers(Topology topology, long diskId, LongConsumer onSequence) {
-    var query = new PeerQuery(onSequence);
-    for (ServerInfo server : topology.getServers(self.cluster())) {
-      if (server.id() != self.id()) {
-        Connection connection =
-            environment.transport().connect(server.address(), Lane.CONTROL, query);
-        query.connections.add(connection);
-        connection.send(new Envelope(1, new PeerMessage.DiskQuery(self.id(), diskId)));
-      }
-    }
-    environment
-        .scheduler()
-        .schedule(query.connections.isEmpty() ? Duration.ZERO : PEER_TIMEOUT, query::finish);
-  }
-
-  private void registerOrSetAside(
-      Topology topology, RoleStore.Document document, long peerSequence) {
-    ServerRecord record =
-        document.version() == 0 ? null : Json.decode(document.data(), ServerRecord.class);
-    String fault = findFault(topology, record, peerSequence);
+  private void checkDisk(
+      Topology topology, RoleStore.Document document, List<DiskObservation> witnessed) {
+    String fault = identity == null ? null : findDiscardReason(topology, identity);
+    fault = fault != null ? fault : findDamage();
     if (fault != null) {
       environment.disk().setAsideAndRestart(fault);
       return;
     }
-    boolean isNew = identity == null;
-    DiskIdentity current =
-        identity != null
-            ? identity
-            : DiskIdentity.create(self, topology, record, environment.scheduler().getRandom());
+    ServerRecord record =
+        document.version() == 0 ? null : Json.decode(document.data(), ServerRecord.class);
+    List<DiskObservation> observations =
+        Stream.concat(
+                witnessed.stream(),
+                record == null ? Stream.of() : record.listObservations().stream())
+            .toList();
+    DiskIdentity found =
+        identity != null ? identity : DiskIdentity.create(self, topology, record, random);
+    DiskIdentity started = found.withRun(self.id(), createRun(found, observations));
+    String reason = findDistrustReason(started, record, observations);
+    DiskIdentity current = reason == null ? started : started.withRenewedDisk(reason, random);
     identity = current;
-    Runnable register =
-        () ->
-            commitOrRetry(
-                List.of(
-                    Documents.put(
-                        document.path(),
-                        document.version(),
-                        ServerRecord.create(current, environment, 0))),
-                () ->
-                    onPassed.accept(
-                        new DiskRegistration(
-                            environment, current, document.path(), document.version() + 1)));
-    if (isNew) {
-      current.write(environment.logStore(), register);
-    } else {
-      register.run();
-    }
+    var earlierDisks = new ArrayList<>(observations);
+    earlierDisks.removeIf(observation -> observation.diskId() == current.diskId());
+    // The run is durable before any witness can observe it.
+    current.write(
+        environment.logStore(),
+        () -> register(current, DiskObservation.merge(earlierDisks), document));
   }
 
-  private @Nullable String findFault(
-      Topology topology, @Nullable ServerRecord record, long peerSequence) {
+  private DiskRun createRun(DiskIdentity disk, List<DiskObservation> observations) {
+    long lastStartCount =
+        Stream.concat(
+                observations.stream().map(DiskObservation::startCount),
+                disk.runs().stream().map(DiskRun::startCount))
+            .reduce(0L, Math::max);
+    return new DiskRun(runId, lastStartCount + 1, startSequence);
+  }
 
+  private void register(
+      DiskIdentity current, List<DiskObservation> earlierDisks, RoleStore.Document document) {
+    var record = ServerRecord.create(current, earlierDisks, environment, 0);
+    commitOrRetry(
+        List.of(Documents.put(document.path(), document.version(), record)),
+        () ->
+            onPassed.accept(
+                new DiskRegistration(
+                    environment, current, earlierDisks, document.path(), document.version() + 1)));
+  }
+
+  /**
+   * Returns by which command the operator has given up the data on {@code disk}, or null.
+   *
+   * @throws BatonException if another server of the pair needs the disk
+   */
+  private @Nullable String findDiscardReason(Topology topology, DiskIdentity disk) {
+    int ownerId = disk.findOwnerId();
+    if (ownerId != 0 && ownerId != self.id()) {
+      ServerInfo owner = topology.findServer(ownerId);
+      if (owner != null) {
+        throw BatonException.invalid(
+            "the log in the data directory belongs to server=%s, not to name=%s; nothing has been changed, so give each server its own disk and start them again",
+            owner.name(), self.name());
+      }
+      return "the disk belongs to the removed serverId=" + ownerId;
+    }
+    return disk.generation() < topology.getGeneration(self.cluster())
+        ? "the data of cluster=" + self.cluster() + " has been discarded"
+        : null;
+  }
+
+  private @Nullable String findDamage() {
     if (identity == null) {
       return environment.rowStore().getRecoveredStateKeys().isEmpty()
           ? null
           : "the disk has rows, but no log";
     }
     for (DiskIdentity.Member member : identity.members().values()) {
-      if (MemberIds.getServerId(member.id()) != self.id()) {
-        return "the disk belongs to the removed serverId=" + MemberIds.getServerId(member.id());
-      }
       long savedIndex = AppliedLog.readSavedIndex(environment.rowStore(), member.groupId());
       long baseIndex = environment.logStore().getRecoveredLog(member.groupId()).base().index();
       if (savedIndex < baseIndex) {
@@ -171,54 +208,26 @@ public final class DiskCheck {
             .formatted(DiskIdentity.getPartition(member.groupId()), savedIndex, baseIndex);
       }
     }
-    if (identity.generation() < topology.getGeneration(self.cluster())) {
-      return "the data of cluster=" + self.cluster() + " has been discarded";
-    }
-    boolean registered = record != null && record.diskId() == identity.diskId();
-    if (record != null && !registered && record.diskId() != identity.previousDiskId()) {
-      return "diskId=%d has been replaced by diskId=%d"
-          .formatted(identity.diskId(), record.diskId());
-    }
-    long knownSequence =
-        Math.max(peerSequence, record != null && registered ? record.durableSequence() : 0);
-
-    return knownSequence > environment.logStore().getDurableSequence()
-        ? "the log ends at sequence=%d, but it has reached sequence=%d before"
-            .formatted(environment.logStore().getDurableSequence(), knownSequence)
-        : null;
+    return null;
   }
 
-  private static final class PeerQuery implements ConnectionListener {
-    private final List<Connection> connections = new ArrayList<>();
-    private final LongConsumer onSequence;
-    private long sequence;
-    private boolean finished;
-
-    PeerQuery(LongConsumer onSequence) {
-      this.onSequence = onSequence;
-    }
-
-    @Override
-    public void onMessage(Connection connection, Message message) {
-      if (message instanceof Envelope(long _, PeerMessage.DiskAnswer(long durableSequence))) {
-        sequence = Math.max(sequence, durableSequence);
-      }
-      connection.close();
-    }
-
-    @Override
-    public void onClose(Connection connection) {
-      if (connections.remove(connection) && connections.isEmpty()) {
-        finish();
+  /** Returns why the members on {@code disk} may have forgotten something, or null. */
+  private static @Nullable String findDistrustReason(
+      DiskIdentity disk, @Nullable ServerRecord record, List<DiskObservation> observations) {
+    DiskHistory history = disk.toHistory();
+    for (DiskObservation observation : observations) {
+      if (history.isBehind(observation)) {
+        return history.describeLoss(observation);
       }
     }
-
-    void finish() {
-      if (!finished) {
-        finished = true;
-        connections.forEach(Connection::close);
-        onSequence.accept(sequence);
-      }
+    boolean isFirstDisk = record == null || record.generation() < disk.generation();
+    if (isFirstDisk || observations.stream().anyMatch(other -> other.diskId() == disk.diskId())) {
+      return null;
     }
+    return Objects.requireNonNullElse(
+        disk.distrustReason(),
+        disk.members().isEmpty()
+            ? "the data directory was empty at start-up, although the server has run before"
+            : "the disk is none of those that the server has recently used");
   }
 }

@@ -18,8 +18,10 @@ import org.jspecify.annotations.Nullable;
  * Says whose logs a disk holds. It is stored in the write-ahead log, so it is durable before any of
  * them.
  *
- * @param previousDiskId the disk that the role store listed for this server when this one was first
- *     used, or 0
+ * @param serverId 0 if a release that did not record it has written the identity
+ * @param runs see {@link DiskHistory#runs}
+ * @param distrustReason why the server's earlier members are not on this disk, until the new ones
+ *     have replaced them
  * @param generation see {@link Topology#generations}
  * @param members by partition
  * @param retiredGroupIds the groups of removed members whose log and rows may still exist
@@ -27,7 +29,9 @@ import org.jspecify.annotations.Nullable;
  */
 public record DiskIdentity(
     long diskId,
-    long previousDiskId,
+    int serverId,
+    List<DiskRun> runs,
+    @Nullable String distrustReason,
     long generation,
     SortedMap<Integer, Member> members,
     List<Integer> retiredGroupIds,
@@ -46,6 +50,10 @@ public record DiskIdentity(
    */
   public record Member(long id, int groupId, List<Long> founders) {}
 
+  public DiskIdentity {
+    runs = Objects.requireNonNullElse(runs, List.of());
+  }
+
   /** Returns the partition of {@link Member#groupId}. */
   public static int getPartition(int groupId) {
     return groupId % Limits.MAX_PARTITION_COUNT;
@@ -56,7 +64,19 @@ public record DiskIdentity(
     return state == null ? null : Json.decode(state, DiskIdentity.class);
   }
 
-  public void write(LogStore store, Runnable onDurable) {
+  public DiskHistory toHistory() {
+    return new DiskHistory(diskId, runs);
+  }
+
+  /** Returns the id of the server that has written the disk, or 0 if that is unknown. */
+  int findOwnerId() {
+    return members.values().stream()
+        .map(member -> MemberIds.getServerId(member.id()))
+        .findAny()
+        .orElse(serverId);
+  }
+
+  void write(LogStore store, Runnable onDurable) {
     store.write(new LogWrite(GROUP_ID, null, List.of(), Json.encode(this)), onDurable);
   }
 
@@ -86,44 +106,91 @@ public record DiskIdentity(
       }
     }
     return new DiskIdentity(
-        random.nextLong(1, Long.MAX_VALUE),
-        previous == null ? 0 : previous.diskId(),
-        generation,
-        members,
-        List.of(),
-        0);
+        createDiskId(random), self.id(), List.of(), null, generation, members, List.of(), 0);
   }
 
-  /** Returns a copy with a new member for {@code partition}. */
-  public DiskIdentity withMember(int partition, int serverId, RandomGenerator random) {
+  private static long createDiskId(RandomGenerator random) {
+    return random.nextLong(1, Long.MAX_VALUE);
+  }
+
+  /** Returns a copy in which {@code run} of the server {@code ownerId} is the current one. */
+  DiskIdentity withRun(int ownerId, DiskRun run) {
+    return withDisk(toHistory().withRun(run), ownerId, distrustReason);
+  }
+
+  /**
+   * Returns the identity of another disk with the same logs and rows, and a new member for each of
+   * them. The previous ids stay with the disk that has everything they have written.
+   */
+  public DiskIdentity withRenewedDisk(String reason, RandomGenerator random) {
+    DiskIdentity next =
+        withDisk(new DiskHistory(createDiskId(random), List.of(runs.getLast())), serverId, reason);
+    for (int partition : members.keySet()) {
+      next = next.withRenewedMember(partition, random);
+    }
+    return next;
+  }
+
+  public DiskIdentity withoutDistrustReason() {
+    return withDisk(toHistory(), serverId, null);
+  }
+
+  private DiskIdentity withDisk(DiskHistory history, int ownerId, @Nullable String reason) {
+    return new DiskIdentity(
+        history.diskId(),
+        ownerId,
+        history.runs(),
+        reason,
+        generation,
+        members,
+        retiredGroupIds,
+        createdCount);
+  }
+
+  /** Returns a copy with a new, empty member for {@code partition}. */
+  public DiskIdentity withMember(int partition, RandomGenerator random) {
     var next = new TreeMap<>(members);
     int groupId =
         (createdCount + 1) % GROUP_IDS_PER_PARTITION * Limits.MAX_PARTITION_COUNT + partition;
     next.put(partition, new Member(MemberIds.createRandom(serverId, random), groupId, List.of()));
-    return new DiskIdentity(
-        diskId, previousDiskId, generation, next, retiredGroupIds, createdCount + 1);
+    return withMembers(next, retiredGroupIds, createdCount + 1);
+  }
+
+  /**
+   * Returns a copy in which the log and the rows of {@code partition} belong to a new member. It
+   * neither votes nor counts until its group has added and promoted it.
+   */
+  public DiskIdentity withRenewedMember(int partition, RandomGenerator random) {
+    var next = new TreeMap<>(members);
+    Member previous = Objects.requireNonNull(members.get(partition));
+    long memberId = MemberIds.createRandom(MemberIds.getServerId(previous.id()), random);
+    next.put(partition, new Member(memberId, previous.groupId(), List.of()));
+    return withMembers(next, retiredGroupIds, createdCount);
   }
 
   /** Returns a copy in which the member of {@code partition} is retired. */
   public DiskIdentity withoutMember(int partition) {
     var next = new TreeMap<>(members);
     int groupId = Objects.requireNonNull(next.remove(partition)).groupId();
-    return new DiskIdentity(
-        diskId,
-        previousDiskId,
-        generation,
-        next,
-        Stream.concat(retiredGroupIds.stream(), Stream.of(groupId)).toList(),
-        createdCount);
+    return withMembers(
+        next, Stream.concat(retiredGroupIds.stream(), Stream.of(groupId)).toList(), createdCount);
   }
 
   public DiskIdentity withoutRetiredGroup(int groupId) {
+    return withMembers(
+        members, retiredGroupIds.stream().filter(id -> id != groupId).toList(), createdCount);
+  }
+
+  private DiskIdentity withMembers(
+      SortedMap<Integer, Member> nextMembers, List<Integer> nextRetiredIds, int nextCreatedCount) {
     return new DiskIdentity(
         diskId,
-        previousDiskId,
+        serverId,
+        runs,
+        distrustReason,
         generation,
-        members,
-        retiredGroupIds.stream().filter(id -> id != groupId).toList(),
-        createdCount);
+        nextMembers,
+        nextRetiredIds,
+        nextCreatedCount);
   }
 }

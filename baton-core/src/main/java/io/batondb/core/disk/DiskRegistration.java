@@ -10,13 +10,15 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps a running server's {@link ServerRecord} up to date. Each update is a compare-and-set, so
- * the stored record is newer than every lease renewal that has committed.
+ * Keeps a running server's {@link DiskIdentity} and {@link ServerRecord} up to date. Each update of
+ * the record is a compare-and-set, so it is newer than every lease renewal that has committed, and
+ * a run that another process has superseded cannot renew its lease here.
  */
 public final class DiskRegistration {
   private final NodeEnvironment environment;
-  private final DiskIdentity identity;
   private final String path;
+  private DiskIdentity identity;
+  private List<DiskObservation> earlierDisks;
   private long version;
   private boolean updating;
   private boolean updateDue;
@@ -24,7 +26,13 @@ public final class DiskRegistration {
   /** An earlier run may have renewed its lease until this one started. */
   private long renewedAtNanos;
 
-  DiskRegistration(NodeEnvironment environment, DiskIdentity identity, String path, long version) {
+  DiskRegistration(
+      NodeEnvironment environment,
+      DiskIdentity identity,
+      List<DiskObservation> earlierDisks,
+      String path,
+      long version) {
+    this.earlierDisks = earlierDisks;
     this.environment = environment;
     this.identity = identity;
     this.path = path;
@@ -32,9 +40,36 @@ public final class DiskRegistration {
     renewedAtNanos = environment.scheduler().getNanoTime();
   }
 
-  /** Returns the identity as it was at start-up. */
   public DiskIdentity getIdentity() {
     return identity;
+  }
+
+  /** Replaces the identity at once. It is durable before every later write to the log. */
+  public void updateIdentity(DiskIdentity next, Runnable onDurable) {
+    identity = next;
+    next.write(environment.logStore(), onDurable);
+  }
+
+  /**
+   * Takes the observation for which a witness has refused this run. Returns why the disk must be
+   * renewed, or null if that has been done.
+   *
+   * @throws DuplicateServerException if another process has superseded this run
+   */
+  public @Nullable String recordObjection(DiskObservation observation) {
+    DiskHistory history = identity.toHistory();
+    if (observation.startCount() > history.getCurrentRun().startCount()) {
+      throw DuplicateServerException.forSupersededRun(
+          history.getCurrentRun(), observation.startCount());
+    }
+    if (!history.isBehind(observation)) {
+      return null;
+    }
+    var observations = new ArrayList<>(earlierDisks);
+    observations.add(observation);
+    observations.add(history.createObservation(environment.logStore().getDurableSequence()));
+    earlierDisks = DiskObservation.merge(observations);
+    return history.describeLoss(observation);
   }
 
   public void updateRecord() {
@@ -68,7 +103,10 @@ public final class DiskRegistration {
         TimeUnit.NANOSECONDS.toMillis(environment.scheduler().getNanoTime() - renewedAtNanos);
     var operations = new ArrayList<>(checks);
     operations.add(
-        Documents.put(path, version, ServerRecord.create(identity, environment, renewalAgeMillis)));
+        Documents.put(
+            path,
+            version,
+            ServerRecord.create(identity, earlierDisks, environment, renewalAgeMillis)));
     environment
         .roleStore()
         .commit(
@@ -92,9 +130,12 @@ public final class DiskRegistration {
     if (document == null) {
       return;
     }
-    if (document.version() > 0
-        && Json.decode(document.data(), ServerRecord.class).diskId() != identity.diskId()) {
-      throw new IllegalStateException("another process has registered its disk at path=" + path);
+    if (document.version() > 0) {
+      ServerRecord record = Json.decode(document.data(), ServerRecord.class);
+      DiskRun run = identity.runs().getLast();
+      if (record.runId() != run.id()) {
+        throw DuplicateServerException.forSupersededRun(run, record.startCount());
+      }
     }
     // Otherwise renewals with an old role record could displace every update.
     boolean displaced = updateDue && version == document.version();

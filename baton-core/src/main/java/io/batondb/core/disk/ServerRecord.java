@@ -6,8 +6,10 @@ import io.batondb.core.port.RoleStore;
 import io.batondb.core.port.ServerLog;
 import io.batondb.protocol.cluster.ServerInfo;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,17 +19,43 @@ import org.jspecify.annotations.Nullable;
  * @param timeMillis the server's wall clock
  * @param renewalAgeMillis the time since the server last asked the role store for a lease; an older
  *     record has none, which reads as 0
+ * @param runId see {@link DiskRun}; like {@code startCount}, 0 in an older record
+ * @param earlierDisks how far the server's other disks had come, any of which may return
  */
 public record ServerRecord(
-    long diskId, long generation, long durableSequence, long timeMillis, long renewalAgeMillis) {
+    long diskId,
+    long generation,
+    long durableSequence,
+    long timeMillis,
+    long renewalAgeMillis,
+    long runId,
+    long startCount,
+    List<DiskObservation> earlierDisks) {
+  public ServerRecord {
+    earlierDisks = Objects.requireNonNullElse(earlierDisks, List.of());
+  }
+
   static ServerRecord create(
-      DiskIdentity identity, NodeEnvironment environment, long renewalAgeMillis) {
+      DiskIdentity identity,
+      List<DiskObservation> earlierDisks,
+      NodeEnvironment environment,
+      long renewalAgeMillis) {
+    DiskRun run = identity.runs().getLast();
     return new ServerRecord(
         identity.diskId(),
         identity.generation(),
         environment.logStore().getDurableSequence(),
         environment.scheduler().getWallMillis(),
-        renewalAgeMillis);
+        renewalAgeMillis,
+        run.id(),
+        run.startCount(),
+        earlierDisks);
+  }
+
+  /** Returns what the record says about every disk, the current one last. */
+  public List<DiskObservation> listObservations() {
+    var current = new DiskObservation(diskId, runId, startCount, durableSequence);
+    return Stream.concat(earlierDisks.stream(), Stream.of(current)).toList();
   }
 
   /**

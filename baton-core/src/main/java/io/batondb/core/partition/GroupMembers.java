@@ -25,14 +25,17 @@ final class GroupMembers {
   private final NodeContext context;
   private final int partition;
   private final RaftNode raft;
-  private final long selfId;
   private boolean dismissed;
 
-  GroupMembers(NodeContext context, int partition, RaftNode raft, long selfId) {
+  /** How many of this replica's new member ids are not durable yet. */
+  private int pendingRenewalCount;
+
+  private boolean retired;
+
+  GroupMembers(NodeContext context, int partition, RaftNode raft) {
     this.context = context;
     this.partition = partition;
     this.raft = raft;
-    this.selfId = selfId;
   }
 
   /** Returns the servers that should have a replica, preferred leader first. */
@@ -41,7 +44,7 @@ final class GroupMembers {
   }
 
   boolean isVoter() {
-    return raft.getMembership().isVoter(selfId);
+    return raft.getMembership().isVoter(raft.getSelfId());
   }
 
   /**
@@ -49,30 +52,61 @@ final class GroupMembers {
    * tolerates no further failure.
    */
   boolean hasPredecessor() {
-    return getVoters(context.self().id()).anyMatch(memberId -> memberId != selfId);
+    return getVoters(context.self().id()).anyMatch(memberId -> memberId != raft.getSelfId());
   }
 
   boolean isPlaced() {
     return getPlacement().contains(context.self().id());
   }
 
+  /**
+   * Continues as the new member {@code memberId}, and returns what to run once that id is durable.
+   */
+  Runnable renewMember(long memberId) {
+    raft.changeSelfId(memberId);
+    pendingRenewalCount++;
+    return () -> pendingRenewalCount--;
+  }
+
+  /** Keeps a renewed member from joining the group, so that it can be deleted. */
+  void retire() {
+    retired = true;
+  }
+
+  /** Returns whether this replica takes the messages for {@code memberId}. */
+  boolean isRecipient(long memberId) {
+    return memberId == raft.getSelfId() && isParticipating();
+  }
+
+  private boolean isParticipating() {
+    return pendingRenewalCount == 0 && !retired;
+  }
+
   boolean isDismissed() {
-    return dismissed && !raft.isLeader();
+    return (dismissed || retired) && !raft.isLeader();
   }
 
   void handleDismissal(PeerMessage.Dismissal dismissal) {
     dismissed |=
-        dismissal.memberId() == selfId && dismissal.term() >= raft.getTerm() && !isPlaced();
+        dismissal.memberId() == raft.getSelfId()
+            && dismissal.term() >= raft.getTerm()
+            && !isPlaced();
   }
 
   void reconcile() {
+    if (!isParticipating()) {
+      return;
+    }
     if (!raft.isLeader() && (!isVoter() || !isPlaced() || raft.getLeaderId() == 0)) {
       listPossibleLeaders().stream()
           .filter(serverId -> serverId != context.self().id())
           .forEach(serverId ->
               context
                   .peers()
-                  .send(serverId, Lane.CONTROL, new PeerMessage.JoinRequest(partition, selfId)));
+                  .send(
+                      serverId,
+                      Lane.CONTROL,
+                      new PeerMessage.JoinRequest(partition, raft.getSelfId())));
     } else if (raft.canPropose() && !raft.hasPendingMembershipChange()) {
       findNextMembership().ifPresent(this::changeMembership);
     }
@@ -95,7 +129,7 @@ final class GroupMembers {
           .send(
               MemberIds.getServerId(raft.getLeaderId()),
               Lane.CONTROL,
-              new PeerMessage.TailOffer(partition, selfId));
+              new PeerMessage.TailOffer(partition, raft.getSelfId()));
     }
   }
 
@@ -132,7 +166,7 @@ final class GroupMembers {
    */
   private boolean isSurplus(long memberId) {
     List<Integer> placement = getPlacement();
-    return memberId != selfId
+    return memberId != raft.getSelfId()
         && !isPlaced(memberId)
         && placement.stream().allMatch(serverId -> getVoters(serverId).findAny().isPresent())
         && placement.stream()
@@ -160,7 +194,7 @@ final class GroupMembers {
   }
 
   private boolean isCaughtUp(long memberId) {
-    return memberId == selfId || raft.isCaughtUp(memberId);
+    return memberId == raft.getSelfId() || raft.isCaughtUp(memberId);
   }
 
   private Stream<Long> getVoters(int serverId) {

@@ -7,10 +7,12 @@ import io.batondb.protocol.runtime.Lane;
 import io.batondb.raft.RaftHost;
 import io.batondb.raft.RaftMessage;
 import java.time.Duration;
+import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 
 /** Connects one Raft member to the server's clock and peer network. */
-record PeerRaftHost(NodeContext context, int partition, long memberId, Runnable onFlushRequested)
+record PeerRaftHost(
+    NodeContext context, int partition, LongSupplier memberId, Runnable onFlushRequested)
     implements RaftHost {
   private static final Duration CONGESTION_RETRY_DELAY = Duration.ofMillis(2);
 
@@ -28,7 +30,8 @@ record PeerRaftHost(NodeContext context, int partition, long memberId, Runnable 
   public void sendMessage(long toMemberId, RaftMessage message) {
     long durableSequence = context.environment().logStore().getDurableSequence();
     var envelope =
-        new PeerMessage.RaftEnvelope(partition, memberId, toMemberId, durableSequence, message);
+        new PeerMessage.RaftEnvelope(
+            partition, memberId.getAsLong(), toMemberId, durableSequence, message);
     context.peers().send(MemberIds.getServerId(toMemberId), Lane.RAFT, envelope);
   }
 

@@ -48,7 +48,7 @@ public final class Replica implements PendingSave.Source {
   private final ReadPath readPath;
   private final CheckpointSnapshots checkpoints;
   private final RemoteLeader remoteLeader;
-  private final long memberId;
+
   private final int groupId;
   private final GroupMembers members;
   private final SnapshotSender snapshotSender;
@@ -64,23 +64,22 @@ public final class Replica implements PendingSave.Source {
     this.context = context;
     this.host = host;
 
-    memberId = member.id();
     groupId = member.groupId();
     raft =
         new RaftNode(
             groupId,
-            memberId,
+            member.id(),
             new Membership(member.founders(), List.of()),
             context.settings().raft(),
             context.environment().logStore(),
-            new PeerRaftHost(context, partition, memberId, this::requestFlush));
+            new PeerRaftHost(context, partition, this::getMemberId, this::requestFlush));
     log = new AppliedLog(groupId, raft, context, new LogListener());
     trimmer = new LogTrimmer(context, raft, log);
     writePath = new WritePath(context, raft, log, this::requestFlush);
     readPath = new ReadPath(context, raft, log, host.getRoleRecordCheck(), this::isReadable);
     checkpoints = new CheckpointSnapshots(context, log);
     remoteLeader = new RemoteLeader(context);
-    members = new GroupMembers(context, partition, raft, memberId);
+    members = new GroupMembers(context, partition, raft);
     snapshotSender = new SnapshotSender(context, raft, log, host.getSnapshotSlots());
     snapshotFetcher = SnapshotFetcher.forFollower(context, raft, log, host::requestSave);
     problemSources.add(writePath::collectRepairProblems);
@@ -115,7 +114,8 @@ public final class Replica implements PendingSave.Source {
   public void receive(int serverId, PeerMessage.ForPartition message) {
     switch (message) {
       case PeerMessage.RaftEnvelope envelope -> {
-        if (envelope.toMemberId() == memberId && context.memory().canReceive(envelope.message())) {
+        if (members.isRecipient(envelope.toMemberId())
+            && context.memory().canReceive(envelope.message())) {
           raft.receive(envelope.fromMemberId(), envelope.message());
         }
       }
@@ -148,7 +148,7 @@ public final class Replica implements PendingSave.Source {
   }
 
   private void receiveOffer(int serverId, PeerMessage.SnapshotOffer offer) {
-    if (offer.memberId() == memberId) {
+    if (members.isRecipient(offer.memberId())) {
       snapshotFetcher.receiveOffer(serverId, offer);
     } else if (offer.memberId() == 0 && leadership != null) {
       leadership.getSnapshotFetcher().receiveOffer(serverId, offer);
@@ -312,6 +312,21 @@ public final class Replica implements PendingSave.Source {
 
   public int getPartition() {
     return partition;
+  }
+
+  private long getMemberId() {
+    return raft.getSelfId();
+  }
+
+  /** See {@link GroupMembers#renewMember}. */
+  Runnable renewMember(long memberId) {
+    Runnable activation = members.renewMember(memberId);
+    updateLeadership();
+    return activation;
+  }
+
+  void retire() {
+    members.retire();
   }
 
   int getGroupId() {

@@ -1,6 +1,7 @@
 package io.batondb.core.partition;
 
 import io.batondb.core.disk.DiskIdentity;
+import io.batondb.core.disk.DiskRegistration;
 import io.batondb.core.log.AppliedLog;
 import io.batondb.core.log.Keyspaces;
 import io.batondb.core.peer.NodeContext;
@@ -27,21 +28,22 @@ final class ReplicaDirectory {
 
   private final NodeContext context;
   private final ReplicaHost host;
+  private final DiskRegistration registration;
   private final @Nullable Replica[] replicasByPartition;
   private final Set<Integer> deletedStateKeys = new TreeSet<>();
   private List<Replica> replicas = List.of();
   private List<Integer> placedPartitions = List.of();
   private long topologyVersion;
-  private DiskIdentity identity;
 
-  ReplicaDirectory(NodeContext context, ReplicaHost host, DiskIdentity identity) {
+  ReplicaDirectory(NodeContext context, ReplicaHost host, DiskRegistration registration) {
     this.context = context;
     this.host = host;
-    this.identity = identity;
+    this.registration = registration;
     replicasByPartition = new Replica[context.metadata().getTopology().partitionCount()];
   }
 
   void start() {
+    DiskIdentity identity = registration.getIdentity();
     identity
         .retiredGroupIds()
         .forEach(groupId ->
@@ -80,23 +82,65 @@ final class ReplicaDirectory {
         placedPartitions.stream()
             .filter(partition ->
                 findReplica(partition) == null
-                    && identity.retiredGroupIds().stream()
+                    && registration.getIdentity().retiredGroupIds().stream()
                         .noneMatch(groupId -> DiskIdentity.getPartition(groupId) == partition))
             .toList();
     if (!missing.isEmpty()) {
-      missing.forEach(partition ->
-          identity =
-              identity.withMember(
-                  partition, context.self().id(), context.getScheduler().getRandom()));
-      identity.write(context.environment().logStore(), () -> {});
+      DiskIdentity identity = registration.getIdentity();
+      for (int partition : missing) {
+        identity = identity.withMember(partition, context.getScheduler().getRandom());
+      }
+      registration.updateIdentity(identity, () -> {});
       missing.forEach(this::startReplica);
     }
   }
 
+  /** Makes the replica of {@code partition}, if there is one, a new member that keeps its data. */
+  void renewReplica(int partition) {
+    Replica replica = findReplica(partition);
+    if (replica != null) {
+      renewMembers(
+          List.of(replica),
+          registration
+              .getIdentity()
+              .withRenewedMember(partition, context.getScheduler().getRandom()));
+    }
+  }
+
+  /** Makes every replica a new member that keeps its data, on a disk with a new id. */
+  void renewDisk(String reason) {
+    renewMembers(
+        replicas,
+        registration.getIdentity().withRenewedDisk(reason, context.getScheduler().getRandom()));
+  }
+
+  private void renewMembers(List<Replica> renewed, DiskIdentity identity) {
+    List<Runnable> activations =
+        renewed.stream()
+            .map(replica -> replica.renewMember(getMember(identity, replica.getPartition()).id()))
+            .toList();
+    registration.updateIdentity(identity, () -> activations.forEach(Runnable::run));
+  }
+
+  /**
+   * Takes the replica of {@code partition}, if there is one, out of its group. It is deleted once
+   * it is idle, and an empty one takes its place.
+   */
+  void retireReplica(int partition) {
+    Replica replica = findReplica(partition);
+    if (replica != null) {
+      renewReplica(partition);
+      replica.retire();
+    }
+  }
+
+  private static DiskIdentity.Member getMember(DiskIdentity identity, int partition) {
+    return Objects.requireNonNull(identity.members().get(partition));
+  }
+
   private void startReplica(int partition) {
     var replica =
-        new Replica(
-            partition, Objects.requireNonNull(identity.members().get(partition)), context, host);
+        new Replica(partition, getMember(registration.getIdentity(), partition), context, host);
     replicasByPartition[partition] = replica;
     replicas = Stream.concat(replicas.stream(), Stream.of(replica)).toList();
     replica.start();
@@ -107,9 +151,9 @@ final class ReplicaDirectory {
     Keyspaces keyspaces = replica.close();
     replicasByPartition[replica.getPartition()] = null;
     replicas = replicas.stream().filter(other -> !other.equals(replica)).toList();
-    identity = identity.withoutMember(replica.getPartition());
-    identity.write(
-        context.environment().logStore(), () -> deleteGroup(replica.getGroupId(), keyspaces));
+    registration.updateIdentity(
+        registration.getIdentity().withoutMember(replica.getPartition()),
+        () -> deleteGroup(replica.getGroupId(), keyspaces));
   }
 
   private void deleteGroup(int groupId, Keyspaces keyspaces) {
@@ -119,10 +163,9 @@ final class ReplicaDirectory {
         .write(new LogWrite(groupId, LogPoint.ORIGIN, List.of(), NO_STATE), () -> {});
     keyspaces.dropAll();
     deletedStateKeys.add(groupId);
-    host.requestSave(() -> {
-      identity = identity.withoutRetiredGroup(groupId);
-      identity.write(context.environment().logStore(), () -> {});
-    });
+    host.requestSave(() ->
+        registration.updateIdentity(
+            registration.getIdentity().withoutRetiredGroup(groupId), () -> {}));
   }
 
   /** Adds the deletions of states that the next save must make. */

@@ -1,6 +1,6 @@
 package io.batondb.core.partition;
 
-import io.batondb.core.disk.DiskIdentity;
+import io.batondb.core.disk.DiskRegistration;
 import io.batondb.core.link.RouterPool;
 import io.batondb.core.peer.NodeContext;
 import io.batondb.core.peer.PeerMessage;
@@ -52,12 +52,12 @@ public final class ReplicaSet implements ReplicaHost {
     void onDrained(PeerMessage.DrainNotice notice);
   }
 
-  public ReplicaSet(NodeContext context, DiskIdentity identity, Listener listener) {
+  public ReplicaSet(NodeContext context, DiskRegistration registration, Listener listener) {
     this.context = context;
     this.listener = listener;
     roleRecordCheck = new RoleRecordCheck(context);
     routers = new RouterPool(context);
-    directory = new ReplicaDirectory(context, this, identity);
+    directory = new ReplicaDirectory(context, this, registration);
     savedAtNanos = context.getNanoTime();
   }
 
@@ -83,6 +83,21 @@ public final class ReplicaSet implements ReplicaHost {
 
   public List<Replica> getReplicas() {
     return directory.getReplicas();
+  }
+
+  /** See {@link ReplicaDirectory#renewReplica}. */
+  public void renewReplica(int partition) {
+    directory.renewReplica(partition);
+  }
+
+  /** See {@link ReplicaDirectory#retireReplica}. */
+  public void retireReplica(int partition) {
+    directory.retireReplica(partition);
+  }
+
+  /** See {@link ReplicaDirectory#renewDisk}. */
+  public void renewDisk(String reason) {
+    directory.renewDisk(reason);
   }
 
   public void handleRequest(PartitionRequest request, Responder responder) {

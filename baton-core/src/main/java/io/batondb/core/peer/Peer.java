@@ -37,15 +37,9 @@ final class Peer {
   private long grantNanos = Long.MIN_VALUE;
   private PeerMessage.RemoteSilence silence = new PeerMessage.RemoteSilence(0, 0);
   private long silenceReportedAtNanos;
-  private long diskId;
-  private long durableSequence;
 
   /** {@code onDisconnect} runs when Raft messages to the server may have been lost. */
-  Peer(
-      ServerInfo server,
-      PeerMessage.Hello hello,
-      NodeEnvironment environment,
-      Runnable onDisconnect) {
+  Peer(ServerInfo server, Handshake handshake, NodeEnvironment environment, Runnable onDisconnect) {
     this.server = server;
     scheduler = environment.scheduler();
     resetAtNanos = scheduler.getNanoTime();
@@ -55,7 +49,7 @@ final class Peer {
             .map(lane ->
                 new Channel(
                     lane,
-                    hello,
+                    handshake,
                     environment.transport(),
                     lane == Lane.RAFT ? onDisconnect : () -> {}))
             .toList();
@@ -132,18 +126,14 @@ final class Peer {
         : 0;
   }
 
-  void recordDisk(long seenDiskId, long seenSequence) {
-    durableSequence = seenDiskId == diskId ? Math.max(durableSequence, seenSequence) : seenSequence;
-    diskId = seenDiskId;
-  }
-
-  long getDurableSequence(long queriedDiskId) {
-    return queriedDiskId == diskId ? durableSequence : 0;
+  /** Returns whether the server has sent no heartbeat for as long as it takes to count as dead. */
+  boolean isSilent() {
+    return getSilenceNanos() >= LIVENESS_TIMEOUT_NANOS;
   }
 
   /** Returns the last heartbeat, or null if the server has been silent for too long. */
   PeerMessage.@Nullable Heartbeat findRecentHeartbeat() {
-    return scheduler.getNanoTime() - heardAtNanos < LIVENESS_TIMEOUT_NANOS ? heartbeat : null;
+    return isSilent() ? null : heartbeat;
   }
 
   PeerMessage.Stamp getEcho() {
@@ -173,15 +163,15 @@ final class Peer {
   /** The connection of one lane. It carries messages in one direction only. */
   private final class Channel implements ConnectionListener {
     private final Lane lane;
-    private final PeerMessage.Hello hello;
+    private final Handshake handshake;
     private final Transport transport;
     private final Runnable onDisconnect;
     private @Nullable Connection connection;
     private long retryAtNanos;
 
-    Channel(Lane lane, PeerMessage.Hello hello, Transport transport, Runnable onDisconnect) {
+    Channel(Lane lane, Handshake handshake, Transport transport, Runnable onDisconnect) {
       this.lane = lane;
-      this.hello = hello;
+      this.handshake = handshake;
       this.transport = transport;
       this.onDisconnect = onDisconnect;
     }
@@ -191,7 +181,7 @@ final class Peer {
       if (connection == null && scheduler.getNanoTime() >= retryAtNanos) {
         retryAtNanos = scheduler.getNanoTime() + RECONNECT_DELAY_NANOS;
         connection = transport.connect(server.address(), lane, this);
-        connection.send(hello);
+        connection.send(handshake.getHello());
       }
       return connection;
     }
@@ -204,7 +194,10 @@ final class Peer {
 
     @Override
     public void onMessage(Connection source, Message message) {
-      // The only message in this direction is a refusal of the hello, which the peer logs.
+      // The only messages in this direction are refusals of the hello.
+      if (message instanceof PeerMessage.DiskObjection objection) {
+        handshake.handleObjection(objection);
+      }
     }
 
     @Override

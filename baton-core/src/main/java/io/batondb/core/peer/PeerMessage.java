@@ -1,5 +1,7 @@
 package io.batondb.core.peer;
 
+import io.batondb.core.disk.DiskHistory;
+import io.batondb.core.disk.DiskObservation;
 import io.batondb.protocol.cluster.PairStatus;
 import io.batondb.protocol.cluster.Problem;
 import io.batondb.protocol.cluster.RoleChange;
@@ -20,7 +22,8 @@ public sealed interface PeerMessage extends Message {
   }
 
   /** The first message of a connection. {@code generation} is that of the sender's disk. */
-  record Hello(String pairId, int serverId, long diskId, long generation) implements PeerMessage {}
+  record Hello(String pairId, int serverId, DiskHistory disk, long generation)
+      implements PeerMessage {}
 
   /**
    * Shows that the sender is alive, and which documents it has.
@@ -69,13 +72,22 @@ public sealed interface PeerMessage extends Message {
   /** Asks the group's leader to add a replica, or to dismiss it if it is not in the placement. */
   record JoinRequest(int partition, long memberId) implements ForPartition {}
 
-  /**
-   * Asks, in an envelope, for the highest durable sequence that the receiver has seen of a disk.
-   */
-  record DiskQuery(int serverId, long diskId) implements PeerMessage {}
+  /** Refuses a {@link Hello}, because {@code observation} shows a later run or lost writes. */
+  record DiskObjection(DiskObservation observation) implements PeerMessage {}
 
-  /** The response to a {@link DiskQuery}. */
-  record DiskAnswer(long durableSequence) implements PeerMessage {}
+  /**
+   * Asks, in an envelope, what the receiver has seen of the server that is starting {@code runId}.
+   */
+  record DiskQuery(String pairId, int serverId, long runId) implements PeerMessage {}
+
+  /**
+   * The response to a {@link DiskQuery}.
+   *
+   * @param serverId the responder
+   * @param silentServerIds the servers that the responder does not hear from
+   */
+  record DiskAnswer(int serverId, List<DiskObservation> observations, List<Integer> silentServerIds)
+      implements PeerMessage {}
 
   /**
    * Says that a snapshot can be fetched by {@code memberId}, or if that is 0, by the other

@@ -1,6 +1,7 @@
 package io.batondb.core.peer;
 
 import io.batondb.core.disk.DiskIdentity;
+import io.batondb.core.disk.DiskObservation;
 import io.batondb.core.metadata.MetadataCache;
 import io.batondb.core.port.NodeEnvironment;
 import io.batondb.protocol.cluster.PairView;
@@ -12,10 +13,12 @@ import io.batondb.protocol.message.Message;
 import io.batondb.protocol.runtime.Lane;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.function.IntToLongFunction;
 import java.util.function.ToLongFunction;
@@ -31,7 +34,7 @@ public final class PeerNetwork {
   private final NodeEnvironment environment;
   private final MetadataCache metadata;
   private final long runId;
-  private final PeerMessage.Hello hello;
+  private final Handshake handshake;
   private final IntConsumer onDisconnect;
   private long topologyVersion;
   private long silenceRoleVersion;
@@ -44,15 +47,14 @@ public final class PeerNetwork {
       DiskIdentity disk,
       NodeEnvironment environment,
       MetadataCache metadata,
-      IntConsumer onDisconnect) {
+      IntConsumer onDisconnect,
+      Consumer<DiskObservation> onObjection) {
     this.self = self;
     this.environment = environment;
     this.metadata = metadata;
     this.onDisconnect = onDisconnect;
-    hello =
-        new PeerMessage.Hello(
-            metadata.getTopology().pairId(), self.id(), disk.diskId(), disk.generation());
-    runId = environment.scheduler().getRandom().nextLong(1, Long.MAX_VALUE);
+    handshake = new Handshake(metadata.getTopology().pairId(), disk, onObjection);
+    runId = disk.toHistory().getCurrentRun().id();
     silenceStartNanos = environment.scheduler().getNanoTime();
     updatePeers();
   }
@@ -75,7 +77,8 @@ public final class PeerNetwork {
     for (ServerInfo server : topology.servers()) {
       if (server.id() != self.id()) {
         peers.computeIfAbsent(
-            server.id(), id -> new Peer(server, hello, environment, () -> onDisconnect.accept(id)));
+            server.id(),
+            id -> new Peer(server, handshake, environment, () -> onDisconnect.accept(id)));
       }
     }
   }
@@ -83,7 +86,8 @@ public final class PeerNetwork {
   /** Returns whether {@code hello} comes from another server of this pair. */
   public boolean isKnown(PeerMessage.Hello hello) {
     return hello.pairId().equals(metadata.getTopology().pairId())
-        && peers.containsKey(hello.serverId());
+        && peers.containsKey(hello.serverId())
+        && !hello.disk().runs().isEmpty();
   }
 
   /**
@@ -192,14 +196,17 @@ public final class PeerNetwork {
     return heartbeat != null && heartbeat.diskFull();
   }
 
-  /** Remembers how far the disk of the server that sent {@code hello} has come. */
-  public void recordDisk(PeerMessage.Hello hello, long durableSequence) {
-    getPeer(hello.serverId()).recordDisk(hello.diskId(), durableSequence);
+  /** Replaces every outgoing connection with one that names the renewed {@code disk}. */
+  public void reconnectAs(DiskIdentity disk) {
+    handshake.setDisk(disk);
+    peers.values().forEach(Peer::close);
   }
 
-  public PeerMessage.DiskAnswer answerDiskQuery(PeerMessage.DiskQuery query) {
-    Peer peer = peers.get(query.serverId());
-    return new PeerMessage.DiskAnswer(peer == null ? 0 : peer.getDurableSequence(query.diskId()));
+  public List<Integer> listSilentServerIds() {
+    return peers.values().stream()
+        .filter(Peer::isSilent)
+        .map(peer -> peer.getServer().id())
+        .toList();
   }
 
   /**

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.batondb.cli.ExitStatus;
 import io.batondb.client.BatonClient;
 import io.batondb.core.PeerMessages;
+import io.batondb.core.disk.DiskHistory;
 import io.batondb.core.loss.LostRow;
 import io.batondb.core.peer.PeerMessage;
 import io.batondb.protocol.BatonException;
@@ -76,7 +77,7 @@ abstract class TlsPermissionCases {
     requests.put(
         createWrite(ProducerId.Kind.INBOUND, LostRow.getExportTableId(1)), Permission.SERVER);
     requests.put(new CutStateRequest(0), Permission.SERVER);
-    requests.put(new PeerMessage.DiskQuery(1, 1), Permission.SERVER);
+    requests.put(new PeerMessage.DiskQuery("any", 1, 1), Permission.SERVER);
     return requests;
   }
 
@@ -190,7 +191,11 @@ abstract class TlsPermissionCases {
 
     Path thirdServer = deployment.getTlsDirectory("third-1");
     for (Lane lane : Lane.values()) {
-      assertThat(sendMessage(thirdServer, lane, new PeerMessage.Hello("any", 2, 1, 1)))
+      assertThat(
+              sendMessage(
+                  thirdServer,
+                  lane,
+                  new PeerMessage.Hello("any", 2, new DiskHistory(1, List.of()), 1)))
           .as("lane=%s", lane)
           .matches(TlsPermissionCases::isForbidden);
     }

@@ -23,6 +23,7 @@ import io.batondb.verification.simulation.workload.ClientWorkload;
 import io.batondb.verification.simulation.workload.RowKey;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -159,7 +160,8 @@ class DiskScenarioTest {
           network.block(
               PathFilter.around(restarted.getMachine()::equals).restrictToLane(Lane.RAFT));
       simulation.runUntil(
-          "the copy was set aside", () -> !restarted.getDisk().getImage().equals(recentCopy));
+          "the copy was untrusted",
+          () -> Objects.requireNonNull(recentCopy.findIdentity()).distrustReason() != null);
       servers.getFirst().kill();
       raftCut.cancel();
     }

@@ -61,6 +61,10 @@ public final class DurableLogs {
   void recordWrite(SimulatedServer server, int groupId) {
     DiskImage image = server.getDisk().getImage();
     DiskIdentity identity = Objects.requireNonNull(image.findIdentity());
+    if (groupId == DiskIdentity.GROUP_ID) {
+      identity.members().values().forEach(member -> recordRenewal(server, member));
+      return;
+    }
     int partition = DiskIdentity.getPartition(groupId);
     DiskIdentity.Member member = identity.members().get(partition);
     if (member == null || member.groupId() != groupId) {
@@ -75,6 +79,20 @@ public final class DurableLogs {
       throw new AssertionError(
           "P9: server=%s has installed a snapshot of partition=%d at index=%d, which no log holds"
               .formatted(server, partition, log.getBaseIndex()));
+    }
+  }
+
+  /**
+   * If {@code member} has taken over a log, later writes to it do not count for earlier members.
+   */
+  private void recordRenewal(SimulatedServer server, DiskIdentity.Member member) {
+    GroupLog log = server.getDisk().getImage().getLog(member.groupId());
+    Map<Long, Member> members =
+        getMembers(server.getGroup(DiskIdentity.getPartition(member.groupId())));
+    if (!members.containsKey(member.id()) && member.founders().isEmpty()) {
+      members.replaceAll((_, other) ->
+          other.log().equals(log) ? new Member(server, other.groupId(), log.copy()) : other);
+      members.put(member.id(), new Member(server, member.groupId(), log));
     }
   }
 

@@ -1,6 +1,7 @@
 package io.batondb.verification.simulation.fault;
 
 import io.batondb.core.disk.DiskIdentity;
+import io.batondb.core.disk.DiskObservation;
 import io.batondb.core.disk.ServerRecord;
 import io.batondb.core.metadata.Documents;
 import io.batondb.core.port.RoleStore;
@@ -53,10 +54,13 @@ final class DiskFaults {
     if (identity == null || document.version() == 0) {
       return false;
     }
-    ServerRecord record = Json.decode(document.data(), ServerRecord.class);
-    return record.diskId() == identity.diskId()
-        ? record.durableSequence() > copy.getLogSequence()
-        : record.diskId() != identity.previousDiskId();
+    List<DiskObservation> observations =
+        Json.decode(document.data(), ServerRecord.class).listObservations().stream()
+            .filter(observation -> observation.diskId() == identity.diskId())
+            .toList();
+    return observations.isEmpty()
+        || observations.stream()
+            .anyMatch(observation -> observation.durableSequence() > copy.getLogSequence());
   }
 
   /** Leaves less free space than the reserve, which also shrinks the log's budget. */

@@ -24,7 +24,7 @@ public final class GroupLog {
   private LogPoint base = LogPoint.ORIGIN;
   private byte @Nullable [] state;
 
-  GroupLog copy() {
+  public GroupLog copy() {
     var copy = new GroupLog();
     copy.entries.addAll(entries);
     copy.memberships.putAll(memberships);

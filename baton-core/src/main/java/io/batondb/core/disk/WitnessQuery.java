@@ -1,0 +1,120 @@
+package io.batondb.core.disk;
+
+import io.batondb.core.peer.PeerMessage;
+import io.batondb.core.port.NodeEnvironment;
+import io.batondb.protocol.cluster.ServerInfo;
+import io.batondb.protocol.message.Envelope;
+import io.batondb.protocol.message.Message;
+import io.batondb.protocol.runtime.Connection;
+import io.batondb.protocol.runtime.ConnectionListener;
+import io.batondb.protocol.runtime.Lane;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Asks the servers of both clusters what they remember of a starting server's disks. It also asks
+ * that server's own address, where another process may run under its name.
+ */
+final class WitnessQuery implements ConnectionListener {
+  /** The wait for a server that no responder hears from either. */
+  private static final Duration SILENT_SERVER_TIMEOUT = Duration.ofMillis(500);
+
+  /** The wait for any other server, which allows for the TLS handshakes of a cold process. */
+  private static final Duration TIMEOUT = Duration.ofSeconds(3);
+
+  private final ServerInfo self;
+  private final Map<Connection, Integer> pendingServerIds = new LinkedHashMap<>();
+  private final List<DiskObservation> observations = new ArrayList<>();
+
+  /** The servers that all responders report as silent, or null before the first response. */
+  private @Nullable Set<Integer> silentServerIds;
+
+  private boolean waitsForSilentServers = true;
+  private boolean finished;
+  private Runnable onFinished = () -> {};
+
+  WitnessQuery(
+      ServerInfo self,
+      List<ServerInfo> servers,
+      PeerMessage.DiskQuery query,
+      NodeEnvironment environment) {
+    this.self = self;
+    for (ServerInfo server : servers) {
+      Connection connection = environment.transport().connect(server.address(), Lane.CONTROL, this);
+      pendingServerIds.put(connection, server.id());
+      connection.send(new Envelope(1, query));
+    }
+    environment.scheduler().schedule(SILENT_SERVER_TIMEOUT, this::skipSilentServers);
+    environment.scheduler().schedule(TIMEOUT, this::finish);
+  }
+
+  boolean isFinished() {
+    return finished;
+  }
+
+  /** Runs {@code callback} once the query has finished, which may be inside this call. */
+  void whenFinished(Runnable callback) {
+    if (finished) {
+      callback.run();
+    } else {
+      onFinished = callback;
+    }
+  }
+
+  List<DiskObservation> getObservations() {
+    return observations;
+  }
+
+  /**
+   * @throws DuplicateServerException if another process responds under this server's name
+   */
+  @Override
+  public void onMessage(Connection connection, Message message) {
+    if (!finished && message instanceof Envelope(long _, PeerMessage.DiskAnswer answer)) {
+      if (answer.serverId() == self.id()) {
+        throw DuplicateServerException.forNewcomer(self);
+      }
+      observations.addAll(answer.observations());
+      List<Integer> reported = answer.silentServerIds();
+      silentServerIds =
+          Set.copyOf(
+              silentServerIds == null
+                  ? reported
+                  : silentServerIds.stream().filter(reported::contains).toList());
+    }
+    connection.close();
+  }
+
+  @Override
+  public void onClose(Connection connection) {
+    pendingServerIds.remove(connection);
+    finishIfComplete();
+  }
+
+  private void skipSilentServers() {
+    waitsForSilentServers = false;
+    finishIfComplete();
+  }
+
+  private void finishIfComplete() {
+    if (pendingServerIds.isEmpty()
+        || (!waitsForSilentServers
+            && silentServerIds != null
+            && silentServerIds.containsAll(pendingServerIds.values()))) {
+      finish();
+    }
+  }
+
+  private void finish() {
+    if (!finished) {
+      finished = true;
+      List.copyOf(pendingServerIds.keySet()).forEach(Connection::close);
+      onFinished.run();
+    }
+  }
+}
