@@ -40,6 +40,13 @@ public interface RoleStore {
    */
   void commit(List<Operation> operations, Consumer<Outcome> onOutcome);
 
+  /**
+   * Reads the wall clock of the store's leader, at some moment before the callback.
+   *
+   * @param onTimeMillis receives null if the store is unreachable
+   */
+  void readClock(Consumer<@Nullable Long> onTimeMillis);
+
   /** Returns whether the store is believed to be reachable. */
   boolean isConnected();
 

@@ -35,6 +35,12 @@ public record Problem(
     CLOCK_OFFSET,
     /** A cluster's time disagrees with the other sites. */
     SITE_CLOCK_OFFSET,
+    /** A cluster has restarted without a second site to confirm its time, and reclaims nothing. */
+    UNCONFIRMED_TIME,
+    /** A partition's leader has no agreed time yet. */
+    UNKNOWN_TIME(Action.WRITE, Action.SWITCHOVER, Action.FAILOVER),
+    /** An inbound link is stalled by a version that is ahead of the agreed time. */
+    FUTURE_INBOUND_VERSION,
     /** A partition's stream has a time that is ahead of the agreed time. */
     FUTURE_STREAM_TIME,
     /** A server's disk may be old, empty or duplicated, so its replicas do not vote. */

@@ -7,6 +7,7 @@ import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.util.Collection;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -19,6 +20,7 @@ import org.apache.zookeeper.Watcher;
 import org.apache.zookeeper.ZooKeeper;
 import org.apache.zookeeper.client.HostProvider;
 import org.apache.zookeeper.client.ZKClientConfig;
+import org.apache.zookeeper.data.Stat;
 
 /**
  * A ZooKeeper session with one member. It dials until it connects, and is discarded after its first
@@ -181,6 +183,22 @@ final class MemberSession {
                         code == Code.OK.intValue()
                             ? RoleStore.Outcome.COMMITTED
                             : RoleStore.Outcome.CONFLICT)),
+        null);
+  }
+
+  /**
+   * The leader stamps each write with its wall clock. The root node is empty and is no document.
+   */
+  void readClock(Consumer<Optional<Long>> onTimeMillis) {
+    client.setData(
+        nodes.rootPath(),
+        new byte[0],
+        -1,
+        (code, node, context, stat) ->
+            handleResult(
+                code,
+                Set.of(Code.NOAUTH),
+                () -> onTimeMillis.accept(Optional.ofNullable(stat).map(Stat::getMtime))),
         null);
   }
 

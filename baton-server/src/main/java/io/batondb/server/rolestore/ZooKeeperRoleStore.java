@@ -171,6 +171,15 @@ public final class ZooKeeperRoleStore implements RoleStore, AutoCloseable {
   }
 
   @Override
+  public void readClock(Consumer<@Nullable Long> onTimeMillis) {
+    submitRequest(
+        new Request<Optional<Long>>(
+            MemberSession::readClock,
+            timeMillis -> onTimeMillis.accept(timeMillis.orElse(null)),
+            Optional.empty()));
+  }
+
+  @Override
   public boolean isConnected() {
     return active != null;
   }

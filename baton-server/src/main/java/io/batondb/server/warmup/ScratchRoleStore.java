@@ -69,6 +69,11 @@ final class ScratchRoleStore implements RoleStore {
   }
 
   @Override
+  public void readClock(Consumer<@Nullable Long> onTimeMillis) {
+    owner.execute(() -> onTimeMillis.accept(owner.getWallMillis()));
+  }
+
+  @Override
   public boolean isConnected() {
     return true;
   }

@@ -1,7 +1,10 @@
 package io.batondb.verification.simulation.runtime;
 
+import io.batondb.protocol.runtime.Scheduler;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A network address and a wall clock, with at most one running process. */
@@ -15,6 +18,10 @@ public final class Machine {
   private @Nullable SimulatedProcess process;
   private boolean powered = true;
   private long clockOffsetMicros;
+  private long maxClockOffsetMicros;
+  private final List<ClockError> clockErrors = new ArrayList<>();
+
+  private record ClockError(long stepMicros, double driftRate, long startMicros) {}
 
   Machine(Network network, String name, String site) {
     this.network = network;
@@ -41,10 +48,43 @@ public final class Machine {
   /** Makes the wall clock jump to {@code offset} from the true time. */
   public void setClockOffset(Duration offset) {
     clockOffsetMicros = offset.toNanos() / 1000;
+    maxClockOffsetMicros = Math.max(maxClockOffsetMicros, Math.abs(clockOffsetMicros));
   }
 
-  long getWallMicros() {
-    return WALL_ORIGIN_MICROS + network.getEvents().getNanoTime() / 1000 + clockOffsetMicros;
+  /** Returns the largest magnitude that {@link #setClockOffset} has had. */
+  public long getMaxClockOffsetMicros() {
+    return maxClockOffsetMicros;
+  }
+
+  /**
+   * Steps the wall clock by {@code step}, and lets it gain {@code driftRate} seconds per second.
+   * Cancelling the result corrects both with a step.
+   */
+  public Scheduler.Cancellable addClockError(Duration step, double driftRate) {
+    var error =
+        new ClockError(step.toNanos() / 1000, driftRate, getTrueMicros(network.getEvents()));
+    clockErrors.add(error);
+    return () -> clockErrors.remove(error);
+  }
+
+  public boolean hasClockError() {
+    return !clockErrors.isEmpty();
+  }
+
+  /** Returns the time of a perfect wall clock. */
+  public static long getTrueMicros(EventQueue events) {
+    return WALL_ORIGIN_MICROS + events.getNanoTime() / 1000;
+  }
+
+  public long getWallMicros() {
+    long trueMicros = getTrueMicros(network.getEvents());
+    long wallMicros = trueMicros + clockOffsetMicros;
+    for (ClockError error : clockErrors) {
+      wallMicros +=
+          error.stepMicros()
+              + (long) (error.driftRate() * (double) (trueMicros - error.startMicros()));
+    }
+    return wallMicros;
   }
 
   /** Turns the machine on if it is off, and starts a process. */

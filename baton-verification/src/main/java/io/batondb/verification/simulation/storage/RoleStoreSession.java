@@ -151,6 +151,19 @@ final class RoleStoreSession implements RoleStore {
         });
   }
 
+  @Override
+  public void readClock(Consumer<@Nullable Long> onTimeMillis) {
+    var response = new Response(() -> onTimeMillis.accept(null));
+    events.scheduleNanos(
+        drawDelayNanos(),
+        () -> {
+          if (canSend()) {
+            long timeMillis = store.getMachine().getWallMicros() / 1000;
+            response.send(() -> onTimeMillis.accept(timeMillis));
+          }
+        });
+  }
+
   /** Runs exactly one of a request's answer and its timeout. */
   private final class Response {
     private boolean finished;
