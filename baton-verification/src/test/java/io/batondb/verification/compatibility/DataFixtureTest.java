@@ -5,14 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.batondb.cli.Polling;
 import java.io.File;
 import java.io.IOException;
-import java.nio.file.FileSystem;
-import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -25,7 +21,8 @@ import org.junit.jupiter.params.provider.MethodSource;
 class DataFixtureTest {
   private static final Path FIXTURES = Path.of("src", "test", "fixtures");
   private static final String EXPECTED_ROWS_SUFFIX = ".jsonl";
-  private static final List<String> TABLES = List.of("scans", "expiring");
+  private static final List<String> TABLES = List.of("scans", "expiring", "linked");
+  private static final int LINKED_ROW_COUNT = 3;
   private static final int ROW_COUNT = 200;
 
   @BeforeAll
@@ -37,10 +34,13 @@ class DataFixtureTest {
     try (var pair = new FixturePair(directory)) {
       pair.create();
       writeRows(pair, directory);
+      createLink(pair);
       waitForRowFiles(directory.resolve("data"));
       pair.waitUntilHealthy();
       pair.runCommand("switchover --to west --max-pause 1m");
       pair.runCommand("put scans parcel=after step=1 depot=York");
+      pair.runOnThird("put linked id=3");
+      pair.waitForRows("linked", LINKED_ROW_COUNT);
       for (String table : TABLES) {
         Files.writeString(
             directory.resolve("data").resolve(table + EXPECTED_ROWS_SUFFIX),
@@ -48,11 +48,19 @@ class DataFixtureTest {
       }
       pair.runCommand("verify");
     }
-    Path file = Files.createDirectories(FIXTURES).resolve(name + ".zip");
-    Files.deleteIfExists(file);
-    try (FileSystem archive = FileSystems.newFileSystem(file, Map.of("create", "true"))) {
-      copyTree(directory.resolve("data"), archive.getPath("/"));
-    }
+    FixtureArchive.pack(directory.resolve("data"), FIXTURES.resolve(name + ".zip"));
+  }
+
+  /** The first row arrives by the backfill, and the second by the log. */
+  private static void createLink(FixturePair pair) throws IOException, InterruptedException {
+    String createTable = "table create linked --partition-key id --columns id:bigint";
+    pair.runCommand(createTable);
+    pair.runOnThird(createTable);
+    pair.runOnThird("put linked id=1");
+    pair.runOnThird(
+        "inbound create to-pair --target-config", pair.getClientFile("client").toString());
+    pair.waitForRows("linked", 1);
+    pair.runOnThird("put linked id=2");
   }
 
   private static void writeRows(FixturePair pair, Path directory) throws IOException {
@@ -65,7 +73,7 @@ class DataFixtureTest {
         Files.write(
             directory.resolve("rows.jsonl"),
             IntStream.range(0, ROW_COUNT).mapToObj(DataFixtureTest::formatRow).toList());
-    pair.runCommand("load scans", file.toString());
+    pair.runCommand("load scans --load-id nightly", file.toString());
     pair.runCommand("table add-column scans depot:text");
     pair.runCommand("put scans parcel=deleted step=1");
     pair.runCommand("delete scans deleted 1");
@@ -89,21 +97,19 @@ class DataFixtureTest {
   }
 
   static List<String> listFixtures() {
-    return List.of(FIXTURES.toFile().list());
+    return List.of(FIXTURES.toFile().list((_, name) -> name.endsWith(".zip")));
   }
 
   @ParameterizedTest
   @MethodSource("listFixtures")
   void opensWithEveryRowAndSwitchesOver(String fixture, @TempDir Path directory) throws Exception {
     Path data = directory.resolve("data");
-    try (FileSystem archive = FileSystems.newFileSystem(FIXTURES.resolve(fixture))) {
-      copyTree(archive.getPath("/"), data);
-    }
+    FixtureArchive.unpack(FIXTURES.resolve(fixture), data);
     try (var pair = new FixturePair(directory)) {
       pair.open();
       assertThat(pair.runCommand("status --json").parseJson().get("epoch").asLong()).isEqualTo(2);
       assertThat(pair.runCommand("history").out()).contains("completed");
-      for (String table : TABLES) {
+      for (String table : pair.hasThirdCluster() ? TABLES : TABLES.subList(0, 2)) {
         List<String> expectedRows = Files.readAllLines(data.resolve(table + EXPECTED_ROWS_SUFFIX));
         for (String cluster : FixturePair.CLUSTERS) {
           assertThat(pair.runCommand("export " + table, "--cluster=" + cluster).out().lines())
@@ -114,20 +120,11 @@ class DataFixtureTest {
       pair.runCommand("put scans parcel=new step=1");
       pair.runCommand("switchover --to east --max-pause 1m");
       assertThat(pair.runCommand("export scans").out().lines()).hasSize(ROW_COUNT + 2);
-      pair.runCommand("verify");
-    }
-  }
-
-  private static void copyTree(Path source, Path target) throws IOException {
-    try (Stream<Path> files = Files.walk(source)) {
-      for (Path file : files.toList()) {
-        Path copy = target.resolve(source.relativize(file).toString());
-        if (Files.isDirectory(file)) {
-          Files.createDirectories(copy);
-        } else {
-          Files.copy(file, copy);
-        }
+      if (pair.hasThirdCluster()) {
+        pair.runOnThird("put linked id=4");
+        pair.waitForRows("linked", LINKED_ROW_COUNT + 1);
       }
+      pair.runCommand("verify");
     }
   }
 }
