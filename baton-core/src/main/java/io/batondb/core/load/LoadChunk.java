@@ -7,8 +7,6 @@ import io.batondb.protocol.schema.RowBlock;
 import io.batondb.protocol.schema.RowKeys;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.zip.CRC32;
-import java.util.zip.CRC32C;
 
 /**
  * The rows of one chunk, split by partition. Immutable, so any thread may create it.
@@ -53,19 +51,6 @@ public record LoadChunk(List<RowBlock> blocks, long contentHash, int rowCount, i
       System.arraycopy(rows.data(), start, data, offsets[partitions[row]], lengths[row]);
       offsets[partitions[row]] += lengths[row];
     }
-    return new LoadChunk(List.copyOf(blocks), hashRows(rows), rows.rowCount(), rows.length());
-  }
-
-  /**
-   * CRC-32C and CRC-32 have coprime polynomials, so together they are a 64-bit CRC. Partitions
-   * store it.
-   */
-  private static long hashRows(RowBlock rows) {
-    var high = new CRC32C();
-    high.update(rows.data(), rows.offset(), rows.length());
-    var low = new CRC32();
-    low.update(rows.data(), rows.offset(), rows.length());
-    long hash = high.getValue() << Integer.SIZE | low.getValue();
-    return hash == 0 ? 1 : hash;
+    return new LoadChunk(List.copyOf(blocks), rows.computeHash(), rows.rowCount(), rows.length());
   }
 }

@@ -98,13 +98,15 @@ public final class BatchValidator {
             "a load needs consecutive chunks up to %d and a positive version: previous=%d, sequence=%d, version=%d",
             Limits.MAX_CHUNK_COUNT, batch.previous(), batch.sequence(), batch.version());
       }
-    } else if (batch.contentHash() != 0
+    } else if ((batch.contentHash() != 0 && kind != ProducerId.Kind.NAMED)
         || (batch.version() != 0
             && (kind != ProducerId.Kind.INBOUND || batch.rows().rowCount() > 0))) {
       throw BatonException.invalid(
-          "only a load sets version=%d and contentHash=%d", batch.version(), batch.contentHash());
+          "only a load sets version=%d, and only a load or a named producer sets contentHash=%d",
+          batch.version(), batch.contentHash());
     }
-    if (!kind.isBulk() && batch.rows().rowCount() == 0) {
+    // A named producer's batch with a hash and no rows reserves its sequence.
+    if (!kind.isBulk() && batch.rows().rowCount() == 0 && batch.contentHash() == 0) {
       throw BatonException.invalid("a write of producer kind=%s needs at least one row", kind);
     }
     if (batch.rows().length() > Limits.MAX_REQUEST_BYTES) {

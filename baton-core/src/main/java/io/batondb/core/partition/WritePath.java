@@ -5,6 +5,7 @@ import io.batondb.core.log.StreamTail;
 import io.batondb.core.peer.NodeContext;
 import io.batondb.core.peer.Responder;
 import io.batondb.core.stream.CursorTable;
+import io.batondb.core.stream.DuplicateCheck;
 import io.batondb.core.stream.StreamRecord;
 import io.batondb.protocol.BatonException;
 import io.batondb.protocol.ErrorCode;
@@ -302,10 +303,9 @@ final class WritePath {
 
   private void acknowledgeDuplicate(Batch batch, Responder responder) {
     CursorTable cursors = log.getState().getCursors();
-    if (cursors.hasOtherContent(batch)) {
-      responder.fail(
-          ErrorCode.CHUNK_MISMATCH,
-          "chunk=" + batch.previous() + " of this load was saved with other content");
+    BatonException refusal = DuplicateCheck.findRefusal(cursors, batch, log.getHead().timeMillis());
+    if (refusal != null) {
+      responder.fail(refusal);
       return;
     }
     Receipt receipt = cursors.findReceipt(log.getPartition(), batch);

@@ -6,7 +6,8 @@ import io.netty.buffer.ByteBuf;
  * What only some cursors save.
  *
  * @param receipts as {@link ReceiptLog#getReceipts} returns them
- * @param contentHashes indexed by sequence; in a load's anchor partition only
+ * @param contentHashes see {@link ContentHashes}; for a named producer, and in a load's anchor
+ *     partition
  */
 record CursorHistory(long[] receipts, long[] contentHashes) {
   void writeTo(ByteBuf output) {

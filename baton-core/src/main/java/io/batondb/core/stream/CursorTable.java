@@ -4,7 +4,6 @@ import io.batondb.protocol.Receipt;
 import io.batondb.protocol.message.Batch;
 import io.batondb.protocol.message.ProducerId;
 import io.netty.buffer.ByteBuf;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,7 +17,6 @@ import org.jspecify.annotations.Nullable;
  * clusters agree on it, whenever each of them frees the memory.
  */
 public final class CursorTable {
-  private static final long[] NO_HASHES = {};
 
   private final CursorSlots slots = new CursorSlots();
   private final Map<ProducerId, long[]> contentHashes = new HashMap<>();
@@ -92,9 +90,17 @@ public final class CursorTable {
 
   /** Returns whether the sequence of {@code batch} was saved with another content hash. */
   public boolean hasOtherContent(Batch batch) {
-    long[] hashes = contentHashes.getOrDefault(batch.producer(), NO_HASHES);
-    long savedHash = batch.sequence() < hashes.length ? hashes[(int) batch.sequence()] : 0;
+    long savedHash = findContentHash(batch);
     return savedHash != 0 && batch.contentHash() != 0 && savedHash != batch.contentHash();
+  }
+
+  /** Returns the hash that the sequence of {@code batch} was saved with, or 0 if none is kept. */
+  long findContentHash(Batch batch) {
+    return ContentHashes.findHash(getContentHashes(batch.producer()), batch);
+  }
+
+  private long[] getContentHashes(ProducerId producer) {
+    return contentHashes.getOrDefault(producer, ContentHashes.EMPTY);
   }
 
   /** Speeds up {@link #advance} for {@code batches}. */
@@ -122,7 +128,7 @@ public final class CursorTable {
       contentHashes.remove(producer);
     }
     if (batch.contentHash() != 0) {
-      saveContentHash(batch);
+      contentHashes.put(producer, ContentHashes.addHash(getContentHashes(producer), batch));
     }
     slots.setLastEntry(
         slot,
@@ -134,16 +140,6 @@ public final class CursorTable {
     if (receipts.getEntryCount() > maxEntryCount) {
       compactReceipts();
     }
-  }
-
-  private void saveContentHash(Batch batch) {
-    int sequence = Math.toIntExact(batch.sequence());
-    long[] hashes = contentHashes.getOrDefault(batch.producer(), NO_HASHES);
-    if (sequence >= hashes.length) {
-      hashes = Arrays.copyOf(hashes, sequence + sequence / 4 + 1);
-      contentHashes.put(batch.producer(), hashes);
-    }
-    hashes[sequence] = batch.contentHash();
   }
 
   /** Frees the discarded receipts. The next limit keeps the cost per write constant. */
@@ -178,7 +174,7 @@ public final class CursorTable {
   }
 
   private @Nullable CursorHistory findHistory(int slot) {
-    long[] hashes = contentHashes.getOrDefault(slots.getProducer(slot), NO_HASHES);
+    long[] hashes = getContentHashes(slots.getProducer(slot));
     return slots.getLastEntry(slot) == ReceiptLog.NONE && hashes.length == 0
         ? null
         : new CursorHistory(receipts.getReceipts(slots.getLastEntry(slot)), hashes);

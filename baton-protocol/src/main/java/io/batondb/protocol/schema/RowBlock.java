@@ -3,6 +3,8 @@ package io.batondb.protocol.schema;
 import io.batondb.protocol.BatonException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.zip.CRC32;
+import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,6 +38,19 @@ public record RowBlock(byte[] data, int offset, int length, int rowCount) {
 
   public Reader createReader() {
     return new Reader(this);
+  }
+
+  /**
+   * Returns a non-zero hash of the block, which partitions store. CRC-32C and CRC-32 have coprime
+   * polynomials, so together they are a 64-bit CRC.
+   */
+  public long computeHash() {
+    var high = new CRC32C();
+    high.update(data, offset, length);
+    var low = new CRC32();
+    low.update(data, offset, length);
+    long hash = high.getValue() << Integer.SIZE | low.getValue();
+    return hash == 0 ? 1 : hash;
   }
 
   /** A flyweight cursor over the mutations of a block. Offsets refer to {@link RowBlock#data()}. */

@@ -4,10 +4,7 @@ import io.batondb.client.Mutation;
 import io.batondb.protocol.BatonException;
 import io.batondb.protocol.Diagnostics;
 import io.batondb.protocol.Receipt;
-import io.batondb.protocol.message.Batch;
-import io.batondb.protocol.message.ProducerId;
-import io.batondb.protocol.message.WriteResponse;
-import io.batondb.protocol.routing.ProducerPipeline;
+import io.batondb.protocol.routing.NamedWrite;
 import io.batondb.protocol.routing.Router;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -17,8 +14,8 @@ import org.jspecify.annotations.Nullable;
  * effect once.
  */
 record NamedProducer(String name, long sequence) {
-  private static final String PRODUCER_HEADER = "Baton-Producer";
-  private static final String SEQUENCE_HEADER = "Baton-Sequence";
+  static final String PRODUCER_HEADER = "Baton-Producer";
+  static final String SEQUENCE_HEADER = "Baton-Sequence";
   private static final int MAX_NAME_LENGTH = 256;
 
   /** Returns null if {@code request} has neither header. */
@@ -38,42 +35,15 @@ record NamedProducer(String name, long sequence) {
           "%s=%s must have 1 to %d characters",
           PRODUCER_HEADER, Diagnostics.describeValue(name), MAX_NAME_LENGTH);
     }
-    // A partition's sequences start at 1, and a caller's may start at 0.
     return new NamedProducer(
-        name, Request.parseNumber(SEQUENCE_HEADER, sequence, 0, Long.MAX_VALUE - 1));
+        name,
+        Request.parseNumber(
+            SEQUENCE_HEADER, sequence, 0, Long.MAX_VALUE - NamedWrite.SEQUENCE_OFFSET));
   }
 
   CompletableFuture<Receipt> writeMutation(Router router, Mutation mutation) {
-    var result = new CompletableFuture<WriteResponse>();
-    ProducerPipeline.forProducer(
-            router,
-            mutation.partition(),
-            ProducerId.forName(name),
-            Long.MAX_VALUE,
-            cursor ->
-                result.completeExceptionally(
-                    new IllegalStateException(
-                        "a write that may follow any sequence got a gap at cursor=" + cursor)))
-        .submit(
-            Batch.ANY_PREVIOUS,
-            sequence + 1,
-            mutation.write(),
-            router.computeDeadline(Gateway.REQUEST_TIMEOUT),
-            result::complete,
-            result::completeExceptionally);
-    return result.thenApply(this::getReceipt);
-  }
-
-  /**
-   * A sequence below the cursor may have been skipped, so only its receipt proves that it was
-   * saved.
-   */
-  private Receipt getReceipt(WriteResponse response) {
-    if (response.duplicate() && response.receipt().position() == 0) {
-      throw BatonException.conflict(
-          "%s=%d is below a sequence that %s=%s has already used, and has no receipt, so this request was ignored; sequences must increase",
-          SEQUENCE_HEADER, sequence, PRODUCER_HEADER, Diagnostics.describeValue(name));
-    }
-    return response.receipt();
+    long deadlineNanos = router.computeDeadline(Gateway.REQUEST_TIMEOUT);
+    return new NamedWrite(router, name, sequence, mutation.write(), deadlineNanos)
+        .start(mutation.partition());
   }
 }

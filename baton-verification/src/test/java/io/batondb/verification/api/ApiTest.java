@@ -32,6 +32,13 @@ class ApiTest {
   }
 
   @Nested
+  class HttpProducers extends HttpProducerCases {
+    HttpProducers() {
+      super(sharedPair);
+    }
+  }
+
+  @Nested
   class HttpLoads extends HttpLoadCases {
     HttpLoads() {
       super(sharedPair);

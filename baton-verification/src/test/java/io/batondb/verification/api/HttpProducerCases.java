@@ -1,0 +1,77 @@
+package io.batondb.verification.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import tools.jackson.databind.JsonNode;
+
+/** Sequences of {@code Baton-Producer} that are used again. */
+abstract class HttpProducerCases {
+  private final TestPair pair;
+  private final String producer;
+  private final String rows;
+
+  HttpProducerCases(TestPair pair) {
+    this.pair = pair;
+    producer = pair.createTable();
+    rows = "/v1/tables/" + producer + "/rows";
+  }
+
+  private HttpEndpoint.Reply sendSequenced(String method, String path, String body, long sequence) {
+    return pair.getActiveHttp()
+        .send(method, path, body, "Baton-Producer", producer, "Baton-Sequence", "" + sequence);
+  }
+
+  private HttpEndpoint.Reply putRow(long sequence, String parcel, String note) {
+    return sendSequenced("POST", rows, formatRow(parcel, note), sequence);
+  }
+
+  private static String formatRow(String parcel, String note) {
+    return "{\"parcel\":\"%s\",\"step\":1,\"note\":\"%s\"}".formatted(parcel, note);
+  }
+
+  @Test
+  void sequenceWithOtherContentIsRefusedInEveryPartitionOfBothClusters() throws Exception {
+    JsonNode receipt = putRow(1, "p0", "first").requireSuccess();
+    putRow(2, "p1", "second").requireSuccess();
+    String otherRows = "/v1/tables/" + pair.createTable() + "/rows";
+    for (int round = 0; round < 2; round++) {
+      for (int parcel = 0; parcel < 20; parcel++) {
+        putRow(1 + parcel % 2, "p" + parcel / 2, "rebooted")
+            .requireError(409, "CONFLICT", "a sequence above 2");
+      }
+      sendSequenced("POST", otherRows, formatRow("p0", "first"), 1)
+          .requireError(409, "CONFLICT", "other content");
+      sendSequenced("DELETE", rows + "/p0/1", "", 1).requireError(409, "CONFLICT", "other content");
+      assertThat(putRow(1, "p0", "first").requireSuccess()).isEqualTo(receipt);
+      pair.switchOver();
+    }
+    assertThat(pair.getActiveHttp().readColumn(rows, "note"))
+        .containsExactlyInAnyOrder("first", "second");
+    assertThat(pair.getActiveHttp().readColumn(otherRows, "note")).isEmpty();
+    putRow(3, "p0", "rebooted").requireSuccess();
+  }
+
+  @Test
+  void retryInAnotherSpellingGetsTheOriginalReceipt() {
+    String original =
+        "{\"parcel\":\"é\",\"step\":1,\"weight\":1.5,\"at\":\"2027-01-08T09:30:00Z\"}";
+    String retry =
+        """
+        { "at": "2027-01-08T10:30:00.000+01:00", "weight": 15e-1, "note": null,
+          "step": "1", "parcel": "\\u00e9" }
+        """;
+    assertThat(sendSequenced("POST", rows, original, 0).requireSuccess())
+        .isEqualTo(sendSequenced("POST", rows, retry, 0).requireSuccess());
+  }
+
+  @Test
+  void sequenceThatIsTooOldToCompareIsRefused() {
+    IntStream.range(0, 40).forEach(index -> putRow(index, "p" + index, "first").requireSuccess());
+    putRow(0, "new", "rebooted").requireError(409, "CONFLICT", "cannot be verified");
+    putRow(7, "p7", "first").requireError(409, "CONFLICT", "a sequence above 39");
+    putRow(8, "p8", "first").requireSuccess();
+    assertThat(pair.getActiveHttp().readColumn(rows, "note")).hasSize(40).containsOnly("first");
+  }
+}
