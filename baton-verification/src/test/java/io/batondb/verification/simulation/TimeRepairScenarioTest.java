@@ -1,0 +1,190 @@
+package io.batondb.verification.simulation;
+
+import static io.batondb.verification.simulation.cluster.Deployment.EAST;
+import static io.batondb.verification.simulation.cluster.Deployment.WEST;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.batondb.client.KeyRange;
+import io.batondb.client.ReadOptions;
+import io.batondb.protocol.cluster.Problem;
+import io.batondb.protocol.message.RestoreRowsRequest;
+import io.batondb.protocol.message.TimeRepairRequest;
+import io.batondb.protocol.routing.Destination;
+import io.batondb.protocol.schema.RowKeys;
+import io.batondb.protocol.schema.Table;
+import io.batondb.verification.simulation.Scenario.SeededTest;
+import io.batondb.verification.simulation.storage.StoredRow;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+
+/** The repair of a pair that was written while the clocks of all sites were ahead. */
+final class TimeRepairScenarioTest extends RetentionFixture {
+  private static final Duration OFFSET = Duration.ofHours(8);
+  private static final int ROUND_COUNT = 30;
+
+  private final Map<Integer, String> expectedNotes = new HashMap<>();
+  private Table table;
+
+  private void damageTime(long seed) {
+    startSimulation(seed);
+    table = awaitResult(client.createTable(TABLE, SCHEMA));
+    setClockOffsets(OFFSET);
+    simulation.runUntil(
+        "the versions were in the future",
+        () -> {
+          forEachParcel(parcel -> putNote(parcel, "future"));
+          return listStoredRows(table).stream().allMatch(this::isInFuture);
+        });
+    setClockOffsets(Duration.ZERO);
+    simulation.runUntil("status named both partitions", () -> countProblems() == 2);
+  }
+
+  private void setClockOffsets(Duration offset) {
+    simulation
+        .getDeployment()
+        .getServers()
+        .forEach(server -> server.getMachine().setClockOffset(offset));
+  }
+
+  private boolean isInFuture(StoredRow row) {
+    return row.version() / 1000 > process.getWallMillis() + Duration.ofMinutes(1).toMillis();
+  }
+
+  private long countProblems() {
+    return Scenario.getStatus(simulation).problems().stream()
+        .filter(problem -> problem.kind() == Problem.Kind.FUTURE_STREAM_TIME)
+        .count();
+  }
+
+  private CompletableFuture<?> putNote(int parcel, String note) {
+    var row = new HashMap<>(createKey(parcel, Instant.EPOCH));
+    row.put("note", note);
+    expectedNotes.put(parcel, note);
+    return client.put(TABLE, row);
+  }
+
+  private boolean requestRepair(int partition) {
+    return callServer(
+            Destination.OWNER_LEADER,
+            new TimeRepairRequest(partition),
+            TimeRepairRequest.Response.class)
+        .repairing();
+  }
+
+  private void completeRepair() {
+    simulation.runUntil("the repair had ended", () -> !requestRepair(0) && !requestRepair(1));
+  }
+
+  private void assertExpectedNotes() {
+    expectedNotes.forEach((parcel, note) ->
+        assertThat(
+                awaitResult(client.query(TABLE, KeyRange.of("p" + parcel), ReadOptions.STRONG))
+                    .rows())
+            .extracting(row -> row.get("note"))
+            .containsExactly(note));
+  }
+
+  private void awaitEqualReplicas() {
+    simulation.runUntil(
+        "all replicas had the same rows, and none from the future",
+        () -> {
+          List<StoredRow> rows = listStoredRows(table);
+          return rows.size() == 6 * PARCEL_COUNT
+              && rows.stream().noneMatch(this::isInFuture)
+              && rows.stream().map(StoredRow::withoutPosition).distinct().count() == PARCEL_COUNT;
+        });
+    assertThat(countProblems()).isZero();
+  }
+
+  /**
+   * Writes to half of the keys, each once, so that a rewrite which undoes a write stays visible.
+   */
+  private void repairUnderWrites() {
+    var writes =
+        IntStream.range(0, PARCEL_COUNT / 2)
+            .mapToObj(parcel -> {
+              var done = new CompletableFuture<Object>();
+              process.schedule(
+                  Duration.ofMillis(process.getRandom().nextLong(120)),
+                  () -> putNote(parcel, "during").thenAccept(done::complete));
+              return done;
+            })
+            .toList();
+    assertThat(requestRepair(0)).isTrue();
+    assertThat(requestRepair(1)).isTrue();
+    writes.forEach(this::awaitResult);
+  }
+
+  @SeededTest
+  void writesDuringTheRepairAreKept(long seed) {
+    for (int round = 0; round < ROUND_COUNT; round++) {
+      damageTime(seed * ROUND_COUNT + round);
+      repairUnderWrites();
+      assertExpectedNotes();
+      completeRepair();
+      assertExpectedNotes();
+      awaitEqualReplicas();
+    }
+  }
+
+  @SeededTest
+  void repairContinuesAfterRestartsAndASwitchover(long seed) {
+    damageTime(seed);
+    Scenario.completeSwitchover(simulation);
+    requestRepair(0);
+    requestRepair(1);
+    restartServer(WEST, 0);
+    Scenario.completeSwitchover(simulation);
+    forEachParcel(parcel -> putNote(parcel, "after"));
+    restartServer(EAST, 1);
+    completeRepair();
+
+    assertExpectedNotes();
+    awaitEqualReplicas();
+  }
+
+  @SeededTest
+  void repairThatAFailoverLostIsUndoneInTheOldCluster(long seed) {
+    damageTime(seed);
+    simulation.runFor(Duration.ofSeconds(1));
+    var cut = Scenario.blockStream(simulation);
+    completeRepair();
+    Scenario.completeFailover(simulation);
+    cut.cancel();
+    Scenario.completeRejoin(simulation, false);
+    assertThat(listStoredRows(table)).hasSize(6 * PARCEL_COUNT).allMatch(this::isInFuture);
+
+    completeRepair();
+    assertExpectedNotes();
+    awaitEqualReplicas();
+  }
+
+  @SeededTest
+  void restoredRowNeverReplacesAWriteAfterTheRepair(long seed) {
+    damageTime(seed);
+    StoredRow old = listStoredRows(table).getFirst();
+    var request =
+        new RestoreRowsRequest(
+            RowKeys.getPartition(old.key(), 0, 2),
+            table.id(),
+            List.of(new RestoreRowsRequest.Row(old.key(), old.value(), old.version())));
+    assertThatThrownBy(() -> restoreRows(request)).hasMessageContaining("has not been repaired");
+    completeRepair();
+    forEachParcel(parcel -> putNote(parcel, "after"));
+
+    assertThat(restoreRows(request)).isEqualTo(1);
+    assertExpectedNotes();
+    awaitEqualReplicas();
+  }
+
+  private int restoreRows(RestoreRowsRequest request) {
+    return callServer(Destination.OWNER_LEADER, request, RestoreRowsRequest.Response.class)
+        .rowCount();
+  }
+}
