@@ -1,5 +1,7 @@
 package io.batondb.core;
 
+import io.batondb.core.metadata.LoadChangeLog;
+import io.batondb.core.peer.DefinitionExchange;
 import io.batondb.core.peer.PeerMessage;
 import io.batondb.core.peer.PeerMessage.DiskAnswer;
 import io.batondb.core.peer.PeerMessage.DiskQuery;
@@ -40,6 +42,9 @@ public final class PeerMessages {
           .addJson(114, PeerMessage.Dismissal.class)
           .addJson(120, PeerMessage.TailOffer.class)
           .addJson(108, JoinRequest.class)
+          .addJson(160, LoadChangeLog.class)
+          .addJson(161, PeerMessage.DefinitionRequest.class)
+          .addJson(162, PeerMessage.DefinitionResponse.class)
           .addJson(109, DiskQuery.class)
           .addJson(110, DiskAnswer.class)
           .addJson(135, PeerMessage.DiskObjection.class)
@@ -55,10 +60,8 @@ public final class PeerMessages {
   private PeerMessages() {}
 
   private static void writeHeartbeat(Heartbeat heartbeat, ByteBuf output) {
-    output
-        .writeLong(heartbeat.roleVersion())
-        .writeLong(heartbeat.topologyVersion())
-        .writeLong(heartbeat.catalogVersion());
+    output.writeLong(heartbeat.roleVersion()).writeLong(heartbeat.topologyVersion());
+    heartbeat.definitions().writeTo(output);
     output.writeBoolean(heartbeat.roleStoreConnected()).writeBoolean(heartbeat.acceptsLeadership());
     output.writeBoolean(heartbeat.diskFull()).writeLong(heartbeat.durableSequence());
     output.writeLong(heartbeat.stamp().runId()).writeLong(heartbeat.stamp().nanos());
@@ -72,7 +75,7 @@ public final class PeerMessages {
     return new Heartbeat(
         input.readLong(),
         input.readLong(),
-        input.readLong(),
+        DefinitionExchange.State.readFrom(input),
         input.readBoolean(),
         input.readBoolean(),
         input.readBoolean(),

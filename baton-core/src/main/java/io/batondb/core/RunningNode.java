@@ -1,6 +1,7 @@
 package io.batondb.core;
 
 import io.batondb.core.admin.AdminService;
+import io.batondb.core.admin.ChangeBarrier;
 import io.batondb.core.control.AutomaticFailover;
 import io.batondb.core.control.Controller;
 import io.batondb.core.control.DrainTracker;
@@ -69,6 +70,7 @@ final class RunningNode implements ReplicaSet.Listener {
   private final AutomaticFailover automaticFailover;
   private final DiskGuard diskGuard;
   private final DiskWitness witness = new DiskWitness();
+  private final ChangeBarrier changeBarrier;
   private final AdminService adminService;
   private final RequestTracker requests;
   private final LogGrowth logGrowth = new LogGrowth();
@@ -114,7 +116,8 @@ final class RunningNode implements ReplicaSet.Listener {
     statusCollector = new StatusCollector(context, this::createReport);
     controller = new Controller(context, statusCollector, drainTracker);
     var transitions = new TransitionRequests(context, controller, statusCollector);
-    adminService = new AdminService(context, statusCollector, transitions);
+    changeBarrier = new ChangeBarrier(context);
+    adminService = new AdminService(context, statusCollector, transitions, changeBarrier);
     lossReporter = new LossReporter(context, statusCollector);
     balancer = new Balancer(context, statusCollector);
     healthLog = new HealthLog(context);
@@ -134,6 +137,7 @@ final class RunningNode implements ReplicaSet.Listener {
     }
     context.getScheduler().schedule(TICK_INTERVAL, this::tick);
     context.lease().renew();
+    changeBarrier.advance();
     replicas.tick();
     subscriptions.publishDeferredRoles(context.metadata().getRoles());
     controller.advance();
@@ -262,6 +266,9 @@ final class RunningNode implements ReplicaSet.Listener {
         witness.recordSequence(serverId, heartbeat.durableSequence());
         context.peers().onHeartbeat(serverId, heartbeat);
       }
+      case PeerMessage.DefinitionRequest request -> changeBarrier.answerRequest(serverId, request);
+      case PeerMessage.DefinitionResponse response ->
+          changeBarrier.receiveResponse(serverId, response);
       case PeerMessage.DrainNotice notice -> recordDrain(notice);
       case PeerMessage.ReportRequest request -> statusCollector.answerRequest(serverId, request);
       case PeerMessage.Report report -> statusCollector.receiveReport(serverId, report);

@@ -2,6 +2,7 @@ package io.batondb.core.admin;
 
 import io.batondb.core.control.StatusCollector;
 import io.batondb.core.control.TransitionRequests;
+import io.batondb.core.metadata.DocumentRefresh;
 import io.batondb.core.metadata.Documents;
 import io.batondb.core.peer.DocumentUpdate;
 import io.batondb.core.peer.Lease;
@@ -18,7 +19,6 @@ import io.batondb.protocol.cluster.RoleRecord;
 import io.batondb.protocol.cluster.Topology;
 import io.batondb.protocol.cluster.Transition;
 import io.batondb.protocol.message.AdminRequest;
-import io.batondb.protocol.message.Failure;
 import io.batondb.protocol.message.Message;
 import io.batondb.protocol.schema.Catalog;
 import java.util.List;
@@ -32,15 +32,20 @@ public final class AdminService {
   private final NodeContext context;
   private final StatusCollector statusCollector;
   private final TransitionRequests transitions;
+  private final ChangeBarrier barrier;
   private final LoadRequests loads;
   private int pendingCount;
 
   public AdminService(
-      NodeContext context, StatusCollector statusCollector, TransitionRequests transitions) {
+      NodeContext context,
+      StatusCollector statusCollector,
+      TransitionRequests transitions,
+      ChangeBarrier barrier) {
     this.context = context;
     this.statusCollector = statusCollector;
     this.transitions = transitions;
-    loads = new LoadRequests(context);
+    this.barrier = barrier;
+    loads = new LoadRequests(context, barrier);
   }
 
   public void handleRequest(AdminRequest request, Responder caller) {
@@ -101,7 +106,8 @@ public final class AdminService {
                   responder,
                   (topology, roles) ->
                       ServerChanges.removeServer(topology, roles, status, remove)));
-      case AdminRequest.GetLinks _ -> responder.respond(context.metadata().getLinksDocument());
+      case AdminRequest.GetLinks _ ->
+          respondWithCopy(responder, context.metadata().getLinksDocument());
       case AdminRequest.CreateLink create ->
           changeLinks(
               responder,
@@ -122,19 +128,35 @@ public final class AdminService {
   }
 
   private void getCatalog(Responder responder) {
-    if (context.environment().roleStore().isConnected()) {
-      changeCatalog(
-          responder.mapResponse(
-              response -> response instanceof Failure ? context.metadata().getCatalog() : response),
-          catalog -> catalog);
+    RoleStore roleStore = context.environment().roleStore();
+    if (!roleStore.isConnected()) {
+      respondWithCopy(responder, context.metadata().getCatalog());
+      return;
+    }
+    DocumentRefresh.run(
+        roleStore,
+        context.metadata(),
+        refreshed -> {
+          if (refreshed) {
+            responder.respond(context.metadata().getCatalog());
+          } else {
+            respondWithCopy(responder, context.metadata().getCatalog());
+          }
+        });
+  }
+
+  /** Under a lease, the server's {@code copy} has every change that has returned. */
+  private void respondWithCopy(Responder responder, Message copy) {
+    if (context.lease().isValid()) {
+      responder.respond(copy);
     } else {
-      responder.respond(context.metadata().getCatalog());
+      responder.failWithoutLease();
     }
   }
 
   private void changeCatalog(Responder responder, UnaryOperator<Catalog> change) {
     changeDocument(
-        responder,
+        barrier.delayResponse(responder),
         List.of(Documents.CATALOG),
         Catalog.class,
         (catalog, _) -> change.apply(catalog));
@@ -143,7 +165,7 @@ public final class AdminService {
   private void changeLinks(
       Responder responder, BiFunction<InboundLinks, Catalog, InboundLinks> change) {
     changeDocument(
-        responder,
+        barrier.delayResponse(responder),
         List.of(Documents.LINKS, Documents.CATALOG),
         InboundLinks.class,
         (links, update) -> change.apply(links, update.get(Documents.CATALOG, Catalog.class)));

@@ -20,8 +20,13 @@ import org.jspecify.annotations.Nullable;
 final class LoadRequests {
   private final NodeContext context;
 
-  LoadRequests(NodeContext context) {
+  private final ChangeBarrier barrier;
+  private final LoadAnnouncer announcer;
+
+  LoadRequests(NodeContext context, ChangeBarrier barrier) {
     this.context = context;
+    this.barrier = barrier;
+    announcer = new LoadAnnouncer(context);
   }
 
   void openLoad(AdminRequest.OpenLoad request, Responder responder) {
@@ -33,18 +38,19 @@ final class LoadRequests {
         request.tableId(),
         request.loadId(),
         responder,
-        load ->
-            load != null
-                ? load
-                : new LoadRecord(
-                    request.tableId(),
-                    request.loadId(),
-                    request.rowVersion(),
-                    context.getTimeMillis()));
+        load -> {
+          if (load == null) {
+            return new LoadRecord(
+                request.tableId(), request.loadId(), request.rowVersion(), context.getTimeMillis());
+          }
+          // The announcement raises the version of every later write above the stored one.
+          BatchValidator.validateVersion(load.hasEnded() ? 0 : load.rowVersion(), context);
+          return load;
+        });
   }
 
   void getLoad(AdminRequest.GetLoad request, Responder responder) {
-    changeLoad(
+    updateRecord(
         request.tableId(),
         request.loadId(),
         responder,
@@ -78,7 +84,27 @@ final class LoadRequests {
     return load;
   }
 
+  /** Responds once every server that can act has the changed record. */
   private void changeLoad(
+      int tableId,
+      String loadId,
+      Responder responder,
+      Function<@Nullable LoadRecord, LoadRecord> change) {
+    Responder delayed = barrier.delayResponse(responder);
+    var announcing =
+        new Responder(
+            response -> {
+              if (response instanceof AdminRequest.LoadResponse(LoadRecord load)) {
+                announcer.announceLoad(load, delayed);
+              } else {
+                delayed.respond(response);
+              }
+            },
+            context.metadata());
+    updateRecord(tableId, loadId, announcing, change);
+  }
+
+  private void updateRecord(
       int tableId,
       String loadId,
       Responder responder,

@@ -28,8 +28,15 @@ public final class PartitionLinks {
     updateLinks().forEach(PartitionLink::tick);
   }
 
+  /** Applies a change of the links or the catalog before this server confirms it. */
+  public void followChanges() {
+    updateLinks();
+  }
+
+  /** Without a lease, a link may have been paused or dropped, so none runs. */
   private Collection<PartitionLink> updateLinks() {
-    if (linksByName.isEmpty() && context.metadata().getLinks().isEmpty()) {
+    if (context.metadata().getLinks().isEmpty() || !context.lease().isValid()) {
+      close();
       return List.of();
     }
     Map<String, PartitionLink> previous = linksByName;
@@ -59,9 +66,10 @@ public final class PartitionLinks {
     return getMinimumPosition(TableLink::getDeliveredPosition);
   }
 
-  /** Nothing is released before the role store has said which links there are. */
+  /** Nothing is released while a link may exist that this server does not know. */
   private long getMinimumPosition(ToLongFunction<TableLink> getPosition) {
-    return context.metadata().isAwaitingLinks()
+    boolean source = context.metadata().getRoles().getPeer(context.getCluster()) == null;
+    return source && !context.lease().isValid()
         ? 0
         : updateLinks().stream()
             .mapToLong(link -> link.getMinimumPosition(getPosition))

@@ -112,13 +112,13 @@ final class ChunkWriter {
           "chunk=%d has %d blocks, expected partitionCount=%d"
               .formatted(chunkNumber, chunk.blocks().size(), pipelines.size()));
     }
-    Long chunkCount = load.chunkCount();
-    if (chunkCount != null && chunkNumber > chunkCount) {
-      failLoad(
-          BatonException.conflict(
-              "loadId=%s is complete with chunkCount=%d, so it cannot take chunk=%d",
-              target.loadId(), chunkCount, chunkNumber));
-    } else if (chunkNumber > Limits.MAX_CHUNK_COUNT) {
+    try {
+      load.requireAccepted(chunkNumber);
+    } catch (BatonException exception) {
+      failLoad(exception);
+      return;
+    }
+    if (chunkNumber > Limits.MAX_CHUNK_COUNT) {
       failLoad(
           new BatonException(
               ErrorCode.TOO_LARGE,

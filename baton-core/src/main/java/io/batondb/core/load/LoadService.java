@@ -17,12 +17,11 @@ import org.jspecify.annotations.Nullable;
  */
 public final class LoadService {
   private final Router router;
-  private final LoadRecordCache records;
+  private final LoadRecordCache records = new LoadRecordCache();
 
   /** Creates the service. With a pinned {@code router}, chunks never go to the other cluster. */
   public LoadService(Router router) {
     this.router = router;
-    records = new LoadRecordCache(router);
   }
 
   /**
@@ -114,8 +113,7 @@ public final class LoadService {
   }
 
   /**
-   * Closes a load. It waits until no server has the open record in its cache, so that every later
-   * chunk is refused. It does not wait for the Standby.
+   * Closes a load, so that every later chunk is refused. It does not wait for the Standby.
    *
    * @param expectedChunkCount the number of chunks that the caller has sent, or null for as many as
    *     are saved
@@ -143,13 +141,7 @@ public final class LoadService {
                 onFailure.accept(new ChunkGapException(target.loadId(), cursors.getNextChunk()));
               } else {
                 requests.completeLoad(
-                    chunkCount,
-                    _ ->
-                        router
-                            .getScheduler()
-                            .schedule(
-                                LoadRecordCache.LIFETIME_WITH_DRIFT,
-                                () -> reportProgress(requests, cursors, onProgress)));
+                    chunkCount, _ -> reportProgress(requests, cursors, onProgress));
               }
             }));
   }

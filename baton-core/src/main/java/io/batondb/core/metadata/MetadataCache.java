@@ -23,7 +23,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -40,8 +39,7 @@ public final class MetadataCache {
   private final List<Consumer<PairView>> listeners = new ArrayList<>();
   private final Map<Integer, RowCodec> codecsByTable = new HashMap<>();
   private final Map<String, Long> versionsByPath = new HashMap<>();
-  private final Map<String, LoadRecord> openLoads = new TreeMap<>();
-  private final Map<ProducerId, LoadRecord> cancelledLoads = new HashMap<>();
+  private final LoadStates loads = new LoadStates();
   private @Nullable InboundLinks links;
   private final ViewTracker viewTracker = new ViewTracker();
   private final Map<Long, LossReport> lossReportsByEpoch = new HashMap<>();
@@ -64,27 +62,23 @@ public final class MetadataCache {
     watchDocuments(store, Documents.ROLES, RoleRecord.class, (path, document) -> offer(document));
     watchDocuments(store, Documents.TOPOLOGY, Topology.class, (path, document) -> offer(document));
     watchDocuments(store, Documents.CATALOG, Catalog.class, (path, document) -> offer(document));
+    watchDocuments(store, Documents.LOAD_CHANGES, LoadChangeLog.class, (path, log) -> offer(log));
     watchDocuments(
         store, Documents.LOADS, LoadRecord.class, (path, load) -> updateLoad(store, path, load));
   }
 
   private void updateLoad(RoleStore store, String path, LoadRecord load) {
-    if (load.chunkCount() == null && !load.cancelled()) {
-      openLoads.put(path, load);
-      return;
-    }
-    openLoads.remove(path);
-    store.markFinal(path);
-    if (load.cancelled()) {
-      cancelledLoads.put(ProducerId.forLoad(load.tableId(), load.loadId()), load);
+    loads.offerRecord(load);
+    if (load.hasEnded()) {
+      store.markFinal(path);
     }
   }
 
   /** Throws CONFLICT if {@code producer} is a load that has been cancelled. */
   public void requireNotCancelled(ProducerId producer) {
-    LoadRecord load = cancelledLoads.get(producer);
+    LoadRecord load = loads.findRecord(producer);
     if (load != null) {
-      load.requireNotCancelled();
+      load.requireAccepted(0);
     }
   }
 
@@ -109,16 +103,20 @@ public final class MetadataCache {
     listeners.add(listener);
   }
 
-  /**
-   * Takes {@code document} if it is a newer role record, topology, catalog or link list of this
-   * pair.
-   */
+  /** Takes {@code document} if it is a newer role record, topology or definition of this pair. */
   public void offer(Message document) {
     PairView previous = findView();
     if (document instanceof InboundLinks next) {
       if (viewTracker.findMismatch(next) == null
           && (links == null || next.version() > links.version())) {
         links = next;
+        if (previous != null) {
+          listeners.forEach(listener -> listener.accept(previous));
+        }
+      }
+    } else if (document instanceof LoadChangeLog next) {
+      if (viewTracker.findMismatch(next) == null) {
+        loads.offerChangeLog(next);
       }
     } else if (viewTracker.mergeDocument(document)) {
       PairView view = getView();
@@ -187,9 +185,35 @@ public final class MetadataCache {
     return codec == null ? null : codec.findExpiryRule();
   }
 
+  public LoadStates getLoadStates() {
+    return loads;
+  }
+
+  public DefinitionVersions getDefinitionVersions() {
+    return new DefinitionVersions(
+        getCatalog().version(),
+        links == null ? 0 : links.version(),
+        loads.getChangeLog().version());
+  }
+
+  /** Passes each document that a server with the given versions lacks to {@code receiver}. */
+  public void forEachNewerDocument(
+      long roleVersion,
+      long topologyVersion,
+      DefinitionVersions definitions,
+      Consumer<Message> receiver) {
+    if (links != null && links.version() > definitions.links()) {
+      receiver.accept(links);
+    }
+    if (loads.getChangeLog().version() > definitions.loads()) {
+      receiver.accept(loads.getChangeLog());
+    }
+    getView().forEachNewerDocument(roleVersion, topologyVersion, definitions.catalog(), receiver);
+  }
+
   /** Returns the loads that are not complete, except those of dropped tables. */
   public List<LoadRecord> getOpenLoads() {
-    return openLoads.values().stream()
+    return loads.getOpenLoads().stream()
         .filter(load -> codecsByTable.containsKey(load.tableId()))
         .toList();
   }

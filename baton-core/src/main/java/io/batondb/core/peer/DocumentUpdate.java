@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A linearizable read-modify-write of role store documents, for one request. Reads may be stale, so
@@ -27,7 +28,7 @@ public final class DocumentUpdate {
   private final Responder responder;
   private final List<String> paths;
   private final Function<DocumentUpdate, Runnable> decide;
-  private final Map<String, RoleStore.Document> documents = new TreeMap<>();
+  private final Map<String, RoleStore.@Nullable Document> documents = new TreeMap<>();
   private final Map<String, Object> changes = new TreeMap<>();
   private int attemptCount;
 
@@ -38,7 +39,7 @@ public final class DocumentUpdate {
       Function<DocumentUpdate, Runnable> decide) {
     this.context = context;
     this.responder = responder;
-    this.paths = paths;
+    this.paths = paths.stream().distinct().toList();
     this.decide = decide;
   }
 
@@ -78,31 +79,23 @@ public final class DocumentUpdate {
     if (++attemptCount > MAX_ATTEMPTS) {
       responder.fail(ErrorCode.UNAVAILABLE, "paths=" + paths + " kept changing in the role store");
     } else {
-      readNext();
+      paths.forEach(path ->
+          context.environment().roleStore().read(path, read -> receiveDocument(path, read)));
     }
   }
 
-  private void readNext() {
-    if (documents.size() == paths.size()) {
-      commitDecision(makeDecision());
+  private void receiveDocument(String path, RoleStore.@Nullable Document document) {
+    documents.put(path, document);
+    if (documents.size() < paths.size()) {
       return;
     }
-    String path = paths.get(documents.size());
-    context
-        .environment()
-        .roleStore()
-        .read(
-            path,
-            document -> {
-              if (document == null) {
-                responder.fail(
-                    ErrorCode.UNAVAILABLE,
-                    "server=" + context.self().name() + " cannot reach the role store");
-              } else {
-                documents.put(path, document);
-                readNext();
-              }
-            });
+    if (documents.containsValue(null)) {
+      responder.fail(
+          ErrorCode.UNAVAILABLE,
+          "server=" + context.self().name() + " cannot reach the role store");
+    } else {
+      commitDecision(makeDecision());
+    }
   }
 
   private Runnable makeDecision() {

@@ -2,6 +2,7 @@ package io.batondb.core.peer;
 
 import io.batondb.core.disk.DiskHistory;
 import io.batondb.core.disk.DiskObservation;
+import io.batondb.core.metadata.DefinitionVersions;
 import io.batondb.protocol.cluster.PairStatus;
 import io.batondb.protocol.cluster.Problem;
 import io.batondb.protocol.cluster.RoleChange;
@@ -37,7 +38,7 @@ public sealed interface PeerMessage extends Message {
   record Heartbeat(
       long roleVersion,
       long topologyVersion,
-      long catalogVersion,
+      DefinitionExchange.State definitions,
       boolean roleStoreConnected,
       boolean acceptsLeadership,
       boolean diskFull,
@@ -145,6 +146,18 @@ public sealed interface PeerMessage extends Message {
    * Says that the Standby has committed and applied the fence of {@code epoch} in these partitions.
    */
   record DrainNotice(long epoch, List<RoleChange.Watermark> partitions) implements PeerMessage {}
+
+  /** Asks for a {@link DefinitionResponse}. */
+  record DefinitionRequest(long requestId) implements PeerMessage {}
+
+  /**
+   * Confirms the sender's definitions.
+   *
+   * @param silentServerIds the servers to which the sender has granted no lease that is still valid
+   */
+  record DefinitionResponse(
+      long requestId, DefinitionVersions versions, List<Integer> silentServerIds)
+      implements PeerMessage {}
 
   /** Asks for a {@link Report}. */
   record ReportRequest(long requestId) implements PeerMessage {}

@@ -33,6 +33,7 @@ public final class PeerNetwork {
   private final ServerInfo self;
   private final NodeEnvironment environment;
   private final MetadataCache metadata;
+  private final DefinitionExchange definitions;
   private final long runId;
   private final Handshake handshake;
   private final IntConsumer onDisconnect;
@@ -52,6 +53,7 @@ public final class PeerNetwork {
     this.self = self;
     this.environment = environment;
     this.metadata = metadata;
+    definitions = new DefinitionExchange(metadata);
     this.onDisconnect = onDisconnect;
     handshake = new Handshake(metadata.getTopology().pairId(), disk, onObjection);
     runId = disk.toHistory().getCurrentRun().id();
@@ -145,7 +147,7 @@ public final class PeerNetwork {
           new PeerMessage.Heartbeat(
               view.roles().version(),
               view.topology().version(),
-              view.catalog().version(),
+              definitions.getState(),
               environment.roleStore().isConnected(),
               acceptsLeadership,
               diskFull,
@@ -162,13 +164,28 @@ public final class PeerNetwork {
     if (!peer.getServer().cluster().equals(self.cluster())) {
       silenceStartNanos = environment.scheduler().getNanoTime();
     }
-    metadata
-        .getView()
-        .forEachNewerDocument(
-            heartbeat.roleVersion(),
-            heartbeat.topologyVersion(),
-            heartbeat.catalogVersion(),
-            document -> peer.send(Lane.CONTROL, document));
+    definitions.recordHeartbeat(
+        serverId,
+        heartbeat,
+        heartbeat.echo().runId() == runId ? heartbeat.echo().nanos() : Long.MIN_VALUE);
+    metadata.forEachNewerDocument(
+        heartbeat.roleVersion(),
+        heartbeat.topologyVersion(),
+        heartbeat.definitions().versions(),
+        document -> peer.send(Lane.CONTROL, document));
+  }
+
+  public DefinitionExchange getDefinitions() {
+    return definitions;
+  }
+
+  /** Like {@link #getGrantNanos}, for the definitions as well as the role record. */
+  long getDefinitionGrantNanos(RoleRecord.Grantors grantors) {
+    return getMajorityValue(
+        grantors,
+        environment.scheduler().getNanoTime(),
+        peer -> definitions.getGrantNanos(peer.getServer().id()),
+        _ -> Long.MIN_VALUE);
   }
 
   public boolean isAlive(int serverId) {

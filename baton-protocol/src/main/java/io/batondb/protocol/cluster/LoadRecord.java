@@ -42,8 +42,22 @@ public record LoadRecord(
     return new LoadRecord(tableId, loadId, rowVersion, openedAtMillis, null, true);
   }
 
-  /** Throws CONFLICT if the load is cancelled. */
-  public void requireNotCancelled() {
+  /** Returns whether the load is complete or cancelled, after which its record never changes. */
+  public boolean hasEnded() {
+    return cancelled || chunkCount != null;
+  }
+
+  /** Throws CONFLICT if the load is cancelled, or complete without {@code chunkNumber}. */
+  public void requireAccepted(long chunkNumber) {
+    requireNotCancelled();
+    if (chunkCount != null && chunkNumber > chunkCount) {
+      throw BatonException.conflict(
+          "loadId=%s is complete with chunkCount=%d, so it cannot take chunk=%d",
+          loadId, chunkCount, chunkNumber);
+    }
+  }
+
+  private void requireNotCancelled() {
     if (cancelled) {
       throw BatonException.conflict("loadId=%s was cancelled; use another id", loadId);
     }

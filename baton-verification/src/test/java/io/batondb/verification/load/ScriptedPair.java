@@ -305,6 +305,7 @@ final class ScriptedPair {
       List<Batch> stream = streams.get(request.partition());
       var receipt =
           new Receipt(request.epoch(), request.partition(), batch.sequence(), batch.version());
+      loads.values().forEach(load -> load.requireAccepted(batch.previous()));
       transferredRowCount += batch.rows().rowCount();
       if (batch.previous() < stream.size()) {
         return stream.get((int) batch.previous()).contentHash() == batch.contentHash()

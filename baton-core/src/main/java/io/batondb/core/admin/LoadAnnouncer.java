@@ -1,0 +1,98 @@
+package io.batondb.core.admin;
+
+import io.batondb.core.metadata.Documents;
+import io.batondb.core.metadata.LoadChangeLog;
+import io.batondb.core.peer.DocumentUpdate;
+import io.batondb.core.peer.NodeContext;
+import io.batondb.core.peer.Responder;
+import io.batondb.protocol.cluster.LoadRecord;
+import io.batondb.protocol.message.AdminRequest;
+import io.batondb.protocol.message.Failure;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * Appends the records of loads to the {@link LoadChangeLog}. All loads share that document, so a
+ * server changes it for many of them at once.
+ */
+final class LoadAnnouncer {
+  private static final int MAX_BATCH_SIZE = LoadChangeLog.MAX_RECENT_CHANGE_COUNT / 2;
+
+  private final NodeContext context;
+
+  /** Bounded by the limit of administrative requests in progress. */
+  private final Deque<Announcement> queue = new ArrayDeque<>();
+
+  private boolean updating;
+
+  private record Announcement(LoadRecord load, Responder responder) {
+    String getPath() {
+      return Documents.getLoadPath(load.tableId(), load.loadId());
+    }
+  }
+
+  LoadAnnouncer(NodeContext context) {
+    this.context = context;
+  }
+
+  /** Responds with the stored {@code load} once the log has it, or a later record of that load. */
+  void announceLoad(LoadRecord load, Responder responder) {
+    queue.add(new Announcement(load, responder));
+    startUpdate();
+  }
+
+  private void startUpdate() {
+    if (updating || queue.isEmpty()) {
+      return;
+    }
+    updating = true;
+    var batch = new ArrayList<Announcement>();
+    while (!queue.isEmpty() && batch.size() < MAX_BATCH_SIZE) {
+      batch.add(queue.removeFirst());
+    }
+    var batchResponder =
+        new Responder(
+            result -> {
+              updating = false;
+              for (Announcement announcement : batch) {
+                announcement
+                    .responder()
+                    .respond(
+                        result instanceof Failure
+                            ? result
+                            : new AdminRequest.LoadResponse(announcement.load()));
+              }
+              startUpdate();
+            },
+            context.metadata());
+    List<String> paths = batch.stream().map(Announcement::getPath).distinct().toList();
+    DocumentUpdate.run(
+        context,
+        batchResponder,
+        Stream.concat(Stream.of(Documents.LOAD_CHANGES), paths.stream()).toList(),
+        update -> {
+          LoadChangeLog next = appendRecords(update, paths);
+          return () -> {
+            context.metadata().offer(next);
+            batchResponder.respond(next);
+          };
+        });
+  }
+
+  /** The records are read again, so that the log never shows a load open after its end. */
+  private LoadChangeLog appendRecords(DocumentUpdate update, List<String> paths) {
+    LoadChangeLog stored =
+        update.getVersion(Documents.LOAD_CHANGES) == 0
+            ? LoadChangeLog.createEmpty(context.metadata().getRoles().pairId())
+            : update.get(Documents.LOAD_CHANGES, LoadChangeLog.class);
+    LoadChangeLog next =
+        stored.append(paths.stream().map(path -> update.get(path, LoadRecord.class)).toList());
+    if (next.version() != stored.version()) {
+      update.put(Documents.LOAD_CHANGES, next);
+    }
+    return next;
+  }
+}
