@@ -1,5 +1,6 @@
 package io.batondb.cli;
 
+import io.batondb.cli.admin.AcceptTimeCommand;
 import io.batondb.cli.admin.FailoverCommand;
 import io.batondb.cli.admin.HistoryCommand;
 import io.batondb.cli.admin.InboundCommand;
@@ -56,6 +57,7 @@ public final class Main {
           RejoinCommand.class,
           HistoryCommand.class,
           VerifyCommand.class,
+          AcceptTimeCommand.class,
           RepairTimeCommand.class,
           NodeCommand.class,
           TableCommand.class,

@@ -1,6 +1,7 @@
 package io.batondb.core;
 
 import io.batondb.core.loss.LostRow;
+import io.batondb.core.peer.PeerMessage;
 import io.batondb.protocol.message.AdminRequest;
 import io.batondb.protocol.message.Batch;
 import io.batondb.protocol.message.CheckpointRead;
@@ -30,6 +31,7 @@ final class AccessRules {
       case CursorRequest request ->
           request.producer().kind().isBulk() ? Permission.LOAD : Permission.MONITOR;
       case Ping _,
+          PeerMessage.ClockRequest _,
           Subscribe _,
           AdminRequest.GetCatalog _,
           AdminRequest.GetStatus _,
@@ -54,6 +56,7 @@ final class AccessRules {
           AdminRequest.StartTransition _,
           AdminRequest.AbortTransition _,
           AdminRequest.SetFailoverPolicy _,
+          AdminRequest.AcceptTime _,
           AdminRequest.AddServer _,
           AdminRequest.DrainServer _,
           AdminRequest.RemoveServer _ ->

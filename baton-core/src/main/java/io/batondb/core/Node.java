@@ -1,5 +1,6 @@
 package io.batondb.core;
 
+import io.batondb.core.clock.AgreedClock;
 import io.batondb.core.disk.DiskCheck;
 import io.batondb.core.disk.DiskObservation;
 import io.batondb.core.disk.DiskRegistration;
@@ -118,6 +119,11 @@ public final class Node implements ConnectionListener {
    */
   public @Nullable AppliedLog findLog(int partition) {
     return running == null ? null : running.findLog(partition);
+  }
+
+  /** Returns null until the replicas have started. */
+  public @Nullable AgreedClock findClock() {
+    return running == null ? null : running.getClock();
   }
 
   /** Returns nothing until the replicas have started. */

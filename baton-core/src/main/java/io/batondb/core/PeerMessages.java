@@ -1,5 +1,7 @@
 package io.batondb.core;
 
+import io.batondb.core.clock.ClockStamp;
+import io.batondb.core.clock.TimeQuality;
 import io.batondb.core.metadata.LoadChangeLog;
 import io.batondb.core.peer.DefinitionExchange;
 import io.batondb.core.peer.PeerMessage;
@@ -36,6 +38,8 @@ public final class PeerMessages {
           .addBinary(103, StreamPush.class, PeerMessages::writePush, PeerMessages::readPush)
           .addBinary(
               104, StreamProgress.class, PeerMessages::writeProgress, PeerMessages::readProgress)
+          .addJson(130, PeerMessage.ClockRequest.class)
+          .addJson(131, PeerMessage.ClockResponse.class)
           .addJson(105, DrainNotice.class)
           .addJson(106, ReportRequest.class)
           .addJson(107, Report.class)
@@ -69,6 +73,12 @@ public final class PeerMessages {
         .writeLong(heartbeat.echo().runId())
         .writeLong(heartbeat.echo().nanos())
         .writeLong(heartbeat.echoDelayNanos());
+    ClockStamp clock = heartbeat.clock();
+    output.writeLong(clock.wallMicros()).writeLong(clock.agreedMicros());
+    output
+        .writeByte(clock.quality().ordinal())
+        .writeInt(clock.acceptanceCount())
+        .writeBoolean(clock.healthy());
   }
 
   private static Heartbeat readHeartbeat(ByteBuf input) {
@@ -82,7 +92,13 @@ public final class PeerMessages {
         input.readLong(),
         new Stamp(input.readLong(), input.readLong()),
         new Stamp(input.readLong(), input.readLong()),
-        input.readLong());
+        input.readLong(),
+        new ClockStamp(
+            input.readLong(),
+            input.readLong(),
+            TimeQuality.values()[input.readByte()],
+            input.readInt(),
+            input.readBoolean()));
   }
 
   private static void writeRaft(RaftEnvelope envelope, ByteBuf output) {

@@ -2,6 +2,7 @@ package io.batondb.core;
 
 import io.batondb.core.admin.AdminService;
 import io.batondb.core.admin.ChangeBarrier;
+import io.batondb.core.clock.AgreedClock;
 import io.batondb.core.control.AutomaticFailover;
 import io.batondb.core.control.Controller;
 import io.batondb.core.control.DrainTracker;
@@ -11,6 +12,7 @@ import io.batondb.core.control.TransitionRequests;
 import io.batondb.core.disk.DiskObservation;
 import io.batondb.core.disk.DiskRegistration;
 import io.batondb.core.disk.DiskWitness;
+import io.batondb.core.link.TargetClockProbe;
 import io.batondb.core.log.AppliedLog;
 import io.batondb.core.metadata.MetadataCache;
 import io.batondb.core.metrics.HealthLog;
@@ -107,10 +109,13 @@ final class RunningNode implements ReplicaSet.Listener {
             metadata,
             peers,
             new Lease(self.cluster(), environment, metadata, peers, registration),
+            new AgreedClock(self, environment.scheduler(), environment.roleStore(), metadata),
             new MemoryLimits(settings, environment.logStore()),
             registration.getIdentity().generation());
     replicas = new ReplicaSet(context, registration, this);
     diskGuard = new DiskGuard(context, registration, replicas);
+    registration.setTimeSource(context::getTimeMillis);
+    problemSources.add(context.clock());
     problemSources.add(diskGuard);
     leaderPolicy = new LeaderPolicy(context, replicas);
     statusCollector = new StatusCollector(context, this::createReport);
@@ -137,6 +142,9 @@ final class RunningNode implements ReplicaSet.Listener {
     }
     context.getScheduler().schedule(TICK_INTERVAL, this::tick);
     context.lease().renew();
+    if (tickCount % MAINTENANCE_TICKS == 0 || !context.clock().isSynchronized()) {
+      context.clock().update(replicas::getLastStreamTimeMillis);
+    }
     changeBarrier.advance();
     replicas.tick();
     subscriptions.publishDeferredRoles(context.metadata().getRoles());
@@ -163,6 +171,7 @@ final class RunningNode implements ReplicaSet.Listener {
     healthLog.logChanges();
     logGrowth.recordSize(context.environment().logStore().getSizeBytes());
     automaticFailover.advance();
+    TargetClockProbe.probeTargets(context, replicas.getRouterPool());
     balancer.advance();
     deleteSetAsideIfDue();
     leaderPolicy.balanceLeaders();
@@ -215,6 +224,8 @@ final class RunningNode implements ReplicaSet.Listener {
     switch (request) {
       case PartitionRequest partitionRequest -> replicas.handleRequest(partitionRequest, responder);
       case PeerMessage.DiskQuery query -> responder.respond(answerDiskQuery(query));
+      case PeerMessage.ClockRequest _ ->
+          responder.respond(new PeerMessage.ClockResponse(context.clock().createStamp()));
       case AdminRequest adminRequest -> adminService.handleRequest(adminRequest, responder);
       default ->
           throw BatonException.invalid("%s is not a request", request.getClass().getSimpleName());
@@ -264,7 +275,7 @@ final class RunningNode implements ReplicaSet.Listener {
       }
       case PeerMessage.Heartbeat heartbeat -> {
         witness.recordSequence(serverId, heartbeat.durableSequence());
-        context.peers().onHeartbeat(serverId, heartbeat);
+        context.peers().onHeartbeat(serverId, heartbeat, context.clock().getWitnesses());
       }
       case PeerMessage.DefinitionRequest request -> changeBarrier.answerRequest(serverId, request);
       case PeerMessage.DefinitionResponse response ->
@@ -347,8 +358,12 @@ final class RunningNode implements ReplicaSet.Listener {
         && context.lease().isValid();
   }
 
+  AgreedClock getClock() {
+    return context.clock();
+  }
+
   boolean isReady() {
-    return !leaderPolicy.isStopping() && replicas.isCaughtUp();
+    return context.clock().isSynchronized() && !leaderPolicy.isStopping() && replicas.isCaughtUp();
   }
 
   void stopGracefully(Runnable onStopped) {

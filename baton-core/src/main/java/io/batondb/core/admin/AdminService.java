@@ -106,6 +106,9 @@ public final class AdminService {
                   responder,
                   (topology, roles) ->
                       ServerChanges.removeServer(topology, roles, status, remove)));
+      case AdminRequest.AcceptTime accept ->
+          responder.respond(
+              context.clock().acceptClusterTime(accept.cluster(), accept.confirmed()));
       case AdminRequest.GetLinks _ ->
           respondWithCopy(responder, context.metadata().getLinksDocument());
       case AdminRequest.CreateLink create ->
@@ -119,7 +122,8 @@ public final class AdminService {
           changeLinks(
               responder,
               (links, catalog) ->
-                  LinkChanges.dropLink(links, catalog, drop.name(), context.getTimeMicros()));
+                  LinkChanges.dropLink(
+                      links, catalog, drop.name(), context.clock().requireTimeMicros()));
       case AdminRequest.OpenLoad open -> loads.openLoad(open, responder);
       case AdminRequest.GetLoad get -> loads.getLoad(get, responder);
       case AdminRequest.CompleteLoad complete -> loads.completeLoad(complete, responder);

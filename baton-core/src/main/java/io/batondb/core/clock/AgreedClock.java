@@ -7,6 +7,7 @@ import io.batondb.protocol.BatonException;
 import io.batondb.protocol.ErrorCode;
 import io.batondb.protocol.cluster.Problem;
 import io.batondb.protocol.cluster.ServerInfo;
+import io.batondb.protocol.message.AdminRequest;
 import io.batondb.protocol.runtime.Scheduler;
 import java.time.Duration;
 import java.util.List;
@@ -99,15 +100,18 @@ public final class AgreedClock implements ProblemSource {
   }
 
   /**
+   * Returns the agreed time.
+   *
    * @throws BatonException UNAVAILABLE unless {@link #isSynchronized}
    */
-  public void requireSynchronized() {
+  public long requireTimeMicros() {
     checkForSuspension();
     if (!synchronizedNow) {
       throw new BatonException(
           ErrorCode.UNAVAILABLE,
           "server=" + self.name() + " is comparing its clock with those of the other servers");
     }
+    return getTimeMicros();
   }
 
   /**
@@ -117,8 +121,7 @@ public final class AgreedClock implements ProblemSource {
    * @throws BatonException UNAVAILABLE if this server cannot know it
    */
   public long computeStalenessMillis(long streamTimeMillis) {
-    requireSynchronized();
-    long ageMillis = getTimeMicros() / 1000 - streamTimeMillis;
+    long ageMillis = requireTimeMicros() / 1000 - streamTimeMillis;
     if (getQuality() == TimeQuality.PROVISIONAL || -ageMillis > MAX_SKEW_MICROS / 1000) {
       throw new BatonException(
           ErrorCode.UNAVAILABLE,
@@ -191,13 +194,13 @@ public final class AgreedClock implements ProblemSource {
   }
 
   /**
-   * Returns how far the wall clocks of {@code cluster} are ahead of the agreed time. With {@code
-   * apply}, their time becomes the agreed time, and the other servers adopt it.
+   * Compares the agreed time with the wall clocks of {@code cluster}. With {@code apply}, their
+   * time becomes the agreed time, and the other servers adopt it.
    *
    * @throws BatonException if that cluster has no majority of clocks that agree
    */
-  public long acceptClusterTime(String cluster, boolean apply) {
-    requireSynchronized();
+  public AdminRequest.TimeStep acceptClusterTime(String cluster, boolean apply) {
+    long fromMicros = requireTimeMicros();
     boolean local = cluster.equals(self.cluster());
     if (!local && !cluster.equals(metadata.getRoles().getPeer(self.cluster()))) {
       throw BatonException.invalid(
@@ -210,11 +213,12 @@ public final class AgreedClock implements ProblemSource {
           "server=%s reaches no majority of cluster=%s whose clocks agree within %d ms; start its servers and correct their clocks",
           self.name(), cluster, TimeRules.TOLERANCE_MICROS / 1000);
     }
-    long stepMicros = site.offsetMicros() - offsetMicros;
+
+    long toMicros = fromMicros + site.offsetMicros() - offsetMicros;
     if (apply) {
       setEstimate(estimate.accept(site));
     }
-    return stepMicros;
+    return new AdminRequest.TimeStep(fromMicros / 1000, toMicros / 1000);
   }
 
   private void setEstimate(TimeEstimate next) {
@@ -233,7 +237,7 @@ public final class AgreedClock implements ProblemSource {
    * The monotonic clock stops while the machine is suspended, which shows only as a forward step of
    * the wall clock. Only the witnesses can tell the two apart.
    */
-  public void checkForSuspension() {
+  private void checkForSuspension() {
     ClockReading previous = ownClock;
     ownClock = readWallClock(scheduler);
     if (ownClock.offsetMicros() > previous.offsetMicros()

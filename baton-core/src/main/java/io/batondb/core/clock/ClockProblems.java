@@ -59,7 +59,7 @@ final class ClockProblems implements ProblemSource {
       clockProblems.add(
           createClusterProblem(
               Problem.Kind.UNCONFIRMED_TIME,
-              "no second site has confirmed the time since all servers restarted, so expired rows and tombstones are not reclaimed; reconnect the other site and correct the clocks, or run 'baton clock accept %s' if these are right"
+              "no second site has confirmed the time since all servers restarted, so expired rows and tombstones are not reclaimed; reconnect the other site and correct the clocks, or run 'baton accept-time %s' if these are right"
                   .formatted(self.cluster())));
     }
   }
@@ -67,7 +67,7 @@ final class ClockProblems implements ProblemSource {
   private @Nullable String findSiteOffset(
       ClockReading site, TimeEstimate time, ClockEvidence evidence) {
     if (isOffset(site, time.reading())) {
-      return "the cluster's wall clocks are %s the agreed time, so they are ignored; correct their time synchronization, or run 'baton clock accept %s' if they are right"
+      return "the cluster's wall clocks are %s the agreed time, so they are ignored; correct their time synchronization, or run 'baton accept-time %s' if they are right"
           .formatted(describeOffset(site, time.reading()), self.cluster());
     }
     // A remote site whose clocks differ from its own agreed time reports that itself.

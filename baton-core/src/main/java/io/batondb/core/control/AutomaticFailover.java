@@ -52,6 +52,7 @@ public final class AutomaticFailover {
     if (!policy.automatic()
         || context.getRole() != Role.STANDBY
         || !context.peers().isController()
+        || !context.clock().isSynchronized()
         || context.peers().isAnyAlive(roles.getOwner())) {
       aliveAtMillis = context.getMonotonicMillis();
     } else if (!deciding) {
@@ -85,11 +86,11 @@ public final class AutomaticFailover {
   }
 
   private void startIfLossIsAcceptable(RoleRecord roles, FailoverPolicy policy, PairStatus status) {
-    long nowMillis = context.getScheduler().getWallMillis();
+    long nowMillis = context.getTimeMillis();
     long lastActivityMillis =
         Math.max(
             lastRecordTimeMillis + RECORD_INTERVAL_MILLIS,
-            context.peers().getLastHeardWallMillis(roles.getOwner()));
+            nowMillis - context.peers().getClusterSilenceMillis(roles.getOwner()));
     long lastWriteMillis = Math.min(nowMillis, lastActivityMillis) + Lease.EXPIRY_WAIT_MILLIS;
     long lossMillis =
         lastWriteMillis

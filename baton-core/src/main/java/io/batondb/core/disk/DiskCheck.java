@@ -164,7 +164,7 @@ public final class DiskCheck {
 
   private void register(
       DiskIdentity current, List<DiskObservation> earlierDisks, RoleStore.Document document) {
-    var record = ServerRecord.create(current, earlierDisks, environment, 0);
+    var record = ServerRecord.create(current, earlierDisks, environment, 0, 0);
     commitOrRetry(
         List.of(Documents.put(document.path(), document.version(), record)),
         () ->

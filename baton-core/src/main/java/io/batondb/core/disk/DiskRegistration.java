@@ -7,6 +7,7 @@ import io.batondb.protocol.Json;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,6 +20,7 @@ public final class DiskRegistration {
   private final String path;
   private DiskIdentity identity;
   private List<DiskObservation> earlierDisks;
+  private LongSupplier timeSource = () -> 0;
   private long version;
   private boolean updating;
   private boolean updateDue;
@@ -72,6 +74,11 @@ public final class DiskRegistration {
     return history.describeLoss(observation);
   }
 
+  /** Sets the source of {@link ServerRecord#timeMillis}. */
+  public void setTimeSource(LongSupplier getTimeMillis) {
+    timeSource = getTimeMillis;
+  }
+
   public void updateRecord() {
     updateDue = true;
     if (isIdle()) {
@@ -106,7 +113,8 @@ public final class DiskRegistration {
         Documents.put(
             path,
             version,
-            ServerRecord.create(identity, earlierDisks, environment, renewalAgeMillis)));
+            ServerRecord.create(
+                identity, earlierDisks, environment, timeSource.getAsLong(), renewalAgeMillis)));
     environment
         .roleStore()
         .commit(

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * What a server last told the role store about its disk and its lease.
  *
  * @param durableSequence see {@link ServerLog#getDurableSequence}
- * @param timeMillis the server's wall clock
+ * @param timeMillis the server's agreed time, or 0 while it starts
  * @param renewalAgeMillis the time since the server last asked the role store for a lease; an older
  *     record has none, which reads as 0
  * @param runId see {@link DiskRun}; like {@code startCount}, 0 in an older record
@@ -39,13 +39,14 @@ public record ServerRecord(
       DiskIdentity identity,
       List<DiskObservation> earlierDisks,
       NodeEnvironment environment,
+      long timeMillis,
       long renewalAgeMillis) {
     DiskRun run = identity.runs().getLast();
     return new ServerRecord(
         identity.diskId(),
         identity.generation(),
         environment.logStore().getDurableSequence(),
-        environment.scheduler().getWallMillis(),
+        timeMillis,
         renewalAgeMillis,
         run.id(),
         run.startCount(),

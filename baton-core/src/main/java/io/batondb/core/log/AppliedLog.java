@@ -79,7 +79,11 @@ public final class AppliedLog {
     rowStore = context.environment().rowStore();
     recoveredIndex = raft.getLastIndex();
     keyspaces = new Keyspaces(partition, rowStore);
-    reclaimer = new Reclaimer(context.metadata(), rowStore, context::getTimeMillis);
+    reclaimer =
+        new Reclaimer(
+            context.metadata(),
+            rowStore,
+            () -> context.clock().isConfirmed() ? context.getTimeMillis() : 0);
     byte[] saved = rowStore.getRecoveredState(groupId);
     if (saved != null) {
       decodeState(Unpooled.wrappedBuffer(saved));

@@ -240,6 +240,7 @@ public final class StreamTail {
    */
   public boolean appendControl(StreamRecord.Type type, long epoch) {
     if (!canAppend()
+        || !context.clock().isSynchronized()
         || !head.role().allows(type, epoch)
         || log.getHead().position() < receivedPosition) {
       return false;

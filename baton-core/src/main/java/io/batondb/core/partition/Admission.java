@@ -79,6 +79,7 @@ final class Admission {
     if (tail == null
         || !tail.canAppend()
         || !context.lease().isValid()
+        || !context.clock().isSynchronized()
         || tail.getRole().epoch() < epoch) {
       return Verdict.NOT_YET;
     }
@@ -155,7 +156,10 @@ final class Admission {
    * Appends a horizon record if one is due and the partition is open. See {@link HorizonPlanner}.
    */
   void admitHorizon(StreamTail tail, long replicatedPosition) {
-    if (!isOpen(tail) || tail.hasPendingHorizon() || !log.getHead().role().equals(tail.getRole())) {
+    if (!isOpen(tail)
+        || !context.clock().isConfirmed()
+        || tail.hasPendingHorizon()
+        || !log.getHead().role().equals(tail.getRole())) {
       return;
     }
     List<HorizonChange> changes =

@@ -29,7 +29,9 @@ public final class LeaderPolicy {
   /** Sends the server's heartbeats, which say whether it accepts leaderships. */
   public void sendHeartbeats() {
     syncMonitor.takeSample();
-    context.peers().sendHeartbeats(acceptsLeadership(), context.isDiskFull());
+    context
+        .peers()
+        .sendHeartbeats(acceptsLeadership(), context.isDiskFull(), context.clock().createStamp());
   }
 
   /** A replica that is still being filled does not keep the others from leading. */

@@ -21,6 +21,7 @@ import io.batondb.protocol.cluster.Transition;
 import io.batondb.protocol.message.ProducerId;
 import io.batondb.raft.RaftNode;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -163,11 +164,23 @@ final class Leadership {
    */
   void transferIfDue(boolean resigning) {
     if (tail.canAppend() && (resigning || !TailRecovery.hasTail(context, log))) {
-      List<Integer> placement = members.getPlacement();
       members
-          .findSuccessor(resigning || !members.isPlaced() ? placement : placement.subList(0, 1))
+          .findSuccessor(listSuccessors(resigning || !members.isPlaced()))
           .ifPresent(this::transferTo);
     }
+  }
+
+  /**
+   * A server with a wrong wall clock still has the agreed time, so it leads if no other server can.
+   */
+  private List<Integer> listSuccessors(boolean mustLeave) {
+    List<Integer> placement = members.getPlacement();
+    List<Integer> healthy = placement.stream().filter(context.clock()::isHealthy).toList();
+    List<Integer> preferred = placement.subList(0, 1);
+    if (!mustLeave && context.clock().isHealthy(context.self().id())) {
+      return healthy.containsAll(preferred) ? preferred : List.of();
+    }
+    return Stream.concat(healthy.stream(), (mustLeave ? placement : preferred).stream()).toList();
   }
 
   /** Passes the leadership to a follower whose log has the lost tail that this one lacks. */

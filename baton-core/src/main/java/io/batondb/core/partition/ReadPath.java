@@ -47,7 +47,11 @@ final class ReadPath {
   /** An accepted read. It counts as pending until {@code responder} has sent the response. */
   private record Read(Responder responder, Consumer<Responder> answer) {
     void runAnswer() {
-      answer.accept(responder);
+      try {
+        answer.accept(responder);
+      } catch (BatonException exception) {
+        responder.fail(exception);
+      }
     }
   }
 
@@ -80,7 +84,7 @@ final class ReadPath {
           long stalenessMillis =
               request.consistency() == Consistency.STRONG
                   ? 0
-                  : Math.max(0, context.getTimeMillis() - log.getHead().timeMillis());
+                  : context.clock().computeStalenessMillis(log.getHead().timeMillis());
           readRows(
               query.withRetention(new Retention(rule, log.getHead().timeMillis() * 1000, 0)),
               stalenessMillis,
@@ -145,7 +149,7 @@ final class ReadPath {
           counted.respond(
               new CursorResponse(
                   state.getCursors().getSequence(request.producer(), state.getHead().timeMillis()),
-                  Math.max(state.getClock(), context.getTimeMicros())));
+                  Math.max(state.getClock(), context.clock().requireTimeMicros())));
         });
   }
 

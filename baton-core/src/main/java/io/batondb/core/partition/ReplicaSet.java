@@ -77,6 +77,14 @@ public final class ReplicaSet implements ReplicaHost {
     return getReplicas().stream().filter(replica -> !replica.hasLeader()).count();
   }
 
+  /** Returns the latest time in the replicas' streams, or 0. */
+  public long getLastStreamTimeMillis() {
+    return getReplicas().stream()
+        .mapToLong(replica -> replica.getLog().getHead().timeMillis())
+        .max()
+        .orElse(0);
+  }
+
   public @Nullable Replica findReplica(int partition) {
     return directory.findReplica(partition);
   }

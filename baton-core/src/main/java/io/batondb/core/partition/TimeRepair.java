@@ -250,7 +250,8 @@ final class TimeRepair implements ProblemSource {
   }
 
   private boolean isInFuture() {
-    return RepairState.isInFuture(log.getHead().timeMillis(), context.getTimeMillis());
+    return context.clock().isSynchronized()
+        && RepairState.isInFuture(log.getHead().timeMillis(), context.getTimeMillis());
   }
 
   @Override

@@ -1,6 +1,7 @@
 package io.batondb.core.peer;
 
 import io.batondb.core.NodeSettings;
+import io.batondb.core.clock.AgreedClock;
 import io.batondb.core.metadata.MetadataCache;
 import io.batondb.core.port.NodeEnvironment;
 import io.batondb.core.port.RoleStore;
@@ -23,6 +24,7 @@ public record NodeContext(
     MetadataCache metadata,
     PeerNetwork peers,
     Lease lease,
+    AgreedClock clock,
     MemoryLimits memory,
     long generation) {
   public String getCluster() {
@@ -37,9 +39,9 @@ public record NodeContext(
     return environment.scheduler().getNanoTime();
   }
 
-  /** Returns the agreed time since the epoch, the only time of day that the core may use. */
+  /** Returns the only time of day that the core may use. See {@link AgreedClock#getTimeMicros}. */
   public long getTimeMicros() {
-    return environment.scheduler().getWallMicros();
+    return clock.getTimeMicros();
   }
 
   public long getTimeMillis() {

@@ -1,5 +1,6 @@
 package io.batondb.core.peer;
 
+import io.batondb.core.clock.ClockStamp;
 import io.batondb.core.disk.DiskHistory;
 import io.batondb.core.disk.DiskObservation;
 import io.batondb.core.metadata.DefinitionVersions;
@@ -45,7 +46,8 @@ public sealed interface PeerMessage extends Message {
       long durableSequence,
       Stamp stamp,
       Stamp echo,
-      long echoDelayNanos)
+      long echoDelayNanos,
+      ClockStamp clock)
       implements PeerMessage {}
 
   /** A time on the monotonic clock of one run of a server. */
@@ -158,6 +160,12 @@ public sealed interface PeerMessage extends Message {
   record DefinitionResponse(
       long requestId, DefinitionVersions versions, List<Integer> silentServerIds)
       implements PeerMessage {}
+
+  /** Asks, in an envelope, for the time of a link's target. */
+  record ClockRequest() implements PeerMessage {}
+
+  /** The response to a {@link ClockRequest}. */
+  record ClockResponse(ClockStamp stamp) implements PeerMessage {}
 
   /** Asks for a {@link Report}. */
   record ReportRequest(long requestId) implements PeerMessage {}

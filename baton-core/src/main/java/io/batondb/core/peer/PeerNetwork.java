@@ -1,5 +1,7 @@
 package io.batondb.core.peer;
 
+import io.batondb.core.clock.ClockStamp;
+import io.batondb.core.clock.ClockWitnesses;
 import io.batondb.core.disk.DiskIdentity;
 import io.batondb.core.disk.DiskObservation;
 import io.batondb.core.metadata.MetadataCache;
@@ -136,7 +138,7 @@ public final class PeerNetwork {
     metadata.offer(document);
   }
 
-  public void sendHeartbeats(boolean acceptsLeadership, boolean diskFull) {
+  public void sendHeartbeats(boolean acceptsLeadership, boolean diskFull, ClockStamp clock) {
     var stamp = new PeerMessage.Stamp(runId, environment.scheduler().getNanoTime());
     followRoleVersion();
     PairView view = metadata.getView();
@@ -154,11 +156,16 @@ public final class PeerNetwork {
               environment.logStore().getDurableSequence(),
               stamp,
               peer.getEcho(),
-              peer.getSilenceNanos()));
+              peer.getSilenceNanos(),
+              clock));
     }
   }
 
-  public void onHeartbeat(int serverId, PeerMessage.Heartbeat heartbeat) {
+  public void onHeartbeat(int serverId, PeerMessage.Heartbeat heartbeat, ClockWitnesses witnesses) {
+    if (heartbeat.echo().runId() == runId) {
+      witnesses.recordPeer(
+          serverId, heartbeat.clock(), heartbeat.echo().nanos(), heartbeat.echoDelayNanos());
+    }
     Peer peer = getPeer(serverId);
     peer.recordHeartbeat(heartbeat, runId, metadata.getRoles().version());
     if (!peer.getServer().cluster().equals(self.cluster())) {
@@ -201,11 +208,10 @@ public final class PeerNetwork {
     return getPeers(cluster).anyMatch(peer -> peer.findRecentHeartbeat() != null);
   }
 
-  /** Returns when this server last heard from {@code cluster}, on its wall clock. */
-  public long getLastHeardWallMillis(String cluster) {
-    return environment.scheduler().getWallMillis()
-        - TimeUnit.NANOSECONDS.toMillis(
-            getPeers(cluster).mapToLong(Peer::getSilenceNanos).min().orElseThrow());
+  /** Returns the time since this server last heard from {@code cluster}. */
+  public long getClusterSilenceMillis(String cluster) {
+    return TimeUnit.NANOSECONDS.toMillis(
+        getPeers(cluster).mapToLong(Peer::getSilenceNanos).min().orElseThrow());
   }
 
   public boolean isDiskFull(int serverId) {

@@ -47,6 +47,15 @@ public sealed interface AdminRequest extends Message {
   record GetStatus() implements Query {}
 
   /**
+   * Returns the {@link TimeStep} from the agreed time to the wall clocks of {@code cluster}. With
+   * {@code confirmed}, the agreed time makes that step.
+   */
+  record AcceptTime(String cluster, boolean confirmed) implements AdminRequest {}
+
+  /** The response to {@link AcceptTime}. */
+  record TimeStep(long fromMillis, long toMillis) implements Message {}
+
+  /**
    * Records the role change in the role record and returns a {@link TransitionResponse}. The
    * controllers take it from there. CONFLICT if the epoch is not {@code expectedEpoch} or the roles
    * do not allow it.

@@ -123,6 +123,8 @@ final class ClientFormats {
         .addJson(59, AdminRequest.AddServer.class)
         .addJson(60, AdminRequest.DrainServer.class)
         .addJson(61, AdminRequest.RemoveServer.class)
+        .addJson(90, AdminRequest.AcceptTime.class)
+        .addJson(91, AdminRequest.TimeStep.class)
         .addJson(70, AdminRequest.GetLinks.class)
         .addJson(71, AdminRequest.CreateLink.class)
         .addJson(72, AdminRequest.UpdateLink.class)
