@@ -4,7 +4,7 @@ info:
   version: "1"
   description: >-
     Every server serves this API for its own cluster. http.md has the rules for retries and the limits.
-    Keys in a path are percent-encoded UTF-8.
+    Keys in a path are percent-encoded UTF-8. A precondition, or a Baton header that an operation does not list, gets 400.
   license: {name: Apache-2.0, identifier: Apache-2.0}
 servers:
   - {url: "http://127.0.0.1:7101", description: The first server of "baton local up"}
@@ -174,6 +174,18 @@ paths:
       operationId: putChunk
       summary: Saves one chunk. The first opens the load. After SEQUENCE_GAP, continue from nextChunk.
       parameters:
+        - name: allowMissingColumns
+          in: query
+          description: Accepts a CSV header without some of the table's columns, which become null.
+          schema: {type: boolean, default: false}
+        - name: timeFormat
+          in: query
+          description: The form of timestamps, such as epoch-seconds, or a pattern with an offset.
+          schema: {type: string}
+        - name: truncateTimestamps
+          in: query
+          description: Truncates key timestamps to microseconds, instead of refusing finer ones.
+          schema: {type: boolean, default: false}
         - $ref: "#/components/parameters/epoch"
       requestBody:
         required: true
@@ -281,7 +293,7 @@ components:
     sequence:
       name: Baton-Sequence
       in: header
-      description: Increases with each new write of the producer.
+      description: Increases with each new write of the producer. Used again with other content, it gets 409.
       schema: {type: integer, format: int64, minimum: 0}
   responses:
     Error:
@@ -302,7 +314,7 @@ components:
   schemas:
     Row:
       type: object
-      description: Values by column name. A timestamp is ISO 8601, a blob is base64, and an absent column is null.
+      description: Values by column name. A timestamp is ISO 8601, in a key with at most microseconds, a blob is base64, and an absent column is null.
       additionalProperties: {type: [string, number, boolean, "null"]}
     Column:
       type: object
@@ -344,10 +356,11 @@ components:
         stalenessMillis: {type: integer, format: int64}
     SavedChunk:
       type: object
-      required: [nextChunk, rowCount]
+      required: [nextChunk, rowCount, expiredRowCount]
       properties:
         nextChunk: {type: integer}
         rowCount: {type: integer}
+        expiredRowCount: {type: integer, description: The rows that are already past their TTL.}
     LoadProgress:
       type: object
       required: [nextChunk, replicatedChunk]

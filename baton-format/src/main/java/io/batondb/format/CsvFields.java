@@ -25,6 +25,21 @@ record CsvFields(long lineNumber, String[] texts, boolean[] quoted, int length) 
     return true;
   }
 
+  /**
+   * Returns whether this record is written like {@code header}, which has as many fields. The byte
+   * order mark of an appended file is ignored.
+   */
+  boolean repeatsHeader(CsvFields header) {
+    int last = texts.length - 1;
+    for (int index = last; index > 0; index--) {
+      if (!texts[index].equals(header.texts[index])) {
+        return false;
+      }
+    }
+    return quoted[last] == header.quoted[last]
+        && (texts[0].equals(header.texts[0]) || (last > 0 && texts[0].startsWith("\ufeff")));
+  }
+
   boolean isFullyQuoted() {
     return IntStream.range(0, quoted.length).allMatch(index -> quoted[index]);
   }

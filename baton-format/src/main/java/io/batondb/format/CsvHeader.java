@@ -19,6 +19,7 @@ final class CsvHeader {
   /** A field that names no column, under {@link ReadOptions#ignoreUnknownColumns}. */
   private static final int IGNORED = -2;
 
+  private final CsvFields headerFields;
   private final List<Column> columns;
   private final ReadOptions options;
   private final ValueText valueText;
@@ -27,7 +28,9 @@ final class CsvHeader {
   /** Whether the header has spaces around its names, so spaces around text may be padding too. */
   private final boolean padded;
 
-  CsvHeader(String[] names, RowCodec codec, ReadOptions options, ValueText valueText) {
+  CsvHeader(CsvFields headerFields, RowCodec codec, ReadOptions options, ValueText valueText) {
+    String[] names = headerFields.texts();
+    this.headerFields = headerFields;
     this.columns = codec.getSchema().columns();
     this.options = options;
     this.valueText = valueText;
@@ -43,6 +46,10 @@ final class CsvHeader {
       if (!found.contains(key)) {
         throw BatonException.invalid("the header lacks key column %s", key.name());
       }
+    }
+    List<String> absent = MissingColumns.listAbsent(codec, found::contains);
+    if (!absent.isEmpty() && options.missingColumns() != MissingColumns.ALLOW) {
+      throw BatonException.invalid("the header lacks %s", MissingColumns.describeEffect(absent));
     }
   }
 
@@ -91,6 +98,10 @@ final class CsvHeader {
     if (texts.length != columnIndexes.length) {
       throw BatonException.invalid(
           "the record has %d fields, but the header has %d", texts.length, columnIndexes.length);
+    }
+    if (fields.repeatsHeader(headerFields)) {
+      throw BatonException.invalid(
+          "the record repeats the header, as in concatenated files; load the files separately. If it is a row, quote it differently from the header");
     }
     @Nullable Object[] values = new Object[columns.size()];
     for (int field = 0; field < texts.length; field++) {

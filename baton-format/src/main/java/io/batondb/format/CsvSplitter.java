@@ -78,7 +78,7 @@ final class CsvSplitter implements RecordSplitter {
         return new CsvRecord(header, fields);
       }
       try {
-        header = new CsvHeader(fields.texts(), origin.codec(), options, valueText);
+        header = new CsvHeader(fields, origin.codec(), options, valueText);
         emptyValueAmbiguous = fields.isFullyQuoted() && !options.emptyIsNull();
       } catch (BatonException error) {
         throw origin.locateError(

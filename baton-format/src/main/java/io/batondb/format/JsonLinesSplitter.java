@@ -2,23 +2,76 @@ package io.batondb.format;
 
 import io.batondb.protocol.BatonException;
 import io.batondb.protocol.Diagnostics;
+import io.batondb.protocol.schema.RowCodec;
 import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Splits JSON Lines into records. */
 final class JsonLinesSplitter implements RecordSplitter {
+  /** How far the reader looks ahead for a row that names a column. It bounds {@link #lookahead}. */
+  private static final int MAX_LOOKAHEAD_LENGTH = 4 << 20;
+
+  private static final int MAX_LOOKAHEAD_COUNT = 50_000;
+
   private final LineReader lines;
   private final Origin origin;
   private final RowJson rowJson;
+  private final Deque<JsonRecord> lookahead = new ArrayDeque<>();
 
-  JsonLinesSplitter(LineReader lines, Origin origin, ReadOptions options, ValueText valueText) {
+  JsonLinesSplitter(LineReader lines, Origin origin, ReadOptions options, ValueText valueText)
+      throws IOException {
     this.lines = lines;
     this.origin = origin;
     rowJson = new RowJson(origin.codec(), valueText, options.ignoreUnknownColumns());
+    if (options.missingColumns() == MissingColumns.REFUSE) {
+      validateColumns();
+    }
+  }
+
+  /** Reads ahead until every column has been named, which usually takes one row. */
+  private void validateColumns() throws IOException {
+    RowCodec codec = origin.codec();
+    Set<String> found = new HashSet<>();
+    int length = 0;
+    while (found.size() < codec.getSchema().columns().size()
+        && length < MAX_LOOKAHEAD_LENGTH
+        && lookahead.size() < MAX_LOOKAHEAD_COUNT) {
+      JsonRecord record = readLine();
+      if (record == null) {
+        break;
+      }
+      lookahead.add(record);
+      length += record.getLength();
+      RowJson.collectNames(
+          record.line,
+          name -> {
+            if (codec.hasColumn(name)) {
+              found.add(name);
+            }
+          });
+    }
+    List<String> absent = MissingColumns.listAbsent(codec, column -> found.contains(column.name()));
+    // Without a key column every row is bad, and its own error is more specific.
+    if (!absent.isEmpty()
+        && codec.getKeyColumns().stream().allMatch(key -> found.contains(key.name()))) {
+      throw origin.createError(
+          lookahead.getFirst().getLineNumber(),
+          "the first %d rows all lack %s"
+              .formatted(lookahead.size(), MissingColumns.describeEffect(absent)));
+    }
   }
 
   @Override
   public @Nullable InputRecord readRecord() throws IOException {
+    return lookahead.isEmpty() ? readLine() : lookahead.removeFirst();
+  }
+
+  private @Nullable JsonRecord readLine() throws IOException {
     for (String line = lines.readLine(); line != null; line = lines.readLine()) {
       if (!line.isBlank()) {
         return new JsonRecord(lines.getLineNumber() - 1, line);

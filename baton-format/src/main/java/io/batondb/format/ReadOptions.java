@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param trimText whether to remove whitespace around unquoted CSV text
  * @param emptyIsNull whether {@code ""} in CSV is null too, for writers that quote every field
  * @param ignoreUnknownColumns whether to skip columns that the table lacks, instead of failing
+ * @param missingColumns whether the input may lack columns that the table has
  */
 public record ReadOptions(
     @Nullable TextFormat format,
@@ -25,12 +26,23 @@ public record ReadOptions(
     boolean trimText,
     boolean emptyIsNull,
     boolean ignoreUnknownColumns,
+    MissingColumns missingColumns,
     ValueOptions values) {
   private static final Pattern JSON_LINES_NAME = Pattern.compile("(?i)\\.(jsonl|ndjson)(\\.gz)?$");
 
   /** Returns the default options for {@code format} and {@code charset}. */
   public static ReadOptions forFormat(@Nullable TextFormat format, Charset charset) {
-    return new ReadOptions(format, charset, 0, null, "", false, false, false, ValueOptions.DEFAULT);
+    return forFormat(format, charset, MissingColumns.REFUSE, ValueOptions.DEFAULT);
+  }
+
+  /** Returns options for the default CSV dialect. */
+  public static ReadOptions forFormat(
+      @Nullable TextFormat format,
+      Charset charset,
+      MissingColumns missingColumns,
+      ValueOptions values) {
+    return new ReadOptions(
+        format, charset, 0, null, "", false, false, false, missingColumns, values);
   }
 
   /** Returns these options with the format that {@code fileName} implies, unless they have one. */
@@ -46,6 +58,7 @@ public record ReadOptions(
             trimText,
             emptyIsNull,
             ignoreUnknownColumns,
+            missingColumns,
             values);
   }
 }

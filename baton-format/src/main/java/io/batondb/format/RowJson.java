@@ -10,6 +10,7 @@ import java.time.Instant;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
@@ -91,6 +92,23 @@ public final class RowJson {
               .getOriginalMessage()
               .replaceFirst("(?<=token '[\\w+-]{1,9}'): enable .*", "; write it in quotes");
       throw BatonException.invalid("invalid JSON%s: %s", position, reason);
+    }
+  }
+
+  /**
+   * Passes the field names of the object in {@code json} to {@code names}, up to its first error.
+   */
+  static void collectNames(String json, Consumer<String> names) {
+    try (JsonParser parser = PARSERS.createParser(ObjectReadContext.empty(), json)) {
+      if (parser.nextToken() == JsonToken.START_OBJECT) {
+        for (String name = parser.nextName(); name != null; name = parser.nextName()) {
+          names.accept(name);
+          parser.nextToken();
+          parser.skipChildren();
+        }
+      }
+    } catch (JacksonException _) {
+      // The error is reported when the row is parsed.
     }
   }
 

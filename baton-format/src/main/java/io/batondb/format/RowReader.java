@@ -12,7 +12,6 @@ import java.nio.charset.Charset;
 import java.nio.charset.CharsetDecoder;
 import java.nio.charset.CodingErrorAction;
 import java.nio.charset.StandardCharsets;
-import java.util.zip.GZIPInputStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,7 +47,7 @@ public final class RowReader {
   public static InputStream decompress(InputStream input) throws IOException {
     var buffered = new BufferedInputStream(input, BUFFER_BYTES);
     return peekMagic(buffered) == GZIP_MAGIC
-        ? new GZIPInputStream(buffered, BUFFER_BYTES)
+        ? new StrictGzipInputStream(buffered, BUFFER_BYTES)
         : buffered;
   }
 

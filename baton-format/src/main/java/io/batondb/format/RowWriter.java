@@ -21,18 +21,18 @@ import tools.jackson.core.JsonGenerator;
  * {@link UncheckedIOException}s.
  */
 public final class RowWriter {
-  private static final QuoteStrategy QUOTE_AMBIGUOUS_FIELDS =
-      new QuoteStrategy() {
-        @Override
-        public boolean quoteEmpty(int lineNumber, int fieldIndex) {
-          return true;
-        }
+  /** Quotes what would be read as null, as padded text or as a repeated header. */
+  private record AmbiguousFields(List<String> names) implements QuoteStrategy {
+    @Override
+    public boolean quoteEmpty(int lineNumber, int fieldIndex) {
+      return true;
+    }
 
-        @Override
-        public boolean quoteValue(int lineNumber, int fieldIndex, String value) {
-          return CsvHeader.hasPadding(value);
-        }
-      };
+    @Override
+    public boolean quoteValue(int lineNumber, int fieldIndex, String value) {
+      return CsvHeader.hasPadding(value) || (lineNumber > 1 && value.equals(names.get(fieldIndex)));
+    }
+  }
 
   private final Writer output;
   private final List<String> names;
@@ -49,7 +49,7 @@ public final class RowWriter {
         format == TextFormat.CSV
             ? CsvWriter.builder()
                 .lineDelimiter(LineDelimiter.LF)
-                .quoteStrategy(QUOTE_AMBIGUOUS_FIELDS)
+                .quoteStrategy(new AmbiguousFields(names))
                 .bufferSize(0)
                 .build(this.output)
                 .writeRecord(names)

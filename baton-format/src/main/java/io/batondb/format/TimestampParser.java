@@ -16,6 +16,7 @@ import java.time.format.DateTimeFormatterBuilder;
 import java.time.format.DateTimeParseException;
 import java.time.format.ResolverStyle;
 import java.time.temporal.ChronoField;
+import java.time.temporal.ChronoUnit;
 import java.time.temporal.TemporalAccessor;
 import java.time.temporal.TemporalQueries;
 import java.util.Arrays;
@@ -28,11 +29,7 @@ import org.jspecify.annotations.Nullable;
  * Parses timestamps. An error is an {@link IllegalArgumentException} that gives only the reason.
  */
 final class TimestampParser {
-  /** The index of a unit times three is the power of ten of its ticks per second. */
-  private static final List<String> EPOCH_UNITS =
-      List.of("epoch-seconds", "epoch-millis", "epoch-micros", "epoch-nanos");
 
-  private static final int EPOCH_SECONDS_DIGITS = 10;
   private static final Pattern NUMBER = Pattern.compile("-?[0-9]{1,19}(\\.[0-9]{1,9})?");
   private static final String UTC_TEMPLATE = "0000-00-00T00:00:00";
   private static final DateTimeFormatter ISO_8601 =
@@ -56,7 +53,7 @@ final class TimestampParser {
   TimestampParser(ValueOptions options) {
     this.options = options;
     String format = options.timeFormat();
-    epochUnit = format == null ? -1 : EPOCH_UNITS.indexOf(format);
+    epochUnit = format == null ? -1 : EpochDigits.UNITS.indexOf(format);
     formatter = format == null || epochUnit >= 0 ? ISO_8601 : compilePattern(format);
   }
 
@@ -72,11 +69,16 @@ final class TimestampParser {
     } catch (IllegalArgumentException error) {
       throw BatonException.invalid(
           "invalid timeFormat '%s': %s; expected a pattern such as 'dd/MM/yyyy HH:mm', or one of %s",
-          pattern, error.getMessage(), EPOCH_UNITS);
+          pattern, error.getMessage(), EpochDigits.UNITS);
     }
   }
 
   Instant parse(String text) {
+    Instant instant = parseExactly(text);
+    return options.truncateTimestamps() ? instant.truncatedTo(ChronoUnit.MICROS) : instant;
+  }
+
+  private Instant parseExactly(String text) {
     try {
       if (options.timeFormat() == null) {
         Instant instant = parseCanonical(text);
@@ -84,7 +86,7 @@ final class TimestampParser {
           return instant;
         }
         return NUMBER.matcher(text).matches()
-            ? parseEpoch(text, getUnitByLength(text))
+            ? parseEpoch(text, EpochDigits.inferUnit(text))
             : parseIso(text);
       }
       return epochUnit >= 0 ? parseEpoch(text, epochUnit) : resolveInstant(formatter.parse(text));
@@ -142,27 +144,20 @@ final class TimestampParser {
     return (text.charAt(index) - '0') * 10 + text.charAt(index + 1) - '0';
   }
 
-  /**
-   * These lengths cover 2001 to 2286. In any other unit they are in 1970 or after the year 33000.
-   */
-  private static int getUnitByLength(String text) {
-    int point = text.indexOf('.');
-    int extraDigitCount = (point < 0 ? text.length() : point) - EPOCH_SECONDS_DIGITS;
-    if (extraDigitCount < 0 || extraDigitCount % 3 != 0 || text.charAt(0) < '1') {
-      throw new IllegalArgumentException(
-          "is a number of unknown unit; use ISO 8601, or load with --time-format "
-              + String.join("|", EPOCH_UNITS));
-    }
-    return extraDigitCount / 3;
-  }
-
   private Instant parseEpoch(String text, int unit) {
     if (!NUMBER.matcher(text).matches()) {
       throw createFormatError();
     }
-    BigDecimal micros =
-        new BigDecimal(text).scaleByPowerOfTen(6 - 3 * unit).setScale(0, RoundingMode.FLOOR);
-    return Timestamps.toInstant(micros.longValueExact());
+    BigDecimal exactMicros = new BigDecimal(text).scaleByPowerOfTen(6 - 3 * unit);
+    BigDecimal micros = exactMicros.setScale(0, RoundingMode.FLOOR);
+    Instant instant = Timestamps.toInstant(micros.longValueExact());
+    if (exactMicros.scale() <= 0) {
+      return instant;
+    }
+    // A remainder below a nanosecond is rounded up, so that a key with one is still refused.
+    int nanos =
+        exactMicros.subtract(micros).movePointRight(3).setScale(0, RoundingMode.UP).intValue();
+    return instant.plusNanos(Math.min(nanos, 999));
   }
 
   private Instant resolveInstant(TemporalAccessor parsed) {

@@ -4,11 +4,14 @@ import io.batondb.protocol.BatonException;
 import io.batondb.protocol.Diagnostics;
 import io.batondb.protocol.schema.Column;
 import io.batondb.protocol.schema.RowCodec;
+import java.math.BigDecimal;
+import java.math.MathContext;
 import java.time.Instant;
 import java.util.Base64;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -18,6 +21,10 @@ import java.util.stream.IntStream;
  */
 public final class ValueText {
   public static final ValueText DEFAULT = new ValueText(ValueOptions.DEFAULT);
+
+  private static final double MAX_EXACT_INTEGER = 0x1p53;
+  private static final int MAX_SHORT_ZERO_LENGTH = "-0.00".length();
+  private static final Pattern NONZERO_MANTISSA = Pattern.compile("[^eE1-9]*[1-9]");
 
   private final TimestampParser timestampParser;
   private final boolean decimalComma;
@@ -132,7 +139,32 @@ public final class ValueText {
     if (Double.isInfinite(value)) {
       throw new IllegalArgumentException("is out of range");
     }
+    if (value == 0 || Math.abs(value) >= MAX_EXACT_INTEGER) {
+      validatePrecision(text, value);
+    }
     return value;
+  }
+
+  /**
+   * Refuses a number that has become zero, and an integer that has become another one, as an id of
+   * 17 digits would. Rounding a fraction is what a double is for.
+   */
+  private static void validatePrecision(String text, double value) {
+    if (value == 0) {
+      if (text.length() > MAX_SHORT_ZERO_LENGTH && NONZERO_MANTISSA.matcher(text).lookingAt()) {
+        throw new IllegalArgumentException("is out of range: as a double it is 0");
+      }
+    } else if (hasOnlyCharacters(text, "0123456789-+")) {
+      // Writers print either the exact value, or its shortest digits followed by zeros.
+      BigDecimal written = new BigDecimal(text).stripTrailingZeros();
+      var exact = new BigDecimal(value);
+      if (exact.round(new MathContext(written.precision())).compareTo(written) != 0
+          && BigDecimal.valueOf(value).compareTo(written) != 0) {
+        throw new IllegalArgumentException(
+            "is an integer that a double would change to %s; use a bigint or text column, or append e0 to accept the rounding"
+                .formatted(exact));
+      }
+    }
   }
 
   /** The JDK's parser also accepts Java literals such as {@code 5d}, which in a file is a unit. */

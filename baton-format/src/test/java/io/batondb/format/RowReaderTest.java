@@ -138,7 +138,17 @@ class RowReaderTest {
   @Test
   void optionsResolveAmbiguousInput() {
     var options =
-        new ReadOptions(null, ISO_8859_1, 1, ':', "\\N", true, false, false, ValueOptions.DEFAULT);
+        new ReadOptions(
+            null,
+            ISO_8859_1,
+            1,
+            ':',
+            "\\N",
+            true,
+            false,
+            false,
+            MissingColumns.REFUSE,
+            ValueOptions.DEFAULT);
     assertThat(readNotes("A \"title\nid: note\n1: é\n2: \\N\n".getBytes(ISO_8859_1), options))
         .isEqualTo(EXPECTED_NOTES);
   }
@@ -151,7 +161,17 @@ class RowReaderTest {
       })
   void optionsSkipUnknownColumnsAndReadQuotedEmptyTextAsNull(String content) {
     var options =
-        new ReadOptions(null, UTF_8, 0, null, "", false, true, true, ValueOptions.DEFAULT);
+        new ReadOptions(
+            null,
+            UTF_8,
+            0,
+            null,
+            "",
+            false,
+            true,
+            true,
+            MissingColumns.REFUSE,
+            ValueOptions.DEFAULT);
     assertThat(readNotes(content.getBytes(UTF_8), options)).isEqualTo(EXPECTED_NOTES);
   }
 
@@ -205,13 +225,14 @@ class RowReaderTest {
     assertRejected("note\na\n", "lacks key column id");
     assertRejected("id,ID\n", "column id twice");
     assertRejected("id,note\n,a\n", "input:2: key column id is missing");
-    assertRejected("id,\n1,a\n", "field 2 has value 'a'");
+    assertRejected("id,note,\n1,,a\n", "field 3 has value 'a'");
     assertRejected("id, note\n1, a\n", "--trim");
     assertRejected("id,note\n1,a\n2,é\n", "input:3: the line is not valid UTF-8", "column note");
-    assertRejected("{\"id\":1}\n\n{\"id\":1,\"id\":2}\n", "input:3: column id appears twice");
+    assertRejected(
+        "{\"id\":1,\"note\":null}\n\n{\"id\":1,\"id\":2}\n", "input:3: column id appears twice");
     assertRejected("{\"id\":1,\"note\":5}", "column note (text): value '5' is a JSON number");
-    assertRejected("{\"id\":1,}", "input:1: invalid JSON at character 9");
-    assertRejected("{\"id\":1}{\"id\":2}", "more follows");
+    assertRejected("{\"note\":\"\",}", "input:1: invalid JSON at character 12");
+    assertRejected("{\"id\":1,\"note\":null}{\"id\":2}", "more follows");
     assertRejected("[{\"id\":1}]", "one whole JSON object per line");
   }
 
@@ -260,10 +281,15 @@ class RowReaderTest {
   }
 
   private static List<String> readNotes(byte[] data, ReadOptions options) {
-    RowBlock block = readBlock(NOTES, data, options);
+    return readRows(NOTES, data, options);
+  }
+
+  /** Returns each row of {@code data} as JSON. */
+  static List<String> readRows(RowCodec codec, byte[] data, ReadOptions options) {
+    RowBlock block = readBlock(codec, data, options);
     List<String> rows = new ArrayList<>();
     for (RowBlock.Reader reader = block.createReader(); reader.advance(); ) {
-      rows.add(RowJson.formatRow(NOTES.decodeRow(block.data(), reader)));
+      rows.add(RowJson.formatRow(codec.decodeRow(block.data(), reader)));
     }
     return rows;
   }

@@ -17,6 +17,11 @@ final class RowArguments {
 
   /** Parses one JSON object, or {@code COLUMN=VALUE} assignments. */
   static Map<String, @Nullable Object> parseRow(RowCodec codec, List<String> arguments) {
+    if (String.join("", arguments).contains("\ufffd")) {
+      // The JVM puts this character in place of the bytes that it cannot decode.
+      throw BatonException.invalid(
+          "an argument is not valid UTF-8, or has U+FFFD; convert it to UTF-8, or write that character as \\ufffd in a JSON object");
+    }
     if (arguments.size() == 1 && arguments.getFirst().stripLeading().startsWith("{")) {
       return new RowJson(codec).parseRow(arguments.getFirst());
     }

@@ -78,6 +78,9 @@ final class ChunkSplitter implements AutoCloseable {
         recordCount += records.size();
         return new RecordChunk(chunkNumber++, records, fileStart, byteCount);
       }
+      if (recordCount == fileStart.recordCount()) {
+        files.onWarning().accept(files.getName(fileStart.fileIndex()) + " has no rows");
+      }
       Optional.ofNullable(current.findWarning()).ifPresent(files.onWarning());
       close();
       fileStart = new Position(fileStart.fileIndex() + 1, chunkNumber, recordCount, byteCount);

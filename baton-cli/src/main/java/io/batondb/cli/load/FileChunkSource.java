@@ -14,15 +14,10 @@ import org.jspecify.annotations.Nullable;
 
 /** The chunks of CSV or JSON Lines files. Thread-safe. */
 public final class FileChunkSource implements ChunkSource, AutoCloseable {
-  /** Stops the load at the first bad row. */
-  public static final Consumer<RejectedRow> FAIL_ON_BAD_ROW =
-      row -> {
-        throw BatonException.invalid("%s", row.error());
-      };
 
   private final ChunkParser parser;
   private final long inputByteCount;
-  private final Consumer<RejectedRow> onRejectedRow;
+  private final ChunkInspector inspector;
   private final ExecutorService executor =
       Executors.newSingleThreadExecutor(Thread.ofPlatform().name("load-source").daemon().factory());
 
@@ -31,16 +26,11 @@ public final class FileChunkSource implements ChunkSource, AutoCloseable {
   private long highestChunkNumber;
   private volatile long readByteCount;
 
-  /**
-   * Creates a source that has not opened any file yet.
-   *
-   * @param onRejectedRow gets each bad row once, in order and before its chunk is sent; it may
-   *     throw to stop the load
-   */
-  public FileChunkSource(InputFiles files, LoadTable table, Consumer<RejectedRow> onRejectedRow) {
+  /** Creates a source that has not opened any file yet. */
+  FileChunkSource(InputFiles files, LoadTable table, ChunkInspector inspector) {
     parser = new ChunkParser(files, new RowCodec(table.table().schema()), table.partitionCount());
     inputByteCount = files.computeByteCount();
-    this.onRejectedRow = onRejectedRow;
+    this.inspector = inspector;
   }
 
   @Override
@@ -78,10 +68,11 @@ public final class FileChunkSource implements ChunkSource, AutoCloseable {
       latestChunkNumber = chunkNumber;
     }
     if (latestChunk == null) {
+      inspector.inspectEnd();
       return null;
     }
     if (chunkNumber > highestChunkNumber) {
-      latestChunk.rejectedRows().forEach(onRejectedRow);
+      inspector.inspectChunk(latestChunk);
       highestChunkNumber = chunkNumber;
     }
     readByteCount = latestChunk.inputByteCount();

@@ -1,5 +1,6 @@
 package io.batondb.cli.load;
 
+import io.batondb.format.MissingColumns;
 import io.batondb.format.ReadOptions;
 import io.batondb.format.TextFormat;
 import io.batondb.format.ValueOptions;
@@ -61,6 +62,12 @@ final class FormatOptions {
   boolean ignoreUnknownColumns;
 
   @Option(
+      names = "--allow-missing-columns",
+      description =
+          "Accepts a file that lacks columns of the table. They become null in every loaded row.")
+  boolean allowMissingColumns;
+
+  @Option(
       names = "--time-zone",
       paramLabel = "ZONE",
       description = "The zone of times without an offset, such as UTC or Europe/Paris.")
@@ -73,6 +80,12 @@ final class FormatOptions {
           "A pattern such as 'dd/MM/yyyy HH:mm', or epoch-seconds, epoch-millis, epoch-micros or epoch-nanos. Default: ISO 8601 and epoch times of 10, 13, 16 or 19 digits.")
   @Nullable String timeFormat;
 
+  @Option(
+      names = "--truncate-timestamps",
+      description =
+          "Truncates key timestamps to microseconds. Rows that then have one key replace each other.")
+  boolean truncateTimestamps;
+
   @Option(names = "--decimal-comma", description = "Reads 1,5 as one and a half.")
   boolean decimalComma;
 
@@ -81,7 +94,7 @@ final class FormatOptions {
     if (skippedLineCount < 0) {
       throw BatonException.invalid("--skip-lines=%d must not be negative", skippedLineCount);
     }
-    var values = new ValueOptions(timeZone, timeFormat, decimalComma);
+    var values = new ValueOptions(timeZone, timeFormat, decimalComma, truncateTimestamps);
     var _ = new ValueText(values);
     return new ReadOptions(
         format,
@@ -92,7 +105,13 @@ final class FormatOptions {
         trimText,
         emptyIsNull,
         ignoreUnknownColumns,
+        allowMissingColumns ? MissingColumns.ALLOW : MissingColumns.REFUSE,
         values);
+  }
+
+  /** Returns whether an option is set that JSON Lines would ignore. */
+  boolean hasCsvOption() {
+    return delimiter != null || !nullText.isEmpty() || trimText || emptyIsNull;
   }
 
   static final class DelimiterConverter implements ITypeConverter<Character> {

@@ -14,7 +14,8 @@ import java.util.function.Consumer;
  * The files of a load, and how to read them.
  *
  * @param paths in load order; {@link #STANDARD_INPUT} and pipes can be read only once
- * @param onWarning is called on the reading thread, at the end of a file that is ambiguous
+ * @param onWarning is called on the reading thread, at the end of a file that is ambiguous or has
+ *     no rows
  */
 public record InputFiles(List<Path> paths, ReadOptions options, Consumer<String> onWarning) {
   public static final Path STANDARD_INPUT = Path.of("-");

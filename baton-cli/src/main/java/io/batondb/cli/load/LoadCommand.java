@@ -7,10 +7,13 @@ import io.batondb.cli.Subcommand;
 import io.batondb.core.load.LoadChunk;
 import io.batondb.core.load.LoadProgress;
 import io.batondb.core.load.LoadSettings;
+import io.batondb.format.ReadOptions;
+import io.batondb.format.TextFormat;
 import io.batondb.format.ValueText;
 import io.batondb.protocol.BatonException;
 import io.batondb.protocol.Names;
 import io.batondb.protocol.Timestamps;
+import io.batondb.protocol.schema.RowCodec;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -19,6 +22,7 @@ import java.time.Instant;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.ExecutionException;
@@ -87,6 +91,13 @@ public final class LoadCommand implements Subcommand {
   @Nullable Path rejectsPath;
 
   @Option(
+      names = "--max-rejects",
+      paramLabel = "N",
+      description =
+          "With --rejects, fails at more than N bad rows. Default: 100, and no more bad rows than valid ones.")
+  @Nullable Long maxRejectCount;
+
+  @Option(
       names = "--timeout",
       paramLabel = "DURATION",
       description = "Fails if the Active saves nothing for this long. Default: 15m.")
@@ -104,7 +115,8 @@ public final class LoadCommand implements Subcommand {
   @Mixin OutputOptions output = new OutputOptions();
 
   /** The result of {@code --validate-only}. */
-  record ValidationReport(String table, long rowCount, long rejectedRowCount) {}
+  record ValidationReport(
+      String table, long rowCount, long rejectedRowCount, long expiredRowCount) {}
 
   @Override
   public Integer call() throws IOException, InterruptedException {
@@ -114,23 +126,36 @@ public final class LoadCommand implements Subcommand {
             paths,
             formatOptions.createReadOptions(),
             warning -> output.printProgress("warning: " + warning));
-    paths.stream()
-        .filter(path -> Files.isRegularFile(path) && path.toFile().length() == 0)
-        .forEach(path -> files.onWarning().accept(path + " is empty"));
+
     try (var loader = new Loader(configOptions.readConfig())) {
       LoadTable table = loader.getTable(tableName);
-      try (var rejects = new RejectLog(rejectsPath, output::printProgress);
-          var source =
-              new FileChunkSource(
-                  files,
-                  table,
-                  validateOnly || rejectsPath != null
-                      ? rejects
-                      : FileChunkSource.FAIL_ON_BAD_ROW)) {
-        return validateOnly
-            ? validateFiles(source, rejects)
-            : loadFiles(loader, table, source, rejects);
+      try (var rejects = new RejectLog(rejectsPath, output::printProgress)) {
+        RowTally tally = createTally(table, rejects);
+        try (var source = new FileChunkSource(files, table, tally)) {
+          return validateOnly
+              ? validateFiles(source, tally)
+              : loadFiles(loader, table, source, tally);
+        }
       }
+    }
+  }
+
+  private RowTally createTally(LoadTable table, RejectLog rejects) {
+    RejectLimit limit =
+        maxRejectCount != null
+            ? new RejectLimit(maxRejectCount, false)
+            : validateOnly ? null : RejectLimit.DEFAULT;
+    return new RowTally(
+        validateOnly || rejectsPath != null ? rejects : RowTally.FAIL_ON_BAD_ROW,
+        limit,
+        new RowCodec(table.table().schema()).findExpiryRule());
+  }
+
+  private void warnOfExpiredRows(long expiredRowCount, long rowCount) {
+    if (expiredRowCount > 0) {
+      output.printProgress(
+          "warning: %d of %d rows are already past the TTL of table %s, so no read returns them; check their times and --as-of, or load them into a table with a longer TTL"
+              .formatted(expiredRowCount, rowCount, tableName));
     }
   }
 
@@ -138,13 +163,25 @@ public final class LoadCommand implements Subcommand {
     output.requireUsage(
         rowsPerSecond >= 1, "--rate=%s must be at least 1".formatted(rowsPerSecond));
     output.requireUsage(!timeout.isZero(), "--timeout must be above 0");
-    try {
-      Names.validate("load", loadId);
-      var _ = formatOptions.createReadOptions();
-      var _ = parseAsOfMicros();
-    } catch (BatonException error) {
-      output.requireUsage(false, error.getMessage());
-    }
+    output.requireUsage(
+        maxRejectCount == null || (maxRejectCount >= 0 && rejectsPath != null),
+        "--max-rejects=%d must not be negative, and needs --rejects FILE"
+            .formatted(maxRejectCount));
+    output.requireUsage(
+        Collections.frequency(paths, InputFiles.STANDARD_INPUT) <= 1,
+        "standard input can be read only once; pass '-' once");
+    ReadOptions options =
+        output.parseUsage(() -> {
+          Names.validate("load", loadId);
+          var _ = parseAsOfMicros();
+          return formatOptions.createReadOptions();
+        });
+    output.requireUsage(
+        !formatOptions.hasCsvOption()
+            || paths.stream()
+                .anyMatch(
+                    path -> options.forFileName(path.toString()).format() != TextFormat.JSONL),
+        "--delimiter, --null, --trim and --empty-is-null apply only to CSV, but every file is JSON Lines; remove them");
     for (Path path : paths) {
       output.requireUsage(
           rejectsPath == null
@@ -161,7 +198,7 @@ public final class LoadCommand implements Subcommand {
         : Timestamps.toMicros(ValueText.DEFAULT.parseTimestamp("--as-of", asOf));
   }
 
-  private int validateFiles(FileChunkSource source, RejectLog rejects) throws InterruptedException {
+  private int validateFiles(FileChunkSource source, RowTally tally) throws InterruptedException {
     long printedAtNanos = System.nanoTime();
     var meter = new ProgressMeter(printedAtNanos);
     long rowCount = 0;
@@ -174,14 +211,20 @@ public final class LoadCommand implements Subcommand {
             meter.describeProgress(printedAtNanos, rowCount, source.getReadFraction()));
       }
     }
+    long version =
+        Objects.requireNonNullElse(parseAsOfMicros(), Timestamps.toMicros(Instant.now()));
+    var report =
+        new ValidationReport(
+            tableName, rowCount, tally.getRejectedRowCount(), tally.getExpiredRowCount(version));
+    warnOfExpiredRows(report.expiredRowCount(), rowCount);
     output.printResult(
-        new ValidationReport(tableName, rowCount, rejects.getRowCount()),
+        report,
         "%d valid rows and %d bad rows for %s. Nothing was written."
-            .formatted(rowCount, rejects.getRowCount(), tableName));
-    return rejects.getRowCount() == 0 ? ExitStatus.OK : ExitStatus.FAILED;
+            .formatted(rowCount, report.rejectedRowCount(), tableName));
+    return report.rejectedRowCount() == 0 ? ExitStatus.OK : ExitStatus.FAILED;
   }
 
-  private int loadFiles(Loader loader, LoadTable table, FileChunkSource source, RejectLog rejects)
+  private int loadFiles(Loader loader, LoadTable table, FileChunkSource source, RowTally tally)
       throws InterruptedException {
     long startNanos = System.nanoTime();
     // An error in the header or the first rows then leaves no open load behind.
@@ -197,8 +240,9 @@ public final class LoadCommand implements Subcommand {
           LoadReport.create(
               tableName,
               state,
-              rejects.getRowCount(),
+              tally,
               TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos));
+      warnOfExpiredRows(report.expiredRowCount(), report.rowCount());
       if (output.isJson() && Boolean.FALSE.equals(report.replicated())) {
         output.printProgress(report.describeMissingReplication());
       }

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param rowCount every row of the load, including {@code resumedRowCount}, which an earlier run
  *     had saved
+ * @param expiredRowCount the rows of {@code rowCount} that are past their time to live
  * @param replicated whether the Standby has confirmed every row; null for a single cluster
  * @param asOf the version of the rows
  */
@@ -21,14 +22,14 @@ record LoadReport(
     long rowCount,
     long resumedRowCount,
     long rejectedRowCount,
+    long expiredRowCount,
     long chunkCount,
     @Nullable Long replicatedChunk,
     @Nullable Boolean replicated,
     String asOf,
     long elapsedMillis) {
 
-  static LoadReport create(
-      String table, LoadState state, long rejectedRowCount, long elapsedMillis) {
+  static LoadReport create(String table, LoadState state, RowTally tally, long elapsedMillis) {
     LoadRecord load = Objects.requireNonNull(state.load());
     LoadProgress progress = state.progress();
     return new LoadReport(
@@ -36,7 +37,8 @@ record LoadReport(
         load.loadId(),
         state.rowCount(),
         state.resumedRowCount(),
-        rejectedRowCount,
+        tally.getRejectedRowCount(),
+        tally.getExpiredRowCount(load.rowVersion()),
         progress.nextChunk() - 1,
         progress.replicatedChunk(),
         state.hasStandby() ? progress.hasStandbyCaughtUp() : null,

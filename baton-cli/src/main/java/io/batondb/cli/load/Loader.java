@@ -17,9 +17,7 @@ import io.batondb.protocol.schema.Catalog;
  * try (var loader = new Loader(config)) {
  *   LoadTable table = loader.getTable("scans");
  *   LoadTarget target = table.createTarget("march", null);
- *   try (var source = new FileChunkSource(files, table, FileChunkSource.FAIL_ON_BAD_ROW)) {
- *     loader.startLoad(target, LoadSettings.DEFAULT, source, 50_000).getResult().join();
- *   }
+ *   loader.startLoad(target, LoadSettings.DEFAULT, chunkSource, 50_000).getResult().join();
  * }
  * }</pre>
  */

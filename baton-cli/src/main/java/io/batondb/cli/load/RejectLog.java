@@ -13,10 +13,7 @@ import java.nio.file.Path;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Counts bad rows, prints the first few, and writes all of them to a file if there is one.
- * Thread-safe.
- */
+/** Prints the first few bad rows, and writes all of them to a file if there is one. Thread-safe. */
 final class RejectLog implements Consumer<RejectedRow>, AutoCloseable {
   private static final int MAX_PRINTED_COUNT = 20;
 
@@ -49,10 +46,6 @@ final class RejectLog implements Consumer<RejectedRow>, AutoCloseable {
     } catch (IOException error) {
       throw BatonException.invalid("cannot write the --rejects file: %s", Failures.describe(error));
     }
-  }
-
-  synchronized long getRowCount() {
-    return rowCount;
   }
 
   @Override

@@ -56,7 +56,7 @@ class FileChunkSourceTest {
             writeFile("a.csv", formatCsv(0, 20_000)),
             writeFile("empty.csv", ""),
             compressed,
-            writeFile("c.jsonl", "{\"id\": 30000}"));
+            writeFile("c.jsonl", "{\"id\": 30000, \"note\": null}"));
     var codec = new RowCodec(SCHEMA);
     List<Long> allIds = new ArrayList<>();
     for (int partition = 0; partition < TABLE.partitionCount(); partition++) {
@@ -124,8 +124,7 @@ class FileChunkSourceTest {
   void failsAtTheFirstBadRowAfterTheChunksBeforeIt() throws Exception {
     try (var source =
         createSource(
-            FileChunkSource.FAIL_ON_BAD_ROW,
-            writeFile("a.csv", formatCsv(0, 200) + "x,bad\ny,bad\n"))) {
+            RowTally.FAIL_ON_BAD_ROW, writeFile("a.csv", formatCsv(0, 200) + "x,bad\ny,bad\n"))) {
       assertThat(source.awaitChunk(1)).returns(128, LoadChunk::rowCount);
       var failure = new CompletableFuture<BatonException>();
       source.readChunk(2, _ -> failure.cancel(false), failure::complete);
@@ -169,7 +168,7 @@ class FileChunkSourceTest {
         new InputFiles(
             List.of(paths), ReadOptions.forFormat(null, StandardCharsets.UTF_8), _ -> {}),
         TABLE,
-        onRejectedRow);
+        new RowTally(onRejectedRow, null, null));
   }
 
   private List<LoadChunk> readAllChunks(Path... paths) throws InterruptedException {

@@ -85,6 +85,32 @@ public final class ExpiryRule {
     return source != Source.VALUE;
   }
 
+  /** Returns whether every row with {@code version} has expired, whatever its columns are. */
+  public boolean hasExpiredByVersion(long version, long timeMicros) {
+    return source == Source.VERSION && version <= timeMicros - ttlMicros;
+  }
+
+  /**
+   * Returns how many of the valid {@code rows} have expired if they are written at {@code
+   * timeMicros}.
+   */
+  public int countExpiredRows(RowBlock rows, long timeMicros) {
+    int count = 0;
+    for (RowBlock.Reader row = rows.createReader(); source != Source.VERSION && row.advance(); ) {
+      int valueOffset = row.getValueOffset();
+      long expiryMicros =
+          getExpiryMicros(
+              timeMicros,
+              rows.data(),
+              row.getKeyOffset(),
+              rows.data(),
+              valueOffset,
+              valueOffset + row.getValueLength());
+      count += expiryMicros <= timeMicros ? 1 : 0;
+    }
+    return count;
+  }
+
   /**
    * Returns the time in microseconds at which a valid mutation expires, or {@link #NEVER}. Its key
    * starts at {@code keyOffset}, and its value, which is empty for a delete, is {@code

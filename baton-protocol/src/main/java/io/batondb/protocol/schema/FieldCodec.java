@@ -11,6 +11,7 @@ import java.time.Instant;
 import java.time.OffsetDateTime;
 import java.time.ZonedDateTime;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Converts one non-null value to a field: bytes whose unsigned lexicographic order is the order of
@@ -22,6 +23,7 @@ final class FieldCodec {
   private static final VarHandle LONGS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
   private static final long MICROS_PER_SECOND = 1_000_000;
+  private static final int NANOS_PER_MICRO = 1000;
   private static final Instant MIN_TIMESTAMP = Timestamps.toInstant(Long.MIN_VALUE);
   private static final Instant MAX_TIMESTAMP = Timestamps.toInstant(Long.MAX_VALUE);
   private static final long MAX_EXACT_DOUBLE = 1L << 53;
@@ -44,7 +46,7 @@ final class FieldCodec {
       case BLOB -> castValue(column, value, byte[].class);
       case BOOLEAN -> new byte[] {(byte) (castValue(column, value, Boolean.class) ? 1 : 0)};
       case BIGINT -> encodeLong(toLong(column, value));
-      case TIMESTAMP -> encodeLong(toMicros(column, value));
+      case TIMESTAMP -> encodeLong(toMicros(column, value, isKey));
       case DOUBLE -> encodeLong(toOrderedBits(toDouble(column, value), isKey));
     };
   }
@@ -127,7 +129,20 @@ final class FieldCodec {
         : castValue(column, value, Double.class);
   }
 
-  private static long toMicros(Column column, Object value) {
+  /**
+   * Returns the next storable timestamp if {@code value} is a timestamp between two microseconds,
+   * else null.
+   */
+  static @Nullable Instant findCeiling(Column column, Object value) {
+    if (column.type() != ColumnType.TIMESTAMP) {
+      return null;
+    }
+    Instant instant = toInstant(column, value);
+    int excessNanos = instant.getNano() % NANOS_PER_MICRO;
+    return excessNanos == 0 ? null : instant.plusNanos(NANOS_PER_MICRO - excessNanos);
+  }
+
+  private static Instant toInstant(Column column, Object value) {
     Instant instant;
     if (value instanceof OffsetDateTime time) {
       instant = time.toInstant();
@@ -139,8 +154,20 @@ final class FieldCodec {
     if (instant.isBefore(MIN_TIMESTAMP) || instant.isAfter(MAX_TIMESTAMP)) {
       throw createError(column, value, "is outside " + MIN_TIMESTAMP + " to " + MAX_TIMESTAMP);
     }
+    return instant;
+  }
+
+  /** Truncating a key would give two rows one key, so only other columns are truncated. */
+  private static long toMicros(Column column, Object value, boolean isKey) {
+    Instant instant = toInstant(column, value);
+    if (isKey && instant.getNano() % NANOS_PER_MICRO != 0) {
+      throw createError(
+          column,
+          value,
+          "is finer than a microsecond, so as a key it could name another row; use at most six fractional digits, truncatedTo(ChronoUnit.MICROS) in Java, or --truncate-timestamps in a load");
+    }
     // Near the minimum the product overflows, and the sum wraps back to the exact result.
-    return instant.getEpochSecond() * MICROS_PER_SECOND + instant.getNano() / 1000;
+    return instant.getEpochSecond() * MICROS_PER_SECOND + instant.getNano() / NANOS_PER_MICRO;
   }
 
   private static <T> T castValue(Column column, Object value, Class<T> expectedClass) {

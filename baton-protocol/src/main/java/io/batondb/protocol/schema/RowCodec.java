@@ -2,6 +2,7 @@ package io.batondb.protocol.schema;
 
 import io.batondb.protocol.BatonException;
 import io.batondb.protocol.Limits;
+import java.time.Instant;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -14,8 +15,8 @@ import org.jspecify.annotations.Nullable;
  * <p>A row is a map from column name to value, or an array in the order of {@link
  * TableSchema#columns}. A value is null or of {@link ColumnType#getValueClass}. The encoder also
  * accepts the smaller integer classes for a bigint, those and {@code Float} for a double, and
- * {@code OffsetDateTime} and {@code ZonedDateTime} for a timestamp, which it truncates to
- * microseconds.
+ * {@code OffsetDateTime} and {@code ZonedDateTime} for a timestamp. It refuses a key that is finer
+ * than a microsecond, and truncates other timestamps.
  *
  * <p>Equal keys have equal encodings. Bad input throws a {@link BatonException}: TOO_LARGE for a
  * {@link Limits limit}, else INVALID_REQUEST.
@@ -102,7 +103,15 @@ public final class RowCodec {
     @Nullable Object[] values = new Object[layout.columns.length];
     values[layout.keyIndexes[0]] = partitionKey;
     for (int position = 0; position < sortValues.size(); position++) {
-      values[layout.keyIndexes[position + 1]] = sortValues.get(position);
+      int index = layout.keyIndexes[position + 1];
+      Object value = sortValues.get(position);
+      Instant ceiling = value == null ? null : FieldCodec.findCeiling(layout.columns[index], value);
+      if (ceiling != null) {
+        // No key equals the bound, so the same keys are below it as below the next microsecond.
+        values[index] = ceiling;
+        return keyCodec.encode(values, position + 2);
+      }
+      values[index] = value;
     }
     return keyCodec.encode(values, sortValues.size() + 1);
   }

@@ -1,7 +1,7 @@
 package io.batondb.protocol.schema;
 
 /** Well-formedness checks for text, which the JDK only offers together with allocation. */
-final class Utf8 {
+public final class Utf8 {
   private Utf8() {}
 
   /** Returns whether {@code text} has a surrogate that {@link String#getBytes} would replace. */
@@ -20,7 +20,7 @@ final class Utf8 {
   /**
    * Returns whether {@code data[start, end)} is well-formed (table 3-7 of the Unicode standard).
    */
-  static boolean isWellFormed(byte[] data, int start, int end) {
+  public static boolean isWellFormed(byte[] data, int start, int end) {
     int index = start;
     while (index < end && data[index] >= 0) {
       index++;

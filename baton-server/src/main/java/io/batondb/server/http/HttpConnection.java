@@ -145,7 +145,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
       }
       if (message instanceof HttpContent content && buffer != null) {
         buffer.appendContent(content.content());
-        if (content instanceof LastHttpContent) {
+        if (content instanceof LastHttpContent last) {
+          RequestBuffer.validateTrailers(last.trailingHeaders());
           executeRequest(buffer.toRequest());
         }
       }

@@ -2,22 +2,52 @@ package io.batondb.server.http;
 
 import io.batondb.protocol.BatonException;
 import io.batondb.protocol.Json;
+import io.batondb.protocol.schema.Utf8;
+import java.nio.charset.StandardCharsets;
 import java.util.function.Function;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
+import tools.jackson.databind.DeserializationFeature;
+import tools.jackson.databind.ObjectReader;
 
 /** Parses request bodies that hold one JSON value. */
 final class JsonBodies {
+  private static final ObjectReader READER =
+      Json.MAPPER.reader().with(DeserializationFeature.FAIL_ON_READING_DUP_TREE_KEY);
+
   private JsonBodies() {}
 
   /**
-   * Passes {@code read} a parser at the first token of {@code body}.
+   * Any media type but a patch is accepted, because clients have many defaults. Some also declare
+   * ISO-8859-1 by default, which is harmless while the body is ASCII.
+   */
+  private static void validateContent(byte[] body, ContentType type) {
+    if (type.mediaType().contains("patch")) {
+      throw type.createRefusal(
+          "application/json, because a write replaces the whole row or schema");
+    }
+    if (!type.charset().equals(StandardCharsets.UTF_8)
+        && !new String(body, type.charset()).equals(new String(body, StandardCharsets.UTF_8))) {
+      throw new HttpException(
+          HttpException.Kind.UNSUPPORTED_MEDIA_TYPE,
+          "charset=%s in Content-Type is not supported for JSON; send UTF-8"
+              .formatted(type.charset()));
+    }
+    // Jackson would decode overlong forms to other characters.
+    if (!Utf8.isWellFormed(body, 0, body.length)) {
+      throw BatonException.invalid("the request body is not valid UTF-8; convert it to UTF-8");
+    }
+  }
+
+  /**
+   * Passes {@code read} a parser at the first token of the body of {@code request}.
    *
    * @param expected describes the body for error messages
    * @throws BatonException unless the body is exactly one well-formed value
    */
-  static <T> T parseBody(byte[] body, String expected, Function<JsonParser, T> read) {
-    try (JsonParser parser = Json.MAPPER.createParser(body)) {
+  static <T> T parseBody(Request request, String expected, Function<JsonParser, T> read) {
+    validateContent(request.body(), ContentType.fromHeaders(request));
+    try (JsonParser parser = READER.createParser(request.body())) {
       if (parser.nextToken() == null) {
         throw BatonException.invalid("the request body is empty; expected %s", expected);
       }

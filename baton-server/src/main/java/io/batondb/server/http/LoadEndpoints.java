@@ -5,30 +5,32 @@ import io.batondb.core.load.LoadChunk;
 import io.batondb.core.load.LoadProgress;
 import io.batondb.core.load.LoadService;
 import io.batondb.core.load.LoadTarget;
+import io.batondb.format.MissingColumns;
 import io.batondb.format.ReadOptions;
 import io.batondb.format.RowReader;
 import io.batondb.format.TextFormat;
-import io.batondb.protocol.Diagnostics;
+import io.batondb.format.ValueOptions;
 import io.batondb.protocol.Limits;
 import io.batondb.protocol.Names;
+import io.batondb.protocol.Timestamps;
+import io.batondb.protocol.schema.ExpiryRule;
 import io.batondb.protocol.schema.RowBlock;
 import io.netty.handler.codec.http.HttpMethod;
-import io.netty.handler.codec.http.HttpUtil;
 import java.io.ByteArrayInputStream;
-import java.nio.charset.Charset;
-import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
-import java.util.Locale;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
-import org.jspecify.annotations.Nullable;
 
 /** Bulk loads in numbered chunks. */
 final class LoadEndpoints {
   /** Longer than a row's, because loads yield to applications. */
   private static final Duration LOAD_TIMEOUT = Duration.ofSeconds(30);
+
+  private static final List<String> CHUNK_PARAMETERS =
+      List.of("allowMissingColumns", "timeFormat", "truncateTimestamps");
+  private static final List<String> HEADERS = List.of(Request.EPOCH_HEADER);
 
   private final Gateway gateway;
   private final LoadService service;
@@ -39,12 +41,16 @@ final class LoadEndpoints {
   }
 
   void addRoutes(Routes routes) {
-    routes.addRoute(HttpMethod.PUT, "/v1/tables/{table}/loads/{loadId}/chunks/{n}", this::putChunk);
+    routes.addRoute(
+        HttpMethod.PUT,
+        "/v1/tables/{table}/loads/{loadId}/chunks/{n}",
+        new Routes.Inputs(CHUNK_PARAMETERS, HEADERS, true),
+        this::putChunk);
     routes.addRoute(HttpMethod.GET, "/v1/tables/{table}/loads/{loadId}", this::getProgress);
     routes.addRoute(
         HttpMethod.POST,
         "/v1/tables/{table}/loads/{loadId}/complete",
-        List.of("chunkCount"),
+        new Routes.Inputs(List.of("chunkCount"), HEADERS, false),
         this::completeLoad);
   }
 
@@ -53,7 +59,7 @@ final class LoadEndpoints {
     long chunkNumber =
         Request.parseNumber(
             "chunk", request.getItemSegments().getLast(), 1, Limits.MAX_CHUNK_COUNT);
-    ReadOptions options = parseContentType(request.findHeader("Content-Type"));
+    ReadOptions options = parseOptions(request);
     long requiredEpoch = gateway.admitWrite(request);
     return gateway
         .parseBody(
@@ -65,56 +71,57 @@ final class LoadEndpoints {
           service.putChunk(
               createTarget(parsed.table(), loadId),
               chunkNumber,
-              parsed.body(),
+              parsed.body().chunk(),
               requiredEpoch,
               computeDeadline(),
               nextChunk::complete,
               nextChunk::completeExceptionally);
-          return nextChunk.thenApply(
-              number -> Response.ofJson(new SavedChunk(number, parsed.body().rowCount())));
+          return nextChunk.thenApply(number ->
+              Response.ofJson(
+                  new SavedChunk(
+                      number, parsed.body().chunk().rowCount(), parsed.body().expiredRowCount())));
         });
   }
 
   /** The JSON form of a chunk's acknowledgement. */
-  record SavedChunk(long nextChunk, int rowCount) {}
+  record SavedChunk(long nextChunk, int rowCount, int expiredRowCount) {}
 
-  private static LoadChunk parseChunk(
+  /** A chunk, and how many of its rows are already past their time to live. */
+  private record ChunkBody(LoadChunk chunk, int expiredRowCount) {}
+
+  private static ChunkBody parseChunk(
       byte[] body, String sourceName, TableHandle table, ReadOptions options) {
     RowBlock rows =
         new RowReader(new ByteArrayInputStream(body), sourceName, table.codec(), options)
             .readRows(Limits.MAX_REQUEST_BYTES);
-    return LoadChunk.split(rows, table.partitionCount());
+    ExpiryRule expiryRule = table.codec().findExpiryRule();
+    return new ChunkBody(
+        LoadChunk.split(rows, table.partitionCount()),
+        expiryRule == null
+            ? 0
+            : expiryRule.countExpiredRows(rows, Timestamps.toMicros(Instant.now())));
   }
 
-  private static ReadOptions parseContentType(@Nullable String header) {
-    String contentType = Objects.requireNonNullElse(header, "");
+  private static ReadOptions parseOptions(Request request) {
+    ContentType type = ContentType.fromHeaders(request);
     TextFormat format =
-        switch (contentType.split(";", 2)[0].strip().toLowerCase(Locale.ROOT)) {
+        switch (type.mediaType()) {
           case "text/csv" -> TextFormat.CSV;
           case "application/x-ndjson", "application/jsonl" -> TextFormat.JSONL;
           // These are the defaults of common clients, so the content decides.
           case "", "text/plain", "application/octet-stream", "application/x-www-form-urlencoded" ->
               null;
-          default ->
-              throw new HttpException(
-                  HttpException.Kind.UNSUPPORTED_MEDIA_TYPE,
-                  "Content-Type=%s must be text/csv or application/x-ndjson"
-                      .formatted(Diagnostics.describeValue(contentType)));
+          default -> throw type.createRefusal("text/csv or application/x-ndjson");
         };
-    return ReadOptions.forFormat(format, parseCharset(contentType));
-  }
-
-  private static Charset parseCharset(String contentType) {
-    CharSequence name = HttpUtil.getCharsetAsSequence(contentType);
-    try {
-      return name == null
-          ? StandardCharsets.UTF_8
-          : Charset.forName(name.toString().replace("\"", "").strip());
-    } catch (IllegalArgumentException e) {
-      throw new HttpException(
-          HttpException.Kind.UNSUPPORTED_MEDIA_TYPE,
-          "charset=%s in Content-Type is unknown".formatted(Diagnostics.describeValue(name)));
-    }
+    RequestTarget target = request.target();
+    return ReadOptions.forFormat(
+        format,
+        type.charset(),
+        target.parseFlag("allowMissingColumns")
+            ? MissingColumns.ALLOW
+            : MissingColumns.REFUSE_IN_HEADER,
+        new ValueOptions(
+            null, target.findValue("timeFormat"), false, target.parseFlag("truncateTimestamps")));
   }
 
   private CompletableFuture<Response> getProgress(Request request) {

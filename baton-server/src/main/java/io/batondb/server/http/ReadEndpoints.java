@@ -12,7 +12,6 @@ import io.batondb.protocol.Limits;
 import io.batondb.protocol.schema.Column;
 import io.netty.handler.codec.http.HttpMethod;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -107,7 +106,7 @@ final class ReadEndpoints {
         ValueText.DEFAULT.parse(keyColumns.getFirst(), request.getItemSegments().getFirst()),
         parseBound("from", target, sortColumns),
         parseBound("to", target, sortColumns),
-        parseReverse(target));
+        target.parseFlag("reverse"));
   }
 
   private static List<Object> parseBound(
@@ -117,17 +116,6 @@ final class ReadEndpoints {
     } catch (BatonException e) {
       throw BatonException.invalid("parameter %s bounds the sort key: %s", name, e.getMessage());
     }
-  }
-
-  private static boolean parseReverse(RequestTarget target) {
-    String text = Objects.requireNonNullElse(target.findValue("reverse"), "false");
-    return switch (text.toLowerCase(Locale.ROOT)) {
-      case "true", "1" -> true;
-      case "false", "0" -> false;
-      default ->
-          throw BatonException.invalid(
-              "reverse=%s must be true or false", Diagnostics.describeValue(text));
-    };
   }
 
   private static Response renderPage(Request request, Page page) {

@@ -7,7 +7,9 @@ import io.batondb.protocol.Names;
 import io.batondb.protocol.routing.PartitionWrite;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpMethod;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,7 +21,17 @@ record Request(
     HttpHeaders headers,
     byte[] body,
     MemoryBudget.Reservation reservation) {
-  private static final String EPOCH_HEADER = "Baton-Epoch";
+  static final String EPOCH_HEADER = "Baton-Epoch";
+
+  /** What some clients send for a request without a body. */
+  private static final Set<String> EMPTY_BODIES = Set.of("", "{}", "null");
+
+  private static final int MAX_EMPTY_BODY_BYTES = 8;
+
+  boolean hasEmptyBody() {
+    return body.length <= MAX_EMPTY_BODY_BYTES
+        && EMPTY_BODIES.contains(new String(body, StandardCharsets.UTF_8).strip());
+  }
 
   /** Returns the only value of header {@code name}, or null. */
   @Nullable String findHeader(String name) {

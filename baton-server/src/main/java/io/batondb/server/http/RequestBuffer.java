@@ -5,7 +5,7 @@ import io.batondb.protocol.Diagnostics;
 import io.batondb.protocol.ErrorCode;
 import io.batondb.protocol.Limits;
 import io.netty.buffer.ByteBuf;
-import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpUtil;
 import java.util.Arrays;
@@ -28,14 +28,31 @@ final class RequestBuffer {
   RequestBuffer(HttpRequest head, MemoryBudget.Reservation reservation) {
     this.head = head;
     this.reservation = reservation;
-    String encoding = head.headers().get(HttpHeaderNames.CONTENT_ENCODING, "identity");
-    if (!encoding.equalsIgnoreCase("identity")) {
-      throw new HttpException(
-          HttpException.Kind.UNSUPPORTED_MEDIA_TYPE,
-          "Content-Encoding=%s is not supported; send the body uncompressed"
-              .formatted(Diagnostics.describeValue(encoding)));
-    }
+    validateEncoding("Content-Encoding", "identity");
+    validateEncoding("Transfer-Encoding", "chunked");
     resizeBody(validateLength(HttpUtil.getContentLength(head, 0L)));
+  }
+
+  private void validateEncoding(String header, String supportedEncoding) {
+    for (String encoding : head.headers().getAll(header)) {
+      if (!encoding.equalsIgnoreCase(supportedEncoding)) {
+        throw new HttpException(
+            HttpException.Kind.UNSUPPORTED_MEDIA_TYPE,
+            "%s=%s is not supported; send the body uncompressed"
+                .formatted(header, Diagnostics.describeValue(encoding)));
+      }
+    }
+  }
+
+  /**
+   * Refuses trailers: no endpoint sees them, so one such as {@code Baton-Epoch} would be ignored.
+   */
+  static void validateTrailers(HttpHeaders trailers) {
+    if (!trailers.isEmpty()) {
+      throw BatonException.invalid(
+          "trailers %s are not supported; send them as headers",
+          Diagnostics.describeValue(trailers.names()));
+    }
   }
 
   void appendContent(ByteBuf content) {

@@ -9,7 +9,9 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -17,7 +19,8 @@ import org.jspecify.annotations.Nullable;
  * The decoded path and query of a request. Malformed input throws INVALID_REQUEST, and is never
  * repaired, because that would address another key.
  *
- * @param parameters the values of each query parameter; an empty value counts as absent
+ * @param parameters the values of each query parameter; an empty value counts as absent, unless
+ *     another follows it
  */
 record RequestTarget(String path, List<String> segments, Map<String, List<String>> parameters) {
   private static final Pattern SCHEME_AND_AUTHORITY = Pattern.compile("^https?://[^/?]*");
@@ -51,10 +54,14 @@ record RequestTarget(String path, List<String> segments, Map<String, List<String
             "query parameter %s has no value; expected name=value",
             Diagnostics.describeValue(pair));
       }
-      List<String> values =
-          parameters.computeIfAbsent(decodeComponent(parts[0]), _ -> new ArrayList<>());
-      if (!parts[1].isEmpty()) {
-        values.add(decodeComponent(parts[1]));
+      parameters
+          .computeIfAbsent(decodeComponent(parts[0]), _ -> new ArrayList<>())
+          .add(decodeComponent(parts[1]));
+    }
+    for (List<String> values : parameters.values()) {
+      // Removing an earlier value would move the later ones to other sort key columns.
+      while (!values.isEmpty() && values.getLast().isEmpty()) {
+        values.removeLast();
       }
     }
     return parameters;
@@ -95,5 +102,17 @@ record RequestTarget(String path, List<String> segments, Map<String, List<String
   /** Returns the only value of parameter {@code name}, or null. */
   @Nullable String findValue(String name) {
     return Request.findOnlyValue(name, getValues(name));
+  }
+
+  /** Returns the boolean parameter {@code name}, which is false if absent. */
+  boolean parseFlag(String name) {
+    String text = Objects.requireNonNullElse(findValue(name), "false");
+    return switch (text.toLowerCase(Locale.ROOT)) {
+      case "true", "1" -> true;
+      case "false", "0" -> false;
+      default ->
+          throw BatonException.invalid(
+              "%s=%s must be true or false", name, Diagnostics.describeValue(text));
+    };
   }
 }

@@ -16,8 +16,28 @@ final class Routes {
     CompletableFuture<Response> handle(Request request);
   }
 
-  record Route(
-      HttpMethod method, List<String> pattern, List<String> parameters, Endpoint endpoint) {
+  /**
+   * What an endpoint reads besides the path. Any other input is refused.
+   *
+   * @param headers those of {@link HeaderPolicy} that it implements
+   */
+  record Inputs(List<String> parameters, List<String> headers, boolean hasBody) {
+    /** Refuses a request that has an input which would be ignored. */
+    void validateRequest(Request request) {
+      request.target().validateParameters(parameters);
+      HeaderPolicy.validateHeaders(request, headers);
+      if (!hasBody && !request.hasEmptyBody()) {
+        throw BatonException.invalid(
+            "%s %s takes no body, but has %d bytes; it reads only its path and the query parameters %s",
+            request.method(),
+            Diagnostics.describeValue(request.target().path()),
+            request.body().length,
+            parameters);
+      }
+    }
+  }
+
+  record Route(HttpMethod method, List<String> pattern, Inputs inputs, Endpoint endpoint) {
     boolean matchesPath(List<String> segments) {
       boolean hasTail = pattern.getLast().endsWith("...");
       if (hasTail ? segments.size() < pattern.size() : segments.size() != pattern.size()) {
@@ -45,10 +65,14 @@ final class Routes {
    *
    * @param path in which {@code {name}} matches one segment, and a final {@code {name}...} one or
    *     more
-   * @param parameters the query parameters that it accepts
    */
+  void addRoute(HttpMethod method, String path, Inputs inputs, Endpoint endpoint) {
+    routes.add(new Route(method, List.of(path.substring(1).split("/", -1)), inputs, endpoint));
+  }
+
+  /** Adds an endpoint that reads nothing but the query {@code parameters}. */
   void addRoute(HttpMethod method, String path, List<String> parameters, Endpoint endpoint) {
-    routes.add(new Route(method, List.of(path.substring(1).split("/", -1)), parameters, endpoint));
+    addRoute(method, path, new Inputs(parameters, List.of(), false), endpoint);
   }
 
   void addRoute(HttpMethod method, String path, Endpoint endpoint) {
@@ -64,7 +88,7 @@ final class Routes {
         request.method().equals(HttpMethod.HEAD) ? HttpMethod.GET : request.method();
     for (Route route : routes) {
       if (route.method().equals(method) && route.matchesPath(request.target().segments())) {
-        request.target().validateParameters(route.parameters());
+        route.inputs().validateRequest(request);
         return route.endpoint().handle(request);
       }
     }

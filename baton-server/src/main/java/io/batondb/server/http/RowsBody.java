@@ -26,12 +26,12 @@ record RowsBody(
   static final int MAX_ERROR_COUNT = 1000;
 
   /** Throws if the body is malformed as a whole, or if its only row is invalid. */
-  static RowsBody parse(byte[] body, TableHandle table, long requiredEpoch) {
+  static RowsBody parse(Request request, TableHandle table, long requiredEpoch) {
     var rowJson = new RowJson(table.codec());
     Function<JsonParser, Mutation> readRow =
         parser -> table.encodePut(rowJson.readCurrentRow(parser)).withRequiredEpoch(requiredEpoch);
     return JsonBodies.parseBody(
-        body,
+        request,
         "a row object or an array of them",
         parser ->
             parser.isExpectedStartArrayToken()

@@ -48,8 +48,9 @@ final class TableEndpoints {
     routes.addRoute(
         HttpMethod.PUT,
         "/v1/tables/{table}",
+        new Routes.Inputs(List.of(), List.of(), true),
         request ->
-            core.createTable(request.getTableName(), parseSchema(request.body()))
+            core.createTable(request.getTableName(), parseSchema(request))
                 .thenApply(TableEndpoints::renderTable));
   }
 
@@ -61,14 +62,16 @@ final class TableEndpoints {
    * Refuses unknown fields, because a misspelled {@code sortKey} would create a table whose rows
    * overwrite each other.
    */
-  static TableSchema parseSchema(byte[] body) {
+  private static TableSchema parseSchema(Request request) {
+    byte[] body = request.body();
     if (body.length > MAX_SCHEMA_BYTES) {
       throw new BatonException(
           ErrorCode.TOO_LARGE,
           "the schema has %d bytes; the limit is %d".formatted(body.length, MAX_SCHEMA_BYTES));
     }
     JsonNode root =
-        JsonBodies.parseBody(body, "an object with " + SCHEMA_FIELDS, JsonParser::readValueAsTree);
+        JsonBodies.parseBody(
+            request, "an object with " + SCHEMA_FIELDS, JsonParser::readValueAsTree);
     validateObject("the schema", root, SCHEMA_FIELDS);
     var schema =
         new TableSchema(

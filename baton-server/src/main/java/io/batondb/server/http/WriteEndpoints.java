@@ -21,6 +21,9 @@ final class WriteEndpoints {
   /** The memory of a row of an array besides its content: its mutation, future and receipt. */
   private static final int ROW_OVERHEAD_BYTES = 384;
 
+  private static final List<String> HEADERS =
+      List.of(Request.EPOCH_HEADER, NamedProducer.PRODUCER_HEADER, NamedProducer.SEQUENCE_HEADER);
+
   private final Gateway gateway;
 
   WriteEndpoints(Gateway gateway) {
@@ -28,8 +31,16 @@ final class WriteEndpoints {
   }
 
   void addRoutes(Routes routes) {
-    routes.addRoute(HttpMethod.POST, "/v1/tables/{table}/rows", this::putRows);
-    routes.addRoute(HttpMethod.DELETE, "/v1/tables/{table}/rows/{key}...", this::deleteRow);
+    routes.addRoute(
+        HttpMethod.POST,
+        "/v1/tables/{table}/rows",
+        new Routes.Inputs(List.of(), HEADERS, true),
+        this::putRows);
+    routes.addRoute(
+        HttpMethod.DELETE,
+        "/v1/tables/{table}/rows/{key}...",
+        new Routes.Inputs(List.of(), HEADERS, false),
+        this::deleteRow);
   }
 
   private CompletableFuture<Response> putRows(Request request) {
@@ -38,7 +49,7 @@ final class WriteEndpoints {
     return gateway
         .parseBody(
             request,
-            table -> RowsBody.parse(request.body(), table, requiredEpoch),
+            table -> RowsBody.parse(request, table, requiredEpoch),
             rows -> !rows.errors().isEmpty())
         .thenCompose(parsed -> {
           RowsBody rows = parsed.body();

@@ -31,7 +31,8 @@ class OpenApiTest {
   private static final Path FILE = Path.of("..", "docs", "openapi.yaml");
   private static final JsonNode DOCUMENT = new YAMLMapper().readTree(FILE);
 
-  private record Operation(String method, List<String> segments, List<String> queryParameters) {}
+  private record Operation(
+      String method, List<String> segments, List<String> queryParameters, List<String> headers) {}
 
   @Test
   void documentIsValidOpenApi() throws IOException {
@@ -57,7 +58,10 @@ class OpenApiTest {
       assertThat(matches).as("the routes of %s", operation).hasSize(1);
       assertThat(operation.queryParameters())
           .as("the query parameters of %s", operation)
-          .containsExactlyInAnyOrderElementsOf(matches.getFirst().parameters());
+          .containsExactlyInAnyOrderElementsOf(matches.getFirst().inputs().parameters());
+      assertThat(operation.headers())
+          .as("the headers of %s", operation)
+          .containsExactlyInAnyOrderElementsOf(matches.getFirst().inputs().headers());
       describedRoutes.addAll(matches);
     }
     assertThat(describedRoutes).as("the routes in docs/openapi.yaml").containsAll(routes);
@@ -99,18 +103,22 @@ class OpenApiTest {
           .propertyStream()
           .filter(method -> !method.getKey().equals("parameters"))
           .map(method ->
-              new Operation(method.getKey(), segments, listQueryParameters(method.getValue())))
+              new Operation(
+                  method.getKey(),
+                  segments,
+                  listParameters(method.getValue(), "query"),
+                  listParameters(method.getValue(), "header")))
           .forEach(operations::add);
     }
     return operations;
   }
 
-  private static List<String> listQueryParameters(JsonNode operation) {
+  private static List<String> listParameters(JsonNode operation, String location) {
     return operation
         .path("parameters")
         .valueStream()
         .map(OpenApiTest::resolveReference)
-        .filter(parameter -> parameter.get("in").asString().equals("query"))
+        .filter(parameter -> parameter.get("in").asString().equals(location))
         .map(parameter -> parameter.get("name").asString())
         .toList();
   }

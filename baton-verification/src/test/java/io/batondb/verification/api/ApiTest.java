@@ -53,6 +53,13 @@ class ApiTest {
   }
 
   @Nested
+  class IgnoredInput extends IgnoredInputCases {
+    IgnoredInput() {
+      super(sharedPair);
+    }
+  }
+
+  @Nested
   class JavaClient extends ClientCases {
     JavaClient() {
       super(sharedPair);

@@ -23,8 +23,8 @@ abstract class HttpLoadCases {
 
   private static String formatCsv(int step, String note) {
     return IntStream.range(0, CHUNK_ROW_COUNT)
-        .mapToObj(index -> "p%d,%d,%s\n".formatted(index, step, note))
-        .collect(Collectors.joining("", "parcel,step,note\n", ""));
+        .mapToObj(index -> "p%d,%d,%s,,,,\n".formatted(index, step, note))
+        .collect(Collectors.joining("", "parcel,step,note,weight,fragile,at,image\n", ""));
   }
 
   private HttpEndpoint.Reply putCsv(HttpEndpoint server, int chunkNumber, String csv) {
@@ -94,7 +94,7 @@ abstract class HttpLoadCases {
   @Test
   void invalidLastLineRefusesTheWholeChunk() {
     HttpEndpoint active = pair.getActiveHttp();
-    putCsv(active, 1, formatCsv(1, "") + "p,seven,\n")
+    putCsv(active, 1, formatCsv(1, "") + "p,seven,,,,,\n")
         .requireError(400, "INVALID_REQUEST", "chunk 1:" + (CHUNK_ROW_COUNT + 2) + ": column step");
     assertThat(active.readColumn(rows, "note")).isEmpty();
     active.get(load).requireError(404, "NOT_FOUND", "nightly");

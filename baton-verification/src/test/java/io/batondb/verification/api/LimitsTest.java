@@ -59,7 +59,7 @@ class LimitsTest {
   /** Rows that are one byte too large, by the limit that their error names. */
   private static final Map<String, Map<String, Object>> OVERSIZED_ROWS =
       Map.of(
-          "1024", Map.of("id", LARGEST_ID + "k"),
+          "1024", Map.of("id", LARGEST_ID + "k", "note", ""),
           "1048576", Map.of("id", "a", "note", LARGEST_NOTE + "v"));
 
   static final Duration LONG_TIMEOUT = Duration.ofMinutes(5);
@@ -196,7 +196,12 @@ class LimitsTest {
   @Test
   void chunkOfTinyRowsIsLimitedByItsEncodedSize() {
     String chunk = "id\n" + "a\n".repeat(Limits.MAX_REQUEST_BYTES / 2 - 2);
-    http.send("PUT", tablePath + "/loads/a/chunks/1", chunk, "Content-Type", "text/csv")
+    http.send(
+            "PUT",
+            tablePath + "/loads/a/chunks/1?allowMissingColumns=true",
+            chunk,
+            "Content-Type",
+            "text/csv")
         .requireError(413, "TOO_LARGE", "16777216");
     requireRowCount(0);
   }

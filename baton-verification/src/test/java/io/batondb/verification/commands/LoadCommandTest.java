@@ -130,6 +130,73 @@ final class LoadCommandTest {
   }
 
   @Test
+  void failsAtItsLimitOfBadRowsAndResumesWithAHigherOne() throws IOException {
+    createTable("limited");
+    String load = "load limited --rejects " + directory.resolve("limited.jsonl") + " ";
+    Path onlyBadRows = writeFile("id,note\nx,a\ny,b\n");
+    assertThat(expectFailure(load + onlyBadRows))
+        .contains("2 of the first 2 rows", "--max-rejects");
+    assertThat(expectFailure(load + onlyBadRows + " --max-rejects 5"))
+        .contains("all 2 rows are bad");
+
+    load += "--load-id l " + writeFile(formatCsv(1000, "a") + "x,a\n".repeat(101));
+    assertThat(expectFailure(load))
+        .contains("more than --max-rejects=100", "--load-id l to resume");
+    assertThat(commands.runForJson(load + " --max-rejects 101").get("rejectedRowCount").asLong())
+        .isEqualTo(101);
+    assertThat(exportRows("limited")).hasSize(1000);
+  }
+
+  @Test
+  void refusesAFileWithoutAColumnUnlessThatIsAllowed() throws IOException {
+    createTable("partial");
+    commands.expectSuccess("put partial id=1 note=stored");
+    Path path = writeFile("id\n1\n");
+    assertThat(expectFailure("load partial " + path)).contains("[note]", "--allow-missing-columns");
+    assertThat(exportRows("partial")).containsExactly("{\"id\":1,\"note\":\"stored\"}");
+    commands.expectSuccess("load partial --allow-missing-columns " + path);
+    assertThat(exportRows("partial")).containsExactly("{\"id\":1,\"note\":null}");
+  }
+
+  @Test
+  void reportsExpiredRowsAndFilesWithoutRows() throws IOException {
+    String options = " --columns id:bigint,at:timestamp --partition-key id --ttl 1h";
+    commands.expectSuccess("table create by_column" + options + " --ttl-column at");
+    commands.expectSuccess("table create by_version" + options);
+    Path path = writeFile("id,at\n1,2001-01-01T00:00:00Z\n2,2999-01-01T00:00:00Z\n3,\n");
+    Path headerOnly = writeFile("id,at\n\n");
+    CommandResult result =
+        commands.expectSuccess("load by_column --json %s %s".formatted(path, headerOnly));
+    assertThat(result.err())
+        .contains("1 of 3 rows are already past the TTL", headerOnly + " has no rows");
+    assertThat(result.parseJson().get("expiredRowCount").asLong()).isEqualTo(1);
+    assertThat(exportRows("by_column")).hasSize(2);
+
+    String load = "load by_version " + path;
+    assertThat(commands.expectSuccess(load).err()).doesNotContain("warning");
+    load += " --as-of " + Instant.now().minus(Duration.ofHours(2));
+    assertThat(commands.expectSuccess(load).err()).contains("3 of 3 rows are already past");
+    assertThat(commands.expectSuccess(load + " --validate-only").err()).contains("3 of 3 rows");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"a.csv --max-rejects 5", "a.jsonl --null NULL", "- -"})
+  void refusesArgumentsThatWouldBeIgnored(String arguments) {
+    commands.expectStatus(ExitStatus.WRONG_USAGE, "load any " + arguments);
+  }
+
+  @Test
+  void refusesAPutThatWouldBeMisread() {
+    commands.expectSuccess(
+        "table create timed --columns at:timestamp,note:text --partition-key at");
+    assertThat(expectFailure("put timed at=2027-01-08T09:30:00.0000001Z"))
+        .contains("finer than a microsecond");
+    assertThat(expectFailure("put timed at=2027010809")).contains("both an epoch time and a date");
+    assertThat(expectFailure("put timed at=1799400600 note=\ufffd")).contains("not valid UTF-8");
+    assertThat(exportRows("timed")).isEmpty();
+  }
+
+  @Test
   void keepsRowsWrittenAfterTheAsOfTime() throws IOException {
     createTable("versioned");
     commands.expectSuccess("put versioned id=0 note=new");

@@ -14,6 +14,7 @@ import java.io.InputStreamReader;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Map;
 
@@ -66,8 +67,9 @@ public final class ParcelTracker {
   }
 
   private void recordScan(String parcel, String depot) {
-    Receipt receipt =
-        client.put(TABLE, Map.of("parcel", parcel, "at", Instant.now(), "depot", depot));
+    // A timestamp in a key has microsecond precision, and the clock may be finer.
+    Instant time = Instant.now().truncatedTo(ChronoUnit.MICROS);
+    Receipt receipt = client.put(TABLE, Map.of("parcel", parcel, "at", time, "depot", depot));
     System.out.printf("saved %s at %s in epoch %d%n", parcel, depot, receipt.epoch());
   }
 
