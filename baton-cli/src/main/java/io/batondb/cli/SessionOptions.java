@@ -23,6 +23,10 @@ public final class SessionOptions {
     return config.readConfig();
   }
 
+  public boolean isInsecure() {
+    return config.insecure.isEnabled();
+  }
+
   public Duration getTimeout() {
     return timeout;
   }

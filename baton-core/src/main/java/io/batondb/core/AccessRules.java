@@ -59,6 +59,7 @@ final class AccessRules {
           AdminRequest.AcceptTime _,
           AdminRequest.AddServer _,
           AdminRequest.DrainServer _,
+          AdminRequest.SetServerAddress _,
           AdminRequest.RemoveServer _ ->
           Permission.ADMIN;
       default -> Permission.SERVER;

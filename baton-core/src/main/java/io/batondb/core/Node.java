@@ -131,6 +131,11 @@ public final class Node implements ConnectionListener {
     return Optional.ofNullable(running).map(RunningNode::getMetrics);
   }
 
+  /** Returns what this server has seen of the disks of {@code serverId}. */
+  public List<DiskObservation> getObservations(int serverId) {
+    return running == null ? List.of() : running.getWitness().getObservations(serverId);
+  }
+
   /** Transfers this server's leaderships, and then runs {@code onStopped}. */
   public void stopGracefully(Runnable onStopped) {
     if (running == null) {
@@ -200,12 +205,17 @@ public final class Node implements ConnectionListener {
         responder.respond(request);
       } else if (request instanceof PeerMessage.DiskQuery query
           && diskCheck != null
-          && diskCheck.isDuplicate(query)) {
-        responder.respond(new PeerMessage.DiskAnswer(query.serverId(), List.of(), List.of()));
+          && diskCheck.getGuard().receiveQuery(query)) {
+        responder.respond(new PeerMessage.DiskAnswer(true, List.of(), List.of()));
       } else if (running == null) {
         responder.fail(
             ErrorCode.UNAVAILABLE,
             "server=" + serverName + " is starting, and waits for the role store");
+      } else if (request instanceof PeerMessage.DiskQuery query) {
+        boolean connected =
+            peersByConnection.values().stream()
+                .anyMatch(peer -> peer.serverId() == query.server().id());
+        responder.respond(running.answerDiskQuery(query, connected));
       } else {
         running.handleRequest(request, responder);
       }
@@ -216,6 +226,9 @@ public final class Node implements ConnectionListener {
 
   private void acceptPeer(Connection connection, PeerMessage.Hello hello) {
     if (running == null) {
+      if (diskCheck != null) {
+        diskCheck.getGuard().recordContact(hello.pairId(), hello.recipient());
+      }
       connection.close();
     } else if (running.isKnownPeer(hello)) {
       DiskObservation objection = running.getWitness().admitRun(hello);

@@ -46,6 +46,7 @@ import io.batondb.protocol.message.PartitionRequest;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -223,7 +224,7 @@ final class RunningNode implements ReplicaSet.Listener {
   void handleRequest(Message request, Responder responder) {
     switch (request) {
       case PartitionRequest partitionRequest -> replicas.handleRequest(partitionRequest, responder);
-      case PeerMessage.DiskQuery query -> responder.respond(answerDiskQuery(query));
+
       case PeerMessage.ClockRequest _ ->
           responder.respond(new PeerMessage.ClockResponse(context.clock().createStamp()));
       case AdminRequest adminRequest -> adminService.handleRequest(adminRequest, responder);
@@ -232,15 +233,17 @@ final class RunningNode implements ReplicaSet.Listener {
     }
   }
 
-  private PeerMessage.DiskAnswer answerDiskQuery(PeerMessage.DiskQuery query) {
+  /** {@code connected} says whether the queried server has a connection to this one. */
+  PeerMessage.DiskAnswer answerDiskQuery(PeerMessage.DiskQuery query, boolean connected) {
     if (!query.pairId().equals(context.metadata().getTopology().pairId())) {
       throw BatonException.invalid(
           "pairId=%s is not the pair of server=%s",
           Diagnostics.describeValue(query.pairId()), context.self().name());
     }
+    int serverId = query.server().id();
     return new PeerMessage.DiskAnswer(
-        context.self().id(),
-        witness.getObservations(query.serverId()),
+        connected && context.peers().isAlive(serverId),
+        witness.getObservations(serverId),
         context.peers().listSilentServerIds());
   }
 
@@ -314,7 +317,10 @@ final class RunningNode implements ReplicaSet.Listener {
     replicas.getReplicas().forEach(replica -> replica.collectStatus(partitions, links));
     var problems = new ArrayList<Problem>();
     problemSources.forEach(source -> source.collectProblems(problems));
-    ServerInfo self = context.self();
+    // The address may have changed since start-up.
+    ServerInfo self =
+        Objects.requireNonNullElse(
+            context.metadata().getTopology().findServer(context.self().id()), context.self());
     var server =
         new PairStatus.ServerStatus(
             self.name(),

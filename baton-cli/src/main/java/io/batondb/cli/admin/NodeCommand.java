@@ -23,7 +23,8 @@ import picocli.CommandLine.Parameters;
 /** {@code baton node}. */
 @Command(
     name = "node",
-    description = "Lists, adds, drains and removes servers.",
+    description = "Lists, adds, moves, drains and removes servers.",
+    subcommands = SetAddressCommand.class,
     synopsisSubcommandLabel = "COMMAND")
 public final class NodeCommand {
   private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
@@ -34,15 +35,7 @@ public final class NodeCommand {
     @Option(names = "--cluster", required = true, paramLabel = "CLUSTER")
     String cluster = "";
 
-    @Option(
-        names = "--address",
-        required = true,
-        paramLabel = "HOST:PORT",
-        description = "Where the others reach the binary protocol.")
-    String address = "";
-
-    @Option(names = "--http-address", required = true, paramLabel = "HOST:PORT")
-    String httpAddress = "";
+    @Mixin SetAddressCommand.AddressOptions addresses = new SetAddressCommand.AddressOptions();
 
     @Option(
         names = "--zone",
@@ -88,7 +81,11 @@ public final class NodeCommand {
     PairConfig.Server server =
         output.parseUsage(() ->
             new PairConfig.Server(
-                name, options.cluster, options.zone, options.address, options.httpAddress));
+                name,
+                options.cluster,
+                options.zone,
+                options.addresses.address,
+                options.addresses.httpAddress));
     try (PairSession session = connection.openSession()) {
       Topology topology =
           session.call(

@@ -97,6 +97,8 @@ public final class AdminService {
       case AdminRequest.AddServer add ->
           changeTopology(
               responder, (topology, _) -> ServerChanges.addServer(topology, add.server()));
+      case AdminRequest.SetServerAddress set ->
+          changeTopology(responder, (topology, _) -> ServerChanges.setAddress(topology, set));
       case AdminRequest.DrainServer drain ->
           changeTopology(
               responder, (topology, _) -> ServerChanges.drainServer(topology, drain.name()));

@@ -3,7 +3,6 @@ package io.batondb.core.disk;
 import io.batondb.core.log.AppliedLog;
 import io.batondb.core.metadata.Documents;
 import io.batondb.core.metadata.MetadataCache;
-import io.batondb.core.peer.PeerMessage;
 import io.batondb.core.port.NodeEnvironment;
 import io.batondb.core.port.RoleStore;
 import io.batondb.protocol.BatonException;
@@ -34,10 +33,10 @@ public final class DiskCheck {
   private final Consumer<DiskRegistration> onPassed;
   private final RandomGenerator random;
   private final long runId;
+  private final StartGuard guard;
   private final long startSequence;
 
   private @Nullable DiskIdentity identity;
-  private @Nullable WitnessQuery query;
 
   /** By the time of {@code onPassed}, the server's view has been confirmed by a transaction. */
   public DiskCheck(
@@ -52,6 +51,7 @@ public final class DiskCheck {
 
     random = environment.scheduler().getRandom();
     runId = random.nextLong(1, Long.MAX_VALUE);
+    guard = new StartGuard(self, environment, metadata, runId);
     startSequence = environment.logStore().getDurableSequence();
     identity = DiskIdentity.read(environment.logStore());
   }
@@ -63,24 +63,19 @@ public final class DiskCheck {
       return;
     }
     PairView view = metadata.getView();
-    Topology topology = view.topology();
-    if (query == null || query.isFinished()) {
-      var request = new PeerMessage.DiskQuery(topology.pairId(), self.id(), runId);
-      query = new WitnessQuery(self, topology.servers(), request, environment);
-    }
-    WitnessQuery witnesses = query;
+    WitnessQuery witnesses = guard.queryWitnesses();
     readRecord(
         view,
         document ->
-            witnesses.whenFinished(
-                () -> checkDisk(topology, document, witnesses.getObservations())));
+            witnesses.whenFinished(() -> {
+              if (guard.permitsStart(witnesses, this::start)) {
+                checkDisk(view.topology(), document, witnesses.getObservations());
+              }
+            }));
   }
 
-  /** Returns whether {@code request} comes from another process that is starting as this server. */
-  public boolean isDuplicate(PeerMessage.DiskQuery request) {
-    return request.pairId().equals(metadata.getTopology().pairId())
-        && request.serverId() == self.id()
-        && request.runId() != runId;
+  public StartGuard getGuard() {
+    return guard;
   }
 
   private void readRecord(PairView view, Consumer<RoleStore.Document> onRead) {

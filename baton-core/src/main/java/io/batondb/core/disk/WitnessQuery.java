@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -36,14 +37,11 @@ final class WitnessQuery implements ConnectionListener {
 
   private boolean waitsForSilentServers = true;
   private boolean finished;
+  private boolean earlierRunAlive;
   private Runnable onFinished = () -> {};
 
-  WitnessQuery(
-      ServerInfo self,
-      List<ServerInfo> servers,
-      PeerMessage.DiskQuery query,
-      NodeEnvironment environment) {
-    this.self = self;
+  WitnessQuery(List<ServerInfo> servers, PeerMessage.DiskQuery query, NodeEnvironment environment) {
+    self = query.server();
     for (ServerInfo server : servers) {
       Connection connection = environment.transport().connect(server.address(), Lane.CONTROL, this);
       pendingServerIds.put(connection, server.id());
@@ -66,6 +64,11 @@ final class WitnessQuery implements ConnectionListener {
     }
   }
 
+  /** Returns whether a responder still gets heartbeats from another process of this server. */
+  boolean isEarlierRunAlive() {
+    return earlierRunAlive;
+  }
+
   List<DiskObservation> getObservations() {
     return observations;
   }
@@ -76,9 +79,10 @@ final class WitnessQuery implements ConnectionListener {
   @Override
   public void onMessage(Connection connection, Message message) {
     if (!finished && message instanceof Envelope(long _, PeerMessage.DiskAnswer answer)) {
-      if (answer.serverId() == self.id()) {
+      if (answer.running() && Objects.equals(pendingServerIds.get(connection), self.id())) {
         throw DuplicateServerException.forNewcomer(self);
       }
+      earlierRunAlive |= answer.running();
       observations.addAll(answer.observations());
       List<Integer> reported = answer.silentServerIds();
       silentServerIds =

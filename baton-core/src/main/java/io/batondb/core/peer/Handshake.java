@@ -2,6 +2,7 @@ package io.batondb.core.peer;
 
 import io.batondb.core.disk.DiskIdentity;
 import io.batondb.core.disk.DiskObservation;
+import io.batondb.protocol.cluster.ServerInfo;
 import java.util.function.Consumer;
 
 /** How this server introduces itself on each connection to a peer, which may object. */
@@ -20,8 +21,9 @@ final class Handshake {
     disk = renewedDisk;
   }
 
-  PeerMessage.Hello getHello() {
-    return new PeerMessage.Hello(pairId, disk.serverId(), disk.toHistory(), disk.generation());
+  PeerMessage.Hello createHello(ServerInfo recipient) {
+    return new PeerMessage.Hello(
+        pairId, disk.serverId(), disk.toHistory(), disk.generation(), recipient);
   }
 
   void handleObjection(PeerMessage.DiskObjection objection) {

@@ -181,7 +181,7 @@ final class Peer {
       if (connection == null && scheduler.getNanoTime() >= retryAtNanos) {
         retryAtNanos = scheduler.getNanoTime() + RECONNECT_DELAY_NANOS;
         connection = transport.connect(server.address(), lane, this);
-        connection.send(handshake.getHello());
+        connection.send(handshake.createHello(server));
       }
       return connection;
     }

@@ -7,6 +7,7 @@ import io.batondb.core.metadata.DefinitionVersions;
 import io.batondb.protocol.cluster.PairStatus;
 import io.batondb.protocol.cluster.Problem;
 import io.batondb.protocol.cluster.RoleChange;
+import io.batondb.protocol.cluster.ServerInfo;
 import io.batondb.protocol.message.Message;
 import io.batondb.protocol.schema.RowPage;
 import io.batondb.raft.RaftMessage;
@@ -24,7 +25,7 @@ public sealed interface PeerMessage extends Message {
   }
 
   /** The first message of a connection. {@code generation} is that of the sender's disk. */
-  record Hello(String pairId, int serverId, DiskHistory disk, long generation)
+  record Hello(String pairId, int serverId, DiskHistory disk, long generation, ServerInfo recipient)
       implements PeerMessage {}
 
   /**
@@ -81,15 +82,16 @@ public sealed interface PeerMessage extends Message {
   /**
    * Asks, in an envelope, what the receiver has seen of the server that is starting {@code runId}.
    */
-  record DiskQuery(String pairId, int serverId, long runId) implements PeerMessage {}
+  record DiskQuery(String pairId, ServerInfo server, long runId) implements PeerMessage {}
 
   /**
    * The response to a {@link DiskQuery}.
    *
-   * @param serverId the responder
+   * @param running whether the responder is that server, or is connected to it and hears from it
    * @param silentServerIds the servers that the responder does not hear from
    */
-  record DiskAnswer(int serverId, List<DiskObservation> observations, List<Integer> silentServerIds)
+  record DiskAnswer(
+      boolean running, List<DiskObservation> observations, List<Integer> silentServerIds)
       implements PeerMessage {}
 
   /**

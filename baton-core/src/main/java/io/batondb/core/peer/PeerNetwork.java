@@ -91,6 +91,7 @@ public final class PeerNetwork {
   public boolean isKnown(PeerMessage.Hello hello) {
     return hello.pairId().equals(metadata.getTopology().pairId())
         && peers.containsKey(hello.serverId())
+        && hello.recipient().id() == self.id()
         && !hello.disk().runs().isEmpty();
   }
 

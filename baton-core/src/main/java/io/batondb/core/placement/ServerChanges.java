@@ -53,6 +53,33 @@ public final class ServerChanges {
         topology.drainingServerIds());
   }
 
+  /** Keeps the server's id, and with it its replicas. */
+  public static Topology setAddress(Topology topology, AdminRequest.SetServerAddress request) {
+    Address.parse("address", request.address());
+    ServerInfo server = topology.getServer(request.name());
+    var moved =
+        new ServerInfo(
+            server.id(),
+            server.name(),
+            server.cluster(),
+            server.zone(),
+            request.address(),
+            request.httpUrl());
+    for (ServerInfo other : topology.servers()) {
+      if (other.id() != server.id()
+          && (other.address().equals(moved.address()) || other.httpUrl().equals(moved.httpUrl()))) {
+        throw BatonException.conflict(
+            "server=%s has address=%s and httpUrl=%s; choose others for server=%s, or move that server first",
+            other.name(), other.address(), other.httpUrl(), server.name());
+      }
+    }
+    return moved.equals(server)
+        ? topology
+        : topology.withServers(
+            topology.servers().stream().map(other -> other.equals(server) ? moved : other).toList(),
+            topology.drainingServerIds());
+  }
+
   public static Topology drainServer(Topology topology, String name) {
     ServerInfo server = topology.getServer(name);
     int replicaCount = topology.getReplicas(server.cluster(), 0).size();

@@ -119,6 +119,9 @@ public sealed interface AdminRequest extends Message {
    */
   record RemoveServer(String name, boolean poweredOff) implements AdminRequest {}
 
+  /** Returns the {@link Topology} in which the server {@code name} has these addresses. */
+  record SetServerAddress(String name, String address, String httpUrl) implements AdminRequest {}
+
   /** Returns the server's copy of the {@link InboundLinks} that start at this cluster. */
   record GetLinks() implements Query {}
 

@@ -36,7 +36,7 @@ import org.jspecify.annotations.Nullable;
 public final class Router {
   public static final long NO_DEADLINE = Long.MAX_VALUE;
 
-  private final List<String> seeds;
+  private List<String> seeds;
   private final RoutingRules rules;
   private final Scheduler scheduler;
   private final ViewTracker viewTracker = new ViewTracker();
@@ -90,6 +90,11 @@ public final class Router {
   /** Returns what is wrong with the connections that are down. */
   public List<String> describeProblems() {
     return routingTable.describeProblems();
+  }
+
+  /** Replaces the seeds. They are dialed whenever no server is connected. */
+  public void setSeeds(List<String> nextSeeds) {
+    seeds = List.copyOf(nextSeeds);
   }
 
   /** Connects to the seeds. */
@@ -308,6 +313,11 @@ public final class Router {
             () -> {
               scheduleTick();
               routingTable.getConnections().forEach(ServerConnection::checkSilence);
+              // Every server may have moved, and a seed's name may lead to a new address.
+              if (routingTable.getConnections().stream()
+                  .noneMatch(ServerConnection::isEstablished)) {
+                seeds.forEach(routingTable::ensureConnection);
+              }
               PairView view = getView();
               if (view != null) {
                 routingTable.fetchNewerTopology(view.topology());

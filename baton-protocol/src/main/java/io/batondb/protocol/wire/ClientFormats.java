@@ -123,6 +123,7 @@ final class ClientFormats {
         .addJson(59, AdminRequest.AddServer.class)
         .addJson(60, AdminRequest.DrainServer.class)
         .addJson(61, AdminRequest.RemoveServer.class)
+        .addJson(62, AdminRequest.SetServerAddress.class)
         .addJson(90, AdminRequest.AcceptTime.class)
         .addJson(91, AdminRequest.TimeStep.class)
         .addJson(70, AdminRequest.GetLinks.class)

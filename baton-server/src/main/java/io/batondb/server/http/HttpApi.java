@@ -107,7 +107,7 @@ public final class HttpApi implements AutoCloseable {
 
   /**
    * Starts to serve the cluster of {@code self}, which is this server in the topology. Later calls
-   * have no effect.
+   * follow a change of its address.
    */
   public void connectToCluster(ServerInfo self) {
     runtime
@@ -125,6 +125,8 @@ public final class HttpApi implements AutoCloseable {
                     router, new ClientCore(router, Gateway.REQUEST_TIMEOUT), errors, parserPool),
                 self.cluster());
             router.start();
+          } else {
+            router.setSeeds(List.of(self.address()));
           }
         });
   }

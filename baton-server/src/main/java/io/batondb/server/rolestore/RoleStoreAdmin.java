@@ -4,7 +4,9 @@ import io.batondb.core.metadata.Documents;
 import io.batondb.core.port.RoleStore;
 import io.batondb.protocol.BatonException;
 import io.batondb.protocol.ErrorCode;
+import io.batondb.protocol.Json;
 import io.batondb.protocol.cluster.InboundLink;
+import io.batondb.protocol.cluster.Topology;
 import io.batondb.protocol.net.NettyRuntime;
 import io.batondb.protocol.net.TransportSecurity;
 import io.batondb.protocol.wire.MessageCodec;
@@ -17,8 +19,13 @@ import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 
-/** Creates pairs and links. Each call blocks, and retries until the ensemble has a quorum. */
+/**
+ * Changes the role store without a server. Each call blocks, and retries until the ensemble has a
+ * quorum.
+ */
 public final class RoleStoreAdmin implements AutoCloseable {
   private static final Duration RETRY_DELAY = Duration.ofMillis(100);
 
@@ -80,19 +87,67 @@ public final class RoleStoreAdmin implements AutoCloseable {
   }
 
   private void createDocuments(String description, List<RoleStore.Operation> operations) {
-    var created = new CompletableFuture<Boolean>();
-    runtime.getScheduler().execute(() -> attemptCreation(operations, created));
-    Boolean result =
-        created.completeOnTimeout(null, timeout.toNanos(), TimeUnit.NANOSECONDS).join();
-    if (result == null) {
-      throw new BatonException(
-          ErrorCode.OUTCOME_UNKNOWN,
-          "no quorum of the role store answered at members=%s within timeout=%s"
-              .formatted(access.members(), timeout));
-    }
-    if (!result) {
+    boolean isCreated = awaitResult(created -> attemptCreation(operations, created));
+    if (!isCreated) {
       throw BatonException.conflict("rootPath=%s already holds %s", access.rootPath(), description);
     }
+  }
+
+  /**
+   * Applies {@code change} to the topology, and returns the result. It may be applied again to its
+   * own result, which it must then return unchanged.
+   */
+  public Topology changeTopology(UnaryOperator<Topology> change) {
+    long startNanos = System.nanoTime();
+    while (System.nanoTime() - startNanos < timeout.toNanos()) {
+      RoleStore.Document document = awaitResult(this::attemptTopologyRead);
+      if (document.version() == 0) {
+        throw new BatonException(
+            ErrorCode.NOT_FOUND, "rootPath=" + access.rootPath() + " holds no pair");
+      }
+      Topology stored = Json.decode(document.data(), Topology.class);
+      Topology next = change.apply(stored);
+      RoleStore.Operation operation =
+          next.equals(stored)
+              ? new RoleStore.Check(Documents.TOPOLOGY, document.version())
+              : Documents.put(Documents.TOPOLOGY, document.version(), next);
+      RoleStore.Outcome outcome =
+          awaitResult(result -> store.commit(List.of(operation), result::complete));
+      if (outcome == RoleStore.Outcome.COMMITTED) {
+        return next;
+      }
+    }
+    throw createTimeoutException();
+  }
+
+  private void attemptTopologyRead(CompletableFuture<RoleStore.Document> result) {
+    store.read(
+        Documents.TOPOLOGY,
+        document -> {
+          if (document != null) {
+            result.complete(document);
+          } else if (!result.isDone()) {
+            runtime.getScheduler().schedule(RETRY_DELAY, () -> attemptTopologyRead(result));
+          }
+        });
+  }
+
+  /** Runs {@code attempt} on the store's thread, and waits until it completes its argument. */
+  private <T> T awaitResult(Consumer<CompletableFuture<T>> attempt) {
+    var future = new CompletableFuture<T>();
+    runtime.getScheduler().execute(() -> attempt.accept(future));
+    T result = future.completeOnTimeout(null, timeout.toNanos(), TimeUnit.NANOSECONDS).join();
+    if (result == null) {
+      throw createTimeoutException();
+    }
+    return result;
+  }
+
+  private BatonException createTimeoutException() {
+    return new BatonException(
+        ErrorCode.OUTCOME_UNKNOWN,
+        "no quorum of the role store answered at members=%s within timeout=%s"
+            .formatted(access.members(), timeout));
   }
 
   private void attemptCreation(

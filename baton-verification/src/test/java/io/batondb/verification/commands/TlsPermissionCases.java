@@ -12,6 +12,7 @@ import io.batondb.core.loss.LostRow;
 import io.batondb.core.peer.PeerMessage;
 import io.batondb.protocol.BatonException;
 import io.batondb.protocol.ErrorCode;
+import io.batondb.protocol.cluster.ServerInfo;
 import io.batondb.protocol.message.AdminRequest;
 import io.batondb.protocol.message.Batch;
 import io.batondb.protocol.message.CheckpointRead;
@@ -46,6 +47,8 @@ import org.junit.jupiter.params.provider.EnumSource;
 
 /** What each permission allows on a server's two ports. {@link TlsTest} runs these. */
 abstract class TlsPermissionCases {
+  private static final ServerInfo ANY_SERVER =
+      new ServerInfo(1, "any", "any", "any", "127.0.0.1:1", "http://127.0.0.1:1");
   private final TlsDeployment deployment;
   private final CommandRunner commands;
   private final ServerConfig server;
@@ -77,7 +80,7 @@ abstract class TlsPermissionCases {
     requests.put(
         createWrite(ProducerId.Kind.INBOUND, LostRow.getExportTableId(1)), Permission.SERVER);
     requests.put(new CutStateRequest(0), Permission.SERVER);
-    requests.put(new PeerMessage.DiskQuery("any", 1, 1), Permission.SERVER);
+    requests.put(new PeerMessage.DiskQuery("any", ANY_SERVER, 1), Permission.SERVER);
     return requests;
   }
 
@@ -195,7 +198,7 @@ abstract class TlsPermissionCases {
               sendMessage(
                   thirdServer,
                   lane,
-                  new PeerMessage.Hello("any", 2, new DiskHistory(1, List.of()), 1)))
+                  new PeerMessage.Hello("any", 2, new DiskHistory(1, List.of()), 1, ANY_SERVER)))
           .as("lane=%s", lane)
           .matches(TlsPermissionCases::isForbidden);
     }
