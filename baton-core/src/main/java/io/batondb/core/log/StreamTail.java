@@ -246,12 +246,16 @@ public final class StreamTail {
       return false;
     }
     seal();
-    proposeRecords(
-        List.of(
-            StreamRecord.encodeControl(type, head, epoch, advanceTime(), context.getCluster())));
+    StreamRecord record;
     if (type == StreamRecord.Type.ACTIVATE) {
-      clock = PartitionState.raiseClock(getClock(), timeMillis);
+      long minClock = context.metadata().getLoadStates().raiseClock(0);
+      record =
+          StreamRecord.encodeActivation(head, epoch, advanceTime(), context.getCluster(), minClock);
+      clock = PartitionState.raiseClock(getClock(), record);
+    } else {
+      record = StreamRecord.encodeControl(type, head, epoch, advanceTime(), context.getCluster());
     }
+    proposeRecords(List.of(record));
     return true;
   }
 

@@ -71,9 +71,12 @@ public final class LoadStates {
     return changeLog;
   }
 
-  /** Returns the version that every write must exceed, so that no earlier load overwrites it. */
-  public long getMaxRowVersion() {
-    return changeLog.maxRowVersion();
+  /**
+   * Returns a partition's {@code clock}, raised to the version of every load that has opened. The
+   * stream may lack such a load: its chunks are not sent yet, or a failover has lost them.
+   */
+  public long raiseClock(long clock) {
+    return Math.max(clock, changeLog.maxRowVersion());
   }
 
   public @Nullable LoadRecord findRecord(ProducerId producer) {

@@ -13,7 +13,6 @@ import io.batondb.protocol.cluster.PairView;
 import io.batondb.protocol.cluster.RoleRecord;
 import io.batondb.protocol.cluster.Topology;
 import io.batondb.protocol.message.Message;
-import io.batondb.protocol.message.ProducerId;
 import io.batondb.protocol.routing.ViewTracker;
 import io.batondb.protocol.schema.Catalog;
 import io.batondb.protocol.schema.ExpiryRule;
@@ -71,14 +70,6 @@ public final class MetadataCache {
     loads.offerRecord(load);
     if (load.hasEnded()) {
       store.markFinal(path);
-    }
-  }
-
-  /** Throws CONFLICT if {@code producer} is a load that has been cancelled. */
-  public void requireNotCancelled(ProducerId producer) {
-    LoadRecord load = loads.findRecord(producer);
-    if (load != null) {
-      load.requireAccepted(0);
     }
   }
 
@@ -241,6 +232,18 @@ public final class MetadataCache {
       throw new BatonException(ErrorCode.UNAVAILABLE, "this server has not read the links yet");
     }
     return links;
+  }
+
+  /** Throws NOT_FOUND if {@link #isDropped}. */
+  public void requireNotDropped(int tableId) {
+    if (isDropped(tableId)) {
+      throw createDroppedError(tableId);
+    }
+  }
+
+  public static BatonException createDroppedError(int tableId) {
+    return new BatonException(
+        ErrorCode.NOT_FOUND, "tableId=%d has been dropped".formatted(tableId));
   }
 
   /** Returns whether {@code tableId} has existed, and has been dropped. */

@@ -142,7 +142,9 @@ final class Admission {
     long version =
         batch.producer().kind().isBulk()
             ? suppliedVersion
-            : Math.max(context.getTimeMicros(), tail.getClock() + 1);
+            : Math.max(
+                context.getTimeMicros(),
+                context.metadata().getLoadStates().raiseClock(tail.getClock()) + 1);
     var receipt =
         new Receipt(request.epoch(), request.partition(), tail.getPosition() + 1, version);
     tail.appendBatch(batch.withVersion(version));

@@ -38,12 +38,19 @@ public final class BatchValidator {
   static long validate(WriteRequest request, NodeContext context) {
     Batch batch = request.batch();
     validateHeader(batch);
-    if (batch.producer().kind() == ProducerId.Kind.LOAD) {
-      context.metadata().requireNotCancelled(batch.producer());
-    }
+
     long version = Math.max(batch.version(), validateRows(request, context.metadata()));
     validateVersion(version, context);
+    requireWritable(batch, context);
     return version;
+  }
+
+  /** Requires that the table of {@code batch} has not been dropped, and that its load takes it. */
+  static void requireWritable(Batch batch, NodeContext context) {
+    context.metadata().requireNotDropped(batch.tableId());
+    if (batch.producer().kind() == ProducerId.Kind.LOAD) {
+      context.metadata().getLoadStates().requireAccepted(batch, context.environment().roleStore());
+    }
   }
 
   /** Refuses a producer's {@code version} that lies in the future. */

@@ -90,10 +90,20 @@ final class Leadership {
   void reconcileRole() {
     long epoch = context.metadata().getRoles().epoch();
     switch (context.getRole()) {
-      case ACTIVE -> tail.appendControl(StreamRecord.Type.ACTIVATE, epoch);
+      case ACTIVE -> {
+        // Under a lease, the activation's version is above that of every load that has opened.
+        if (tail.getRole().epoch() < epoch && context.lease().isValid()) {
+          tail.appendControl(StreamRecord.Type.ACTIVATE, epoch);
+        }
+      }
       case ACTIVE_TO_STANDBY -> tail.appendControl(StreamRecord.Type.FENCE, epoch);
       case STANDBY, STANDBY_TO_ACTIVE, OFFLINE -> {}
     }
+  }
+
+  /** See {@link PartitionLinks#followChanges}. */
+  void updateLinks() {
+    links.followChanges();
   }
 
   /** Confirms, ships and checks for a fence the entries that have just been applied. */

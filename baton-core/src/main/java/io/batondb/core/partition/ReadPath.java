@@ -105,7 +105,9 @@ final class ReadPath {
             keyspace,
             query,
             page -> {
-              if (closed || keyspace != log.getKeyspaces().getLive()) {
+              if (context.metadata().isDropped(query.tableId())) {
+                responder.fail(MetadataCache.createDroppedError(query.tableId()));
+              } else if (closed || keyspace != log.getKeyspaces().getLive()) {
                 responder.fail(
                     ErrorCode.UNAVAILABLE,
                     "the rows of partition="
@@ -149,7 +151,9 @@ final class ReadPath {
           counted.respond(
               new CursorResponse(
                   state.getCursors().getSequence(request.producer(), state.getHead().timeMillis()),
-                  Math.max(state.getClock(), context.clock().requireTimeMicros())));
+                  Math.max(
+                      context.metadata().getLoadStates().raiseClock(state.getClock()),
+                      context.clock().requireTimeMicros())));
         });
   }
 

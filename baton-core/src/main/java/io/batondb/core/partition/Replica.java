@@ -162,6 +162,9 @@ public final class Replica implements PendingSave.Source {
   /** Reacts to a new role record or catalog. */
   public void onViewChanged() {
     reconcileRole();
+    if (leadership != null) {
+      leadership.updateLinks();
+    }
     writePath.retryHeldWrites();
     requestFlush();
   }

@@ -290,7 +290,9 @@ final class WritePath {
     while (!pendingWrites.isEmpty() && pendingWrites.getFirst().endPosition() <= position) {
       PendingWrite write = removePendingWrite();
       Batch batch = write.batch();
-      if (write.receipt() == null) {
+      if (batch != null && refuseOutdated(batch, write.responder())) {
+        tail.forgetBatch(batch);
+      } else if (write.receipt() == null) {
         acknowledgeDuplicate(Objects.requireNonNull(batch), write.responder());
       } else {
         write.responder().respond(new WriteResponse(write.receipt(), false));
@@ -298,6 +300,22 @@ final class WritePath {
           tail.forgetBatch(batch);
         }
       }
+    }
+  }
+
+  /**
+   * Answers a write whose table or load has ended since its admission, and returns whether it did.
+   * That change may have returned already. The rows of such a chunk stay, like all earlier ones.
+   */
+  private boolean refuseOutdated(Batch batch, Responder responder) {
+    try {
+      BatchValidator.requireWritable(batch, context);
+      return false;
+    } catch (BatonException exception) {
+      responder.fail(
+          exception.getCode().isRetryable() ? ErrorCode.OUTCOME_UNKNOWN : exception.getCode(),
+          String.valueOf(exception.getMessage()));
+      return true;
     }
   }
 

@@ -45,11 +45,11 @@ public final class PartitionState {
   public record Activation(long previousTimeMillis, long version) {}
 
   /**
-   * Returns the clock after an activation at {@code timeMillis}. It leaves a version for the replay
-   * of a lost row.
+   * Returns the clock after {@code activation}. It leaves a version for the replay of a lost row.
    */
-  public static long raiseClock(long clock, long timeMillis) {
-    return Math.max(clock + 3, timeMillis * 1000);
+  public static long raiseClock(long clock, StreamRecord activation) {
+    return Math.max(
+        Math.max(clock, activation.getMinClock()) + 3, activation.getTimeMillis() * 1000);
   }
 
   public RepairState getRepair() {
@@ -150,7 +150,7 @@ public final class PartitionState {
     StreamHead previous = head;
     head = previous.advance(record);
     if (head.role().position() == head.position()) {
-      applyRole(previous);
+      applyRole(record, previous);
     } else if (record.getType() == StreamRecord.Type.HORIZON) {
       record.getHorizonChanges().forEach(this::applyHorizon);
     } else if (record.getType() == StreamRecord.Type.REPAIR) {
@@ -205,12 +205,12 @@ public final class PartitionState {
     }
   }
 
-  private void applyRole(StreamHead previous) {
+  private void applyRole(StreamRecord record, StreamHead previous) {
     RoleEntry role = head.role();
     roleHistory.add(role);
     cutState = null;
     if (!role.fence()) {
-      clock = raiseClock(clock, head.timeMillis());
+      clock = raiseClock(clock, record);
       activation = new Activation(previous.timeMillis(), clock);
       if (!previous.role().fence() || previous.role().epoch() != role.epoch() - 1) {
         cutState = encode();

@@ -94,6 +94,21 @@ public final class StreamRecord {
         encodeHeader(type, head, epoch, timeMillis, 1, body.length).writeBytes(body).array(), 0);
   }
 
+  /**
+   * Like {@link #encodeControl}, for an activation that raises the clock above {@code minClock}.
+   */
+  public static StreamRecord encodeActivation(
+      StreamHead head, long epoch, long timeMillis, String cluster, long minClock) {
+    byte[] name = cluster.getBytes(StandardCharsets.UTF_8);
+    return new StreamRecord(
+        encodeHeader(Type.ACTIVATE, head, epoch, timeMillis, 1, name.length + 1 + Long.BYTES)
+            .writeBytes(name)
+            .writeByte(0)
+            .writeLong(minClock)
+            .array(),
+        0);
+  }
+
   /** Returns a {@link Type#HORIZON} record that follows {@code head}. */
   public static StreamRecord encodeHorizon(
       StreamHead head, long timeMillis, List<HorizonChange> changes) {
@@ -220,7 +235,21 @@ public final class StreamRecord {
   /** Returns the cluster that appended this control record. */
   public String getCluster() {
     return new String(
-        data, offset + HEADER_BYTES, getLength() - HEADER_BYTES, StandardCharsets.UTF_8);
+        data, offset + HEADER_BYTES, findClusterEnd() - HEADER_BYTES, StandardCharsets.UTF_8);
+  }
+
+  /** Returns the {@code minClock} of {@link #encodeActivation}, or 0 if the record has none. */
+  public long getMinClock() {
+    int end = findClusterEnd();
+    return end < getLength() ? buffer.getLong(offset + end + 1) : 0;
+  }
+
+  private int findClusterEnd() {
+    int end = HEADER_BYTES;
+    while (end < getLength() && data[offset + end] != 0) {
+      end++;
+    }
+    return end;
   }
 
   /**
