@@ -64,6 +64,17 @@ public final class InboundCommand {
     }
   }
 
+  /** The {@code --accept-stale-rows} mixin. */
+  static final class StaleRowsOption {
+    @Option(
+        names = "--accept-stale-rows",
+        paramLabel = "TABLE",
+        split = ",",
+        description =
+            "Links these tables although the target may keep rows that the source has deleted while they had no link, or dropped with their table.")
+    List<String> tables = new ArrayList<>();
+  }
+
   /** The {@code --skip-before} mixin. */
   static final class SkipOption {
     @Option(
@@ -107,13 +118,7 @@ public final class InboundCommand {
         description = "Default: every table that both sides have, now or later.")
     List<String> tables = new ArrayList<>();
 
-    @Option(
-        names = "--accept-stale-rows",
-        paramLabel = "TABLE",
-        split = ",",
-        description =
-            "Links these tables again, although the target may keep rows that the source deleted while they had no link.")
-    List<String> acceptedTables = new ArrayList<>();
+    @Mixin StaleRowsOption staleRows = new StaleRowsOption();
 
     @Mixin SkipOption skip = new SkipOption();
 
@@ -144,7 +149,7 @@ public final class InboundCommand {
     /** A table that has no rows in the target cannot keep a deleted one. */
     private List<String> listAcceptedTables(InboundLink link, PairSession target)
         throws InterruptedException {
-      var accepted = new ArrayList<>(acceptedTables);
+      var accepted = new ArrayList<>(staleRows.tables);
       try (PairSession source = sessionOptions.openSession()) {
         source.getView();
         for (String table :
@@ -209,12 +214,13 @@ public final class InboundCommand {
       name = "resume",
       description = "Continues from the log, or with a backfill if the log no longer reaches back.")
   static final class ResumeCommand extends ChangeCommand {
+    @Mixin StaleRowsOption staleRows = new StaleRowsOption();
     @Mixin SkipOption skip = new SkipOption();
 
     @Override
     public Integer call() throws InterruptedException {
       return applyChange(
-          new AdminRequest.UpdateLink(name, false, skip.parseMicros(output)),
+          new AdminRequest.UpdateLink(name, false, skip.parseMicros(output), staleRows.tables),
           "Link %s is resumed.".formatted(name));
     }
   }

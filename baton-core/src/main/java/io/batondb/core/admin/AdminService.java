@@ -119,7 +119,8 @@ public final class AdminService {
               (links, catalog) ->
                   LinkChanges.createLink(links, catalog, context.metadata().getRoles(), create));
       case AdminRequest.UpdateLink update ->
-          changeLinks(responder, (links, _) -> LinkChanges.updateLink(links, update));
+          changeLinks(
+              responder, (links, catalog) -> LinkChanges.updateLink(links, catalog, update));
       case AdminRequest.DropLink drop ->
           changeLinks(
               responder,

@@ -6,11 +6,13 @@ import io.batondb.protocol.Names;
 import io.batondb.protocol.cluster.InboundLink;
 import io.batondb.protocol.cluster.InboundLinks;
 import io.batondb.protocol.cluster.RoleRecord;
+import io.batondb.protocol.cluster.TableBinding;
 import io.batondb.protocol.cluster.UnlinkedTable;
 import io.batondb.protocol.message.AdminRequest;
 import io.batondb.protocol.net.Address;
 import io.batondb.protocol.schema.Catalog;
 import io.batondb.protocol.schema.Table;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -33,13 +35,14 @@ final class LinkChanges {
       InboundLinks stored, Catalog catalog, RoleRecord roles, AdminRequest.CreateLink request) {
     InboundLink link = request.link();
     validateLink(link, roles);
+    List<TableBinding> bindings = acceptStaleRows(stored, catalog, link, request.acceptedTables());
     InboundLink existing = stored.findLink(link.name());
     if (existing != null) {
       if (!existing.withState(link.paused(), existing.skipBeforeMicros()).equals(link)) {
         throw BatonException.conflict(
             "link=%s exists with other settings: %s", link.name(), existing);
       }
-      return stored;
+      return stored.withBindings(bindings);
     }
     for (InboundLink other : stored.links()) {
       // Two links of one table and target would share their producers.
@@ -61,7 +64,27 @@ final class LinkChanges {
             .filter(table ->
                 !table.targetPairId().equals(link.targetPairId())
                     || !linkedIds.contains(table.tableId()))
-            .toList());
+            .toList(),
+        bindings);
+  }
+
+  /** Returns the bindings, in which each of {@code names} has the source's current table. */
+  private static List<TableBinding> acceptStaleRows(
+      InboundLinks stored, Catalog catalog, InboundLink link, List<String> names) {
+    var bindings = new ArrayList<>(stored.bindings());
+    for (String name : names) {
+      Table table = link.includesTable(name) ? catalog.findTable(name) : null;
+      if (table == null) {
+        throw BatonException.invalid(
+            "table=%s is not a table of link=%s in the source; correct --accept-stale-rows",
+            name, link.name());
+      }
+      bindings.replaceAll(binding ->
+          binding.hasName(link.targetPairId(), name)
+              ? binding.withSourceTableId(table.id())
+              : binding);
+    }
+    return bindings;
   }
 
   private static void requireNoMissedDeletes(
@@ -106,7 +129,8 @@ final class LinkChanges {
     }
   }
 
-  static InboundLinks updateLink(InboundLinks stored, AdminRequest.UpdateLink update) {
+  static InboundLinks updateLink(
+      InboundLinks stored, Catalog catalog, AdminRequest.UpdateLink update) {
     InboundLink link = stored.findLink(update.name());
     if (link == null) {
       throw new BatonException(
@@ -119,7 +143,8 @@ final class LinkChanges {
             Objects.requireNonNullElse(update.skipBeforeMicros(), link.skipBeforeMicros()));
     return stored.withContents(
         stored.links().stream().map(other -> other.equals(link) ? next : other).toList(),
-        stored.unlinkedTables());
+        stored.unlinkedTables(),
+        acceptStaleRows(stored, catalog, link, update.acceptedTables()));
   }
 
   /** Records the link's tables as unlinked, and forgets those that the source has dropped. */

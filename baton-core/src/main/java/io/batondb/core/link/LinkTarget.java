@@ -3,6 +3,7 @@ package io.batondb.core.link;
 import io.batondb.core.peer.NodeContext;
 import io.batondb.protocol.cluster.InboundLink;
 import io.batondb.protocol.routing.Router;
+import java.util.Objects;
 
 /** One server's connection to the target of one link. All partitions share it. */
 final class LinkTarget {
@@ -14,12 +15,14 @@ final class LinkTarget {
 
   private final InboundLink link;
   private final Router router;
+  private final TableBinder binder;
   private int backfillCount;
 
   LinkTarget(NodeContext context, InboundLink link) {
     this.link = link;
     router =
         new Router(link.targetSeeds(), context.getScheduler(), context.environment().transport());
+    binder = new TableBinder(context, () -> Objects.requireNonNull(router.getView()).catalog());
     router.requirePair(link.targetPairId());
     router.start();
   }
@@ -29,6 +32,10 @@ final class LinkTarget {
     return link.name().equals(other.name())
         && link.targetPairId().equals(other.targetPairId())
         && link.targetSeeds().equals(other.targetSeeds());
+  }
+
+  TableBinder getBinder() {
+    return binder;
   }
 
   Router getRouter() {

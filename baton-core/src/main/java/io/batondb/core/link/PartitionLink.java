@@ -25,6 +25,7 @@ final class PartitionLink {
   private final List<String> missingTableErrors = new ArrayList<>();
   private Map<TableIds, TableLink> tables = new LinkedHashMap<>();
   private InboundLink link;
+  private long linksVersion;
   private long sourceCatalogVersion;
 
   /** 0 until the target has answered. */
@@ -43,13 +44,16 @@ final class PartitionLink {
     return target.equals(other);
   }
 
-  /** Matches the tables again if {@code next} or either catalog has changed. */
+  /** Matches the tables again if the links or either catalog has changed. */
   void update(InboundLink next) {
     Catalog sourceCatalog = context.metadata().getCatalog();
     PairView targetView = target.getRouter().getView();
-    boolean changed = !next.equals(link) || sourceCatalog.version() != sourceCatalogVersion;
+    long nextLinksVersion = context.metadata().getLinksDocument().version();
+    boolean changed =
+        nextLinksVersion != linksVersion || sourceCatalog.version() != sourceCatalogVersion;
     link = next;
     if (targetView != null && (changed || targetView.catalog().version() != targetCatalogVersion)) {
+      linksVersion = nextLinksVersion;
       sourceCatalogVersion = sourceCatalog.version();
       targetCatalogVersion = targetView.catalog().version();
       matchTables(sourceCatalog, targetView.catalog());

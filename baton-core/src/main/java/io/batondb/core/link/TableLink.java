@@ -10,6 +10,7 @@ import io.batondb.protocol.cluster.PairStatus;
 import io.batondb.protocol.cluster.PairView;
 import io.batondb.protocol.cluster.Role;
 import io.batondb.protocol.cluster.RoleRecord;
+import io.batondb.protocol.cluster.TableBinding;
 import io.batondb.protocol.cluster.Transition;
 import io.batondb.protocol.message.Consistency;
 import io.batondb.protocol.message.ProducerId;
@@ -51,6 +52,9 @@ final class TableLink implements RowSender.Listener {
 
   /** Null while the schemas do not match. */
   private @Nullable TableMapping mapping;
+
+  /** The binding that must be stored before a row is sent; null once it is. */
+  private @Nullable TableBinding missingBinding;
 
   private @Nullable Transfer transfer;
 
@@ -111,11 +115,14 @@ final class TableLink implements RowSender.Listener {
               targetTable,
               getTargetView().catalog().version(),
               link.skipBeforeMicros());
+      var binding =
+          new TableBinding(link.targetPairId(), source.name(), source.id(), targetTable.id());
+      missingBinding = target.getBinder().isBound(binding, link.name()) ? null : binding;
       if (mapping == null || mapping.minVersion() != next.minVersion()) {
         error = null;
       }
       mapping = next;
-      if (paused) {
+      if (paused || missingBinding != null) {
         stopTransfer();
       } else if (transfer != null) {
         transfer.getSender().setMapping(next);
@@ -128,6 +135,9 @@ final class TableLink implements RowSender.Listener {
 
   void tick() {
     followRoles();
+    if (missingBinding != null && mapping != null && !paused) {
+      target.getBinder().requestBinding(missingBinding);
+    }
     if (transfer != null
         && (transfer.isFinished()
             || (needsBackfill
@@ -218,7 +228,7 @@ final class TableLink implements RowSender.Listener {
     } else {
       confirmPosition(position);
     }
-    if (paused || mapping == null) {
+    if (paused || mapping == null || missingBinding != null) {
       activeScanDueNanos = computeDueNanos(SCAN_INTERVAL_MILLIS);
       return;
     }
@@ -308,6 +318,10 @@ final class TableLink implements RowSender.Listener {
     var errors = new ArrayList<String>();
     if (error != null) {
       errors.add("table=%s: %s".formatted(source.name(), error));
+    }
+    String obstacle = missingBinding == null || paused ? null : target.getBinder().findObstacle();
+    if (obstacle != null) {
+      errors.add("table=%s: %s".formatted(source.name(), obstacle));
     }
     if (context.getElapsedMillis(respondedAtNanos) >= SILENCE_ERROR_MILLIS) {
       errors.add(

@@ -13,13 +13,25 @@ import org.jspecify.annotations.Nullable;
  *
  * @param version the role store's version of this document
  * @param unlinkedTables the tables of dropped links that no new link has taken over
+ * @param bindings at most one for each target and table name
  */
 public record InboundLinks(
-    String pairId, long version, List<InboundLink> links, List<UnlinkedTable> unlinkedTables)
+    String pairId,
+    long version,
+    List<InboundLink> links,
+    List<UnlinkedTable> unlinkedTables,
+    List<TableBinding> bindings)
     implements PairDocument {
-  /** An older document has no {@code unlinkedTables}. */
+  /** An older document has no {@code unlinkedTables} or no {@code bindings}. */
   public InboundLinks {
     unlinkedTables = Objects.requireNonNullElse(unlinkedTables, List.of());
+    bindings = Objects.requireNonNullElse(bindings, List.of());
+  }
+
+  /** Creates the document of a source that has sent no row. */
+  public InboundLinks(
+      String pairId, long version, List<InboundLink> links, List<UnlinkedTable> unlinkedTables) {
+    this(pairId, version, links, unlinkedTables, List.of());
   }
 
   public @Nullable InboundLink findLink(String name) {
@@ -28,9 +40,23 @@ public record InboundLinks(
 
   /** Returns the next version of this document, or this one if nothing differs. */
   public InboundLinks withContents(List<InboundLink> nextLinks, List<UnlinkedTable> nextUnlinked) {
-    return nextLinks.equals(links) && nextUnlinked.equals(unlinkedTables)
+    return withContents(nextLinks, nextUnlinked, bindings);
+  }
+
+  /** Like {@link #withContents(List, List)}, and replaces the bindings too. */
+  public InboundLinks withContents(
+      List<InboundLink> nextLinks,
+      List<UnlinkedTable> nextUnlinked,
+      List<TableBinding> nextBindings) {
+    return nextLinks.equals(links)
+            && nextUnlinked.equals(unlinkedTables)
+            && nextBindings.equals(bindings)
         ? this
-        : new InboundLinks(pairId, version + 1, nextLinks, nextUnlinked);
+        : new InboundLinks(pairId, version + 1, nextLinks, nextUnlinked, nextBindings);
+  }
+
+  public InboundLinks withBindings(List<TableBinding> nextBindings) {
+    return withContents(links, unlinkedTables, nextBindings);
   }
 
   /** Returns the names of the tables for which the new {@code link} could miss deletes. */

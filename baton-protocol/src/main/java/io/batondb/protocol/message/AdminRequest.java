@@ -15,6 +15,7 @@ import io.batondb.protocol.schema.Catalog;
 import io.batondb.protocol.schema.Column;
 import io.batondb.protocol.schema.TableSchema;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -141,8 +142,19 @@ public sealed interface AdminRequest extends Message {
    * Pauses or resumes a link, and returns the {@link InboundLinks}. A null {@code skipBeforeMicros}
    * keeps the link's.
    */
-  record UpdateLink(String name, boolean paused, @Nullable Long skipBeforeMicros)
-      implements AdminRequest {}
+  record UpdateLink(
+      String name, boolean paused, @Nullable Long skipBeforeMicros, List<String> acceptedTables)
+      implements AdminRequest {
+
+    /** The target may keep the rows of the dropped predecessors of {@code acceptedTables}. */
+    public UpdateLink {
+      acceptedTables = Objects.requireNonNullElse(acceptedTables, List.of());
+    }
+
+    public UpdateLink(String name, boolean paused, @Nullable Long skipBeforeMicros) {
+      this(name, paused, skipBeforeMicros, List.of());
+    }
+  }
 
   /** Returns the {@link InboundLinks} without the link. */
   record DropLink(String name) implements AdminRequest {}
