@@ -45,6 +45,7 @@ public final class PeerMessages {
           .addJson(107, Report.class)
           .addJson(114, PeerMessage.Dismissal.class)
           .addJson(120, PeerMessage.TailOffer.class)
+          .addJson(140, PeerMessage.DamageNotice.class)
           .addJson(108, JoinRequest.class)
           .addJson(160, LoadChangeLog.class)
           .addJson(161, PeerMessage.DefinitionRequest.class)

@@ -180,11 +180,14 @@ final class RunningNode implements ReplicaSet.Listener {
 
   /**
    * Deletes the old files once the replicas have caught up, or earlier if they take the space that
-   * the catch-up needs and every group has a leader.
+   * the catch-up needs and every group has a leader and an intact replica.
    */
   private void deleteSetAsideIfDue() {
     if (!setAsideDeleted
-        && (isReady() || (context.isDiskFull() && replicas.countLeaderless() == 0))) {
+        && (isReady()
+            || (context.isDiskFull()
+                && replicas.countLeaderless() == 0
+                && replicas.getReplicas().stream().noneMatch(Replica::isBeyondRepair)))) {
       setAsideDeleted = true;
       context.environment().disk().deleteSetAside();
     }

@@ -47,11 +47,24 @@ final class Leader {
     quorumGraceStartNanos = context.getNanos();
     heartbeatNanos = quorumGraceStartNanos;
     adoptMembership(log.getState().getMembership());
-    // The first entry of a log records the initial membership for members that join later.
-    termStartIndex =
-        log.getLastIndex() == 0
-            ? log.appendEntry(LogEntry.Type.MEMBERSHIP, membership.encode())
-            : log.appendEntry(LogEntry.Type.NO_OP, new byte[0]);
+    termStartIndex = appendFirstEntry();
+  }
+
+  /** The report of a possible loss comes first, so that no log has the new era without it. */
+  private long appendFirstEntry() {
+    byte[] lossCommand =
+        Eras.isInLaterEra(log.getState().getTerm(), log.getLastPoint().term())
+            ? context.createPossibleLossCommand()
+            : null;
+    if (log.getLastIndex() == 0) {
+      // The first entry of a log records the initial membership for members that join later.
+      log.appendEntry(LogEntry.Type.MEMBERSHIP, membership.encode());
+    } else if (lossCommand == null) {
+      log.appendEntry(LogEntry.Type.NO_OP, new byte[0]);
+    }
+    return lossCommand == null
+        ? log.getLastIndex()
+        : log.appendEntry(LogEntry.Type.COMMAND, lossCommand);
   }
 
   private void adoptMembership(Membership next) {

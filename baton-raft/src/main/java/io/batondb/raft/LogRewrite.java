@@ -46,6 +46,10 @@ final class LogRewrite {
   }
 
   private void addEntries(List<LogEntry> read) {
+    if (read.isEmpty()) {
+      onFinished.accept(hasLogChanged());
+      return;
+    }
     entries.addAll(read);
     remainingBytes -= RaftMessageCodec.getEntriesSize(read);
     advance();

@@ -26,7 +26,7 @@ public interface LogStore {
    * for durable entries.
    *
    * @param onRead receives at least one entry, or none if {@code fromIndex} has since been
-   *     discarded
+   *     discarded or an entry is damaged
    */
   void read(
       int groupId, long fromIndex, long toIndex, int maxBytes, Consumer<List<LogEntry>> onRead);

@@ -12,6 +12,9 @@ import org.jspecify.annotations.Nullable;
 final class PersistentState {
   private static final byte FORMAT_VERSION = 1;
 
+  /** Has the same fields, and says that the member is uncertain. */
+  private static final byte UNCERTAIN_FORMAT_VERSION = 2;
+
   /**
    * The membership at the base, under key 0, and that of each later MEMBERSHIP entry, under its
    * index.
@@ -20,6 +23,7 @@ final class PersistentState {
 
   private long term;
   private long votedFor;
+  private boolean uncertain;
   private boolean modified;
 
   PersistentState(Membership initial) {
@@ -29,7 +33,8 @@ final class PersistentState {
   PersistentState(int groupId, byte[] encoded) {
     ByteBuffer input = ByteBuffer.wrap(encoded);
     byte formatVersion = input.get();
-    if (formatVersion != FORMAT_VERSION) {
+    uncertain = formatVersion == UNCERTAIN_FORMAT_VERSION;
+    if (formatVersion != FORMAT_VERSION && !uncertain) {
       throw new IllegalStateException(
           "the Raft state of groupId=%d has formatVersion=%d, expected %d"
               .formatted(groupId, formatVersion, FORMAT_VERSION));
@@ -52,13 +57,26 @@ final class PersistentState {
             .mapToInt(membership -> Long.BYTES + membership.encode().length)
             .sum();
     ByteBuffer output = ByteBuffer.allocate(1 + 2 * Long.BYTES + membershipBytes);
-    output.put(FORMAT_VERSION).putLong(term).putLong(votedFor);
+    output
+        .put(uncertain ? UNCERTAIN_FORMAT_VERSION : FORMAT_VERSION)
+        .putLong(term)
+        .putLong(votedFor);
     memberships.forEach((index, membership) -> output.putLong(index).put(membership.encode()));
     return output.array();
   }
 
   boolean isModified() {
     return modified;
+  }
+
+  /** See {@link Uncertainty}. */
+  boolean isUncertain() {
+    return uncertain;
+  }
+
+  void setUncertain(boolean next) {
+    modified |= next != uncertain;
+    uncertain = next;
   }
 
   long getTerm() {

@@ -1,5 +1,7 @@
 package io.batondb.raft;
 
+import org.jspecify.annotations.Nullable;
+
 /** The identity, settings, clock and outputs that the parts of one node share. */
 final class RaftContext {
   long selfId;
@@ -40,6 +42,15 @@ final class RaftContext {
 
   long drawElectionTimeoutNanos() {
     return host.getRandom().nextLong(minElectionNanos, maxElectionNanos);
+  }
+
+  long drawNonce() {
+    return host.getRandom().nextLong();
+  }
+
+  /** See {@link RaftHost#createPossibleLossCommand}. */
+  byte @Nullable [] createPossibleLossCommand() {
+    return host.createPossibleLossCommand();
   }
 
   void sendMessage(long toMemberId, RaftMessage message) {

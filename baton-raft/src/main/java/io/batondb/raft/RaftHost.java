@@ -1,6 +1,7 @@
 package io.batondb.raft;
 
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The services that a {@link RaftNode} needs. No method blocks or calls {@code flush}, {@code tick}
@@ -26,4 +27,12 @@ public interface RaftHost {
 
   /** Asks for a later call of {@link RaftNode#flush}. It may be called during a flush. */
   void requestFlush();
+
+  /**
+   * Returns the command, if any, that a leader appends first after the group has continued without
+   * a write that may have been committed.
+   */
+  default byte @Nullable [] createPossibleLossCommand() {
+    return null;
+  }
 }

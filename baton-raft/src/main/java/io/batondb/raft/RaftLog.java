@@ -182,6 +182,16 @@ final class RaftLog {
     return point.index() > getBaseIndex() && !terms.contains(point.index(), point.term());
   }
 
+  /** Returns whether {@code request} shows that its sender's log lacks an entry of this one. */
+  boolean isContradictedBy(RaftMessage.AppendRequest request) {
+    LogPoint previous = request.previous();
+    return (previous.index() <= getLastIndex()
+            && !terms.contains(previous.index(), previous.term()))
+        || request.entries().stream()
+            .anyMatch(entry ->
+                entry.index() <= getLastIndex() && !terms.contains(entry.index(), entry.term()));
+  }
+
   void compact(long index) {
     if (index > commitIndex) {
       throw new IllegalArgumentException(

@@ -73,6 +73,23 @@ public sealed interface RaftMessage {
   /** Tells the target of a leadership transfer to start an election. */
   record TimeoutNow(long term) implements RaftMessage {}
 
+  /** Asks for a {@link LogReport}, because the sender's last write was torn or damaged. */
+  record LogQuery(long term, long nonce) implements RaftMessage {}
+
+  /**
+   * Answers the {@link LogQuery} with {@code nonce}.
+   *
+   * @param uncertain whether the sender may have lost its last write too
+   */
+  record LogReport(
+      long term,
+      long nonce,
+      LogPoint lastPoint,
+      Membership membership,
+      boolean uncertain,
+      boolean leading)
+      implements RaftMessage {}
+
   /** The ordinal is sent on the wire, so constants are only ever appended. */
   enum VoteKind {
     /** Asks whether a vote would be granted, and changes no term. */

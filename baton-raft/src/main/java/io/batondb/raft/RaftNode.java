@@ -39,6 +39,27 @@ public final class RaftNode {
     roles = new RoleMachine(context, log, reads);
   }
 
+  /**
+   * Records, before the first message after a restart, that the store has dropped a write that may
+   * have been durable. See {@link Uncertainty}.
+   */
+  public void markUncertain() {
+    roles.markUncertain();
+  }
+
+  /** With false, the node steps down and starts no election. It still votes and acknowledges. */
+  public void setCandidacy(boolean candidacy) {
+    roles.setCandidacy(candidacy);
+  }
+
+  /**
+   * Returns whether the group has continued, after a possible loss, without entries that this node
+   * may have applied. It follows no leader, and the host must replace it.
+   */
+  public boolean isDiverged() {
+    return roles.isDiverged();
+  }
+
   /** Checks the timeouts. The host calls it twice per heartbeat interval. */
   public void tick() {
     roles.tick();

@@ -3,6 +3,8 @@ package io.batondb.raft;
 import io.batondb.raft.RaftMessage.AppendAccepted;
 import io.batondb.raft.RaftMessage.AppendRejected;
 import io.batondb.raft.RaftMessage.AppendRequest;
+import io.batondb.raft.RaftMessage.LogQuery;
+import io.batondb.raft.RaftMessage.LogReport;
 import io.batondb.raft.RaftMessage.TimeoutNow;
 import io.batondb.raft.RaftMessage.VoteKind;
 import io.batondb.raft.RaftMessage.VoteRequest;
@@ -33,6 +35,9 @@ final class RoleMachine {
   private @Nullable Follower follower;
   private @Nullable Election election;
   private @Nullable Leader leader;
+  private @Nullable Uncertainty uncertainty;
+  private boolean candidacy = true;
+  private boolean diverged;
   private boolean voteResponseDue;
   private boolean withdrewInTerm;
   private long announcedCompactableIndex;
@@ -43,6 +48,27 @@ final class RoleMachine {
     this.reads = reads;
     state = log.getState();
     timer = new ElectionTimer(context);
+    uncertainty = state.isUncertain() ? new Uncertainty(context, log) : null;
+  }
+
+  /** See {@link RaftNode#markUncertain}. */
+  void markUncertain() {
+    becomeIdle();
+    uncertainty = new Uncertainty(context, log);
+    state.setUncertain(true);
+    log.writeChanges();
+  }
+
+  /** See {@link RaftNode#setCandidacy}. */
+  void setCandidacy(boolean next) {
+    candidacy = next;
+    if (!next && follower == null) {
+      becomeIdle();
+    }
+  }
+
+  boolean isDiverged() {
+    return diverged;
   }
 
   @Nullable Leader getLeader() {
@@ -61,6 +87,10 @@ final class RoleMachine {
   }
 
   void tick() {
+    long eraStartTerm = uncertainty == null ? 0 : uncertainty.tick();
+    if (eraStartTerm > 0) {
+      adoptTerm(eraStartTerm);
+    }
     boolean timeoutsEnabled = timer.recordTick();
     if (leader != null) {
       leader.tick();
@@ -79,6 +109,13 @@ final class RoleMachine {
     if (message.term() > state.getTerm() && shouldAdoptTerm(message)) {
       adoptTerm(message.term());
     }
+    if (uncertainty != null) {
+      uncertainty.recordContact(fromMemberId);
+      if (!uncertainty.isSettled()
+          && !(message instanceof LogQuery || message instanceof LogReport)) {
+        return;
+      }
+    }
     boolean currentTerm = message.term() == state.getTerm();
     switch (message) {
       case AppendRequest request when currentTerm -> handleAppend(fromMemberId, request);
@@ -96,7 +133,19 @@ final class RoleMachine {
       case VoteResponse response when election != null ->
           election.handleResponse(fromMemberId, response);
       case TimeoutNow _ when currentTerm -> startElection(VoteKind.TRANSFER);
-      case AppendAccepted _, AppendRejected _, VoteResponse _, TimeoutNow _ -> {}
+      case LogQuery query ->
+          context.sendMessage(
+              fromMemberId,
+              new LogReport(
+                  state.getTerm(),
+                  query.nonce(),
+                  log.getLastPoint(),
+                  state.getMembership(),
+                  state.isUncertain(),
+                  leader != null));
+      case LogReport report when uncertainty != null ->
+          uncertainty.handleReport(fromMemberId, report);
+      case AppendAccepted _, AppendRejected _, VoteResponse _, TimeoutNow _, LogReport _ -> {}
     }
   }
 
@@ -120,6 +169,14 @@ final class RoleMachine {
       throw new IllegalStateException(
           "term=%d has two leaders: memberId=%d and memberId=%d"
               .formatted(request.term(), getLeaderId(), leaderId));
+    }
+    // A leader of a later era may lack entries that this member has applied.
+    diverged |=
+        Eras.isInLaterEra(request.term(), log.getLastPoint().term())
+            && state.getVotedFor() != leaderId
+            && log.isContradictedBy(request);
+    if (diverged) {
+      return;
     }
     if (follower == null) {
       becomeIdle();
@@ -164,9 +221,8 @@ final class RoleMachine {
   }
 
   private boolean isUpToDate(LogPoint candidate) {
-    LogPoint own = log.getLastPoint();
-    return candidate.term() > own.term()
-        || (candidate.term() == own.term() && candidate.index() >= own.index());
+    return candidate.isAtLeast(log.getLastPoint())
+        && (uncertainty == null || uncertainty.allowsLog(candidate));
   }
 
   /**
@@ -197,7 +253,7 @@ final class RoleMachine {
 
   /** Starts an election, unless this node leads or may not be elected. */
   void startElection(VoteKind kind) {
-    if (leader != null || !isElectable()) {
+    if (leader != null || !candidacy || diverged || uncertainty != null || !isElectable()) {
       return;
     }
     long term = state.getTerm() + 1;
@@ -226,6 +282,9 @@ final class RoleMachine {
     becomeIdle();
     voteResponseDue = false;
     context.selfId = memberId;
+    // A new member has promised nothing.
+    uncertainty = null;
+    state.setUncertain(false);
   }
 
   /** See {@link RaftNode#restoreSnapshot}. */
@@ -247,6 +306,10 @@ final class RoleMachine {
   }
 
   void flush() {
+    if (uncertainty != null && uncertainty.allowsLog(log.getLastPoint())) {
+      uncertainty = null;
+      state.setUncertain(false);
+    }
     if (election != null && election.isPreVote() && election.isWon()) {
       startElection(VoteKind.VOTE);
     }

@@ -71,28 +71,48 @@ public final class BatonServer implements AutoCloseable {
 
   private synchronized void startInstance() throws IOException {
     try {
-      instance = new ServerInstance(config, security, directory, this::requestRestart, onFatal);
-    } catch (CorruptLogException | CorruptRowStoreException e) {
+      instance = createInstance();
+    } catch (CorruptLogException e) {
       directory.setAside(e.toString());
-      instance = new ServerInstance(config, security, directory, this::requestRestart, onFatal);
+      instance = createInstance();
+    } catch (CorruptRowStoreException e) {
+      directory.setRowsAside(e.toString());
+      instance = createInstance();
     }
   }
 
-  private void requestRestart(String reason) {
+  private ServerInstance createInstance() throws IOException {
+    return new ServerInstance(
+        config, security, directory, this::requestRestart, this::handleFailure);
+  }
+
+  /** The row store has recorded the damage of its metadata, and reports it when it is reopened. */
+  private void handleFailure(Throwable error) {
+    if (error instanceof CorruptRowStoreException) {
+      requestRestart(null);
+    } else {
+      onFatal.accept(error);
+    }
+  }
+
+  /** The stores are set aside unless {@code reason} is null. */
+  private void requestRestart(@Nullable String reason) {
     Thread.ofPlatform()
         .name("baton-restart")
         .uncaughtExceptionHandler((_, error) -> onFatal.accept(error))
-        .start(() -> restartEmpty(reason));
+        .start(() -> restartInstance(reason));
   }
 
-  private synchronized void restartEmpty(String reason) {
+  private synchronized void restartInstance(@Nullable String reason) {
     if (instance == null) {
       return;
     }
     instance.stopAbruptly();
     instance = null;
     try {
-      directory.setAside(reason);
+      if (reason != null) {
+        directory.setAside(reason);
+      }
       startInstance();
     } catch (IOException e) {
       onFatal.accept(e);

@@ -155,6 +155,16 @@ final class DataDirectory {
    * they may be the last copy.
    */
   void setAside(String reason) throws IOException {
+    // The rows go first: a log without rows is valid, and its replicas take snapshots.
+    setAside(reason, List.of(getRowDirectory(), getLogDirectory()));
+  }
+
+  /** Like {@link #setAside(String)}, but keeps the log, and with it the replicas' votes. */
+  void setRowsAside(String reason) throws IOException {
+    setAside(reason, List.of(getRowDirectory()));
+  }
+
+  private void setAside(String reason, List<Path> sources) throws IOException {
     Path target =
         Files.createTempDirectory(
             Files.createDirectories(path.resolve(SET_ASIDE_DIRECTORY)), "data-");
@@ -162,8 +172,7 @@ final class DataDirectory {
         "{}; moving the data to directory={} and catching up from the other replicas",
         reason,
         target);
-    // The rows go first: a log without rows is detected again after a crash.
-    for (Path source : List.of(getRowDirectory(), getLogDirectory())) {
+    for (Path source : sources) {
       if (Files.exists(source)) {
         Files.move(source, target.resolve(source.getFileName()));
         FileTrees.syncPath(target);

@@ -1,6 +1,5 @@
 package io.batondb.core.disk;
 
-import io.batondb.core.log.AppliedLog;
 import io.batondb.core.metadata.Documents;
 import io.batondb.core.metadata.MetadataCache;
 import io.batondb.core.port.NodeEnvironment;
@@ -122,7 +121,9 @@ public final class DiskCheck {
   private void checkDisk(
       Topology topology, RoleStore.Document document, List<DiskObservation> witnessed) {
     String fault = identity == null ? null : findDiscardReason(topology, identity);
-    fault = fault != null ? fault : findDamage();
+    if (identity == null && !environment.rowStore().getRecoveredStateKeys().isEmpty()) {
+      fault = "the disk has rows, but no log";
+    }
     if (fault != null) {
       environment.disk().setAsideAndRestart(fault);
       return;
@@ -187,23 +188,6 @@ public final class DiskCheck {
     return disk.generation() < topology.getGeneration(self.cluster())
         ? "the data of cluster=" + self.cluster() + " has been discarded"
         : null;
-  }
-
-  private @Nullable String findDamage() {
-    if (identity == null) {
-      return environment.rowStore().getRecoveredStateKeys().isEmpty()
-          ? null
-          : "the disk has rows, but no log";
-    }
-    for (DiskIdentity.Member member : identity.members().values()) {
-      long savedIndex = AppliedLog.readSavedIndex(environment.rowStore(), member.groupId());
-      long baseIndex = environment.logStore().getRecoveredLog(member.groupId()).base().index();
-      if (savedIndex < baseIndex) {
-        return "the rows of partition=%d end at index=%d, but its log starts after index=%d"
-            .formatted(DiskIdentity.getPartition(member.groupId()), savedIndex, baseIndex);
-      }
-    }
-    return null;
   }
 
   /** Returns why the members on {@code disk} may have forgotten something, or null. */

@@ -95,7 +95,12 @@ final class Backfill implements Transfer {
       reading = true;
       snapshot.read(
           new RowQuery(tableId, remainingRows, Limits.MAX_PAGE_ROWS, true, retention),
-          this::sendPage);
+          this::sendPage,
+          () -> {
+            if (snapshot != null) {
+              onFailure.accept(log.createDamageException());
+            }
+          });
     } else if (remainingRows == null && sender.isIdle()) {
       completionSent = true;
       sender.sendUpTo(position, true);

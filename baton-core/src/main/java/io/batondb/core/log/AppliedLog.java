@@ -10,6 +10,8 @@ import io.batondb.core.stream.PartitionState;
 import io.batondb.core.stream.RepairStep;
 import io.batondb.core.stream.StreamHead;
 import io.batondb.core.stream.StreamRecord;
+import io.batondb.protocol.BatonException;
+import io.batondb.protocol.ErrorCode;
 import io.batondb.protocol.schema.RowBlock;
 import io.batondb.protocol.wire.WireFields;
 import io.batondb.raft.LogEntry;
@@ -57,6 +59,7 @@ public final class AppliedLog {
   private long installCount;
   private long savedInstallCount;
   private boolean applyPending;
+  private boolean paused;
 
   private record DecodedEntry(LogEntry entry, List<StreamRecord> records) {}
 
@@ -95,14 +98,6 @@ public final class AppliedLog {
     return partition;
   }
 
-  /** Returns the index up to which {@code rowStore} had saved {@code groupId} at start-up. */
-  public static long readSavedIndex(RowStore rowStore, int groupId) {
-    byte[] saved = rowStore.getRecoveredState(groupId);
-    return saved == null
-        ? 0
-        : readHeader(Unpooled.wrappedBuffer(saved), DiskIdentity.getPartition(groupId)).index();
-  }
-
   /** Returns the keyspaces that {@code groupId} had at start-up. */
   public static Keyspaces readSavedKeyspaces(RowStore rowStore, int groupId) {
     var keyspaces = new Keyspaces(DiskIdentity.getPartition(groupId), rowStore);
@@ -123,6 +118,31 @@ public final class AppliedLog {
   /** Returns whether no entries are being read, decoded or applied. */
   public boolean isIdle() {
     return !applyPending;
+  }
+
+  /** Returns whether rows are damaged or missing, so that only a snapshot makes them complete. */
+  public boolean isDamaged() {
+    return hasGap()
+        || rowStore.isDamaged(keyspaces.getLive())
+        || rowStore.isDamaged(keyspaces.getStaged());
+  }
+
+  /** Returns whether the rows end before the log begins, so that nothing can be applied. */
+  public boolean hasGap() {
+    return appliedIndex < raft.getBaseIndex();
+  }
+
+  /** Returns the retryable error of a read that has found damaged rows. */
+  public BatonException createDamageException() {
+    return new BatonException(
+        ErrorCode.UNAVAILABLE,
+        "the rows of partition=%d on server=%s are damaged; `baton status` shows their repair"
+            .formatted(partition, context.self().name()));
+  }
+
+  /** Stops or resumes applying, from the next batch. */
+  public void setPaused(boolean next) {
+    paused = next;
   }
 
   public Keyspaces getKeyspaces() {
@@ -172,7 +192,7 @@ public final class AppliedLog {
 
   /** Applies the next batch of committed entries, unless the row store is full. */
   public void applyCommitted() {
-    if (applyPending || appliedIndex >= raft.getCommitIndex()) {
+    if (applyPending || paused || hasGap() || appliedIndex >= raft.getCommitIndex()) {
       return;
     }
     applyPending = true;
@@ -216,14 +236,10 @@ public final class AppliedLog {
   }
 
   private void applyEntries(long expectedInstallCount, List<DecodedEntry> entries) {
-    if (installCount != expectedInstallCount) {
+    // A read that has found a damaged entry returns none, and pauses this log.
+    if (installCount != expectedInstallCount || entries.isEmpty()) {
       resumeApplying();
       return;
-    }
-    if (entries.isEmpty()) {
-      throw new IllegalStateException(
-          "the log of partition=%d starts after index=%d, but the row store ends at index=%d"
-              .formatted(partition, raft.getBaseIndex(), appliedIndex));
     }
     List<RowBatch> rows = new ArrayList<>();
     boolean awaitsDisk = false;
@@ -411,8 +427,11 @@ public final class AppliedLog {
     appliedTerm = point.term();
     savedIndex = appliedIndex;
     keyspaces.readFrom(input);
-    positionIndex.readFrom(input, raft.getBaseIndex());
+    boolean hasPositions = positionIndex.readFrom(input, raft.getBaseIndex());
     state = PartitionState.decode(WireFields.readBytes(input));
+    if (!hasPositions) {
+      positionIndex.reset(appliedIndex, getHead().position());
+    }
     recoveredIndex = Math.max(recoveredIndex, input.readLong());
   }
 }

@@ -90,16 +90,15 @@ final class PositionIndex {
   /**
    * Reads the samples that are not below {@code baseIndex}, since the log may have been truncated
    * after they were saved.
+   *
+   * @return false if none is left, so that the caller must {@link #reset} the index
    */
-  void readFrom(ByteBuf input, long baseIndex) {
+  boolean readFrom(ByteBuf input, long baseIndex) {
     samples.clear();
     for (int count = input.readInt(); count > 0; count--) {
       samples.add(new Sample(input.readLong(), input.readLong()));
     }
     samples.removeIf(sample -> sample.index() < baseIndex);
-    if (samples.isEmpty()) {
-      throw new IllegalStateException(
-          "the log starts after baseIndex=" + baseIndex + ", beyond the row store's saved state");
-    }
+    return !samples.isEmpty();
   }
 }

@@ -111,6 +111,14 @@ final class CheckpointSnapshots {
               if (request.release() && page.lastKey() == null) {
                 releaseSnapshot(request.position());
               }
+            },
+            () -> {
+              pendingReadCount--;
+              if (!log.isDamaged()) {
+                // The replica has been repaired, so the caller can continue at a new checkpoint.
+                releaseSnapshot(request.position());
+              }
+              responder.fail(log.createDamageException());
             });
   }
 }

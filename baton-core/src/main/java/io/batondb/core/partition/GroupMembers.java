@@ -5,6 +5,7 @@ import io.batondb.core.log.AppliedLog;
 import io.batondb.core.loss.TailRecovery;
 import io.batondb.core.peer.NodeContext;
 import io.batondb.core.peer.PeerMessage;
+import io.batondb.core.snapshot.DamagedMembers;
 import io.batondb.protocol.cluster.ServerInfo;
 import io.batondb.protocol.runtime.Lane;
 import io.batondb.raft.Membership;
@@ -25,6 +26,7 @@ final class GroupMembers {
   private final NodeContext context;
   private final int partition;
   private final RaftNode raft;
+  private final DamagedMembers damaged;
   private boolean dismissed;
 
   /** How many of this replica's new member ids are not durable yet. */
@@ -36,11 +38,26 @@ final class GroupMembers {
     this.context = context;
     this.partition = partition;
     this.raft = raft;
+    damaged = new DamagedMembers(context);
   }
 
   /** Returns the servers that should have a replica, preferred leader first. */
   List<Integer> getPlacement() {
     return context.metadata().getTopology().getReplicas(context.getCluster(), partition);
+  }
+
+  DamagedMembers getDamaged() {
+    return damaged;
+  }
+
+  /** Returns the other servers that have a member or should have one. */
+  List<Integer> listPeerServerIds() {
+    return Stream.concat(
+            getPlacement().stream(),
+            raft.getMembership().getMembers().stream().map(MemberIds::getServerId))
+        .distinct()
+        .filter(serverId -> serverId != context.self().id())
+        .toList();
   }
 
   boolean isVoter() {
@@ -123,7 +140,7 @@ final class GroupMembers {
 
   /** Tells the leader if this follower could export a lost tail. */
   void offerTail(AppliedLog log) {
-    if (isVoter() && TailRecovery.hasTail(context, log)) {
+    if (isVoter() && !log.isDamaged() && TailRecovery.hasTail(context, log)) {
       context
           .peers()
           .send(
@@ -194,7 +211,8 @@ final class GroupMembers {
   }
 
   private boolean isCaughtUp(long memberId) {
-    return memberId == raft.getSelfId() || raft.isCaughtUp(memberId);
+    return memberId == raft.getSelfId()
+        || (raft.isCaughtUp(memberId) && !damaged.contains(memberId));
   }
 
   private Stream<Long> getVoters(int serverId) {
@@ -243,7 +261,14 @@ final class GroupMembers {
     return serverIds.stream()
         .filter(this::isEligibleSuccessor)
         .flatMap(this::getVoters)
-        .filter(raft::isCaughtUp)
+        .filter(this::isCaughtUp)
+        .findFirst();
+  }
+
+  /** Returns another caught-up voter, whether its server accepts leaderships or not. */
+  Optional<Long> findIntactVoter() {
+    return raft.getMembership().voters().stream()
+        .filter(memberId -> memberId != raft.getSelfId() && isCaughtUp(memberId))
         .findFirst();
   }
 

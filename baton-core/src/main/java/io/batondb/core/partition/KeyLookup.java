@@ -23,6 +23,8 @@ final class KeyLookup {
   private final Retention retention;
   private final Consumer<LookupResponse> onResponse;
   private final RowBlock.Builder rows = new RowBlock.Builder();
+  private final Runnable onDamaged;
+  private boolean damaged;
   private int keyCount;
   private int pendingCount;
 
@@ -31,7 +33,9 @@ final class KeyLookup {
       RowStore.Snapshot snapshot,
       LookupRequest request,
       Retention retention,
-      Consumer<LookupResponse> onResponse) {
+      Consumer<LookupResponse> onResponse,
+      Runnable onDamaged) {
+    this.onDamaged = onDamaged;
     this.retention = retention;
     this.snapshot = snapshot;
     this.request = request;
@@ -67,7 +71,16 @@ final class KeyLookup {
             if (--pendingCount == 0) {
               addPages(pages);
             }
-          });
+          },
+          this::failOnce);
+    }
+  }
+
+  private void failOnce() {
+    if (!damaged) {
+      damaged = true;
+      snapshot.release();
+      onDamaged.run();
     }
   }
 

@@ -34,10 +34,12 @@ public final class LeaderPolicy {
         .sendHeartbeats(acceptsLeadership(), context.isDiskFull(), context.clock().createStamp());
   }
 
-  /** A replica that is still being filled does not keep the others from leading. */
+  /** A replica that is damaged or still being filled does not keep the others from leading. */
   private boolean acceptsLeadership() {
     return !isResigning()
-        && replicas.getReplicas().stream().filter(Replica::isVoter).allMatch(Replica::isCaughtUp);
+        && replicas.getReplicas().stream()
+            .filter(replica -> replica.isVoter() && !replica.isDamaged())
+            .allMatch(Replica::isCaughtUp);
   }
 
   /**

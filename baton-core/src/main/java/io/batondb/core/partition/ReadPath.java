@@ -116,7 +116,8 @@ final class ReadPath {
               } else {
                 responder.respond(new ReadResponse(page, stalenessMillis));
               }
-            });
+            },
+            () -> responder.fail(log.createDamageException()));
   }
 
   void handleLookup(LookupRequest request, Responder responder) {
@@ -131,7 +132,8 @@ final class ReadPath {
                     log.getState()
                         .getHorizon(request.tableId())
                         .getReclaimable(context.metadata().findExpiryRule(request.tableId())),
-                    counted::respond)
+                    counted::respond,
+                    () -> counted.fail(log.createDamageException()))
                 .readNextKeys());
   }
 
@@ -179,6 +181,10 @@ final class ReadPath {
       responder.fail(
           ErrorCode.OVERLOADED,
           "partition=" + log.getPartition() + " has " + pendingReadCount + " reads in progress");
+      return;
+    }
+    if (log.hasGap()) {
+      responder.fail(log.createDamageException());
       return;
     }
     var read = new Read(countPending(responder), answer);

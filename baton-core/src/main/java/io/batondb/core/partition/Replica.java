@@ -51,6 +51,7 @@ public final class Replica implements PendingSave.Source {
 
   private final int groupId;
   private final GroupMembers members;
+  private final DamageRepair damageRepair;
   private final SnapshotSender snapshotSender;
   private final SnapshotFetcher snapshotFetcher;
   private final List<ProblemSource> problemSources = new ArrayList<>();
@@ -80,7 +81,10 @@ public final class Replica implements PendingSave.Source {
     checkpoints = new CheckpointSnapshots(context, log);
     remoteLeader = new RemoteLeader(context);
     members = new GroupMembers(context, partition, raft);
-    snapshotSender = new SnapshotSender(context, raft, log, host.getSnapshotSlots());
+    damageRepair = new DamageRepair(context, raft, log, members, host);
+    problemSources.add(damageRepair);
+    snapshotSender =
+        new SnapshotSender(context, raft, log, host.getSnapshotSlots(), members.getDamaged());
     snapshotFetcher = SnapshotFetcher.forFollower(context, raft, log, host::requestSave);
     problemSources.add(writePath::collectRepairProblems);
   }
@@ -135,6 +139,7 @@ public final class Replica implements PendingSave.Source {
           leadership.receiveTailOffer(offer.memberId());
         }
       }
+      case PeerMessage.DamageNotice notice -> members.getDamaged().recordNotice(notice);
       case PeerMessage.Dismissal dismissal -> members.handleDismissal(dismissal);
       case PeerMessage.SnapshotOffer offer -> receiveOffer(serverId, offer);
       case PeerMessage.SnapshotRequest request -> snapshotSender.handleRequest(serverId, request);
@@ -148,7 +153,8 @@ public final class Replica implements PendingSave.Source {
   }
 
   private void receiveOffer(int serverId, PeerMessage.SnapshotOffer offer) {
-    if (members.isRecipient(offer.memberId())) {
+    if (members.isRecipient(offer.memberId()) && !raft.isDiverged()) {
+      damageRepair.recordOffer();
       snapshotFetcher.receiveOffer(serverId, offer);
     } else if (offer.memberId() == 0 && leadership != null) {
       leadership.getSnapshotFetcher().receiveOffer(serverId, offer);
@@ -265,6 +271,10 @@ public final class Replica implements PendingSave.Source {
       leadership.runMaintenance();
     }
     members.reconcile();
+    damageRepair.advance(budgetIndex);
+    if (raft.canPropose() && isDamaged()) {
+      transferToIntactReplica();
+    }
     if (raft.isLeader()) {
       snapshotSender.offerSnapshots(leadership == null ? 0 : leadership.getSnapshotReceiverId());
     } else {
@@ -288,6 +298,39 @@ public final class Replica implements PendingSave.Source {
       writePath.appendHorizon(leadership.getDeliveredPosition());
     }
     log.reclaimSpace();
+  }
+
+  /** A leader that applies nothing takes any successor; another one still serves writes. */
+  private void transferToIntactReplica() {
+    if (leadership == null) {
+      members.findIntactVoter().ifPresent(raft::transferLeadership);
+    } else {
+      leadership.transferIfDue(true);
+    }
+  }
+
+  /** Returns whether the replica waits for a snapshot to replace damaged data. */
+  public boolean isDamaged() {
+    return damageRepair.needsSnapshot();
+  }
+
+  /** Returns whether every voter of the group is damaged. */
+  public boolean isBeyondRepair() {
+    return isDamaged() && !damageRepair.hasIntactPeer();
+  }
+
+  DamageRepair getDamageRepair() {
+    return damageRepair;
+  }
+
+  /** See {@link RaftNode#markUncertain}. */
+  void markUncertain() {
+    raft.markUncertain();
+  }
+
+  /** Returns whether the replica must be retired; see {@link RaftNode#isDiverged}. */
+  boolean isDiverged() {
+    return raft.isDiverged() && !members.isDismissed();
   }
 
   /** See {@link Leadership#transferIfDue}. */
@@ -345,6 +388,7 @@ public final class Replica implements PendingSave.Source {
         && leadership == null
         && log.isIdle()
         && !trimmer.isRewriting()
+        && !damageRepair.isTruncating()
         && !snapshotFetcher.isInstalling();
   }
 
@@ -399,6 +443,7 @@ public final class Replica implements PendingSave.Source {
   private boolean isReadable() {
     return members.isVoter()
         && members.isPlaced()
+        && !isDamaged()
         && log.hasAppliedCurrentTerm()
         && raft.getCommitIndex() - log.getAppliedIndex() < MAX_READABLE_APPLY_LAG;
   }

@@ -5,6 +5,7 @@ import io.batondb.core.disk.DiskRegistration;
 import io.batondb.core.log.AppliedLog;
 import io.batondb.core.log.Keyspaces;
 import io.batondb.core.peer.NodeContext;
+import io.batondb.core.port.ServerLog;
 import io.batondb.protocol.cluster.Topology;
 import io.batondb.raft.LogPoint;
 import io.batondb.raft.LogWrite;
@@ -50,7 +51,21 @@ final class ReplicaDirectory {
             deleteGroup(
                 groupId, AppliedLog.readSavedKeyspaces(context.environment().rowStore(), groupId)));
     identity.members().keySet().forEach(this::startReplica);
+    watchLogDamage();
     reconcile();
+  }
+
+  private void watchLogDamage() {
+    ServerLog log = context.environment().logStore();
+    byte[] tornBatch = log.getRecoveredLog(ServerLog.TORN_BATCH_GROUP_ID).state();
+    if (tornBatch != null && tornBatch.length > 0) {
+      replicas.forEach(Replica::markUncertain);
+      log.write(new LogWrite(ServerLog.TORN_BATCH_GROUP_ID, null, List.of(), NO_STATE), () -> {});
+    }
+    log.setDamageListener((groupId, index) ->
+        replicas.stream()
+            .filter(replica -> replica.getGroupId() == groupId)
+            .forEach(replica -> replica.getDamageRepair().recordDamagedEntry(index)));
   }
 
   /** Returns a list that never changes. */
@@ -70,6 +85,10 @@ final class ReplicaDirectory {
   }
 
   void reconcile() {
+    replicas.stream()
+        .filter(Replica::isDiverged)
+        .map(Replica::getPartition)
+        .forEach(this::retireReplica);
     replicas.stream().filter(Replica::isDismissed).forEach(this::removeReplica);
     Topology topology = context.metadata().getTopology();
     if (topology.version() != topologyVersion) {

@@ -103,7 +103,8 @@ final class TimeRepair implements ProblemSource {
                       if (finishRead(current)) {
                         appendRestoredRows(request, stored, current, responder);
                       }
-                    })
+                    },
+                    () -> cancelRead(current))
                 .readNextKeys());
   }
 
@@ -191,7 +192,8 @@ final class TimeRepair implements ProblemSource {
                         appendScannedRows(tableId, page, current);
                         scanNextPage();
                       }
-                    }));
+                    },
+                    () -> cancelRead(current)));
   }
 
   private void appendScannedRows(int tableId, RowPage page, ExclusiveRead finished) {
@@ -227,6 +229,12 @@ final class TimeRepair implements ProblemSource {
     finished.close();
     read = null;
     return true;
+  }
+
+  private void cancelRead(ExclusiveRead damaged) {
+    if (damaged.equals(read)) {
+      cancelRead();
+    }
   }
 
   /** Abandons the read and the request in progress. Both can be repeated. */

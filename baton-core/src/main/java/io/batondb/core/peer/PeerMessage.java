@@ -73,6 +73,12 @@ public sealed interface PeerMessage extends Message {
    */
   record TailOffer(int partition, long memberId) implements ForPartition {}
 
+  /**
+   * Tells the group that {@code memberId} is damaged, and needs a snapshot at {@code minIndex} or
+   * later.
+   */
+  record DamageNotice(int partition, long memberId, long minIndex) implements ForPartition {}
+
   /** Asks the group's leader to add a replica, or to dismiss it if it is not in the placement. */
   record JoinRequest(int partition, long memberId) implements ForPartition {}
 

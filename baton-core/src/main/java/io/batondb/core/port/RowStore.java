@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
  * durable {@link #saveStates}, and possibly later ones.
  *
  * <p>All methods are called on the server's owner thread and never block. Callbacks run on that
- * thread, never inside the call that registered them. An I/O failure ends the process.
+ * thread, never inside the call that registered them. An I/O failure other than damaged rows ends
+ * the process.
  */
 public interface RowStore {
   /**
@@ -61,8 +62,18 @@ public interface RowStore {
    */
   void setRetention(int keyspace, int tableId, Retention retention);
 
-  /** Reads a page. It sees every earlier write, and may see later ones. */
-  void read(int keyspace, RowQuery query, Consumer<RowPage> onRead);
+  /**
+   * Reads a page. It sees every earlier write, and may see later ones.
+   *
+   * @param onDamaged runs instead of {@code onRead} if the table has lost rows
+   */
+  void read(int keyspace, RowQuery query, Consumer<RowPage> onRead, Runnable onDamaged);
+
+  /**
+   * Returns whether a table of {@code keyspace} is known to have lost rows. It can still be
+   * written, and its remaining files are kept until it is dropped.
+   */
+  boolean isDamaged(int keyspace);
 
   /** Returns a view of {@code keyspace} with exactly the earlier writes. */
   Snapshot openSnapshot(int keyspace);
@@ -93,7 +104,8 @@ public interface RowStore {
 
   /** An unchanging view of one keyspace. */
   interface Snapshot {
-    void read(RowQuery query, Consumer<RowPage> onRead);
+    /** See {@link RowStore#read}. */
+    void read(RowQuery query, Consumer<RowPage> onRead, Runnable onDamaged);
 
     /** Releases the view once the reads in progress have finished. */
     void release();

@@ -6,6 +6,20 @@ import java.util.Map;
 /** A server's write-ahead log, with what the server must know about it as a whole. */
 public interface ServerLog extends LogStore {
   /**
+   * A group whose recovered state is not empty if the log has dropped a torn or damaged last batch.
+   * That batch may have been synced. The state remains until an empty one is written.
+   */
+  int TORN_BATCH_GROUP_ID = Integer.MAX_VALUE - 1;
+
+  /** Learns of an entry that a {@link #read} cannot return, just before that read's callback. */
+  @FunctionalInterface
+  interface DamageListener {
+    void onDamagedEntry(int groupId, long index);
+  }
+
+  void setDamageListener(DamageListener listener);
+
+  /**
    * Returns a number that grows with every sync. A log that starts with a lower one than it once
    * had has lost data.
    */

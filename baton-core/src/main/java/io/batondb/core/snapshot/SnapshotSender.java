@@ -34,6 +34,7 @@ public final class SnapshotSender {
   private final RaftNode raft;
   private final AppliedLog log;
   private final SnapshotSlots slots;
+  private final DamagedMembers damagedMembers;
   private final Map<Receiver, Session> sessions = new LinkedHashMap<>();
 
   /** A member of this group, or with {@code memberId} 0, the other cluster's leader. */
@@ -70,7 +71,13 @@ public final class SnapshotSender {
     }
   }
 
-  public SnapshotSender(NodeContext context, RaftNode raft, AppliedLog log, SnapshotSlots slots) {
+  public SnapshotSender(
+      NodeContext context,
+      RaftNode raft,
+      AppliedLog log,
+      SnapshotSlots slots,
+      DamagedMembers damagedMembers) {
+    this.damagedMembers = damagedMembers;
     this.context = context;
     this.raft = raft;
     this.log = log;
@@ -82,6 +89,10 @@ public final class SnapshotSender {
    * cluster needs one.
    */
   public void offerSnapshots(int remoteServerId) {
+    if (log.isDamaged()) {
+      close();
+      return;
+    }
     sessions.forEach((receiver, session) -> {
       if (raft.hasRecentResponse(receiver.memberId())) {
         session.respondedAtNanos = context.getNanoTime();
@@ -89,7 +100,10 @@ public final class SnapshotSender {
     });
     List<Receiver> receivers =
         Stream.concat(
-                raft.getMembersNeedingSnapshot().stream()
+                Stream.concat(
+                        raft.getMembersNeedingSnapshot().stream(),
+                        damagedMembers.listRepairable(log.getAppliedIndex()).stream())
+                    .distinct()
                     .map(memberId -> new Receiver(MemberIds.getServerId(memberId), memberId))
                     .filter(this::isResponding),
                 remoteServerId == 0 ? Stream.empty() : Stream.of(new Receiver(remoteServerId, 0)))
@@ -136,10 +150,16 @@ public final class SnapshotSender {
   }
 
   private boolean isObsolete(Receiver receiver, Session session) {
+    if (damagedMembers.contains(receiver.memberId())
+        && !damagedMembers.isRepairable(receiver.memberId(), session.header.point().index())) {
+      return true;
+    }
     return context.getElapsedMillis(session.usedAtNanos) > IDLE_TIMEOUT_MILLIS
         || (receiver.isRemote()
             ? log.getFirstPosition() > session.position
-            : raft.getBaseIndex() > session.header.point().index());
+            : raft.getBaseIndex() > session.header.point().index()
+                // A damaged member that follows the log has the later entries itself.
+                && raft.getMembersNeedingSnapshot().contains(receiver.memberId()));
   }
 
   private SnapshotHeader createHeader(Receiver receiver) {
@@ -187,7 +207,8 @@ public final class SnapshotSender {
                     () -> {
                       session.reading = false;
                       sendPage(serverId, request, new byte[0], page);
-                    }));
+                    }),
+            this::close);
   }
 
   private void sendWithinRate(Session session, int byteCount, Runnable send) {

@@ -22,6 +22,18 @@ final class EntryReader {
   /** A read of fewer entries gains nothing from loading whole regions. */
   private static final int MIN_PREFETCH_ENTRY_COUNT = 16;
 
+  /** Says that the entry at {@code index} cannot be read. */
+  static final class DamagedEntryException extends IOException {
+    private static final long serialVersionUID = 1;
+
+    final long index;
+
+    DamagedEntryException(long index, String message) {
+      super(message);
+      this.index = index;
+    }
+  }
+
   private record Region(long segmentNumber, int regionNumber) {}
 
   private final LogDirectory directory;
@@ -39,6 +51,10 @@ final class EntryReader {
       throws IOException {
     LogCatalog.ReadPlan plan = catalog.planRead(groupId, fromIndex, toIndex, maxBytes);
     if (plan == null) {
+      long missingIndex = catalog.findLastMissingIndex(groupId, fromIndex);
+      if (missingIndex > 0) {
+        throw new DamagedEntryException(missingIndex, "the segment of the entry is missing");
+      }
       return List.of();
     }
     Segment segment = plan.segment();
@@ -56,7 +72,7 @@ final class EntryReader {
         return readEntries(groupId, fromIndex, toIndex, maxBytes);
       }
       if (e instanceof CorruptLogException || e instanceof NoSuchFileException) {
-        markCorrupt(e);
+        throw new DamagedEntryException(plan.toIndex(), e.toString());
       }
       throw e;
     }
@@ -85,10 +101,10 @@ final class EntryReader {
           span.position(table.getOffset(index) - startOffset);
           entries.add(RecordCodec.readEntry(span, segment.salt(), groupId, index));
         } catch (BufferUnderflowException | IllegalArgumentException e) {
-          throw new CorruptLogException(
-              file.getPath(),
-              table.getOffset(index),
-              "invalid entry with groupId=%d, index=%d: %s".formatted(groupId, index, e));
+          throw new DamagedEntryException(
+              index,
+              "invalid entry in file=%s at offset=%d: %s"
+                  .formatted(file.getPath(), table.getOffset(index), e));
         }
       }
     }
@@ -116,15 +132,6 @@ final class EntryReader {
       if (prefetchedRegions.size() > MAX_PREFETCHED_REGIONS) {
         prefetchedRegions.removeFirst();
       }
-    }
-  }
-
-  private void markCorrupt(IOException cause) {
-    try {
-      directory.openForWriting(LogRecovery.CORRUPTION_MARKER).close();
-      directory.sync();
-    } catch (IOException e) {
-      cause.addSuppressed(e);
     }
   }
 }

@@ -22,6 +22,8 @@ record Frame(Kind kind, long offset, long salt, long sequence, int bodyBytes, in
   static final int HEADER_BYTES = 36;
   static final short VERSION = 1;
   private static final int MAGIC = 0x42574c47; // "BWLG"
+  private static final int SALT_OFFSET = 8;
+  private static final int SEQUENCE_OFFSET = 16;
   private static final int HEADER_CHECKSUM_OFFSET = HEADER_BYTES - Integer.BYTES;
   private static final List<Kind> KINDS = List.of(Kind.values());
 
@@ -34,14 +36,18 @@ record Frame(Kind kind, long offset, long salt, long sequence, int bodyBytes, in
     FOOTER
   }
 
-  /** Returns the header at {@code offset}, or null if there is no intact one. */
+  /**
+   * Returns the header at {@code offset}, with one flipped bit corrected, or null if there is none.
+   */
   static @Nullable Frame findHeader(LogFile file, long offset) throws IOException {
     ByteBuffer header = ByteBuffer.allocate(HEADER_BYTES);
     file.read(header, offset);
-    if (header.hasRemaining()
-        || header.flip().getInt() != MAGIC
-        || header.getInt(HEADER_CHECKSUM_OFFSET)
-            != computeChecksum(header.slice(0, HEADER_CHECKSUM_OFFSET))) {
+    if (header.hasRemaining()) {
+      return null;
+    }
+    ByteBuffer fields = header.flip().slice(0, HEADER_CHECKSUM_OFFSET);
+    int syndrome = header.getInt(HEADER_CHECKSUM_OFFSET) ^ computeChecksum(fields.duplicate());
+    if (!ChecksumSyndrome.correctBit(fields, syndrome) || header.getInt() != MAGIC) {
       return null;
     }
     short version = header.getShort();
@@ -68,6 +74,18 @@ record Frame(Kind kind, long offset, long salt, long sequence, int bodyBytes, in
     return frame != null && frame.kind == kind && frame.salt == salt ? frame : null;
   }
 
+  /**
+   * Returns whether the bytes at {@code offset}, valid or not, are left of the header of the batch
+   * {@code sequence}.
+   */
+  static boolean hasHeaderRemains(LogFile file, long offset, long salt, long sequence)
+      throws IOException {
+    ByteBuffer header = ByteBuffer.allocate(HEADER_BYTES);
+    file.read(header, offset);
+    return header.getLong(SALT_OFFSET) == salt
+        || (header.getInt(0) == MAGIC && header.getLong(SEQUENCE_OFFSET) == sequence);
+  }
+
   static Frame readHeader(LogFile file, long offset, Kind kind, long salt) throws IOException {
     Frame frame = findHeader(file, offset, kind, salt);
     if (frame == null) {
@@ -78,17 +96,29 @@ record Frame(Kind kind, long offset, long salt, long sequence, int bodyBytes, in
 
   /** Returns the body, or null if it is incomplete or does not match its checksum. */
   @Nullable ByteBuffer findBody(LogFile file) throws IOException {
+    ByteBuffer body = findUncheckedBody(file);
+    return body != null && computeSyndrome(body) == 0 ? body : null;
+  }
+
+  /** Returns the body, or null if it is incomplete. */
+  @Nullable ByteBuffer findUncheckedBody(LogFile file) throws IOException {
     if (offset + HEADER_BYTES + bodyBytes > file.getSize()) {
       return null;
     }
     ByteBuffer body = ByteBuffer.allocate(bodyBytes);
     file.read(body, offset + HEADER_BYTES);
-    return computeChecksum(body.flip().duplicate()) == bodyChecksum ? body : null;
+    return body.flip();
   }
 
+  /** See {@link ChecksumSyndrome}. */
+  int computeSyndrome(ByteBuffer body) {
+    return computeChecksum(body.duplicate()) ^ bodyChecksum;
+  }
+
+  /** Decodes the body, with one flipped bit corrected. Not for a batch that may be damaged. */
   <T> T readBody(LogFile file, Function<ByteBuffer, T> decoder) throws IOException {
-    ByteBuffer body = findBody(file);
-    if (body == null) {
+    ByteBuffer body = findUncheckedBody(file);
+    if (body == null || !ChecksumSyndrome.correctBit(body, computeSyndrome(body))) {
       throw new CorruptLogException(
           file.getPath(), offset, "bad checksum in frame of kind=" + kind);
     }

@@ -1,6 +1,8 @@
 package io.batondb.storage.log;
 
+import io.batondb.core.port.ServerLog;
 import io.batondb.raft.LogEntry;
+import io.batondb.raft.LogPoint;
 import io.batondb.raft.LogWrite;
 import io.batondb.raft.RecoveredLog;
 import java.util.ArrayDeque;
@@ -79,6 +81,27 @@ final class LogCatalog {
 
   private Group getOrCreateGroup(int groupId) {
     return groups.computeIfAbsent(groupId, _ -> new Group());
+  }
+
+  /** Sets the state that {@link ServerLog#TORN_BATCH_GROUP_ID} has in the next checkpoint. */
+  synchronized void recordTornBatch() {
+    getOrCreateGroup(ServerLog.TORN_BATCH_GROUP_ID).log =
+        new RecoveredLog(LogPoint.ORIGIN, List.of(), 0, new byte[] {1});
+  }
+
+  /**
+   * Returns the last of the entries from {@code fromIndex} that the group retains but no segment
+   * holds, or 0.
+   */
+  synchronized long findLastMissingIndex(int groupId, long fromIndex) {
+    Group group = groups.get(groupId);
+    if (group == null
+        || fromIndex <= group.log.base().index()
+        || fromIndex > group.log.lastIndex()
+        || group.extents.floorKey(fromIndex) != null) {
+      return 0;
+    }
+    return group.extents.isEmpty() ? group.log.lastIndex() : group.extents.firstKey() - 1;
   }
 
   /** Registers the segments that precede the active one, oldest first, before any batch. */

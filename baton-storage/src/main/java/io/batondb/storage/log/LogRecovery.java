@@ -1,19 +1,19 @@
 package io.batondb.storage.log;
 
-import io.batondb.raft.LogWrite;
-import io.batondb.raft.RecoveredLog;
 import io.batondb.storage.log.LogDirectory.LogFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Rebuilds the catalog from the indexes of the sealed segments and a scan of the last segment. */
 final class LogRecovery {
-  /** Created when a read finds damage, because recovery does not scan sealed segments. */
-  static final String CORRUPTION_MARKER = "corrupt";
+  private static final Logger LOGGER = LoggerFactory.getLogger(LogRecovery.class);
+
+  /** Earlier releases created it when a read found damage, which the next read finds again. */
+  private static final String CORRUPTION_MARKER = "corrupt";
 
   private final LogDirectory directory;
   private final FrameBuffer frames = new FrameBuffer();
@@ -33,15 +33,41 @@ final class LogRecovery {
       LogCatalog catalog = readCheckpoint(file, numbers.getLast());
       rejectSealedTail(file, catalog.getActiveSegment());
       if (numbers.size() > 1 && findNextBatch(file, catalog) == null) {
-        completeRotation(numbers.getLast() - 1, catalog.getSequence());
+        // Only a batch in its successor proves that the index of a segment was synced.
+        sealAgain(numbers.getLast() - 1, catalog.getSequence());
       }
       for (long number : numbers.subList(0, numbers.size() - 1)) {
-        loadIndex(catalog, number);
+        try {
+          loadIndex(catalog, number);
+        } catch (CorruptLogException e) {
+          LOGGER.warn("rebuilding an index: {}", e.getMessage());
+          try (LogFile next = directory.openForReading(Segment.formatFileName(number + 1))) {
+            sealAgain(number, Checkpoint.readHeader(next).sequence());
+          }
+          loadIndex(catalog, number);
+        }
       }
-      Frame lastBatch = replayBatches(file, catalog);
-      rejectLaterBatches(file, catalog);
-      validateFirstEntries(catalog);
-      if (lastBatch != null) {
+      long lastSequence = findLastSequence(file, catalog);
+      Frame lastBatch = replayBatches(file, catalog, lastSequence - 1);
+      if (catalog.getSequence() < lastSequence - 1) {
+        throw new CorruptLogException(
+            file.getPath(),
+            catalog.getActiveBytes(),
+            "the batch with sequence=%d is invalid, but sequence=%d follows"
+                .formatted(catalog.getSequence() + 1, lastSequence));
+      }
+      if (catalog.getSequence() < lastSequence
+          || Frame.hasHeaderRemains(
+              file,
+              catalog.getActiveBytes(),
+              catalog.getActiveSegment().salt(),
+              catalog.getSequence() + 1)) {
+        LOGGER.warn(
+            "dropping the last batch of file={} at offset={}, which is torn or damaged",
+            file.getPath(),
+            catalog.getActiveBytes());
+        catalog.recordTornBatch();
+      } else if (lastBatch != null) {
         rewriteBatch(file, catalog.getActiveSegment(), lastBatch);
       }
       return catalog;
@@ -51,8 +77,7 @@ final class LogRecovery {
   private List<Long> listSegmentNumbers() throws IOException {
     List<String> names = directory.listFiles();
     if (names.contains(CORRUPTION_MARKER)) {
-      throw new CorruptLogException(
-          directory.getPath(CORRUPTION_MARKER), 0, "an earlier run found damage while reading");
+      directory.delete(CORRUPTION_MARKER);
     }
     List<Long> numbers = Segment.parseNumbers(names);
     for (int i = 1; i < numbers.size(); i++) {
@@ -87,15 +112,13 @@ final class LogRecovery {
     }
   }
 
-  /**
-   * Seals segment {@code number} again: only a batch in its successor proves that it was synced.
-   */
-  private void completeRotation(long number, long expectedSequence) throws IOException {
+  /** Writes the index of segment {@code number} from its batches. */
+  private void sealAgain(long number, long expectedSequence) throws IOException {
     String name = Segment.formatFileName(number);
     try (LogFile input = directory.openForReading(name);
         LogFile output = directory.openForWriting(name)) {
       LogCatalog catalog = readCheckpoint(input, number);
-      replayBatches(input, catalog);
+      replayBatches(input, catalog, expectedSequence);
       if (catalog.getSequence() != expectedSequence) {
         throw new CorruptLogException(
             input.getPath(),
@@ -116,19 +139,22 @@ final class LogRecovery {
     }
   }
 
-  /** Adds the intact batches of {@code file} to {@code catalog}, and returns the last of them. */
-  private static @Nullable Frame replayBatches(LogFile file, LogCatalog catalog)
-      throws IOException {
-    Map<Integer, RecoveredLog> logs = catalog.getLogs();
-    long salt = catalog.getActiveSegment().salt();
+  /**
+   * Adds the batches of {@code file} to {@code catalog}, and returns the last of them. Those up to
+   * {@code syncedSequence} cannot be torn.
+   */
+  private static @Nullable Frame replayBatches(
+      LogFile file, LogCatalog catalog, long syncedSequence) throws IOException {
+    var decoder = new BatchDecoder(file, catalog.getLogs());
     Frame lastBatch = null;
     while (true) {
       Frame frame = findNextBatch(file, catalog);
-      ByteBuffer body = frame == null ? null : frame.findBody(file);
-      if (frame == null || body == null) {
+      List<LogCatalog.Change> changes =
+          frame == null ? null : decoder.findChanges(frame, frame.sequence() <= syncedSequence);
+      if (changes == null) {
         return lastBatch;
       }
-      catalog.addBatch(frame.decodeBody(file, body, source -> decodeBatch(source, salt, logs)));
+      catalog.addBatch(changes);
       lastBatch = frame;
     }
   }
@@ -140,47 +166,20 @@ final class LogRecovery {
     return frame != null && frame.sequence() == catalog.getSequence() + 1 ? frame : null;
   }
 
-  private static List<LogCatalog.Change> decodeBatch(
-      ByteBuffer body, long salt, Map<Integer, RecoveredLog> logs) {
-    List<LogCatalog.Change> changes = new ArrayList<>();
-    while (body.hasRemaining()) {
-      LogWrite write = RecordCodec.readRecord(body, salt);
-      RecoveredLog previous = logs.getOrDefault(write.groupId(), RecoveredLog.EMPTY);
-      changes.add(new LogCatalog.Change(write, GroupLogs.applyWrite(previous, write)));
-      logs.put(write.groupId(), changes.getLast().result());
-    }
-    return changes;
-  }
-
-  /** A batch is written only after its predecessor is synced, so only the last one can be torn. */
-  private static void rejectLaterBatches(LogFile file, LogCatalog catalog) throws IOException {
+  /**
+   * Returns the highest sequence in a batch header. A batch is written only after its predecessor
+   * is synced, so only that one can be torn.
+   */
+  private static long findLastSequence(LogFile file, LogCatalog catalog) throws IOException {
     long salt = catalog.getActiveSegment().salt();
-    long invalidOffset = catalog.getActiveBytes();
-    long invalidSequence = catalog.getSequence() + 1;
+    long sequence = catalog.getSequence();
     long size = file.getSize();
-    for (long offset = invalidOffset; offset < size; offset += Frame.BLOCK_BYTES) {
+    for (long offset = catalog.getActiveBytes(); offset < size; ) {
       Frame frame = Frame.findHeader(file, offset, Frame.Kind.BATCH, salt);
-      if (frame != null && frame.sequence() > invalidSequence) {
-        throw new CorruptLogException(
-            file.getPath(),
-            invalidOffset,
-            "the batch with sequence=%d is invalid, but sequence=%d follows at offset=%d"
-                .formatted(invalidSequence, frame.sequence(), offset));
-      }
+      sequence = frame == null ? sequence : Math.max(sequence, frame.sequence());
+      offset = frame == null ? offset + Frame.BLOCK_BYTES : frame.getEndOffset();
     }
-  }
-
-  /** Segment numbers have no gap, so a group that has its first entry has all of them. */
-  private void validateFirstEntries(LogCatalog catalog) throws CorruptLogException {
-    for (Map.Entry<Integer, RecoveredLog> group : catalog.getLogs().entrySet()) {
-      long index = group.getValue().base().index() + 1;
-      if (index <= group.getValue().lastIndex()
-          && catalog.planRead(group.getKey(), index, index, 0) == null) {
-        throw createMissingSegmentException(
-            catalog.getFirstSegmentNumber() - 1,
-            "groupId=%d retains index=%d".formatted(group.getKey(), index));
-      }
-    }
+    return sequence;
   }
 
   /**

@@ -20,6 +20,11 @@ final class RecordCodec {
   private static final int NO_STATE = -1;
   private static final List<LogEntry.Type> ENTRY_TYPES = List.of(LogEntry.Type.values());
 
+  /** Reads the next entry of a record. */
+  interface EntryDecoder {
+    LogEntry readEntry(int groupId, long index);
+  }
+
   private RecordCodec() {}
 
   /** Returns the bytes of the record that precede its first entry. */
@@ -65,6 +70,10 @@ final class RecordCodec {
   }
 
   static LogWrite readRecord(ByteBuffer source, long salt) {
+    return readRecord(source, (groupId, index) -> readEntry(source, salt, groupId, index));
+  }
+
+  static LogWrite readRecord(ByteBuffer source, EntryDecoder decoder) {
     int groupId = source.getInt();
     LogPoint base = source.get() == 0 ? null : readPoint(source);
     byte[] state = readState(source);
@@ -72,7 +81,7 @@ final class RecordCodec {
     int entryCount = readCount(source, ENTRY_HEADER_BYTES);
     List<LogEntry> entries = new ArrayList<>(entryCount);
     for (int i = 0; i < entryCount; i++) {
-      entries.add(readEntry(source, salt, groupId, firstIndex + i));
+      entries.add(decoder.readEntry(groupId, firstIndex + i));
     }
     return new LogWrite(groupId, base, entries, state);
   }
@@ -89,6 +98,24 @@ final class RecordCodec {
       throw new IllegalArgumentException("bad checksum or type=" + type);
     }
     return new LogEntry(index, term, ENTRY_TYPES.get(type), payload);
+  }
+
+  /**
+   * Overwrites the end of the entry at the position of {@code source} so that it matches its
+   * checksum.
+   *
+   * @return whether it did not match
+   */
+  static boolean cancelEntrySyndrome(ByteBuffer source, long salt, int groupId, long index) {
+    ByteBuffer entry = source.duplicate();
+    int checksum = entry.getInt();
+    int endOffset = source.position() + ENTRY_HEADER_BYTES + readCount(entry, 1);
+    int syndrome =
+        checksum
+            ^ computeEntryChecksum(
+                entry.position(endOffset), source.position(), salt, groupId, index);
+    ChecksumSyndrome.cancelSyndrome(source, endOffset, syndrome);
+    return syndrome != 0;
   }
 
   /** Covers the entry from {@code start} to the buffer's position, and the entry's identity. */

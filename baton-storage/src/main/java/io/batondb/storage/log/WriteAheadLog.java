@@ -18,6 +18,8 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The {@link LogStore} of a server: one sequence of segment files for all Raft groups, written by
@@ -27,6 +29,8 @@ import java.util.function.Consumer;
  * thread. After a failure or {@link #close}, requests are ignored and no callback runs.
  */
 public final class WriteAheadLog implements ServerLog, AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(WriteAheadLog.class);
+
   /** Keeps every offset in a segment below 2 GiB. */
   private static final int MAX_RECORD_BYTES = 512 << 20;
 
@@ -47,6 +51,7 @@ public final class WriteAheadLog implements ServerLog, AutoCloseable {
   private final Map<Integer, RecoveredLog> latestLogs;
 
   private long pendingBytes;
+  private DamageListener damageListener = (_, _) -> {};
 
   private WriteAheadLog(
       LogDirectory directory, LogSettings settings, Executor owner, Consumer<Throwable> onFatal)
@@ -77,7 +82,7 @@ public final class WriteAheadLog implements ServerLog, AutoCloseable {
    *
    * @param owner runs the callbacks, in order
    * @param onFatal receives the first I/O failure, on a thread of its own, and must end the process
-   * @throws CorruptLogException if synced data is damaged or missing
+   * @throws CorruptLogException if damage hides which groups it has affected
    * @throws IOException if the directory is locked, has another format version or cannot be used
    */
   public static WriteAheadLog open(
@@ -182,11 +187,25 @@ public final class WriteAheadLog implements ServerLog, AutoCloseable {
     FailureLatch.IoTask task =
         () -> {
           if (!closed) {
-            List<LogEntry> entries = reader.readEntries(groupId, fromIndex, toIndex, maxBytes);
-            runOnOwner(() -> onRead.accept(entries));
+            try {
+              List<LogEntry> entries = reader.readEntries(groupId, fromIndex, toIndex, maxBytes);
+              runOnOwner(() -> onRead.accept(entries));
+            } catch (EntryReader.DamagedEntryException e) {
+              LOGGER.error(
+                  "index={} of groupId={} is damaged: {}", e.index, groupId, e.getMessage());
+              runOnOwner(() -> {
+                damageListener.onDamagedEntry(groupId, e.index);
+                onRead.accept(List.of());
+              });
+            }
           }
         };
     submitUnlessClosed(readerThread, () -> failureLatch.runTask(task));
+  }
+
+  @Override
+  public void setDamageListener(DamageListener listener) {
+    damageListener = listener;
   }
 
   private void runOnOwner(Runnable callback) {

@@ -3,10 +3,16 @@ package io.batondb.storage.rows;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.rocksdb.ColumnFamilyHandle;
+import org.rocksdb.RocksDBException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** One column family of rows. Its handle stays readable after a drop, until it is closed. */
 final class Family {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Family.class);
+
   private final FamilyName name;
+  private final int generation;
   private final ColumnFamilyHandle handle;
 
   /** The segments that may have rows here. */
@@ -31,7 +37,11 @@ final class Family {
 
   volatile boolean dropped;
 
-  Family(FamilyName name, ColumnFamilyHandle handle) {
+  private volatile boolean damaged;
+
+  /** {@code generation} is above that of each damaged family with the same {@code name}. */
+  Family(FamilyName name, int generation, ColumnFamilyHandle handle) {
+    this.generation = generation;
     this.name = name;
     this.handle = handle;
   }
@@ -46,5 +56,37 @@ final class Family {
 
   Set<Long> getSegmentIds() {
     return segmentIds;
+  }
+
+  int getGeneration() {
+    return generation;
+  }
+
+  byte[] encodeName() {
+    return name.encode(generation);
+  }
+
+  /** Returns whether the family takes no more rows, and waits for {@link FamilySalvage}. */
+  boolean isDamaged() {
+    return damaged;
+  }
+
+  void markDamaged() {
+    damaged = true;
+  }
+
+  /**
+   * Handles a {@code failure} of this family's files. Any thread may call this.
+   *
+   * @throws RocksDBException {@code failure}, unless it reports damage
+   */
+  void markDamaged(RocksDBException failure) throws RocksDBException {
+    if (!StoreDirectory.isDamage(failure)) {
+      throw failure;
+    }
+    if (!damaged) {
+      LOGGER.error("a row file of shard={} is damaged: {}", name.shard(), failure.getMessage());
+    }
+    markDamaged();
   }
 }

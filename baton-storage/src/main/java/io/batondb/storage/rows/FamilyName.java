@@ -19,7 +19,8 @@ record FamilyName(int shard, long windowMicros, long endMicros) {
   /** Expired rows occupy at most one window, and a look-up visits one more than this many. */
   static final int WINDOWS_PER_TTL = 8;
 
-  private static final Pattern SYNTAX = Pattern.compile("rows-(\\d+)(?:-(\\d+)-(\\d+))?");
+  private static final Pattern SYNTAX =
+      Pattern.compile("rows-(\\d+)(?:-(\\d+)-(\\d+))?(?:-g(\\d+))?");
 
   static int getShard(long segmentId) {
     return (int) (segmentId % SHARD_COUNT);
@@ -53,12 +54,21 @@ record FamilyName(int shard, long windowMicros, long endMicros) {
         : new FamilyName(shard, Long.parseLong(matcher.group(2)), Long.parseLong(matcher.group(3)));
   }
 
+  /** Returns the generation in the name of a family of rows. */
+  static int parseGeneration(byte[] name) {
+    Matcher matcher = SYNTAX.matcher(new String(name, StandardCharsets.UTF_8));
+    return matcher.matches() && matcher.group(4) != null ? Integer.parseInt(matcher.group(4)) : 0;
+  }
+
   boolean isWindow() {
     return windowMicros > 0;
   }
 
-  byte[] encode() {
-    return ("rows-" + shard + (isWindow() ? "-" + windowMicros + "-" + endMicros : ""))
+  byte[] encode(int generation) {
+    return ("rows-"
+            + shard
+            + (isWindow() ? "-" + windowMicros + "-" + endMicros : "")
+            + (generation > 0 ? "-g" + generation : ""))
         .getBytes(StandardCharsets.UTF_8);
   }
 }

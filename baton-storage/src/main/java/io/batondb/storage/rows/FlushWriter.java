@@ -5,9 +5,12 @@ import io.batondb.protocol.schema.ExpiryRule;
 import io.batondb.storage.rows.table.TableWriter;
 import java.io.IOException;
 import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDBException;
@@ -16,10 +19,14 @@ import org.rocksdb.RocksDBException;
  * Writes the buffers of one shard, with one file for each column family that their rows belong to.
  */
 final class FlushWriter implements AutoCloseable {
-  private final RowFiles files;
-  private final Map<FamilyName, Output> outputs = new LinkedHashMap<>();
+  /** Each further attempt follows the discovery of another damaged family. */
+  private static final int MAX_ATTEMPTS = 64;
 
-  private record Output(Family family, TableWriter file) {}
+  private final RowFiles files;
+  private final Map<FamilyName, Family> targets = new HashMap<>();
+  private final Map<Family, Output> outputs = new LinkedHashMap<>();
+
+  private record Output(TableWriter file, Set<Long> segmentIds) {}
 
   /** The buffered mutations of one segment, and its retention when they were sealed. */
   record Input(long segmentId, SegmentBuffer buffer, Retention retention) {}
@@ -44,14 +51,42 @@ final class FlushWriter implements AutoCloseable {
 
   private static void writeShard(RowFiles files, List<Input> inputs)
       throws IOException, RocksDBException {
-    try (var writer = new FlushWriter(files)) {
-      for (Input input : inputs) {
-        writer.writeSegment(input);
-      }
-      for (Output output : writer.outputs.values()) {
-        files.ingestFile(output.family(), output.file());
+    for (int attempt = 1; attempt <= MAX_ATTEMPTS; attempt++) {
+      try (var writer = new FlushWriter(files)) {
+        for (Input input : inputs) {
+          writer.writeSegment(input);
+        }
+        if (writer.ingestFiles()) {
+          return;
+        }
       }
     }
+    throw new IOException(
+        "a flush has found damaged files in each of attemptCount=" + MAX_ATTEMPTS);
+  }
+
+  /**
+   * An ingestion reads the family's files to find overlaps.
+   *
+   * @return false if that has found damage, so that the rows must be written again
+   */
+  private boolean ingestFiles() throws IOException, RocksDBException {
+    for (Map.Entry<Family, Output> output : outputs.entrySet()) {
+      Family family = output.getKey();
+      try {
+        files.ingestFile(family, output.getValue().file());
+      } catch (RocksDBException failure) {
+        family.markDamaged(failure);
+        if (targets.containsValue(family)) {
+          return false;
+        }
+        // The file has only deletes, without which the removed rows would reappear.
+        for (long segmentId : output.getValue().segmentIds()) {
+          files.getDamagedSegments().addSegment(segmentId, failure);
+        }
+      }
+    }
+    return true;
   }
 
   private void writeSegment(Input input) throws IOException, RocksDBException {
@@ -74,7 +109,7 @@ final class FlushWriter implements AutoCloseable {
         continue;
       }
       if (writer == null || !name.equals(openName)) {
-        writer = openWriter(name, segmentId);
+        writer = openWriter(getTarget(name), segmentId);
         openName = name;
       }
       row.writeTo(
@@ -102,20 +137,30 @@ final class FlushWriter implements AutoCloseable {
       byte[] key, long segmentId, List<Family> families, @Nullable FamilyName exception)
       throws IOException, RocksDBException {
     for (Family family : families) {
-      if (!family.getName().equals(exception)) {
-        openWriter(family.getName(), segmentId).addDelete(key);
+      if (exception == null || !family.equals(getTarget(exception))) {
+        openWriter(family, segmentId).addDelete(key);
       }
     }
   }
 
-  private TableWriter openWriter(FamilyName name, long segmentId)
-      throws IOException, RocksDBException {
-    Output output = outputs.get(name);
-    if (output == null) {
-      output = new Output(files.getOrCreateFamily(name), files.createFile());
-      outputs.put(name, output);
+  private Family getTarget(FamilyName name) throws RocksDBException {
+    Family family = targets.get(name);
+    if (family == null) {
+      family = files.getOrCreateFamily(name);
+      targets.put(name, family);
     }
-    output.family().getSegmentIds().add(segmentId);
+    return family;
+  }
+
+  private TableWriter openWriter(Family family, long segmentId) throws IOException {
+    Output output = outputs.get(family);
+    if (output == null) {
+      output = new Output(files.createFile(), new HashSet<>());
+      outputs.put(family, output);
+    }
+    if (output.segmentIds().add(segmentId)) {
+      family.getSegmentIds().add(segmentId);
+    }
     return output.file();
   }
 

@@ -54,6 +54,15 @@ final class PageReader {
         buffer.get().addCursors(interval, sources);
       }
       return new PageReader(sources, interval.reverse()).collectRows(query);
+    } catch (RocksDBException failure) {
+      for (int index = 0; index < iterators.size(); index++) {
+        try {
+          iterators.get(index).status();
+        } catch (RocksDBException familyFailure) {
+          families.get(index).markDamaged(familyFailure);
+        }
+      }
+      throw failure;
     } finally {
       for (int index = 0; index < iterators.size(); index++) {
         files.releaseIterator(families.get(index), interval, iterators.get(index));

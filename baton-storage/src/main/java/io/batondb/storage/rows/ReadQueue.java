@@ -3,7 +3,9 @@ package io.batondb.storage.rows;
 import io.batondb.core.port.RowQuery;
 import io.batondb.protocol.Limits;
 import io.batondb.protocol.runtime.Batcher;
+import io.batondb.protocol.schema.RowBlock;
 import io.batondb.protocol.schema.RowPage;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
@@ -22,8 +24,11 @@ final class ReadQueue {
 
   private static final long STOP_POLL_MILLIS = 100;
 
+  static final RowPage EMPTY_PAGE = new RowPage(RowBlock.EMPTY, null);
+
   private final Semaphore deliverableBytes = new Semaphore(MAX_UNDELIVERED_BYTES);
   private final Workers workers;
+  private final DamagedSegments damagedSegments;
   private final Batcher<Read> batcher;
 
   /**
@@ -35,9 +40,11 @@ final class ReadQueue {
       Shared<FileView> files,
       List<Shared<SegmentBuffer>> buffers,
       RowQuery query,
-      Consumer<RowPage> onRead) {}
+      Consumer<RowPage> onRead,
+      Runnable onDamaged) {}
 
-  ReadQueue(Workers workers, Executor pool, int maxBatchSize) {
+  ReadQueue(Workers workers, DamagedSegments damagedSegments, Executor pool, int maxBatchSize) {
+    this.damagedSegments = damagedSegments;
     this.workers = workers;
     batcher =
         new Batcher<>(
@@ -57,20 +64,32 @@ final class ReadQueue {
     batcher.add(read, 1);
   }
 
-  private void readPages(List<Read> reads) throws RocksDBException, InterruptedException {
+  private void readPages(List<Read> reads)
+      throws IOException, RocksDBException, InterruptedException {
     List<RowPage> pages = new ArrayList<>(reads.size());
     int byteCount = 0;
     for (int end = 1; end <= reads.size(); end++) {
-      Read read = reads.get(end - 1);
-      pages.add(
-          PageReader.readPage(
-              read.segment().get().getId(), read.files().get(), read.buffers(), read.query()));
+      pages.add(readPage(reads.get(end - 1)));
       byteCount += pages.getLast().rows().length();
       if (byteCount >= Limits.MAX_PAGE_BYTES || end == reads.size()) {
         deliverPages(reads.subList(end - pages.size(), end), pages, byteCount);
         pages = new ArrayList<>(reads.size() - end);
         byteCount = 0;
       }
+    }
+  }
+
+  /** The page of a damaged segment is never delivered. */
+  private RowPage readPage(Read read) throws IOException, RocksDBException {
+    long segmentId = read.segment().get().getId();
+    try {
+      return PageReader.readPage(segmentId, read.files().get(), read.buffers(), read.query());
+    } catch (RocksDBException failure) {
+      if (!StoreDirectory.isDamage(failure)) {
+        throw failure;
+      }
+      damagedSegments.addSegment(segmentId, failure);
+      return EMPTY_PAGE;
     }
   }
 
@@ -85,10 +104,15 @@ final class ReadQueue {
       deliverableBytes.release(byteCount);
       for (int index = 0; index < reads.size(); index++) {
         Read read = reads.get(index);
+        boolean damaged = damagedSegments.contains(read.segment().get().getId());
         read.buffers().forEach(Shared::release);
         read.files().release();
         read.segment().release();
-        read.onRead().accept(pages.get(index));
+        if (damaged) {
+          read.onDamaged().run();
+        } else {
+          read.onRead().accept(pages.get(index));
+        }
       }
     });
   }

@@ -63,6 +63,7 @@ final class RocksOptions implements AutoCloseable {
   private final Cache blockCache;
   private final BloomFilter bloomFilter = new BloomFilter(BLOOM_BITS_PER_KEY);
   private final CompressionOptions compression = new CompressionOptions().setLevel(ZSTD_LEVEL);
+  private final CompactionFailures compactionFailures = new CompactionFailures();
   private final Options options = new Options();
   private final ColumnFamilyOptions familyOptions;
 
@@ -70,6 +71,9 @@ final class RocksOptions implements AutoCloseable {
     blockCache = new HyperClockCache(settings.cacheBytes(), 0, -1, false);
     options
         .setCreateIfMissing(true)
+        // Otherwise one damaged file stops the writes to all families, or fails the open.
+        .setParanoidChecks(false)
+        .setListeners(List.of(compactionFailures))
         .setMaxOpenFiles(MAX_OPEN_FILES)
         .setMaxFileOpeningThreads(4)
         .setSkipStatsUpdateOnDbOpen(true)
@@ -162,6 +166,10 @@ final class RocksOptions implements AutoCloseable {
         .setHardPendingCompactionBytesLimit(0);
   }
 
+  CompactionFailures getCompactionFailures() {
+    return compactionFailures;
+  }
+
   void setCompactionRate(long bytesPerSecond) {
     compactionLimiter.setBytesPerSecond(bytesPerSecond);
   }
@@ -170,6 +178,7 @@ final class RocksOptions implements AutoCloseable {
   public void close() {
     familyOptions.close();
     options.close();
+    compactionFailures.close();
     compactionLimiter.close();
     compression.close();
     bloomFilter.close();

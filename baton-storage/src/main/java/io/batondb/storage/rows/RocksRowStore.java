@@ -27,7 +27,6 @@ import org.rocksdb.RocksDBException;
  */
 public final class RocksRowStore implements RowStore, AutoCloseable {
   private static final int LOOKUP_BATCH_SIZE = 32;
-  private static final RowPage EMPTY_PAGE = new RowPage(RowBlock.EMPTY, null);
 
   private final RowFiles files;
   private final Workers workers;
@@ -49,11 +48,13 @@ public final class RocksRowStore implements RowStore, AutoCloseable {
     lookups =
         new ReadQueue(
             workers,
+            files.getDamagedSegments(),
             workers.createPool("rows-lookup", settings.readerThreadCount()),
             LOOKUP_BATCH_SIZE);
     scans =
         new ReadQueue(
             workers,
+            files.getDamagedSegments(),
             workers.createPool("rows-scan", Math.ceilDiv(settings.readerThreadCount(), 2)),
             1);
   }
@@ -70,10 +71,10 @@ public final class RocksRowStore implements RowStore, AutoCloseable {
    * thread.
    *
    * @param owner runs tasks in order on the owner thread
-   * @param onFatal called at most once, on any thread, when a read or a flush fails; no callback
-   *     runs afterwards
-   * @throws CorruptRowStoreException if files are damaged or missing, or an earlier run has found
-   *     that
+   * @param onFatal called at most once, on any thread, when a read or a flush fails for another
+   *     reason than damaged rows; no callback runs afterwards
+   * @throws CorruptRowStoreException if the metadata is damaged or missing, or an earlier run has
+   *     found that
    */
   public static RocksRowStore open(
       Path directory, RowStoreSettings settings, Executor owner, Consumer<Throwable> onFatal)
@@ -156,15 +157,23 @@ public final class RocksRowStore implements RowStore, AutoCloseable {
   }
 
   @Override
-  public void read(int keyspace, RowQuery query, Consumer<RowPage> onRead) {
+  public void read(int keyspace, RowQuery query, Consumer<RowPage> onRead, Runnable onDamaged) {
     Shared<Segment> segment = catalog.getSegments(keyspace).get(query.tableId());
     if (segment == null) {
       returnEmptyPage(onRead);
     } else {
       submitRead(
           new ReadQueue.Read(
-              segment, pipeline.getView(), segment.get().getBuffers(), query, onRead));
+              segment, pipeline.getView(), segment.get().getBuffers(), query, onRead, onDamaged));
     }
+  }
+
+  @Override
+  public boolean isDamaged(int keyspace) {
+    DamagedSegments damaged = files.getDamagedSegments();
+    return !damaged.isEmpty()
+        && catalog.getSegments(keyspace).values().stream()
+            .anyMatch(segment -> damaged.contains(segment.get().getId()));
   }
 
   private void submitRead(ReadQueue.Read read) {
@@ -173,7 +182,7 @@ public final class RocksRowStore implements RowStore, AutoCloseable {
   }
 
   private void returnEmptyPage(Consumer<RowPage> onRead) {
-    workers.runOnOwner(() -> onRead.accept(EMPTY_PAGE));
+    workers.runOnOwner(() -> onRead.accept(ReadQueue.EMPTY_PAGE));
   }
 
   @Override
@@ -242,7 +251,7 @@ public final class RocksRowStore implements RowStore, AutoCloseable {
     }
 
     @Override
-    public void read(RowQuery query, Consumer<RowPage> onRead) {
+    public void read(RowQuery query, Consumer<RowPage> onRead, Runnable onDamaged) {
       if (released) {
         throw new IllegalStateException(
             "the snapshot of keyspace=" + keyspace + " is already released");
@@ -251,7 +260,7 @@ public final class RocksRowStore implements RowStore, AutoCloseable {
       if (segment == null) {
         returnEmptyPage(onRead);
       } else {
-        submitRead(segment.createRead(query, onRead));
+        submitRead(segment.createRead(query, onRead, onDamaged));
       }
     }
 

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -26,6 +27,7 @@ import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
 import org.rocksdb.SizeApproximationFlag;
 import org.rocksdb.Slice;
+import org.rocksdb.SstFileMetaData;
 
 /**
  * The RocksDB database and its column families. Its methods block. Once the store is open, only the
@@ -40,7 +42,8 @@ final class RowFiles implements AutoCloseable {
   private final StoreDirectory directory;
   private final RocksOptions options;
   private final RocksDB database;
-  private final Map<FamilyName, Family> families = new LinkedHashMap<>();
+  private final DamagedSegments damagedSegments;
+  private final Set<Family> families = new LinkedHashSet<>();
   private final CompactRangeOptions fullCompaction =
       new CompactRangeOptions().setExclusiveManualCompaction(false).setAllowWriteStall(true);
 
@@ -56,6 +59,7 @@ final class RowFiles implements AutoCloseable {
 
   RowFiles(StoreDirectory directory, RowStoreSettings settings) throws RocksDBException {
     this.directory = directory;
+    damagedSegments = new DamagedSegments(directory.path());
     options = new RocksOptions(settings);
     List<ColumnFamilyHandle> handles = new ArrayList<>();
     try {
@@ -67,9 +71,30 @@ final class RowFiles implements AutoCloseable {
     for (ColumnFamilyHandle handle : handles) {
       FamilyName name = FamilyName.parse(handle.getName());
       if (name != null) {
-        families.put(name, new Family(name, handle));
+        families.add(new Family(name, FamilyName.parseGeneration(handle.getName()), handle));
       }
     }
+    families.stream()
+        .filter(family -> family.getGeneration() + 1 < getNextGeneration(family.getName()))
+        .forEach(Family::markDamaged);
+  }
+
+  private int getNextGeneration(FamilyName name) {
+    return families.stream()
+        .filter(family -> family.getName().equals(name))
+        .mapToInt(family -> family.getGeneration() + 1)
+        .max()
+        .orElse(0);
+  }
+
+  /** Any thread may call this. */
+  DamagedSegments getDamagedSegments() {
+    return damagedSegments;
+  }
+
+  /** See {@link CompactionFailures#markDamagedFamilies}. */
+  void checkCompactions() throws RocksDBException {
+    options.getCompactionFailures().markDamagedFamilies(families);
   }
 
   RocksDB getDatabase() {
@@ -84,8 +109,16 @@ final class RowFiles implements AutoCloseable {
     try (var readOptions = new ReadOptions().setTotalOrderSeek(true);
         RocksIterator iterator = database.newIterator(readOptions)) {
       saved = StoreMetadata.load(iterator, directory.path());
-      for (Family family : families.values()) {
-        findSegments(family, readOptions);
+      List<Long> savedIds =
+          saved.segments().stream().map(StoreMetadata.SegmentEntry::segmentId).toList();
+      damagedSegments.loadMarkers(savedIds);
+      for (Family family : families) {
+        try {
+          findSegments(family, readOptions);
+        } catch (RocksDBException failure) {
+          family.markDamaged(failure);
+          addPossibleSegments(family, savedIds);
+        }
       }
     }
     int openCount = saved.openCount() + 1;
@@ -106,32 +139,54 @@ final class RowFiles implements AutoCloseable {
     }
   }
 
+  /** Adds those of {@code segmentIds} that the key range of a file of {@code family} covers. */
+  private void addPossibleSegments(Family family, List<Long> segmentIds) {
+    List<SstFileMetaData> tables =
+        database.getColumnFamilyMetaData(family.getHandle()).levels().stream()
+            .flatMap(level -> level.files().stream())
+            .toList();
+    segmentIds.stream()
+        .filter(id -> FamilyName.getShard(id) == family.getName().shard())
+        .filter(id ->
+            tables.stream()
+                .anyMatch(table ->
+                    RowFormat.getLong(table.smallestKey(), 0) <= id
+                        && id <= RowFormat.getLong(table.largestKey(), 0)))
+        .forEach(family.getSegmentIds()::add);
+  }
+
   /**
    * Returns the segments that have rows but are not in {@code metadata}: dropped, or never saved.
    */
   List<Long> findOrphanSegments(StoreMetadata metadata) {
     Set<Long> segmentIds = new HashSet<>();
-    families.values().forEach(family -> segmentIds.addAll(family.getSegmentIds()));
+    families.forEach(family -> segmentIds.addAll(family.getSegmentIds()));
     metadata.segments().forEach(entry -> segmentIds.remove(entry.segmentId()));
     return List.copyOf(segmentIds);
   }
 
   List<Family> listFamilies() {
-    return List.copyOf(families.values());
+    return List.copyOf(families);
   }
 
   synchronized List<Family> findFamilies(long segmentId) {
-    return families.values().stream()
-        .filter(family -> family.getSegmentIds().contains(segmentId))
-        .toList();
+    return families.stream().filter(family -> family.getSegmentIds().contains(segmentId)).toList();
   }
 
+  /** Returns the family that takes the rows of {@code name}, which is not known to be damaged. */
   synchronized Family getOrCreateFamily(FamilyName name) throws RocksDBException {
-    Family family = families.get(name);
-    if (family == null) {
-      family = new Family(name, database.createColumnFamily(options.describeFamily(name.encode())));
-      families.put(name, family);
+    for (Family family : families) {
+      if (family.getName().equals(name) && !family.isDamaged()) {
+        return family;
+      }
     }
+    int generation = getNextGeneration(name);
+    var family =
+        new Family(
+            name,
+            generation,
+            database.createColumnFamily(options.describeFamily(name.encode(generation))));
+    families.add(family);
     return family;
   }
 
@@ -141,7 +196,7 @@ final class RowFiles implements AutoCloseable {
    */
   void dropFamily(Family family) throws RocksDBException {
     family.dropped = true;
-    families.remove(family.getName());
+    families.remove(family);
     droppedFamilies.add(family);
     database.dropColumnFamily(family.getHandle());
   }
@@ -163,7 +218,12 @@ final class RowFiles implements AutoCloseable {
     long sizeBytes = Files.size(path);
     family.ingestedBytes += sizeBytes;
     flushedBytes.addAndGet(sizeBytes);
-    ingestFile(family.getHandle(), path);
+    try {
+      ingestFile(family.getHandle(), path);
+    } catch (RocksDBException failure) {
+      Files.deleteIfExists(path);
+      throw failure;
+    }
   }
 
   private void ingestFile(ColumnFamilyHandle handle, Path path) throws RocksDBException {
@@ -200,8 +260,10 @@ final class RowFiles implements AutoCloseable {
 
   private int getMaxLevel0FileCount() throws RocksDBException {
     int maxCount = 0;
-    for (Family family : families.values()) {
-      maxCount = Math.max(maxCount, countLevel0Files(family));
+    for (Family family : families) {
+      if (!family.isDamaged()) {
+        maxCount = Math.max(maxCount, countLevel0Files(family));
+      }
     }
     return maxCount;
   }
@@ -230,13 +292,20 @@ final class RowFiles implements AutoCloseable {
     }
   }
 
-  /** Merges {@code family} into one sorted run, unless it is dropped. Any thread may call this. */
+  /**
+   * Merges {@code family} into one sorted run, unless it is dropped or damaged. Any thread may call
+   * this.
+   */
   void compactFamily(Family family) throws RocksDBException {
     try {
-      if (!family.dropped) {
+      if (!family.dropped && !family.isDamaged()) {
         database.compactRange(family.getHandle(), null, null, fullCompaction);
       }
-    } catch (RocksDBException | IllegalArgumentException failure) {
+    } catch (RocksDBException failure) {
+      if (!family.dropped) {
+        family.markDamaged(failure);
+      }
+    } catch (IllegalArgumentException failure) {
       // RocksJava lacks the status "column family dropped", and throws IllegalArgumentException for
       // it.
       if (!family.dropped) {
@@ -252,15 +321,11 @@ final class RowFiles implements AutoCloseable {
 
   FileView openView() {
     Map<Long, List<Family>> familiesBySegment = new HashMap<>();
-    families
-        .values()
-        .forEach(family ->
-            family
-                .getSegmentIds()
-                .forEach(segmentId ->
-                    familiesBySegment
-                        .computeIfAbsent(segmentId, _ -> new ArrayList<>())
-                        .add(family)));
+    families.forEach(family ->
+        family
+            .getSegmentIds()
+            .forEach(segmentId ->
+                familiesBySegment.computeIfAbsent(segmentId, _ -> new ArrayList<>()).add(family)));
     var view = new FileView(database, familiesBySegment);
     actionsByView.put(view, new ArrayList<>());
     return view;

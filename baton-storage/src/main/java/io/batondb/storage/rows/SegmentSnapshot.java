@@ -37,13 +37,13 @@ final class SegmentSnapshot {
     }
   }
 
-  ReadQueue.Read createRead(RowQuery query, Consumer<RowPage> onRead) {
+  ReadQueue.Read createRead(RowQuery query, Consumer<RowPage> onRead, Runnable onDamaged) {
     List<Shared<SegmentBuffer>> buffers =
         segment.get().getBuffers().stream()
             .filter(buffer -> buffer.get().getFlushNumber() <= lastFlushNumber)
             .toList();
     return new ReadQueue.Read(
-        segment, view != null ? view : pipeline.getView(), buffers, query, onRead);
+        segment, view != null ? view : pipeline.getView(), buffers, query, onRead, onDamaged);
   }
 
   void release() {

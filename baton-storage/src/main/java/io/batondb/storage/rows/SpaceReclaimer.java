@@ -36,6 +36,7 @@ final class SpaceReclaimer {
   private final Runnable publishView;
   private final Map<Long, Retention> retentionsBySegment = new HashMap<>();
   private final Sweeper sweeper;
+  private final Map<Family, FamilySalvage> salvages = new HashMap<>();
 
   /** Whether something waits for the open views, so that the current one must be replaced. */
   private boolean viewObsolete;
@@ -54,14 +55,17 @@ final class SpaceReclaimer {
   }
 
   /** Frees the rows of {@code segmentIds}, which no view's reader refers to. */
-  void deleteSegments(List<Long> segmentIds) throws RocksDBException {
+  void deleteSegments(List<Long> segmentIds) throws IOException, RocksDBException {
+    for (long segmentId : segmentIds) {
+      files.getDamagedSegments().removeSegment(segmentId);
+    }
     segmentIds.forEach(retentionsBySegment::remove);
     segmentIds.forEach(sweeper::forgetSegment);
     for (Family family : files.listFamilies()) {
       List<Long> presentIds = segmentIds.stream().filter(family.getSegmentIds()::remove).toList();
       if (family.getSegmentIds().isEmpty()) {
         dropFamily(family);
-      } else if (!presentIds.isEmpty()) {
+      } else if (!presentIds.isEmpty() && !family.isDamaged()) {
         deleteRanges(family, presentIds);
       }
     }
@@ -91,6 +95,24 @@ final class SpaceReclaimer {
       sweeper.sweepSegments();
     }
     reclaimFamilies();
+    files.checkCompactions();
+    for (Family family : files.listFamilies()) {
+      if (family.isDamaged()) {
+        salvageFamily(family);
+      }
+    }
+  }
+
+  private void salvageFamily(Family family) throws IOException, RocksDBException {
+    FamilySalvage salvage = salvages.get(family);
+    if (salvage == null) {
+      salvage = new FamilySalvage(files, family);
+      salvages.put(family, salvage);
+    }
+    salvage.copyChunk();
+    if (salvage.isComplete()) {
+      dropFamily(family);
+    }
   }
 
   private void reclaimFamilies() throws RocksDBException {
@@ -98,6 +120,7 @@ final class SpaceReclaimer {
       if (isExpired(family)) {
         dropFamily(family);
       } else if (!family.compacting
+          && !family.isDamaged()
           && (hasMuchGarbage(family) || isUnmergedCompleteWindow(family))) {
         compactFamily(family);
       }
@@ -147,6 +170,7 @@ final class SpaceReclaimer {
   }
 
   private void dropFamily(Family family) throws RocksDBException {
+    salvages.remove(family);
     files.dropFamily(family);
     runAfterOpenViews(() -> files.closeFamily(family));
   }

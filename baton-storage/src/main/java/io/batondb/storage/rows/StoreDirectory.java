@@ -54,18 +54,13 @@ record StoreDirectory(Path path) {
   }
 
   /**
-   * Returns the exception to report for {@code failure}. Corruption is also recorded, so that the
-   * next start rebuilds the replicas instead of failing on the same block again.
+   * Returns the exception to report for {@code failure}. Damage that belongs to no family of rows
+   * is also recorded, so that the next start replaces the store instead of failing on the same
+   * block again.
    */
   IOException translateFailure(RocksDBException failure) {
-    Status status = failure.getStatus();
     String reason = String.valueOf(failure.getMessage());
-    boolean corrupt =
-        status != null
-            && (status.getCode() == Status.Code.Corruption
-                || (status.getCode() == Status.Code.IOError
-                    && reason.contains("No such file or directory")));
-    if (!corrupt) {
+    if (!isDamage(failure)) {
       return wrapFailure(failure);
     }
     var corruption = new CorruptRowStoreException(path, reason, failure);
@@ -82,5 +77,16 @@ record StoreDirectory(Path path) {
   IOException wrapFailure(Exception failure) {
     return new IOException(
         "the row store in directory=%s failed: %s".formatted(path, failure.getMessage()), failure);
+  }
+
+  /** Returns whether {@code failure} says that a file is damaged, unreadable or missing. */
+  static boolean isDamage(RocksDBException failure) {
+    Status status = failure.getStatus();
+    String reason = String.valueOf(failure.getMessage());
+    return status != null
+        && (status.getCode() == Status.Code.Corruption
+            || (status.getCode() == Status.Code.IOError
+                && (reason.contains("No such file or directory")
+                    || reason.contains("While pread"))));
   }
 }

@@ -92,12 +92,22 @@ final class Sweeper {
             .filter(candidate -> !candidate.getName().isWindow())
             .findAny()
             .orElse(null);
-    if (family == null) {
+    if (family == null || families.stream().anyMatch(Family::isDamaged)) {
       return false;
     }
+    try {
+      return sweepChunk(segmentId, request, family, families.size() == 1);
+    } catch (RocksDBException failure) {
+      family.markDamaged(failure);
+      return false;
+    }
+  }
+
+  private boolean sweepChunk(long segmentId, Request request, Family family, boolean onlyFamily)
+      throws IOException, RocksDBException {
     // A tombstone may hide a lower version in a window. It then stays until it has expired.
     Retention retention =
-        families.size() == 1
+        onlyFamily
             ? request.retention()
             : new Retention(request.retention().rule(), request.retention().timeMicros(), 0);
     byte[] previousKey = lastKeysBySegment.remove(segmentId);

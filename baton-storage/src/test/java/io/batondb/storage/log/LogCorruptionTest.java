@@ -3,13 +3,14 @@ package io.batondb.storage.log;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.batondb.core.port.ServerLog;
 import io.batondb.raft.LogEntry;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
-import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -41,26 +42,96 @@ class LogCorruptionTest {
         .hasMessageContaining(expectedMessage);
   }
 
-  @ParameterizedTest(name = "offsetInFrame={0}")
-  @ValueSource(ints = {0, 20, 100})
-  void damagedLastBatchIsDroppedAsTornTail(int offsetInFrame) throws IOException {
-    int offset = directory.readFile(segments.getLast()).length - Frame.BLOCK_BYTES;
-    directory.flipBit(segments.getLast(), offset + offsetInFrame);
+  private void invertBytes(String segment, int offset, int byteCount) {
+    directory.editFile(
+        segment,
+        bytes -> {
+          for (int index = offset; index < offset + byteCount; index++) {
+            bytes[index] ^= (byte) 0xff;
+          }
+          return bytes;
+        });
+  }
+
+  private static boolean hasTornBatch(LogDriver driver) {
+    return driver.log.getRecoveredLog(ServerLog.TORN_BATCH_GROUP_ID).state() != null;
+  }
+
+  /** Returns the indexes that the log reports as damaged, and requires all others to be intact. */
+  private static List<Long> findDamagedIndexes(LogDriver driver) {
+    List<Long> damagedIndexes = new ArrayList<>();
+    driver.log.setDamageListener((_, index) -> damagedIndexes.add(index));
+    for (long index = 1; index <= driver.log.getRecoveredLog(0).lastIndex(); index++) {
+      List<LogEntry> entries = driver.readEntries(0, index, index, 1);
+      if (entries.isEmpty()) {
+        assertThat(damagedIndexes.getLast()).isGreaterThanOrEqualTo(index);
+        index = damagedIndexes.getLast();
+      } else {
+        assertThat(GroupModel.describeEntries(entries))
+            .isEqualTo(
+                GroupModel.describeEntries(
+                    List.of(LogDriver.createEntry(0, index, PAYLOAD_BYTES))));
+      }
+    }
+    return damagedIndexes;
+  }
+
+  private void assertRecovers(int expectedLastIndex, List<Long> expectedDamagedIndexes)
+      throws IOException {
     try (LogDriver driver = new LogDriver(directory)) {
-      assertThat(driver.readRecoveredEntries(0)).hasSize(ENTRY_COUNT - 1);
-      assertThat(driver.log.getDurableSequence()).isEqualTo(ENTRY_COUNT - 1);
+      assertThat(driver.log.getRecoveredLog(0).lastIndex()).isEqualTo(expectedLastIndex);
+      assertThat(driver.log.getDurableSequence()).isEqualTo(expectedLastIndex);
+      assertThat(hasTornBatch(driver)).isEqualTo(expectedLastIndex < ENTRY_COUNT);
+      assertThat(findDamagedIndexes(driver)).isEqualTo(expectedDamagedIndexes);
     }
   }
 
+  @ParameterizedTest(name = "offsetInFrame={0}")
+  @ValueSource(ints = {0, 8, 20, 40, 100})
+  void damagedLastBatchIsDroppedAndReportedAtEachStart(int offsetInFrame) throws IOException {
+    int offset = directory.readFile(segments.getLast()).length - Frame.BLOCK_BYTES;
+    invertBytes(segments.getLast(), offset + offsetInFrame, 2);
+    assertRecovers(ENTRY_COUNT - 1, List.of());
+    directory.losePower(0);
+    assertRecovers(ENTRY_COUNT - 1, List.of());
+  }
+
   @ParameterizedTest(name = "offset={0}")
-  @ValueSource(ints = {0, 40, 4096, 4196, 8192, 8292})
-  void damageBeforeLastBatchIsReportedWithFileAndOffset(int offset) {
+  @ValueSource(ints = {0, 40, 4096, 8192, 8228, 8240})
+  void flippedBitOutsideTheEntriesCostsNothing(int offset) throws IOException {
     directory.flipBit(segments.getLast(), offset);
+    assertRecovers(ENTRY_COUNT, List.of());
+  }
+
+  @ParameterizedTest(name = "byteCount={0}")
+  @ValueSource(ints = {1, 512})
+  void damagedPayloadBeforeLastBatchCostsOnlyItsEntry(int byteCount) throws IOException {
+    int length = directory.readFile(segments.getLast()).length;
+    invertBytes(segments.getLast(), length - 2 * Frame.BLOCK_BYTES + 100, byteCount);
+    assertRecovers(ENTRY_COUNT, List.of(ENTRY_COUNT - 1L));
+    assertRecovers(ENTRY_COUNT, List.of(ENTRY_COUNT - 1L));
+  }
+
+  /** At the last offset, the damage is in an entry's term. */
+  @ParameterizedTest(name = "offset={0}")
+  @ValueSource(ints = {0, 40, 4096, 8192, 8228, 8262})
+  void damageThatHidesItsGroupsIsReportedWithFileAndOffset(int offset) {
+    invertBytes(segments.getLast(), offset, 2);
     assertOpenFails(segments.getLast() + ", offset=" + (offset - offset % Frame.BLOCK_BYTES));
   }
 
+  @Test
+  void missingFirstSegmentCostsOnlyItsEntries() throws IOException {
+    directory.delete(segments.getFirst());
+    try (LogDriver driver = new LogDriver(directory)) {
+      assertThat(findDamagedIndexes(driver))
+          .singleElement()
+          .matches(index -> index < ENTRY_COUNT / 3);
+    }
+  }
+
   @ParameterizedTest(name = "segmentIndex={0}")
-  @ValueSource(ints = {0, 1, 2, 3})
+  @ValueSource(ints = {1, 2, 3})
   void missingSegmentIsReported(int segmentIndex) throws IOException {
     directory.delete(segments.get(segmentIndex));
     assertOpenFails(segments.get(segmentIndex) + ", offset=0: the segment is missing");
@@ -79,26 +150,21 @@ class LogCorruptionTest {
   }
 
   @Test
-  void damagedIndexDirectoryIsReported() {
+  void damagedIndexDirectoryIsRebuilt() throws IOException {
     int footerOffset = LogDriver.SEGMENT_BYTES - Frame.BLOCK_BYTES;
     long directoryOffset =
         ByteBuffer.wrap(directory.readFile(segments.get(1)))
             .getLong(footerOffset + Frame.HEADER_BYTES);
-    directory.flipBit(segments.get(1), (int) directoryOffset + Frame.HEADER_BYTES + 14);
-    assertOpenFails(segments.get(1) + ", offset=" + directoryOffset);
+    invertBytes(segments.get(1), (int) directoryOffset + Frame.HEADER_BYTES + 14, 2);
+    assertRecovers(ENTRY_COUNT, List.of());
   }
 
   @Test
-  void damagedEntryInSealedSegmentFailsReadAndNextOpen() throws IOException {
+  void damagedEntryInSealedSegmentFailsOnlyItsOwnReads() throws IOException {
     directory.flipBit(segments.getFirst(), Frame.BLOCK_BYTES + 1000);
-    try (LogDriver driver = new LogDriver(directory)) {
-      assertThat(driver.readEntries(0, 1, 1, 1)).isNull();
-      assertThat(driver.getFailure())
-          .isInstanceOf(CorruptLogException.class)
-          .hasMessageContainingAll(segments.getFirst(), "offset=4153", "index=1");
-    }
+    assertRecovers(ENTRY_COUNT, List.of(1L));
     directory.losePower(0);
-    assertOpenFails("an earlier run found damage");
+    assertRecovers(ENTRY_COUNT, List.of(1L));
   }
 
   @Test
@@ -117,7 +183,7 @@ class LogCorruptionTest {
 
   @ParameterizedTest(name = "seed={0}")
   @MethodSource("io.batondb.storage.log.LogModelTest#generateSeeds")
-  void randomBitFlipNeverYieldsWrongEntry(long seed) throws IOException {
+  void randomBitFlipNeverYieldsWrongEntryAndCostsAtMostOne(long seed) throws IOException {
     Random random = new Random(seed);
     String segment = segments.get(random.nextInt(segments.size()));
     int blockCount = directory.readFile(segment).length / Frame.BLOCK_BYTES;
@@ -125,21 +191,11 @@ class LogCorruptionTest {
         random.nextBoolean() ? random.nextInt(blockCount) : blockCount - 1 - random.nextInt(5);
     directory.flipBit(segment, block * Frame.BLOCK_BYTES + random.nextInt(100));
     try (LogDriver driver = new LogDriver(directory)) {
-      List<LogEntry> entries = driver.readRecoveredEntries(0);
-      List<LogEntry> expected =
-          LongStream.rangeClosed(1, entries.size())
-              .mapToObj(index -> LogDriver.createEntry(0, index, PAYLOAD_BYTES))
-              .toList();
-      assertThat(GroupModel.describeEntries(entries))
-          .isEqualTo(GroupModel.describeEntries(expected));
-      if (driver.getFailure() == null) {
-        boolean lastBatchDamaged = segment.equals(segments.getLast()) && block == blockCount - 1;
-        assertThat(entries).hasSize(lastBatchDamaged ? ENTRY_COUNT - 1 : ENTRY_COUNT);
-      } else {
-        assertThat(driver.getFailure()).isInstanceOf(CorruptLogException.class);
-      }
-    } catch (CorruptLogException e) {
-      assertThat(e).hasMessageContaining(segment);
+      long droppedCount = ENTRY_COUNT - driver.log.getRecoveredLog(0).lastIndex();
+      boolean lastBatchDamaged = segment.equals(segments.getLast()) && block == blockCount - 1;
+      assertThat(droppedCount).isBetween(0L, lastBatchDamaged ? 1L : 0L);
+      assertThat(hasTornBatch(driver)).isEqualTo(droppedCount > 0);
+      assertThat(findDamagedIndexes(driver).size() + droppedCount).isLessThanOrEqualTo(1);
     }
   }
 }

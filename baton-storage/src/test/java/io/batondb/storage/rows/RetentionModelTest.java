@@ -116,7 +116,13 @@ final class RetentionModelTest {
               getRetention()));
     } else if (choice < 75 && !snapshots.isEmpty()) {
       OpenSnapshot snapshot = snapshots.remove();
-      snapshot.model().checkPages(driver, snapshot.rows()::read, createQuery(snapshot.retention()));
+      snapshot
+          .model()
+          .checkPages(
+              driver,
+              (pageQuery, onRead) ->
+                  snapshot.rows().read(pageQuery, onRead, StoreDriver::failOnDamage),
+              createQuery(snapshot.retention()));
       snapshot.rows().release();
     } else {
       checkRows(keyspace, createQuery(getRetention()));
@@ -182,7 +188,8 @@ final class RetentionModelTest {
         .get(keyspace)
         .checkPages(
             driver,
-            (pageQuery, onRead) -> driver.getStore().read(keyspace, pageQuery, onRead),
+            (pageQuery, onRead) ->
+                driver.getStore().read(keyspace, pageQuery, onRead, StoreDriver::failOnDamage),
             query);
   }
 

@@ -117,7 +117,8 @@ final class RocksRowStoreTest {
                 .isGreaterThanOrEqualTo(writtenCount - 1)
                 .isEqualTo(sortKeys.getLast() + 49);
             answeredCount.incrementAndGet();
-          });
+          },
+          StoreDriver::failOnDamage);
       driver.runQueuedTasks();
       int minimumAnsweredCount = step - 64;
       driver.runUntil(() -> !store.isOverloaded() && answeredCount.get() >= minimumAnsweredCount);
@@ -165,7 +166,8 @@ final class RocksRowStoreTest {
     driver.saveStates(Map.of());
     assertThat(
             driver
-                .<RowPage>awaitResult(callback -> snapshot.read(SCAN, callback))
+                .<RowPage>awaitResult(
+                    callback -> snapshot.read(SCAN, callback, StoreDriver::failOnDamage))
                 .rows()
                 .rowCount())
         .isEqualTo(900);
@@ -186,7 +188,8 @@ final class RocksRowStoreTest {
     }
     assertThat(
             driver
-                .<RowPage>awaitResult(callback -> snapshot.read(SCAN, callback))
+                .<RowPage>awaitResult(
+                    callback -> snapshot.read(SCAN, callback, StoreDriver::failOnDamage))
                 .rows()
                 .rowCount())
         .isEqualTo(10);
@@ -247,7 +250,8 @@ final class RocksRowStoreTest {
         .hasMessageContaining("in progress");
     RowStore.Snapshot snapshot = store.openSnapshot(7);
     snapshot.release();
-    assertThatThrownBy(() -> snapshot.read(SCAN, _ -> {})).hasMessageContaining("keyspace=7");
+    assertThatThrownBy(() -> snapshot.read(SCAN, _ -> {}, StoreDriver::failOnDamage))
+        .hasMessageContaining("keyspace=7");
     assertThatThrownBy(() -> new RowStoreSettings(0, 1, 1, 1))
         .hasMessageContaining("bufferBytes=0");
   }

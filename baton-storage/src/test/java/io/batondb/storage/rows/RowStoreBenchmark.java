@@ -249,7 +249,8 @@ public final class RowStoreBenchmark {
                   throw new AssertionError(
                       "parcel=%d has rowCount=%d".formatted(parcel, page.rows().rowCount()));
                 }
-              });
+              },
+              StoreDriver::failOnDamage);
       driver.runUntil(() -> pendingCount < CONCURRENT_LOOKUPS);
     }
     driver.runUntil(() -> pendingCount == 0);

@@ -90,7 +90,13 @@ final class RowStoreModelTest {
       openSnapshot(keyspace, model);
     } else if (choice < 800 && !snapshots.isEmpty()) {
       var snapshot = List.copyOf(snapshots.entrySet()).get(random.nextInt(snapshots.size()));
-      snapshot.getValue().checkPages(driver, snapshot.getKey()::read, createQuery(tableId));
+      snapshot
+          .getValue()
+          .checkPages(
+              driver,
+              (pageQuery, onRead) ->
+                  snapshot.getKey().read(pageQuery, onRead, StoreDriver::failOnDamage),
+              createQuery(tableId));
     } else {
       checkCurrentRows(keyspace, createQuery(tableId));
     }
@@ -164,7 +170,9 @@ final class RowStoreModelTest {
           new RowQuery(0, new RowRange(StoreDriver.createPrefix(1), null, null, false), 100, true);
       List<String> expected = snapshots.remove(released).selectRows(query);
       released.read(
-          query, page -> assertThat(RowModel.formatRows(page.rows())).isEqualTo(expected));
+          query,
+          page -> assertThat(RowModel.formatRows(page.rows())).isEqualTo(expected),
+          StoreDriver::failOnDamage);
       released.release();
     }
   }
@@ -174,7 +182,8 @@ final class RowStoreModelTest {
         .get(keyspace)
         .checkPages(
             driver,
-            (pageQuery, callback) -> driver.getStore().read(keyspace, pageQuery, callback),
+            (pageQuery, callback) ->
+                driver.getStore().read(keyspace, pageQuery, callback, StoreDriver::failOnDamage),
             query);
   }
 

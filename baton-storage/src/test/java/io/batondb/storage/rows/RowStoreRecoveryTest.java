@@ -115,23 +115,39 @@ final class RowStoreRecoveryTest {
   }
 
   @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "missingTable",
-        "truncatedTable",
-        "damagedFooter",
-        "missingCurrent",
-        "missingManifest",
-        "damagedManifest",
-        "emptyManifest"
-      })
-  void damageIsReportedAtOpen(String damage) throws IOException {
+  @ValueSource(strings = {"missingTable", "truncatedTable", "damagedFooter", "damagedBlock"})
+  void damagedRowFileFailsOnlyItsKeyspaceInEveryRun(String damage) throws IOException {
     Path table = createStoreWithRows();
-    Path manifest = directory.resolve(Files.readString(directory.resolve("CURRENT")).trim());
     switch (damage) {
       case "missingTable" -> Files.delete(table);
       case "truncatedTable" -> Files.write(table, Arrays.copyOf(Files.readAllBytes(table), 1000));
       case "damagedFooter" -> invertByte(table, Files.size(table) - 1);
+      default -> invertByte(table, Files.size(table) / 2);
+    }
+
+    try (var driver = new StoreDriver(directory, BUFFER_BYTES)) {
+      assertThat(driver.findPage(0, SCAN)).isEmpty();
+      for (int keyspace = 0; keyspace <= FamilyName.SHARD_COUNT; keyspace++) {
+        driver.getStore().write(keyspace, createRows(2, 0, 10, 50));
+      }
+      driver.saveStates(Map.of());
+    }
+
+    try (var driver = new StoreDriver(directory, BUFFER_BYTES)) {
+      assertThat(driver.getStore().isDamaged(0)).isTrue();
+      assertThat(driver.findPage(0, createLookup(2, 10, false))).isEmpty();
+      for (int keyspace = 1; keyspace <= FamilyName.SHARD_COUNT; keyspace++) {
+        assertThat(driver.readPage(keyspace, SCAN).rows().rowCount()).isEqualTo(10);
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"missingCurrent", "missingManifest", "damagedManifest", "emptyManifest"})
+  void damagedMetadataIsReportedAtOpen(String damage) throws IOException {
+    createStoreWithRows();
+    Path manifest = directory.resolve(Files.readString(directory.resolve("CURRENT")).trim());
+    switch (damage) {
       case "missingCurrent" -> Files.delete(directory.resolve("CURRENT"));
       case "missingManifest" -> Files.delete(manifest);
       case "damagedManifest" -> invertByte(manifest, Files.size(manifest) - 10);
@@ -140,19 +156,6 @@ final class RowStoreRecoveryTest {
     assertThatThrownBy(this::openAndClose)
         .isInstanceOf(CorruptRowStoreException.class)
         .hasMessageContaining(directory.toString());
-  }
-
-  @Test
-  void damagedDataBlockIsFatalAndFailsTheNextOpen() throws IOException {
-    Path table = createStoreWithRows();
-    invertByte(table, Files.size(table) / 2);
-    try (var driver = new StoreDriver(directory, BUFFER_BYTES)) {
-      assertThatThrownBy(() -> driver.readPage(0, SCAN))
-          .hasCauseInstanceOf(CorruptRowStoreException.class);
-    }
-    assertThatThrownBy(this::openAndClose)
-        .isInstanceOf(CorruptRowStoreException.class)
-        .hasMessageContaining("checksum");
   }
 
   @Test

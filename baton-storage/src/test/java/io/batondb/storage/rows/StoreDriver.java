@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.BlockingDeque;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingDeque;
@@ -47,6 +48,20 @@ final class StoreDriver implements AutoCloseable {
 
   static byte[] createKey(int partitionKey, int sortKey) {
     return ByteBuffer.allocate(10).put(createPrefix(partitionKey)).putInt(sortKey).array();
+  }
+
+  /** Returns nothing if the table is damaged. */
+  Optional<RowPage> findPage(int keyspace, RowQuery query) {
+    return awaitResult(callback ->
+        store.read(
+            keyspace,
+            query,
+            page -> callback.accept(Optional.of(page)),
+            () -> callback.accept(Optional.empty())));
+  }
+
+  static void failOnDamage() {
+    throw new AssertionError("a read has found damaged rows");
   }
 
   RocksRowStore getStore() {
@@ -94,7 +109,8 @@ final class StoreDriver implements AutoCloseable {
   }
 
   RowPage readPage(int keyspace, RowQuery query) {
-    return awaitResult(callback -> store.read(keyspace, query, callback));
+    return awaitResult(
+        callback -> store.read(keyspace, query, callback, StoreDriver::failOnDamage));
   }
 
   void saveStates(Map<Integer, byte[]> states) {

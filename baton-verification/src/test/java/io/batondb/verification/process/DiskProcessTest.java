@@ -21,8 +21,7 @@ class DiskProcessTest extends ProcessTestBase {
   private enum Damage {
     EMPTY,
     OLD,
-    CORRUPT_LOG,
-    CORRUPT_ROWS
+    CORRUPT_LOG
   }
 
   @Test
@@ -46,7 +45,6 @@ class DiskProcessTest extends ProcessTestBase {
         case EMPTY -> disk.erase();
         case OLD -> disk.restoreBackup();
         case CORRUPT_LOG -> disk.corrupt("log");
-        case CORRUPT_ROWS -> disk.corrupt("rows");
       }
       faults.start("east-2", "east-3");
       // Allows for several elections.

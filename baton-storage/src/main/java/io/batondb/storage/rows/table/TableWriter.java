@@ -1,6 +1,7 @@
 package io.batondb.storage.rows.table;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.Arrays;
@@ -34,6 +35,7 @@ public final class TableWriter implements AutoCloseable {
 
   private final Path path;
   private final BlockFile file;
+  private boolean finished;
   private final BlockBuilder dataBlock = new BlockBuilder(RESTART_INTERVAL);
   private final BlockBuilder indexBlock = new BlockBuilder(1);
   private final PrefixFilter filter = new PrefixFilter();
@@ -130,6 +132,7 @@ public final class TableWriter implements AutoCloseable {
 
   /** Completes the file, makes its content durable, and returns its path. */
   public Path finishFile() throws IOException {
+    finished = true;
     if (keyBytes == 0) {
       throw new IllegalStateException("the file at path=" + path + " has no entry");
     }
@@ -216,8 +219,12 @@ public final class TableWriter implements AutoCloseable {
     return file.writeBlock(block.finishBlock());
   }
 
+  /** Deletes the file unless it is finished. */
   @Override
   public void close() throws IOException {
     file.close();
+    if (!finished) {
+      Files.deleteIfExists(path);
+    }
   }
 }

@@ -161,6 +161,7 @@ public final class DurableLogs {
                     .allMatch(member ->
                         member != null
                             && member.isOnDisk()
+                            && !member.server().getDisk().getImage().hasDamage(group.partition())
                             && member.log().getLastMembership().equals(latest)))
         .isPresent();
   }

@@ -172,6 +172,23 @@ public final class SimulatedServer {
         : incarnation.rowStore().getRows(log.getKeyspaces().getLive());
   }
 
+  /**
+   * Flips a bit in the row files of a random table of the running replica of {@code partition}, if
+   * there is one.
+   */
+  public void damageRows(int partition) {
+    AppliedLog log = incarnation == null ? null : incarnation.node().findLog(partition);
+    if (incarnation != null && log != null) {
+      int keyspace = log.getKeyspaces().getLive();
+      List<Integer> tableIds = incarnation.rowStore().listTables(keyspace);
+      if (!tableIds.isEmpty()) {
+        incarnation
+            .rowStore()
+            .damageTable(keyspace, incarnation.process().getEvents().drawElement(tableIds));
+      }
+    }
+  }
+
   /** Returns the epoch of {@code position} in the stream that the running process has applied. */
   public long getEpochAt(int partition, long position) {
     PartitionState state =

@@ -17,7 +17,7 @@ import java.util.stream.IntStream;
 
 /** Faults of a disk's contents and free space. */
 final class DiskFaults {
-  private static final Fault.Injection NONE =
+  static final Fault.Injection NONE =
       new Fault.Injection("nothing, as a group is being repaired", () -> {});
 
   private DiskFaults() {}

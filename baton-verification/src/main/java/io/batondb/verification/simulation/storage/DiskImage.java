@@ -1,8 +1,11 @@
 package io.batondb.verification.simulation.storage;
 
 import io.batondb.core.disk.DiskIdentity;
+import io.batondb.core.port.ServerLog;
 import io.batondb.protocol.Json;
+import io.batondb.protocol.Limits;
 import io.batondb.raft.LogWrite;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -64,5 +67,47 @@ public final class DiskImage {
 
   public long getLogSizeBytes() {
     return logs.values().stream().mapToLong(GroupLog::getSizeBytes).sum();
+  }
+
+  List<Integer> listDamagedKeyspaces() {
+    return rows.entrySet().stream()
+        .filter(entry -> entry.getValue().isDamaged())
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+
+  /** Returns whether the rows or the log of {@code partition} are damaged or missing. */
+  public boolean hasDamage(int partition) {
+    return listDamagedKeyspaces().stream()
+            .anyMatch(keyspace -> keyspace % Limits.MAX_PARTITION_COUNT == partition)
+        || logs.entrySet().stream()
+            .anyMatch(log ->
+                DiskIdentity.getPartition(log.getKey()) == partition
+                    && (log.getValue().findDamagedIndex() > 0
+                        || (log.getValue().getBaseIndex() > 0
+                            && !states.containsKey(log.getKey()))));
+  }
+
+  /**
+   * Removes all rows and saved states, as the server does if the row store's metadata is damaged.
+   */
+  public void removeRows() {
+    rows.clear();
+    states.clear();
+  }
+
+  /** Leaves the remains of a batch at the end of the log. */
+  public void tearBatch() {
+    getLog(ServerLog.TORN_BATCH_GROUP_ID)
+        .applyWrite(new LogWrite(ServerLog.TORN_BATCH_GROUP_ID, null, List.of(), new byte[] {1}));
+  }
+
+  /** Makes the log end like that of {@code earlier}, followed by a batch that is damaged. */
+  void damageLogAfter(DiskImage earlier) {
+    logs.clear();
+    logs.putAll(earlier.logs);
+    logSequence = earlier.logSequence;
+    identity = earlier.identity;
+    tearBatch();
   }
 }

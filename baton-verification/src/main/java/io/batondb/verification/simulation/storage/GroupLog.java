@@ -23,6 +23,7 @@ public final class GroupLog {
   private final NavigableMap<Long, Membership> memberships = new TreeMap<>();
   private LogPoint base = LogPoint.ORIGIN;
   private byte @Nullable [] state;
+  private @Nullable LogEntry damagedEntry;
 
   public GroupLog copy() {
     var copy = new GroupLog();
@@ -30,6 +31,7 @@ public final class GroupLog {
     copy.memberships.putAll(memberships);
     copy.base = base;
     copy.state = state;
+    copy.damagedEntry = damagedEntry;
     return copy;
   }
 
@@ -108,6 +110,18 @@ public final class GroupLog {
     return state != null
         && ByteBuffer.wrap(state).getLong(1) == term
         && ByteBuffer.wrap(state).getLong(1 + Long.BYTES) == memberId;
+  }
+
+  /** Flips a bit in the payload of the retained entry at {@code index}. */
+  public void damageEntry(long index) {
+    damagedEntry = getEntry(index);
+  }
+
+  /** Returns the index of the retained entry that is damaged, or 0. */
+  public long findDamagedIndex() {
+    return damagedEntry != null && contains(new LogPoint(damagedEntry.index(), damagedEntry.term()))
+        ? damagedEntry.index()
+        : 0;
   }
 
   private LogEntry getEntry(long index) {

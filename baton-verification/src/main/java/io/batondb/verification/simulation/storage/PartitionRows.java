@@ -12,7 +12,9 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.IntPredicate;
 
 /** The rows and tombstones of one partition, in the order of {@link RowRange}. */
@@ -36,9 +38,12 @@ final class PartitionRows {
 
   private final NavigableMap<Key, StoredRow> rows = new TreeMap<>();
 
+  private final Set<Integer> damagedTableIds = new TreeSet<>();
+
   PartitionRows copy() {
     var copy = new PartitionRows();
     copy.rows.putAll(rows);
+    copy.damagedTableIds.addAll(damagedTableIds);
     return copy;
   }
 
@@ -101,6 +106,22 @@ final class PartitionRows {
 
   void removeTables(IntPredicate isRemoved) {
     rows.keySet().removeIf(key -> isRemoved.test(key.tableId()));
+    damagedTableIds.removeIf(isRemoved::test);
+  }
+
+  /** Destroys the rows of {@code tableId}, so that a read that ignores the damage is wrong. */
+  void damageTable(int tableId) {
+    if (rows.keySet().removeIf(key -> key.tableId() == tableId)) {
+      damagedTableIds.add(tableId);
+    }
+  }
+
+  boolean isDamaged(int tableId) {
+    return damagedTableIds.contains(tableId);
+  }
+
+  boolean isDamaged() {
+    return !damagedTableIds.isEmpty();
   }
 
   List<Integer> listTables() {

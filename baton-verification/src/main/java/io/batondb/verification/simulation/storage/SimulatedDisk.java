@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** One server's disk: its contents and its latency. */
@@ -21,6 +22,7 @@ public final class SimulatedDisk {
   private Duration readLatency = Duration.ZERO;
   private final List<Long> usableByteLimits = new ArrayList<>(List.of(1L << 40));
   private @Nullable DiskImage backup;
+  private @Nullable DiskImage beforeLastBatch;
   private boolean discardedEntries;
   private @Nullable Runnable onSyncFailure;
 
@@ -37,6 +39,9 @@ public final class SimulatedDisk {
    */
   public void restoreImage(DiskImage replacement) {
     image = replacement;
+    if (beforeLastBatch != null) {
+      beforeLastBatch = image.copy();
+    }
   }
 
   /** Delays every operation that starts before the result is cancelled. */
@@ -111,7 +116,7 @@ public final class SimulatedDisk {
     return backup;
   }
 
-  void recordDiscardedEntries() {
+  public void recordDiscardedEntries() {
     discardedEntries = true;
   }
 
@@ -131,12 +136,29 @@ public final class SimulatedDisk {
     onSyncFailure = onFailure;
   }
 
+  /** Prepares {@link #damageLastBatch}, at the cost of a copy of the contents for each sync. */
+  public Scheduler.Cancellable trackLastBatch() {
+    beforeLastBatch = image.copy();
+    return () -> beforeLastBatch = null;
+  }
+
+  /**
+   * Flips a bit in the last batch that was synced since {@link #trackLastBatch}. No process may be
+   * using the disk.
+   */
+  public void damageLastBatch() {
+    image.damageLogAfter(Objects.requireNonNull(beforeLastBatch));
+    beforeLastBatch = null;
+  }
+
   /** Returns whether a sync succeeds. */
   boolean completeSync() {
     Runnable onFailure = onSyncFailure;
     onSyncFailure = null;
     if (onFailure != null) {
       onFailure.run();
+    } else if (beforeLastBatch != null) {
+      beforeLastBatch = image.copy();
     }
     return onFailure == null;
   }

@@ -24,6 +24,7 @@ public final class SimulatedLogStore implements ServerLog {
   private final DiskImage imageAtStart;
   private final Queue<UnsyncedWrite> unsyncedWrites = new ArrayDeque<>();
   private long pendingBytes;
+  private DamageListener damageListener = (_, _) -> {};
 
   /**
    * {@code onSubmitted} gets each write at once. {@code onPersisted} gets the group of each write
@@ -104,8 +105,20 @@ public final class SimulatedLogStore implements ServerLog {
         () -> {
           List<LogEntry> entries =
               earlyResult != null ? earlyResult : log.readEntries(fromIndex, toIndex, maxBytes);
-          process.execute(() -> onRead.accept(entries));
+          long damagedIndex = log.findDamagedIndex();
+          boolean damaged = entries.stream().anyMatch(entry -> entry.index() == damagedIndex);
+          process.execute(() -> {
+            if (damaged) {
+              damageListener.onDamagedEntry(groupId, damagedIndex);
+            }
+            onRead.accept(damaged ? List.of() : entries);
+          });
         });
+  }
+
+  @Override
+  public void setDamageListener(DamageListener listener) {
+    damageListener = listener;
   }
 
   @Override

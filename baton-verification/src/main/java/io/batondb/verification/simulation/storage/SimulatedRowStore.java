@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +35,7 @@ public final class SimulatedRowStore implements RowStore {
   private final Observer observer;
   private final DiskImage memory;
   private final Queue<UnsavedChange> unsavedRows = new ArrayDeque<>();
+  private final Set<Integer> detectedKeyspaces = new TreeSet<>();
   private boolean saving;
 
   public SimulatedRowStore(SimulatedProcess process, SimulatedDisk disk, Observer observer) {
@@ -104,16 +106,39 @@ public final class SimulatedRowStore implements RowStore {
   }
 
   @Override
-  public void read(int keyspace, RowQuery query, Consumer<RowPage> onRead) {
-    readPage(memory.getRows(keyspace), query, onRead);
+  public void read(int keyspace, RowQuery query, Consumer<RowPage> onRead, Runnable onDamaged) {
+    readPage(keyspace, memory.getRows(keyspace), query, onRead, onDamaged);
   }
 
-  private void readPage(PartitionRows rows, RowQuery query, Consumer<RowPage> onRead) {
+  @Override
+  public boolean isDamaged(int keyspace) {
+    return detectedKeyspaces.contains(keyspace) && memory.getRows(keyspace).isDamaged();
+  }
+
+  /** Flips a bit in the files of one table. The next read or a later save detects it. */
+  public void damageTable(int keyspace, int tableId) {
+    detectedKeyspaces.removeIf(detected -> !isDamaged(detected));
+    memory.getRows(keyspace).damageTable(tableId);
+    disk.getImage().getRows(keyspace).damageTable(tableId);
+    unsavedRows.add(new UnsavedChange(keyspace, rows -> rows.damageTable(tableId), false));
+  }
+
+  private void readPage(
+      int keyspace,
+      PartitionRows rows,
+      RowQuery query,
+      Consumer<RowPage> onRead,
+      Runnable onDamaged) {
     // A read may be served before or after a later write.
     RowPage earlyResult = process.getRandom().nextBoolean() ? rows.readPage(query) : null;
     disk.startRead(
         process,
         () -> {
+          if (rows.isDamaged(query.tableId())) {
+            detectedKeyspaces.add(keyspace);
+            process.execute(onDamaged);
+            return;
+          }
           RowPage page = earlyResult != null ? earlyResult : rows.readPage(query);
           process.execute(() -> onRead.accept(page));
         });
@@ -126,12 +151,12 @@ public final class SimulatedRowStore implements RowStore {
       private boolean released;
 
       @Override
-      public void read(RowQuery query, Consumer<RowPage> onRead) {
+      public void read(RowQuery query, Consumer<RowPage> onRead, Runnable onDamaged) {
         if (released) {
           throw new IllegalStateException(
               "the snapshot of partition=%d is released".formatted(partition));
         }
-        readPage(rows, query, onRead);
+        readPage(partition, rows, query, onRead, onDamaged);
       }
 
       @Override
@@ -147,6 +172,10 @@ public final class SimulatedRowStore implements RowStore {
       throw new IllegalStateException("saveStates is already in progress");
     }
     saving = true;
+    // Stands for the compaction that reads every block in the end.
+    memory.listDamagedKeyspaces().stream()
+        .filter(_ -> process.getRandom().nextBoolean())
+        .forEach(detectedKeyspaces::add);
     int rowCount = unsavedRows.size();
     disk.startOperation(
         process,

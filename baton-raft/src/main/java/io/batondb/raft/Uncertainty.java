@@ -1,0 +1,171 @@
+package io.batondb.raft;
+
+import io.batondb.raft.RaftMessage.LogQuery;
+import io.batondb.raft.RaftMessage.LogReport;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The state of a member whose last write was torn or damaged. That write may have held a term, a
+ * vote and acknowledged entries, so the member ignores appends and elections until the other voters
+ * have reported their terms and logs. It then votes as if it had the best of those logs.
+ */
+final class Uncertainty {
+  /** How long a quorum waits for the missing voters, before it accepts a possible loss. */
+  static final Duration SETTLE_TIMEOUT = Duration.ofSeconds(30);
+
+  private static final int REPORT_VALIDITY_TIMEOUTS = 3;
+
+  private record TimedReport(LogReport report, long receivedNanos) {}
+
+  private final RaftContext context;
+  private final RaftLog log;
+
+  /** Excludes the reports that were sent before this member's restart. */
+  private final long nonce;
+
+  private final Map<Long, TimedReport> reportsByMember = new TreeMap<>();
+
+  /** The last sender of another message, which the local membership may lack. */
+  private long contactId;
+
+  private long queryNanos;
+  private long waitStartNanos;
+
+  /** Every committed entry that was in the lost write is in a log that reaches this point. */
+  private @Nullable LogPoint requiredPoint;
+
+  Uncertainty(RaftContext context, RaftLog log) {
+    this.context = context;
+    this.log = log;
+    nonce = context.drawNonce();
+    waitStartNanos = context.getNanos();
+    queryNanos = waitStartNanos - context.heartbeatNanos;
+  }
+
+  /** Returns whether the member may follow leaders, and vote by {@link #allowsLog}. */
+  boolean isSettled() {
+    return requiredPoint != null;
+  }
+
+  boolean allowsLog(LogPoint lastPoint) {
+    return requiredPoint != null && lastPoint.isAtLeast(requiredPoint);
+  }
+
+  void recordContact(long memberId) {
+    contactId = memberId;
+  }
+
+  /** The caller has adopted the term of {@code report}. */
+  void handleReport(long memberId, LogReport report) {
+    if (report.nonce() != nonce) {
+      return;
+    }
+    reportsByMember.put(memberId, new TimedReport(report, context.getNanos()));
+    if (isConclusive(reportsByMember)) {
+      settle(reportsByMember);
+    }
+  }
+
+  /** Repeats the queries, and returns the term that starts a new era if one is due, else 0. */
+  long tick() {
+    if (context.isHeartbeatDue(queryNanos)) {
+      queryNanos = context.getNanos();
+      var memberIds = new TreeSet<>(getMembership(reportsByMember).voters());
+      memberIds.add(contactId);
+      memberIds.remove(0L);
+      memberIds.forEach(
+          id -> context.sendMessage(id, new LogQuery(log.getState().getTerm(), nonce)));
+    }
+    var recent = new TreeMap<>(reportsByMember);
+    long oldestNanos = context.getNanos() - REPORT_VALIDITY_TIMEOUTS * context.maxElectionNanos;
+    recent.values().removeIf(timed -> timed.receivedNanos() < oldestNanos);
+    if (!isBlockingQuorum(recent)) {
+      waitStartNanos = context.getNanos();
+      return 0;
+    }
+    boolean alone = getMembership(recent).voters().equals(List.of(context.selfId));
+    if (!alone && context.getNanos() - waitStartNanos < SETTLE_TIMEOUT.toNanos()) {
+      return 0;
+    }
+    settle(recent);
+    long term = log.getState().getTerm();
+    // Another uncertain member may have started an era that has no leader yet.
+    return Eras.isInLaterEra(term, findBestPoint(recent).term()) ? 0 : Eras.getNextEraStart(term);
+  }
+
+  /**
+   * Returns whether the senders of {@code reports} have no leader, and could elect one with this
+   * member.
+   */
+  private boolean isBlockingQuorum(Map<Long, TimedReport> reports) {
+    Membership membership = getMembership(reports);
+    long presentCount =
+        membership.voters().stream()
+            .filter(id -> id == context.selfId || reports.containsKey(id))
+            .count();
+    return presentCount >= membership.getQuorumSize()
+        && !allowsLog(findBestPoint(reports))
+        && reports.values().stream().noneMatch(timed -> timed.report().leading());
+  }
+
+  /**
+   * Returns whether every other voter has reported, or a quorum of certain ones with the current
+   * leader. Only that leader can still count an acknowledgement from before the restart.
+   */
+  private boolean isConclusive(Map<Long, TimedReport> reports) {
+    Membership membership = getMembership(reports);
+    List<LogReport> certain =
+        reports.entrySet().stream()
+            .filter(entry -> membership.isVoter(entry.getKey()))
+            .map(entry -> entry.getValue().report())
+            .filter(report -> !report.uncertain())
+            .toList();
+    return (membership.voters().stream().anyMatch(id -> id != context.selfId)
+            && membership.voters().stream()
+                .allMatch(id -> id == context.selfId || reports.containsKey(id)))
+        || (certain.size() >= membership.getQuorumSize()
+            && certain.stream()
+                .anyMatch(report -> report.leading() && report.term() == log.getState().getTerm()));
+  }
+
+  /** Each conclusive set of reports gives a sufficient point, so the lowest one is kept. */
+  private void settle(Map<Long, TimedReport> reports) {
+    PersistentState state = log.getState();
+    if (requiredPoint == null && state.getVotedFor() == 0) {
+      // The lost write may have held a vote in this term, but not in a later one.
+      state.setVote(state.getTerm(), context.selfId);
+    }
+    LogPoint best = findBestPoint(reports);
+    if (!allowsLog(best)) {
+      requiredPoint = best;
+    }
+    context.requestFlush();
+  }
+
+  private LogPoint findBestPoint(Map<Long, TimedReport> reports) {
+    LogReport best = findBetterReport(reports);
+    return best == null ? log.getLastPoint() : best.lastPoint();
+  }
+
+  private Membership getMembership(Map<Long, TimedReport> reports) {
+    LogReport best = findBetterReport(reports);
+    return best == null ? log.getState().getMembership() : best.membership();
+  }
+
+  /** Returns the report of the best log, or null if none is ahead of this member's. */
+  private @Nullable LogReport findBetterReport(Map<Long, TimedReport> reports) {
+    return reports.values().stream()
+        .map(TimedReport::report)
+        .filter(report -> !log.getLastPoint().isAtLeast(report.lastPoint()))
+        .max(
+            Comparator.comparingLong((LogReport report) -> report.lastPoint().term())
+                .thenComparingLong(report -> report.lastPoint().index()))
+        .orElse(null);
+  }
+}

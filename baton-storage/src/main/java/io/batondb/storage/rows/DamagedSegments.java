@@ -1,0 +1,65 @@
+package io.batondb.storage.rows;
+
+import io.batondb.storage.files.FileTrees;
+import java.io.IOException;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Collection;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The segments that have lost rows, each recorded in a marker file. Thread-safe. */
+final class DamagedSegments {
+  private static final Logger LOGGER = LoggerFactory.getLogger(DamagedSegments.class);
+  private static final String MARKER_PREFIX = "damaged-segment-";
+
+  private final Path directory;
+  private final Set<Long> segmentIds = ConcurrentHashMap.newKeySet();
+
+  DamagedSegments(Path directory) {
+    this.directory = directory;
+  }
+
+  /** Loads the markers of {@code existingIds}, and deletes all others. */
+  void loadMarkers(Collection<Long> existingIds) throws IOException {
+    existingIds.stream().filter(id -> Files.exists(getMarker(id))).forEach(segmentIds::add);
+    try (DirectoryStream<Path> markers = Files.newDirectoryStream(directory, MARKER_PREFIX + "*")) {
+      for (Path marker : markers) {
+        if (segmentIds.stream().map(this::getMarker).noneMatch(marker::equals)) {
+          Files.delete(marker);
+        }
+      }
+    }
+  }
+
+  boolean isEmpty() {
+    return segmentIds.isEmpty();
+  }
+
+  boolean contains(long segmentId) {
+    return !isEmpty() && segmentIds.contains(segmentId);
+  }
+
+  /** Returns once the marker is durable. */
+  synchronized void addSegment(long segmentId, Exception cause) throws IOException {
+    if (segmentIds.add(segmentId)) {
+      LOGGER.error("segmentId={} is damaged: {}", segmentId, cause.getMessage());
+      FileTrees.syncPath(
+          Files.writeString(getMarker(segmentId), String.valueOf(cause.getMessage())));
+      FileTrees.syncPath(directory);
+    }
+  }
+
+  synchronized void removeSegment(long segmentId) throws IOException {
+    if (segmentIds.remove(segmentId)) {
+      Files.deleteIfExists(getMarker(segmentId));
+    }
+  }
+
+  private Path getMarker(long segmentId) {
+    return directory.resolve(MARKER_PREFIX + segmentId);
+  }
+}

@@ -1,0 +1,218 @@
+package io.batondb.verification.simulation;
+
+import static io.batondb.verification.simulation.Scenario.LONG_TIMEOUT;
+import static io.batondb.verification.simulation.cluster.Deployment.EAST;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.batondb.core.NodeSettings;
+import io.batondb.core.disk.DiskIdentity;
+import io.batondb.protocol.cluster.PairStatus;
+import io.batondb.protocol.cluster.Problem;
+import io.batondb.verification.history.Write;
+import io.batondb.verification.simulation.Scenario.SeededTest;
+import io.batondb.verification.simulation.cluster.DeploymentSettings;
+import io.batondb.verification.simulation.cluster.SimulatedServer;
+import io.batondb.verification.simulation.runtime.EventQueue;
+import io.batondb.verification.simulation.runtime.PathFilter;
+import io.batondb.verification.simulation.storage.GroupLog;
+import io.batondb.verification.simulation.workload.ClientWorkload;
+import io.batondb.verification.simulation.workload.RowKey;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+
+/** Flipped bits and torn batches. Every test also runs the checks of {@link Simulation}. */
+class DamageScenarioTest {
+  private static Simulation createSimulation(long seed) {
+    NodeSettings node = Scenario.saveEvery(Duration.ofSeconds(1));
+    return new Simulation(new EventQueue(seed), DeploymentSettings.DEFAULT.withNode(node));
+  }
+
+  private static Map<Integer, DiskIdentity.Member> getMembers(SimulatedServer server) {
+    return Objects.requireNonNull(server.getDisk().getImage().findIdentity()).members();
+  }
+
+  private static List<Problem> listProblems(Simulation simulation, Problem.Kind kind) {
+    return Scenario.getStatus(simulation).problems().stream()
+        .filter(problem -> problem.kind() == kind)
+        .toList();
+  }
+
+  private static void waitUntilRepaired(Simulation simulation) {
+    simulation.runUntil(
+        "no disk had damage",
+        () ->
+            simulation.getPair().getServers().stream()
+                .allMatch(server ->
+                    getMembers(server).keySet().stream()
+                        .noneMatch(server.getDisk().getImage()::hasDamage)));
+  }
+
+  @SeededTest
+  void damagedRowsOnEveryServerAreRepairedWithoutANewMember(long seed) {
+    Simulation simulation = createSimulation(seed);
+    Scenario.startLoad(simulation);
+    Scenario.writeToEveryPartition(simulation);
+    List<SimulatedServer> servers = simulation.getPair().getServers(EAST);
+    var members = servers.stream().map(DamageScenarioTest::getMembers).toList();
+
+    for (int partition = 0; partition < simulation.getPair().getPartitionCount(); partition++) {
+      // The preferred leader is among them.
+      for (SimulatedServer server :
+          simulation.getPair().getReplicas(EAST, partition).subList(0, 2)) {
+        server.damageRows(partition);
+      }
+    }
+    Scenario.readEveryKey(simulation);
+    waitUntilRepaired(simulation);
+
+    simulation.finishAndVerify();
+    Scenario.assertNoApplicationErrors(simulation);
+    assertThat(servers).map(DamageScenarioTest::getMembers).isEqualTo(members);
+  }
+
+  @SeededTest
+  void serverWithoutRowsStillCompletesTheQuorum(long seed) {
+    Simulation simulation = createSimulation(seed);
+    Scenario.startLoad(simulation);
+    simulation.runFor(Duration.ofSeconds(10));
+    List<SimulatedServer> servers = simulation.getPair().getServers(EAST);
+    var members = getMembers(servers.get(1));
+
+    servers.get(2).kill();
+    servers.get(1).kill();
+    servers.get(1).getDisk().getImage().removeRows();
+    servers.get(1).start();
+    Scenario.writeToEveryPartition(simulation);
+    waitUntilRepaired(simulation);
+    servers.get(2).start();
+
+    simulation.finishAndVerify();
+    Scenario.assertNoApplicationErrors(simulation);
+    assertThat(getMembers(servers.get(1))).isEqualTo(members);
+  }
+
+  @SeededTest
+  void partitionWithoutAnIntactReplicaKeepsItsDataAndNamesTheLastResort(long seed) {
+    Simulation simulation = createSimulation(seed);
+    Scenario.writeToEveryPartition(simulation);
+    simulation.runFor(Duration.ofSeconds(2));
+    List<SimulatedServer> servers = simulation.getPair().getServers(EAST);
+
+    servers.forEach(server -> server.damageRows(0));
+    simulation.runFor(Duration.ofSeconds(20));
+
+    assertThat(listProblems(simulation, Problem.Kind.DAMAGED_REPLICA))
+        .hasSize(servers.size())
+        .allMatch(problem -> Objects.equals(problem.partition(), 0))
+        .allMatch(problem -> problem.message().contains("`baton recover"));
+    assertThat(servers).allMatch(server -> server.getDisk().getImage().hasDamage(0));
+    Scenario.writeToEveryPartition(simulation);
+  }
+
+  @SeededTest
+  void damagedEntryWaitsForTheIntactCopyAndKeepsItsMember(long seed) {
+    var simulation = new Simulation(seed);
+    List<SimulatedServer> servers = simulation.getPair().getServers(EAST);
+    SimulatedServer damaged = servers.get(1);
+    var members = getMembers(damaged);
+    servers.get(2).kill();
+    Scenario.writeToEveryPartition(simulation);
+    servers.forEach(SimulatedServer::kill);
+    for (DiskIdentity.Member member : members.values()) {
+      GroupLog log = damaged.getDisk().getImage().getLog(member.groupId());
+      log.damageEntry(log.getLastPoint().index());
+    }
+
+    damaged.start();
+    servers.get(2).start();
+    requireNoAcknowledgement(simulation, Duration.ofSeconds(15));
+    servers.getFirst().start();
+    waitUntilRepaired(simulation);
+
+    simulation.finishAndVerify();
+    assertThat(getMembers(damaged)).isEqualTo(members);
+  }
+
+  private static void requireNoAcknowledgement(Simulation simulation, Duration duration) {
+    ClientWorkload client = simulation.getWorkloads().addClient(EAST, LONG_TIMEOUT);
+    List<Write> writes =
+        RowKey.listKeysByPartition(simulation.getPair().getPartitionCount()).stream()
+            .map(client::put)
+            .toList();
+    simulation.runFor(duration);
+    assertThat(writes).extracting(Write::getOutcome).containsOnly(Write.Outcome.UNKNOWN);
+  }
+
+  @SeededTest
+  void damagedLastBatchWaitsForTheReplicaThatHasIt(long seed) {
+    var simulation = new Simulation(seed);
+    List<SimulatedServer> servers = simulation.getPair().getServers(EAST);
+    SimulatedServer damaged = servers.get(1);
+    servers.get(2).kill();
+    simulation.runFor(Duration.ofSeconds(3));
+    var storeCut =
+        simulation
+            .getNetwork()
+            .block(
+                PathFilter.between(
+                    damaged.getMachine()::equals,
+                    simulation.getPair().getRoleStore().getMachine()::equals));
+    damaged.getDisk().trackLastBatch();
+    Scenario.writeToEveryPartition(simulation);
+    servers.forEach(SimulatedServer::kill);
+    damaged.getDisk().damageLastBatch();
+    storeCut.cancel();
+
+    damaged.start();
+    servers.get(2).start();
+    requireNoAcknowledgement(simulation, Duration.ofSeconds(10));
+    // The uncertainty is durable, although the log no longer ends with the damaged batch.
+    damaged.kill();
+    damaged.start();
+    requireNoAcknowledgement(simulation, Duration.ofSeconds(10));
+    servers.getFirst().start();
+
+    simulation.finishAndVerify();
+    assertThat(simulation.getPair().getLossReports()).isEmpty();
+  }
+
+  @SeededTest
+  void powerLossThatTearsEveryLogHealsAtOnce(long seed) {
+    var simulation = new Simulation(seed);
+    Scenario.startLoad(simulation);
+    List<SimulatedServer> servers = tearLogs(simulation);
+
+    servers.forEach(SimulatedServer::start);
+    simulation.runFor(Duration.ofSeconds(5));
+
+    assertThat(Scenario.getStatus(simulation)).matches(PairStatus::writable);
+    simulation.finishAndVerify();
+    Scenario.assertNoApplicationErrors(simulation);
+    assertThat(simulation.getPair().getLossReports()).isEmpty();
+  }
+
+  @SeededTest
+  void powerLossWithOneServerMissingHealsAndReportsAPossibleLoss(long seed) {
+    var simulation = new Simulation(seed);
+    Scenario.startLoad(simulation);
+    List<SimulatedServer> servers = tearLogs(simulation);
+
+    servers.subList(1, 3).forEach(SimulatedServer::start);
+    requireNoAcknowledgement(simulation, Duration.ofSeconds(25));
+    Scenario.writeToEveryPartition(simulation);
+
+    servers.getFirst().start();
+    simulation.finishAndVerify();
+  }
+
+  private static List<SimulatedServer> tearLogs(Simulation simulation) {
+    List<SimulatedServer> servers = simulation.getPair().getServers(EAST);
+    for (SimulatedServer server : servers) {
+      server.cutPower();
+      server.getDisk().getImage().tearBatch();
+    }
+    return servers;
+  }
+}
