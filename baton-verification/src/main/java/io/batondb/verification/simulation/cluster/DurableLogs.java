@@ -40,6 +40,21 @@ public final class DurableLogs {
   /** Raft uses a membership from the moment that it is appended, before any disk has it. */
   private final Map<Group, Set<AppendedMembership>> appendedByGroup = new HashMap<>();
 
+  /** The servers that run on another disk than their own, or have lost their address. */
+  private final Set<SimulatedServer> misconfiguredServers = new HashSet<>();
+
+  void setMisconfigured(SimulatedServer server, boolean misconfigured) {
+    if (misconfigured) {
+      misconfiguredServers.add(server);
+    } else {
+      misconfiguredServers.remove(server);
+    }
+  }
+
+  boolean isMisconfigured(SimulatedServer server) {
+    return misconfiguredServers.contains(server);
+  }
+
   /** Records the memberships in a write that {@code server} has submitted. */
   void recordSubmission(SimulatedServer server, LogWrite write) {
     for (LogEntry entry : write.entries()) {
@@ -146,6 +161,10 @@ public final class DurableLogs {
    * logs.
    */
   public boolean isIntact(Group group) {
+    if (misconfiguredServers.stream()
+        .anyMatch(server -> server.getInfo().cluster().equals(group.cluster()))) {
+      return false;
+    }
     Map<Long, Member> members = getMembers(group);
     return members.values().stream()
         .map(Member::log)

@@ -2,6 +2,7 @@ package io.batondb.verification.simulation.cluster;
 
 import io.batondb.core.NodeSettings;
 import io.batondb.core.metadata.Documents;
+import io.batondb.core.placement.ServerChanges;
 import io.batondb.core.port.RoleStore;
 import io.batondb.protocol.Json;
 import io.batondb.protocol.cluster.LossReport;
@@ -10,16 +11,19 @@ import io.batondb.protocol.cluster.RoleRecord;
 import io.batondb.protocol.cluster.ServerInfo;
 import io.batondb.protocol.cluster.Topology;
 import io.batondb.protocol.cluster.Transition;
+import io.batondb.protocol.message.AdminRequest;
 import io.batondb.protocol.routing.Router;
 import io.batondb.protocol.schema.Catalog;
 import io.batondb.verification.simulation.runtime.Machine;
 import io.batondb.verification.simulation.runtime.Network;
 import io.batondb.verification.simulation.runtime.SimulatedProcess;
+import io.batondb.verification.simulation.storage.DiskImage;
 import io.batondb.verification.simulation.storage.SimulatedDisk;
 import io.batondb.verification.simulation.storage.SimulatedRoleStore;
 import io.batondb.verification.simulation.storage.StoredRow;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -55,6 +59,7 @@ public final class SimulatedPair {
   /** The server with id {@code n} is at index {@code n - 1}. One that was added again repeats. */
   private final List<SimulatedServer> serversById = new ArrayList<>();
 
+  private final Map<Machine, SimulatedServer> duplicatesByMachine = new HashMap<>();
   private final Set<Integer> droppedTableIds = new HashSet<>();
   private final List<RowObserver> rowObservers = new ArrayList<>();
   private final List<BiConsumer<RoleRecord, RoleRecord>> roleObservers = new ArrayList<>();
@@ -246,7 +251,44 @@ public final class SimulatedPair {
   }
 
   public @Nullable SimulatedServer findServer(Machine machine) {
-    return serversByMachine.get(machine);
+    return serversByMachine.getOrDefault(machine, duplicatesByMachine.get(machine));
+  }
+
+  /**
+   * Starts a process with the name of {@code original} on a new machine, whose disk has {@code
+   * image}.
+   */
+  public SimulatedServer startDuplicate(SimulatedServer original, DiskImage image) {
+    ServerInfo info = original.getInfo();
+    Machine machine =
+        network.addMachine(
+            info.name() + "-duplicate-" + (duplicatesByMachine.size() + 1), info.cluster());
+    var duplicate =
+        new SimulatedServer(this, info, machine, new SimulatedDisk(network.getEvents()), settings);
+    duplicate.getDisk().restoreImage(image);
+    duplicatesByMachine.put(machine, duplicate);
+    duplicate.start();
+    return duplicate;
+  }
+
+  boolean isDuplicate(SimulatedServer server) {
+    return duplicatesByMachine.containsKey(server.getMachine());
+  }
+
+  /** Gives the name of {@code server} the address of its machine, unless it has been removed. */
+  public void moveAddress(SimulatedServer server) {
+    ServerInfo info = server.getInfo();
+    if (topology.findServer(info.name()) != null) {
+      Topology next =
+          ServerChanges.setAddress(
+              topology,
+              new AdminRequest.SetServerAddress(
+                  info.name(), server.getMachine().getAddress(), info.httpUrl()));
+      if (!next.equals(topology)) {
+        roleStore.applyTransaction(
+            List.of(Documents.put(Documents.TOPOLOGY, topology.version(), next)));
+      }
+    }
   }
 
   /**

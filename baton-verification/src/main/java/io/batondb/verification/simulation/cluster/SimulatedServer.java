@@ -2,6 +2,7 @@ package io.batondb.verification.simulation.cluster;
 
 import io.batondb.core.Node;
 import io.batondb.core.NodeSettings;
+import io.batondb.core.disk.DiskObservation;
 import io.batondb.core.log.AppliedLog;
 import io.batondb.core.metrics.NodeMetrics;
 import io.batondb.core.port.Disk;
@@ -40,6 +41,8 @@ public final class SimulatedServer {
   private final NodeSettings settings;
   private final SimulatedPair pair;
   private @Nullable Incarnation incarnation;
+  private @Nullable String refusal;
+  private boolean uninstalled;
 
   SimulatedServer(
       SimulatedPair pair,
@@ -68,7 +71,7 @@ public final class SimulatedServer {
 
   /** Starts a process on the disk's current contents, unless one is running. */
   public void start() {
-    if (incarnation != null) {
+    if (incarnation != null || uninstalled) {
       return;
     }
     SimulatedProcess process = machine.startProcess();
@@ -209,20 +212,50 @@ public final class SimulatedServer {
         partition);
   }
 
-  boolean isRemoved() {
+  /** Ends the process, and starts none again. */
+  public void uninstall() {
+    uninstalled = true;
+    kill();
+  }
+
+  /**
+   * Declares that the server has another disk than its own, or has lost its address. It may then
+   * refuse to run, and its cluster is not intact.
+   */
+  public void setMisconfigured(boolean misconfigured) {
+    pair.getLogs().setMisconfigured(this, misconfigured);
+  }
+
+  /**
+   * Returns the message with which a misconfigured or duplicate process has last exited, or null.
+   */
+  public @Nullable String findRefusal() {
+    return refusal;
+  }
+
+  /** Returns what the running process has seen of the disks of {@code other}. */
+  public List<DiskObservation> getObservations(SimulatedServer other) {
+    return incarnation == null ? List.of() : incarnation.node().getObservations(other.info.id());
+  }
+
+  public boolean isRemoved() {
     return pair.getTopology().findServer(info.id()) == null;
   }
 
   /**
-   * A server exits while its topology does not list it. A new one is started again, as by a
-   * supervisor.
+   * A server exits if its topology does not list it, or if it is misconfigured. It is started
+   * again, as by a supervisor.
    */
   private boolean handleExit(SimulatedProcess process, RuntimeException exception) {
     PairView view = findView();
-    if (!(exception instanceof BatonException)
-        || view == null
-        || view.topology().findServer(info.id()) != null) {
+    if (!(exception instanceof BatonException) || view == null) {
       return false;
+    }
+    if (view.topology().findServer(info.id()) != null) {
+      if (!pair.getLogs().isMisconfigured(this) && !pair.isDuplicate(this)) {
+        return false;
+      }
+      refusal = exception.getMessage();
     }
     kill();
     if (!isRemoved()) {

@@ -30,9 +30,7 @@ final class DiskFaults {
   static Fault.Injection replaceDisk(Deployment deployment) {
     SimulatedPair pair = deployment.getPair();
     SimulatedServer server = deployment.getEvents().drawElement(pair.getServers());
-    if (!IntStream.range(0, pair.getPartitionCount())
-        .allMatch(partition ->
-            pair.getLogs().isIntact(pair.getGroup(server.getInfo().cluster(), partition)))) {
+    if (!isIntact(pair, server.getInfo().cluster())) {
       return NONE;
     }
     server.kill();
@@ -46,8 +44,12 @@ final class DiskFaults {
         (useCopy ? "restore an old disk of " : "erase the disk of ") + server, server::start);
   }
 
-  private static boolean isBehindRecord(
-      SimulatedPair pair, SimulatedServer server, DiskImage copy) {
+  static boolean isIntact(SimulatedPair pair, String cluster) {
+    return IntStream.range(0, pair.getPartitionCount())
+        .allMatch(partition -> pair.getLogs().isIntact(pair.getGroup(cluster, partition)));
+  }
+
+  static boolean isBehindRecord(SimulatedPair pair, SimulatedServer server, DiskImage copy) {
     DiskIdentity identity = copy.findIdentity();
     RoleStore.Document document =
         pair.getRoleStore().getDocument(Documents.getServerPath(server.getInfo().id()));

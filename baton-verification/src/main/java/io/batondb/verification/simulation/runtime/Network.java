@@ -44,6 +44,7 @@ public final class Network {
   private final List<Observer> observers = new ArrayList<>();
   private final ByteBuf encodingBuffer = Unpooled.buffer();
   private final CRC32C checksum = new CRC32C();
+  private long resetCount;
 
   /**
    * Creates a network without machines.
@@ -115,6 +116,21 @@ public final class Network {
       conditions.remove(condition);
       resumeStalledConnections();
     };
+  }
+
+  /** Returns whether the path is blocked, delayed or limited. */
+  public boolean hasCondition(Machine source, Machine destination, Lane lane) {
+    return conditions.stream()
+        .anyMatch(condition -> condition.filter().matches(source, destination, lane));
+  }
+
+  void recordReset() {
+    resetCount++;
+  }
+
+  /** Returns how many connections have been reset, by a fault or by the end of a process. */
+  public long getResetCount() {
+    return resetCount;
   }
 
   public boolean isBlocked(Machine source, Machine destination, Lane lane) {

@@ -123,6 +123,7 @@ public final class SimulatedConnection implements Connection {
   /** Closes the connection, and loses a random suffix of the messages in transit. */
   public void reset() {
     if (!closed) {
+      network.recordReset();
       for (int count = events.getRandom().nextInt(frames.size() + 1); count > 0; count--) {
         frames.removeLast();
       }

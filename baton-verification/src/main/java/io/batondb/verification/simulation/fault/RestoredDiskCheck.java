@@ -1,0 +1,120 @@
+package io.batondb.verification.simulation.fault;
+
+import io.batondb.core.disk.DiskIdentity;
+import io.batondb.core.disk.ServerRecord;
+import io.batondb.core.metadata.Documents;
+import io.batondb.core.port.RoleStore;
+import io.batondb.protocol.Json;
+import io.batondb.protocol.runtime.Lane;
+import io.batondb.verification.simulation.cluster.Deployment;
+import io.batondb.verification.simulation.cluster.SimulatedServer;
+import io.batondb.verification.simulation.runtime.Machine;
+import io.batondb.verification.simulation.runtime.Network;
+import io.batondb.verification.simulation.runtime.SimulatedProcess;
+import io.batondb.verification.simulation.storage.DiskImage;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+
+/**
+ * P9: an old copy of a disk is not trusted if a server that knows better is reachable throughout
+ * the start-up. If other faults leave no such witness, nothing can tell, and the copy is erased
+ * before it votes.
+ */
+final class RestoredDiskCheck {
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(10);
+
+  private final Deployment deployment;
+  private final Network network;
+  private final SimulatedServer server;
+  private final DiskImage copy;
+  private final long diskId;
+  private final long copySequence;
+  private final List<SimulatedServer> witnesses;
+  private long resetCount;
+  private boolean finished;
+
+  RestoredDiskCheck(Deployment deployment, SimulatedServer server, DiskImage copy) {
+    this.deployment = deployment;
+    this.server = server;
+    this.copy = copy;
+    network = deployment.getNetwork();
+    diskId = Objects.requireNonNull(copy.findIdentity()).diskId();
+    copySequence = copy.getLogSequence();
+    witnesses = new ArrayList<>(deployment.getPair().getServers());
+  }
+
+  void restartOnCopy() {
+    server.kill();
+    server.getDisk().restoreImage(copy);
+    server.setMisconfigured(true);
+    server.start();
+    resetCount = network.getResetCount();
+    deployment.getPair().getRoleStore().addObserver(this::checkRegistration);
+    pollWitnesses();
+  }
+
+  private void pollWitnesses() {
+    if (finished) {
+      return;
+    }
+    witnesses.removeIf(witness -> !canTell(witness));
+    if (server.isRemoved() || !copy.equals(server.getDisk().getImage())) {
+      finish();
+    } else {
+      deployment.getEvents().schedule(POLL_INTERVAL, this::pollWitnesses);
+    }
+  }
+
+  private boolean canTell(SimulatedServer witness) {
+    return network.getResetCount() == resetCount
+        && canSend(server.getMachine(), witness.getMachine())
+        && canSend(witness.getMachine(), server.getMachine())
+        && witness.getObservations(server).stream()
+            .anyMatch(seen -> seen.diskId() == diskId && seen.durableSequence() > copySequence);
+  }
+
+  private boolean canSend(Machine source, Machine destination) {
+    SimulatedProcess process = source.findProcess();
+    return process != null
+        && !process.isPaused()
+        && !network.hasCondition(source, destination, Lane.CONTROL);
+  }
+
+  private void checkRegistration(RoleStore.Document document) {
+    if (finished || !document.path().equals(Documents.getServerPath(server.getInfo().id()))) {
+      return;
+    }
+    ServerRecord record = Json.decode(document.data(), ServerRecord.class);
+    DiskIdentity identity = Objects.requireNonNull(copy.findIdentity());
+    if (identity.runs().stream()
+        .noneMatch(run -> run.id() == record.runId() && run.startSequence() >= copySequence)) {
+      return;
+    }
+    witnesses.removeIf(witness -> !canTell(witness));
+    if (record.diskId() != diskId) {
+      finish();
+    } else if (witnesses.isEmpty()) {
+      finished = true;
+      deployment.getEvents().schedule(Duration.ZERO, this::eraseCopy);
+    } else {
+      throw new AssertionError(
+          "P9: server=%s trusts a disk at sequence=%d, although %s have seen more"
+              .formatted(server, copySequence, witnesses));
+    }
+  }
+
+  private void eraseCopy() {
+    deployment.getEvents().logEvent("erase the copy of " + server + ", which has no witness");
+    server.kill();
+    server.getDisk().restoreImage(new DiskImage());
+    server.start();
+    finish();
+  }
+
+  private void finish() {
+    finished = true;
+    server.setMisconfigured(false);
+  }
+}
