@@ -7,6 +7,7 @@ import io.batondb.protocol.runtime.Lane;
 import io.batondb.protocol.runtime.Scheduler;
 import io.batondb.verification.history.History;
 import io.batondb.verification.history.Write;
+import io.batondb.verification.simulation.check.TimeCheck;
 import io.batondb.verification.simulation.cluster.DeploymentSettings;
 import io.batondb.verification.simulation.fault.Fault;
 import io.batondb.verification.simulation.fault.FaultInjector;
@@ -72,6 +73,7 @@ public final class RandomScenario {
 
   private static Result runPhases(EventQueue events, boolean flushBacklogs, List<Fault> accidents) {
     var simulation = new Simulation(events, DeploymentSettings.drawSettings(events));
+    TimeCheck.install(simulation.getDeployment());
     LoadWorkload loader =
         simulation
             .getWorkloads()

@@ -50,6 +50,7 @@ final class TimeRepairScenarioTest extends RetentionFixture {
         .getDeployment()
         .getServers()
         .forEach(server -> server.getMachine().setClockOffset(offset));
+    simulation.getPair().getRoleStore().getMachine().setClockOffset(offset);
   }
 
   private boolean isInFuture(StoredRow row) {

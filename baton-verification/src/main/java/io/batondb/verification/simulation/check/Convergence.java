@@ -1,11 +1,14 @@
 package io.batondb.verification.simulation.check;
 
+import io.batondb.core.clock.AgreedClock;
 import io.batondb.core.loss.LostRow;
 import io.batondb.protocol.message.ProducerId;
 import io.batondb.verification.simulation.cluster.SimulatedPair;
 import io.batondb.verification.simulation.storage.StoredRow;
 import io.batondb.verification.simulation.workload.RowKey;
 import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.time.temporal.ChronoUnit;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -66,6 +69,23 @@ public final class Convergence {
                 .filter(row -> row.kind() == ProducerId.Kind.INBOUND));
     return countRowsByVersion(source.getSurvivingRows().stream()).entrySet().stream()
         .allMatch(sent -> receivedCounts.getOrDefault(sent.getKey(), 0L) >= sent.getValue());
+  }
+
+  /**
+   * Returns how long {@code target} must refuse the last row of {@code source}, whose version is
+   * ahead of its agreed time. That takes wrong clocks in a majority of the witnesses of either.
+   */
+  public static Duration computeInboundDelay(CommittedRows source, SimulatedPair target) {
+    long maxVersion =
+        source.getSurvivingRows().stream().mapToLong(row -> row.row().version()).max().orElse(0);
+    long minTimeMicros =
+        target.getServers().stream()
+            .map(server -> Objects.requireNonNull(server.findNode()).findClock())
+            .mapToLong(clock -> Objects.requireNonNull(clock).getTimeMicros())
+            .min()
+            .orElseThrow();
+    return Duration.of(
+        Math.max(0, maxVersion - minTimeMicros - AgreedClock.MAX_SKEW_MICROS), ChronoUnit.MICROS);
   }
 
   /** Returns the value of each live row on the preferred leaders of {@code cluster}. */

@@ -160,6 +160,11 @@ public final class SimulatedServer {
         : incarnation.node().getMetrics().map(NodeMetrics::leaseRemainingNanos).orElse(0L);
   }
 
+  /** Returns the state machine of the running process, or null. */
+  public @Nullable Node findNode() {
+    return incarnation == null ? null : incarnation.node();
+  }
+
   public boolean isReady() {
     return incarnation != null && incarnation.node().isReady();
   }

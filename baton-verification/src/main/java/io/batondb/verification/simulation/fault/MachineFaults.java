@@ -13,7 +13,7 @@ import java.util.function.Consumer;
 
 /** Faults of processes, clocks and disks. */
 final class MachineFaults {
-  /** Servers refuse versions that are ten minutes ahead, so two offsets must add up to less. */
+  /** An inbound link may have to wait for the sum of two offsets. */
   private static final long MAX_CLOCK_OFFSET_MILLIS = 120_000;
 
   private MachineFaults() {}

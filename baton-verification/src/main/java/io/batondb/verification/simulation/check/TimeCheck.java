@@ -1,0 +1,112 @@
+package io.batondb.verification.simulation.check;
+
+import io.batondb.core.Node;
+import io.batondb.core.clock.AgreedClock;
+import io.batondb.core.log.AppliedLog;
+import io.batondb.core.stream.PartitionState;
+import io.batondb.protocol.message.Envelope;
+import io.batondb.protocol.message.ReadResponse;
+import io.batondb.verification.simulation.cluster.Deployment;
+import io.batondb.verification.simulation.cluster.SimulatedPair;
+import io.batondb.verification.simulation.cluster.SimulatedServer;
+import io.batondb.verification.simulation.runtime.EventQueue;
+import io.batondb.verification.simulation.runtime.Machine;
+import java.time.Duration;
+import java.util.List;
+
+/**
+ * No stream time, version or horizon is far ahead of the true time, and no confirmed time or
+ * reported staleness is far from it. The bound includes each {@link Machine#setClockOffset}, which
+ * may hit a majority of all clocks, and no {@link Machine#addClockError}.
+ */
+public final class TimeCheck {
+  private static final Duration INTERVAL = Duration.ofMillis(250);
+
+  /** One site alone can move the time by the skew, once from each side of a small step. */
+  private static final long BASE_BOUND_MICROS = 2 * AgreedClock.MAX_SKEW_MICROS;
+
+  /** The most that a simulated monotonic clock gains while the wall clocks disagree. */
+  private static final double MAX_MONOTONIC_DRIFT_RATE = 0.024;
+
+  private final Deployment deployment;
+  private final EventQueue events;
+
+  private TimeCheck(Deployment deployment) {
+    this.deployment = deployment;
+    events = deployment.getEvents();
+  }
+
+  public static void install(Deployment deployment) {
+    var check = new TimeCheck(deployment);
+    check.checkServers();
+    deployment
+        .getNetwork()
+        .addObserver((source, _, message) -> {
+          if (message instanceof Envelope(long _, ReadResponse response)) {
+            // No stream is older than the simulation.
+            check.requireWithinBound(
+                "the staleness that " + source + " reported",
+                response.stalenessMillis() * 1000 - check.events.getNanoTime() / 1000);
+          }
+        });
+  }
+
+  private void checkServers() {
+    for (SimulatedPair pair : List.of(deployment.getPair(), deployment.getThirdCluster())) {
+      for (SimulatedServer server : pair.getServers()) {
+        Node node = server.findNode();
+        if (node != null) {
+          checkServer(server, node, pair.getPartitionCount());
+        }
+      }
+    }
+    events.schedule(INTERVAL, this::checkServers);
+  }
+
+  private void checkServer(SimulatedServer server, Node node, int partitionCount) {
+    long trueMicros = Machine.getTrueMicros(events);
+    AgreedClock clock = node.findClock();
+    if (clock != null && clock.isSynchronized()) {
+      long errorMicros = clock.getTimeMicros() - trueMicros;
+      requireWithinBound(
+          "the agreed time of " + server,
+          clock.isConfirmed() ? Math.abs(errorMicros) : errorMicros);
+    }
+    for (int partition = 0; partition < partitionCount; partition++) {
+      AppliedLog log = node.findLog(partition);
+      if (log != null) {
+        requireWithinBound(
+            "a time of partition=" + partition + " on " + server,
+            getLatestMicros(log.getState()) - trueMicros);
+      }
+    }
+  }
+
+  /** The partition's clock is above every version and every tombstone horizon. */
+  private static long getLatestMicros(PartitionState state) {
+    return state.getTableIds().stream()
+        .mapToLong(tableId -> state.getHorizon(tableId).reclaimTimeMillis() * 1000)
+        .reduce(Math.max(state.getClock(), state.getHead().timeMillis() * 1000), Math::max);
+  }
+
+  private void requireWithinBound(String description, long errorMicros) {
+    if (errorMicros <= BASE_BOUND_MICROS) {
+      return;
+    }
+    long maxOffsetMicros =
+        deployment.getNetwork().getMachines().stream()
+            .mapToLong(Machine::getMaxClockOffsetMicros)
+            .max()
+            .orElseThrow();
+    // A staleness is the difference of two times.
+    long boundMicros =
+        BASE_BOUND_MICROS
+            + 2 * maxOffsetMicros
+            + (long) (MAX_MONOTONIC_DRIFT_RATE * (double) events.getNanoTime() / 1000);
+    if (errorMicros > boundMicros) {
+      throw new AssertionError(
+          "%s is off by errorMicros=%d, above boundMicros=%d"
+              .formatted(description, errorMicros, boundMicros));
+    }
+  }
+}

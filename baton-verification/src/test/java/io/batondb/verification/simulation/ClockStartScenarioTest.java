@@ -1,0 +1,118 @@
+package io.batondb.verification.simulation;
+
+import static io.batondb.verification.simulation.cluster.Deployment.EAST;
+import static io.batondb.verification.simulation.cluster.Deployment.WEST;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.batondb.protocol.cluster.Problem;
+import io.batondb.protocol.runtime.Scheduler;
+import io.batondb.verification.simulation.Scenario.SeededTest;
+import io.batondb.verification.simulation.check.TimeCheck;
+import io.batondb.verification.simulation.cluster.SimulatedPair;
+import io.batondb.verification.simulation.cluster.SimulatedServer;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+
+/** Servers that start with wrong wall clocks, and so have no agreed time to keep. */
+final class ClockStartScenarioTest extends ClockFixture {
+  private static Duration selectStep(long seed) {
+    return seed % 2 == 0 ? LARGE_STEP.negated() : LARGE_STEP;
+  }
+
+  @SeededTest
+  void clusterTakesTheTimeOfTheRunningSite(long seed) {
+    startWithRows(seed);
+    stepClocks(getServers(EAST), selectStep(seed));
+    stepRoleStoreClock(selectStep(seed));
+
+    restartServers(getServers(EAST));
+
+    assertRowsSurvive();
+    assertThat(listSubjects(Problem.Kind.SITE_CLOCK_OFFSET)).containsExactly(EAST);
+  }
+
+  @SeededTest
+  void sitesThatDisagreeAtAColdStartTakeTheTimeNearestToTheStream(long seed) {
+    startWithRows(seed);
+    Scheduler.Cancellable error = stepClocks(getServers(EAST), selectStep(seed));
+    stepRoleStoreClock(selectStep(seed));
+
+    restartServers(simulation.getPair().getServers());
+
+    assertRowsSurvive();
+    Scheduler.Cancellable cut =
+        simulation.getNetwork().block(simulation.getDeployment().selectReplicationLink());
+    simulation.runFor(FAULT_DURATION);
+    cut.cancel();
+    assertRowsSurvive();
+    error.cancel();
+    waitForNoProblem();
+  }
+
+  @SeededTest
+  void roleStoreContradictsAClusterThatStartsAlone(long seed) {
+    startWithRows(seed);
+    Scenario.requireCompleted(awaitResult(simulation.getOperator().startOffline()));
+    getServers(WEST).forEach(SimulatedServer::kill);
+    stepClocks(getServers(EAST), selectStep(seed));
+
+    restartServers(getServers(EAST));
+
+    assertRowsSurvive();
+    assertThat(listSubjects(Problem.Kind.SITE_CLOCK_OFFSET)).containsExactly(EAST);
+  }
+
+  @SeededTest
+  void clusterThatStartsAloneReclaimsNothingUntilItsTimeIsConfirmed(long seed) {
+    startWithRows(seed);
+    simulation.getPair().getServers().forEach(SimulatedServer::kill);
+    stepAllClocks(LARGE_STEP);
+
+    restartServers(getServers(EAST));
+    simulation.runFor(FAULT_DURATION);
+    simulation.runUntil(
+        "the status named the cluster",
+        () -> listSubjects(Problem.Kind.UNCONFIRMED_TIME).equals(List.of(EAST)));
+
+    assertThat(countVisibleRows()).isZero();
+    assertThat(listStoredRows(table)).hasSize(3 * PARCEL_COUNT);
+    if (seed % 2 == 0) {
+      acceptTime(EAST, true);
+    } else {
+      restartServers(getServers(WEST));
+    }
+    simulation.runUntil("the rows were reclaimed", () -> listStoredRows(table).isEmpty());
+  }
+
+  @SeededTest
+  void pairRestartsAfterALongDowntimeWithoutAProblem(long seed) {
+    startWithRows(seed);
+    simulation.getPair().getServers().forEach(SimulatedServer::kill);
+    stepAllClocks(LARGE_STEP);
+
+    restartServers(simulation.getPair().getServers());
+
+    putRows(Instant.EPOCH.plusSeconds(1));
+    assertThat(haveTime(simulation.getPair().getServers(), LARGE_STEP)).isTrue();
+    assertThat(countVisibleRows()).isEqualTo(PARCEL_COUNT);
+    waitForNoProblem();
+  }
+
+  @SeededTest
+  void thirdClusterKeepsOrTakesTheTimeOfItsTarget(long seed) {
+    simulation = new Simulation(seed);
+    TimeCheck.install(simulation.getDeployment());
+    Scenario.startLoad(simulation);
+    SimulatedPair third = simulation.getDeployment().getThirdCluster();
+
+    stepClocks(third.getServers(), selectStep(seed));
+    third.getRoleStore().getMachine().addClockError(selectStep(seed), 0);
+    simulation.runFor(FAULT_DURATION);
+    restartServers(third.getServers());
+    simulation.runFor(Duration.ofSeconds(5));
+
+    assertThat(haveTime(third.getServers(), Duration.ZERO)).isTrue();
+    simulation.finishAndVerify();
+  }
+}
