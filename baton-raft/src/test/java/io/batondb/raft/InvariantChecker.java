@@ -85,7 +85,7 @@ final class InvariantChecker {
     LogPoint point = raft.getLogPoint(raft.getCommitIndex());
     List<Long> voters = raft.getMembership().voters();
     long durableCount =
-        voters.stream().filter(id -> group.getMember(id).store.isDurable(point)).count();
+        voters.stream().filter(id -> group.getMember(id).store.wasDurable(point)).count();
     checkProperty(
         2 * durableCount > voters.size(), "durability of a committed entry on a quorum", leader);
     checkProperty(

@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +20,8 @@ final class MemoryLogStore implements LogStore {
   private final ArrayDeque<PendingWrite> pendingWrites = new ArrayDeque<>();
   private final ArrayDeque<Runnable> pendingReads = new ArrayDeque<>();
   private final List<LogEntry> entries = new ArrayList<>();
+  private final Set<LogPoint> damagedPoints = new HashSet<>();
+  private Runnable undoLastBatch = () -> {};
   private LogPoint base = LogPoint.ORIGIN;
   private byte @Nullable [] state;
 
@@ -78,6 +82,18 @@ final class MemoryLogStore implements LogStore {
 
   /** Makes the oldest {@code writeCount} writes durable. */
   void completeWrites(int writeCount) {
+    if (writeCount > 0) {
+      List<LogEntry> previousEntries = List.copyOf(entries);
+      LogPoint previousBase = base;
+      byte[] previousState = state;
+      undoLastBatch =
+          () -> {
+            entries.clear();
+            entries.addAll(previousEntries);
+            base = previousBase;
+            state = previousState;
+          };
+    }
     for (int count = 0; count < writeCount; count++) {
       PendingWrite pending = pendingWrites.remove();
       applyWrite(pending.write());
@@ -98,6 +114,17 @@ final class MemoryLogStore implements LogStore {
     pendingWrites.stream().limit(keptWriteCount).forEach(pending -> applyWrite(pending.write()));
     pendingWrites.clear();
     pendingReads.clear();
+  }
+
+  /** Drops the writes of the last {@link #completeWrites}, which may have been acknowledged. */
+  void damageLastBatch() {
+    entries.forEach(entry -> damagedPoints.add(new LogPoint(entry.index(), entry.term())));
+    undoLastBatch.run();
+  }
+
+  /** Returns whether {@code point} is durable, or was before {@link #damageLastBatch}. */
+  boolean wasDurable(LogPoint point) {
+    return isDurable(point) || damagedPoints.contains(point);
   }
 
   private void applyWrite(LogWrite write) {

@@ -70,13 +70,22 @@ final class RaftMessageCodecTest {
   private RaftMessage generateMessage() {
     long term = generateNumber();
     var point = new LogPoint(generateNumber(), random.nextLong(term));
-    return switch (random.nextInt(8)) {
+    return switch (random.nextInt(10)) {
       case 0 -> new AppendAccepted(term, generateNumber(), generateNumber());
       case 1 -> new AppendRejected(term, generateNumber(), point);
       case 2 ->
           new VoteRequest(term, VoteKind.values()[random.nextInt(VoteKind.values().length)], point);
       case 3 -> new VoteResponse(term, random.nextBoolean(), random.nextBoolean());
       case 4 -> new TimeoutNow(term);
+      case 5 -> new RaftMessage.LogQuery(term, random.nextLong());
+      case 6 ->
+          new RaftMessage.LogReport(
+              term,
+              random.nextLong(),
+              point,
+              Membership.EMPTY.withVoter(generateNumber()),
+              random.nextBoolean(),
+              random.nextBoolean());
       default ->
           new AppendRequest(
               term,

@@ -25,7 +25,24 @@ final class RandomizedRaftTest {
   @ParameterizedTest(name = "seed={0}")
   @MethodSource("generateSeeds")
   void groupIsSafeUnderFaultsAndRecoversAfterThem(long seed) {
-    var group = new SimulatedGroup(seed, 1 + (int) (seed % 5));
+    runGroup(new SimulatedGroup(seed, 1 + (int) (seed % 5)), false);
+  }
+
+  @ParameterizedTest(name = "seed={0}")
+  @MethodSource("generateSeeds")
+  void damagedLastBatchLosesNoCommittedEntryAndNoVote(long seed) {
+    runGroup(new SimulatedGroup(seed, 3 + (int) (seed % 3)), true);
+  }
+
+  /** One disk at a time is damaged, so every committed entry keeps a copy. */
+  private static void damageLastBatch(SimulatedGroup group) {
+    if (group.members.stream().noneMatch(SimulatedMember::isUncertain)) {
+      SimulatedMember member = drawMember(group);
+      interruptMember(group, member, member::crashWithDamagedBatch);
+    }
+  }
+
+  private static void runGroup(SimulatedGroup group, boolean damaging) {
     int faultPercent = group.drawElement(List.of(1, 3, 10));
     int membershipChangePercent = group.drawElement(List.of(0, 1, 10));
     int compactionPercent = group.drawElement(List.of(0, 2, 20));
@@ -33,8 +50,11 @@ final class RandomizedRaftTest {
       if (group.drawChance(faultPercent)) {
         injectFault(group);
       }
+      if (damaging && group.drawChance(faultPercent)) {
+        damageLastBatch(group);
+      }
       for (SimulatedMember leader : group.getLeaders()) {
-        leader.execute(() -> runWorkload(group, leader, membershipChangePercent));
+        leader.execute(() -> runWorkload(group, leader, membershipChangePercent, damaging ? 3 : 1));
       }
       if (group.drawChance(compactionPercent)) {
         SimulatedMember member = drawMember(group);
@@ -56,7 +76,10 @@ final class RandomizedRaftTest {
   }
 
   private static void runWorkload(
-      SimulatedGroup group, SimulatedMember leader, int membershipChangePercent) {
+      SimulatedGroup group,
+      SimulatedMember leader,
+      int membershipChangePercent,
+      int minVoterCount) {
     RaftNode raft = leader.getRaft();
     while (raft.canPropose() && group.drawChance(35)) {
       var payload = new byte[group.random.nextInt(1, 32)];
@@ -67,14 +90,14 @@ final class RandomizedRaftTest {
       leader.requestRead();
     }
     if (group.drawChance(membershipChangePercent)) {
-      changeMembership(group, raft);
+      changeMembership(group, raft, minVoterCount);
     }
     if (group.drawChance(5)) {
       sendSnapshots(group, leader, group.drawChance(10) ? 3000 : 50);
     }
   }
 
-  private static void changeMembership(SimulatedGroup group, RaftNode raft) {
+  private static void changeMembership(SimulatedGroup group, RaftNode raft, int minVoterCount) {
     long memberId = group.drawElement(group.members).id;
     Membership current = raft.getMembership();
     Membership next =
@@ -83,7 +106,7 @@ final class RandomizedRaftTest {
                 current.withVoter(memberId),
                 current.withLearner(memberId),
                 current.withoutMember(memberId)));
-    if (!next.voters().isEmpty()) {
+    if (next.voters().size() >= minVoterCount) {
       raft.changeMembership(next);
     }
   }

@@ -28,6 +28,7 @@ final class SimulatedMember implements RaftHost {
   private int crashCount;
   private int pendingReadCount;
   private boolean crashed;
+  private boolean lostBatch;
   private boolean paused;
   private boolean flushScheduled;
   private boolean diskScheduled;
@@ -170,6 +171,17 @@ final class SimulatedMember implements RaftHost {
     store.crash(group.random.nextInt(store.getPendingWriteCount() + 1));
   }
 
+  /** Crashes, and loses the last batch that was synced. */
+  void crashWithDamagedBatch() {
+    crash();
+    store.damageLastBatch();
+    lostBatch = true;
+  }
+
+  boolean isUncertain() {
+    return lostBatch || store.getDurableState().isUncertain();
+  }
+
   /** Ends a pause, or restarts after a crash. */
   void recover() {
     if (crashed) {
@@ -180,6 +192,12 @@ final class SimulatedMember implements RaftHost {
       pendingReadCount = 0;
       appliedIndex = snapshot.point().index();
       raft = new RaftNode(0, id, initial, SimulatedGroup.SETTINGS, store, this);
+      if (lostBatch) {
+        // A real log keeps its marker until the state is durable.
+        raft.markUncertain();
+        store.completeWrites(store.getPendingWriteCount());
+        lostBatch = false;
+      }
       schedule(0, this::tick);
     }
     paused = false;

@@ -76,14 +76,18 @@ public final class DiskImage {
         .toList();
   }
 
-  /** Returns whether the rows or the log of {@code partition} are damaged or missing. */
+  /** Returns whether the rows or the log of {@code partition} are damaged, missing or uncertain. */
   public boolean hasDamage(int partition) {
-    return listDamagedKeyspaces().stream()
+    GroupLog marker = logs.get(ServerLog.TORN_BATCH_GROUP_ID);
+    byte[] tornBatch = marker == null ? null : marker.recover().state();
+    return (tornBatch != null && tornBatch.length > 0)
+        || listDamagedKeyspaces().stream()
             .anyMatch(keyspace -> keyspace % Limits.MAX_PARTITION_COUNT == partition)
         || logs.entrySet().stream()
             .anyMatch(log ->
                 DiskIdentity.getPartition(log.getKey()) == partition
                     && (log.getValue().findDamagedIndex() > 0
+                        || log.getValue().isUncertain()
                         || (log.getValue().getBaseIndex() > 0
                             && !states.containsKey(log.getKey()))));
   }

@@ -124,6 +124,11 @@ public final class GroupLog {
         : 0;
   }
 
+  /** Returns whether the durable Raft state says that the member may have lost a write. */
+  boolean isUncertain() {
+    return state != null && state.length > 0 && state[0] == 2;
+  }
+
   private LogEntry getEntry(long index) {
     return entries.get((int) (index - entries.getFirst().index()));
   }
