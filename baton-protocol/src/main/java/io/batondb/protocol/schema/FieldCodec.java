@@ -10,6 +10,7 @@ import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.time.OffsetDateTime;
 import java.time.ZonedDateTime;
+import java.time.temporal.ChronoField;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -138,7 +139,7 @@ final class FieldCodec {
       return null;
     }
     Instant instant = toInstant(column, value);
-    int excessNanos = instant.getNano() % NANOS_PER_MICRO;
+    int excessNanos = instant.get(ChronoField.NANO_OF_SECOND) % NANOS_PER_MICRO;
     return excessNanos == 0 ? null : instant.plusNanos(NANOS_PER_MICRO - excessNanos);
   }
 

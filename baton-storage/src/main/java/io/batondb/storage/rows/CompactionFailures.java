@@ -2,6 +2,7 @@ package io.batondb.storage.rows;
 
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import org.rocksdb.AbstractEventListener;
@@ -41,7 +42,7 @@ final class CompactionFailures extends AbstractEventListener {
    * @throws RocksDBException for another failure, and for damage to the metadata
    */
   void markDamagedFamilies(Collection<Family> families) throws RocksDBException {
-    for (var failure : failuresByFamily.entrySet()) {
+    for (var failure : List.copyOf(failuresByFamily.entrySet())) {
       if (failure.getKey().equals(Arrays.toString(RocksDB.DEFAULT_COLUMN_FAMILY))) {
         throw failure.getValue();
       }
