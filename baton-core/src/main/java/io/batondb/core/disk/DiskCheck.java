@@ -4,6 +4,7 @@ import io.batondb.core.metadata.Documents;
 import io.batondb.core.metadata.MetadataCache;
 import io.batondb.core.port.NodeEnvironment;
 import io.batondb.core.port.RoleStore;
+import io.batondb.core.port.ServerLog;
 import io.batondb.protocol.BatonException;
 import io.batondb.protocol.Json;
 import io.batondb.protocol.cluster.PairView;
@@ -51,7 +52,10 @@ public final class DiskCheck {
     random = environment.scheduler().getRandom();
     runId = random.nextLong(1, Long.MAX_VALUE);
     guard = new StartGuard(self, environment, metadata, runId);
-    startSequence = environment.logStore().getDurableSequence();
+    ServerLog log = environment.logStore();
+    // The members recover a dropped batch from their peers, so it does not make the disk an old
+    // one.
+    startSequence = log.getDurableSequence() + (log.hasTornBatch() ? 1 : 0);
     identity = DiskIdentity.read(environment.logStore());
   }
 

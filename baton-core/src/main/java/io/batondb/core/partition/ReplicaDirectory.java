@@ -57,8 +57,7 @@ final class ReplicaDirectory {
 
   private void watchLogDamage() {
     ServerLog log = context.environment().logStore();
-    byte[] tornBatch = log.getRecoveredLog(ServerLog.TORN_BATCH_GROUP_ID).state();
-    if (tornBatch != null && tornBatch.length > 0) {
+    if (log.hasTornBatch()) {
       replicas.forEach(Replica::markUncertain);
       log.write(new LogWrite(ServerLog.TORN_BATCH_GROUP_ID, null, List.of(), NO_STATE), () -> {});
     }

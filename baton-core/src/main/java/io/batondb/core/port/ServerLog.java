@@ -19,6 +19,12 @@ public interface ServerLog extends LogStore {
 
   void setDamageListener(DamageListener listener);
 
+  /** Returns whether recovery has found the state of {@link #TORN_BATCH_GROUP_ID}. */
+  default boolean hasTornBatch() {
+    byte[] state = getRecoveredLog(TORN_BATCH_GROUP_ID).state();
+    return state != null && state.length > 0;
+  }
+
   /**
    * Returns a number that grows with every sync. A log that starts with a lower one than it once
    * had has lost data.

@@ -2,6 +2,7 @@ package io.batondb.verification.process;
 
 import io.batondb.storage.files.FileTrees;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -23,6 +24,7 @@ public record Disk(ProcessDeployment deployment, String server) {
   private static final int DAMAGE_BYTES = 256;
   private static final int BLOCK_BYTES = 4096;
   private static final int TORN_BYTES = 20;
+  private static final int LARGE_FILE_BYTES = 256 << 10;
 
   public Path getPath() throws IOException {
     return Path.of(deployment.getProcesses().getProcess(server).dataDirectory());
@@ -81,6 +83,27 @@ public record Disk(ProcessDeployment deployment, String server) {
       channel.write(
           ByteBuffer.wrap(bytes, 0, TORN_BYTES),
           Math.ceilDiv(end, BLOCK_BYTES) * (long) BLOCK_BYTES);
+    }
+  }
+
+  /** Returns the row files that consist mostly of rows, sorted by name. */
+  public List<Path> listLargeRowFiles() throws IOException {
+    try (Stream<Path> files = Files.list(getPath().resolve("rows"))) {
+      return files
+          .filter(
+              file -> file.toString().endsWith(".sst") && file.toFile().length() > LARGE_FILE_BYTES)
+          .sorted()
+          .toList();
+    }
+  }
+
+  /** Flips one bit of {@code file}, which its server may have open. */
+  public static void flipBit(Path file, long offset) throws IOException {
+    try (var contents = new RandomAccessFile(file.toFile(), "rw")) {
+      contents.seek(offset);
+      int value = contents.read();
+      contents.seek(offset);
+      contents.write(value ^ 1);
     }
   }
 

@@ -179,6 +179,33 @@ class DamageScenarioTest {
   }
 
   @SeededTest
+  void damagedLastBatchesThatWitnessesHaveSeenKeepTheirVotes(long seed) {
+    var simulation = new Simulation(seed);
+    List<SimulatedServer> damaged = simulation.getPair().getServers(EAST).subList(0, 2);
+    var members = damaged.stream().map(DamageScenarioTest::getMembers).toList();
+    damaged.forEach(server -> server.getDisk().trackLastBatch());
+    Scenario.writeToEveryPartition(simulation);
+    simulation.runUntil(
+        "a witness had seen the last batches",
+        () -> damaged.stream().allMatch(server -> isLastBatchObserved(simulation, server)));
+
+    damaged.forEach(SimulatedServer::kill);
+    damaged.forEach(server -> server.getDisk().damageLastBatch());
+    damaged.forEach(SimulatedServer::start);
+
+    simulation.finishAndVerify();
+    assertThat(damaged).map(DamageScenarioTest::getMembers).isEqualTo(members);
+    assertThat(simulation.getPair().getLossReports()).isEmpty();
+  }
+
+  private static boolean isLastBatchObserved(Simulation simulation, SimulatedServer server) {
+    return simulation.getPair().getServers().stream()
+        .flatMap(witness -> witness.getObservations(server).stream())
+        .anyMatch(observation ->
+            observation.durableSequence() == server.getDisk().getImage().getLogSequence());
+  }
+
+  @SeededTest
   void powerLossThatTearsEveryLogHealsAtOnce(long seed) {
     var simulation = new Simulation(seed);
     Scenario.startLoad(simulation);

@@ -26,7 +26,7 @@ public final class VoteCheck {
                 envelope,
                 () ->
                     pair.getLogs()
-                        .findLog(server.getGroup(envelope.partition()), envelope.fromMemberId()))) {
+                        .findLog(server, envelope.partition(), envelope.fromMemberId()))) {
           throw new AssertionError(
               "P9: server=%s sent %s before it was on disk".formatted(server, envelope));
         }

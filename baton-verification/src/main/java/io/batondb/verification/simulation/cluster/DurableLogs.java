@@ -82,7 +82,9 @@ public final class DurableLogs {
     }
     int partition = DiskIdentity.getPartition(groupId);
     DiskIdentity.Member member = identity.members().get(partition);
-    if (member == null || member.groupId() != groupId) {
+    if (member == null
+        || member.groupId() != groupId
+        || isSuperseded(server, partition, member.id())) {
       return;
     }
     GroupLog log = image.getLog(groupId);
@@ -113,6 +115,33 @@ public final class DurableLogs {
 
   private Map<Long, Member> getMembers(Group group) {
     return membersByGroup.computeIfAbsent(group, _ -> new TreeMap<>());
+  }
+
+  /**
+   * Returns whether a later process on a copy of the disk of {@code server} acts as {@code
+   * memberId}. What {@code server} writes from then on counts toward no majority.
+   */
+  private boolean isSuperseded(SimulatedServer server, int partition, long memberId) {
+    Member member = getMembers(server.getGroup(partition)).get(memberId);
+    return member != null
+        && !member.server().equals(server)
+        && getStartCount(member.server()) > getStartCount(server);
+  }
+
+  private static long getStartCount(SimulatedServer server) {
+    DiskIdentity identity = server.getDisk().getImage().findIdentity();
+    return identity == null ? 0 : identity.runs().getLast().startCount();
+  }
+
+  /** Returns the log that {@code server} has as {@code memberId}. */
+  public @Nullable GroupLog findLog(SimulatedServer server, int partition, long memberId) {
+    Group group = server.getGroup(partition);
+    return isSuperseded(server, partition, memberId)
+        ? server
+            .getDisk()
+            .getImage()
+            .getLog(Objects.requireNonNull(getMembers(group).get(memberId)).groupId())
+        : findLog(group, memberId);
   }
 
   public @Nullable GroupLog findLog(Group group, long memberId) {

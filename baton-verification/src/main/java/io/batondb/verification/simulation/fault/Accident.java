@@ -4,7 +4,8 @@ import java.util.List;
 
 /** A family of faults in which a clock, a disk or an operator errs, and does not merely stop. */
 public enum Accident {
-  DISK(DiskAccidents.ALL);
+  DISK(DiskAccidents.ALL),
+  BIT_FLIP(DamageFaults.ALL);
 
   @SuppressWarnings("ImmutableEnumChecker") // An unmodifiable list of stateless functions.
   private final List<Fault> faults;

@@ -50,7 +50,7 @@ public final class DiskAccidents {
           outage.cancel();
           if (original.equals(restored.getDisk().getImage())
               && copy.findIdentity() != null
-              && copy.getLogSequence() < original.getLogSequence()
+              && copy.getSequenceWithTornBatch() < original.getLogSequence()
               && areIntact(pair, List.of(restored))) {
             events.logEvent("restore the copy of %s, and kill %s".formatted(restored, holder));
             holder.kill();

@@ -62,7 +62,8 @@ final class DiskFaults {
             .toList();
     return observations.isEmpty()
         || observations.stream()
-            .anyMatch(observation -> observation.durableSequence() > copy.getLogSequence());
+            .anyMatch(
+                observation -> observation.durableSequence() > copy.getSequenceWithTornBatch());
   }
 
   /** Leaves less free space than the reserve, which also shrinks the log's budget. */

@@ -41,7 +41,7 @@ final class RestoredDiskCheck {
     this.copy = copy;
     network = deployment.getNetwork();
     diskId = Objects.requireNonNull(copy.findIdentity()).diskId();
-    copySequence = copy.getLogSequence();
+    copySequence = copy.getSequenceWithTornBatch();
     witnesses = new ArrayList<>(deployment.getPair().getServers());
   }
 

@@ -39,6 +39,7 @@ public final class Network {
   private final long siteDelayNanos;
   private final int highWatermarkBytes;
   private final Map<String, Machine> machinesByAddress = new LinkedHashMap<>();
+  private final Map<String, Machine> redirections = new LinkedHashMap<>();
   private final List<Condition> conditions = new ArrayList<>();
   private final List<Runnable> stalledDeliveries = new ArrayList<>();
   private final List<Observer> observers = new ArrayList<>();
@@ -78,7 +79,14 @@ public final class Network {
   }
 
   Machine getMachine(String address) {
-    return Objects.requireNonNull(machinesByAddress.get(address), address);
+    return Objects.requireNonNull(
+        redirections.getOrDefault(address, machinesByAddress.get(address)), address);
+  }
+
+  /** Leads new connections to {@code address} to {@code machine}, as after a change in the DNS. */
+  public Scheduler.Cancellable redirectAddress(String address, Machine machine) {
+    redirections.put(address, machine);
+    return () -> redirections.remove(address);
   }
 
   public void addObserver(Observer observer) {

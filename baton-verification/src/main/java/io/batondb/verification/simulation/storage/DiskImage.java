@@ -78,9 +78,7 @@ public final class DiskImage {
 
   /** Returns whether the rows or the log of {@code partition} are damaged, missing or uncertain. */
   public boolean hasDamage(int partition) {
-    GroupLog marker = logs.get(ServerLog.TORN_BATCH_GROUP_ID);
-    byte[] tornBatch = marker == null ? null : marker.recover().state();
-    return (tornBatch != null && tornBatch.length > 0)
+    return hasTornBatch()
         || listDamagedKeyspaces().stream()
             .anyMatch(keyspace -> keyspace % Limits.MAX_PARTITION_COUNT == partition)
         || logs.entrySet().stream()
@@ -100,6 +98,17 @@ public final class DiskImage {
     states.clear();
   }
 
+  private boolean hasTornBatch() {
+    GroupLog marker = logs.get(ServerLog.TORN_BATCH_GROUP_ID);
+    byte[] state = marker == null ? null : marker.recover().state();
+    return state != null && state.length > 0;
+  }
+
+  /** Returns the highest sequence that a witness may have seen without proving this image old. */
+  public long getSequenceWithTornBatch() {
+    return logSequence + (hasTornBatch() ? 1 : 0);
+  }
+
   /** Leaves the remains of a batch at the end of the log. */
   public void tearBatch() {
     getLog(ServerLog.TORN_BATCH_GROUP_ID)
@@ -110,7 +119,8 @@ public final class DiskImage {
   void damageLogAfter(DiskImage earlier) {
     logs.clear();
     logs.putAll(earlier.logs);
-    logSequence = earlier.logSequence;
+    // The sequence counts writes here, but batches in the production log, where it loses only one.
+    logSequence = Math.max(earlier.logSequence, logSequence - 1);
     identity = earlier.identity;
     tearBatch();
   }

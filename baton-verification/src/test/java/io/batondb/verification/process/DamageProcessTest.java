@@ -1,0 +1,68 @@
+package io.batondb.verification.process;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.batondb.cli.ExitStatus;
+import io.batondb.cli.local.Site;
+import io.batondb.verification.process.workload.RecordingClient;
+import io.batondb.verification.simulation.workload.RowKey;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Flipped bits in real row files and logs, under load. */
+class DamageProcessTest extends ProcessTestBase {
+  @Test
+  void damageCostsNoQuorumAndIsRepaired() throws Exception {
+    workloads.startAllPaths();
+    lag.fillLog(Site.EAST, 1);
+    flipRowBitsOnTwoServersAndVerify();
+    loseTheRowsOfTheOnlyServerThatHasTheLog();
+    finishAndAudit();
+  }
+
+  private void flipRowBitsOnTwoServersAndVerify() throws Exception {
+    List<Disk> disks = List.of(new Disk(deployment, "east-1"), new Disk(deployment, "east-2"));
+    for (Disk disk : disks) {
+      deployment.waitUntil("the rows were in files", () -> disk.listLargeRowFiles().size() > 1);
+    }
+    List<Path> files =
+        List.of(disks.get(0).listLargeRowFiles().get(0), disks.get(1).listLargeRowFiles().get(1));
+    for (Path file : files) {
+      Disk.flipBit(file, Files.size(file) / 2);
+    }
+
+    commands.run("verify --timeout 3m --rate 10000000").requireStatus(ExitStatus.OK);
+
+    for (Path file : files) {
+      deployment.waitUntil("the damaged file was deleted", () -> !Files.exists(file));
+    }
+    assertThat(deployment.waitUntilHealthy().problems()).isEmpty();
+    for (Disk disk : disks) {
+      assertThat(readLog(disk.server()))
+          .containsPattern("segmentId=\\d+ is damaged")
+          .doesNotContain("moving the data", "UNTRUSTED_DISK", "NO_QUORUM");
+    }
+  }
+
+  private String readLog(String server) throws Exception {
+    return Files.readString(Path.of(deployment.getProcesses().getProcess(server).logFile()));
+  }
+
+  /** The log of east-2 brings east-3 up to date, whose rows then repair east-2. */
+  private void loseTheRowsOfTheOnlyServerThatHasTheLog() throws Exception {
+    faults.kill("east-3");
+    var client = RecordingClient.create(deployment, Site.EAST, "writer");
+    RowKey.listKeysByPartition(deployment.getTable().partitionCount()).forEach(client::put);
+    faults.kill("east-1", "east-2");
+    new Disk(deployment, "east-2").corrupt("rows");
+
+    faults.start("east-2", "east-3");
+
+    requireWritableEast(1);
+    assertThat(readLog("east-2")).contains("moving the data");
+    faults.start("east-1");
+    deployment.waitUntilHealthy();
+  }
+}
