@@ -55,6 +55,7 @@ final class AccessRules {
           AdminRequest.DropLink _,
           AdminRequest.StartTransition _,
           AdminRequest.AbortTransition _,
+          AdminRequest.ResolveFork _,
           AdminRequest.SetFailoverPolicy _,
           AdminRequest.AcceptTime _,
           AdminRequest.AddServer _,

@@ -20,6 +20,7 @@ import io.batondb.core.peer.PeerMessage.SnapshotRequest;
 import io.batondb.core.peer.PeerMessage.Stamp;
 import io.batondb.core.peer.PeerMessage.StreamProgress;
 import io.batondb.core.peer.PeerMessage.StreamPush;
+import io.batondb.core.stream.StreamPoint;
 import io.batondb.protocol.wire.MessageCodec;
 import io.batondb.protocol.wire.WireFields;
 import io.batondb.raft.RaftMessage;
@@ -40,6 +41,8 @@ public final class PeerMessages {
               104, StreamProgress.class, PeerMessages::writeProgress, PeerMessages::readProgress)
           .addJson(130, PeerMessage.ClockRequest.class)
           .addJson(131, PeerMessage.ClockResponse.class)
+          .addJson(145, PeerMessage.StreamQuery.class)
+          .addJson(146, PeerMessage.StreamSummary.class)
           .addJson(105, DrainNotice.class)
           .addJson(106, ReportRequest.class)
           .addJson(107, Report.class)
@@ -143,14 +146,15 @@ public final class PeerMessages {
         .writeInt(progress.partition())
         .writeLong(progress.term())
         .writeLong(progress.tailPosition());
-    output
-        .writeLong(progress.appliedPosition())
-        .writeLong(progress.appliedByteCount())
-        .writeLong(progress.appliedTimeMillis());
+    progress.applied().writeTo(output);
+    progress.witnessed().writeTo(output);
+    output.writeLong(progress.appliedByteCount()).writeLong(progress.appliedTimeMillis());
     output
         .writeLong(progress.rejectedSession())
         .writeLong(progress.roleEpoch())
-        .writeBoolean(progress.needsSnapshot());
+        .writeBoolean(progress.needsSnapshot())
+        .writeBoolean(progress.fetching())
+        .writeBoolean(progress.forked());
   }
 
   private static StreamProgress readProgress(ByteBuf input) {
@@ -158,11 +162,14 @@ public final class PeerMessages {
         input.readInt(),
         input.readLong(),
         input.readLong(),
+        StreamPoint.readFrom(input),
+        StreamPoint.readFrom(input),
         input.readLong(),
         input.readLong(),
         input.readLong(),
         input.readLong(),
-        input.readLong(),
+        input.readBoolean(),
+        input.readBoolean(),
         input.readBoolean());
   }
 

@@ -8,6 +8,7 @@ import io.batondb.core.control.Controller;
 import io.batondb.core.control.DrainTracker;
 import io.batondb.core.control.LossReporter;
 import io.batondb.core.control.StatusCollector;
+import io.batondb.core.control.SuspensionReporter;
 import io.batondb.core.control.TransitionRequests;
 import io.batondb.core.disk.DiskObservation;
 import io.batondb.core.disk.DiskRegistration;
@@ -69,6 +70,7 @@ final class RunningNode implements ReplicaSet.Listener {
   private final DrainTracker drainTracker = new DrainTracker();
   private final Controller controller;
   private final LossReporter lossReporter;
+  private final SuspensionReporter suspensionReporter;
   private final Balancer balancer;
   private final AutomaticFailover automaticFailover;
   private final DiskGuard diskGuard;
@@ -125,6 +127,12 @@ final class RunningNode implements ReplicaSet.Listener {
     changeBarrier = new ChangeBarrier(context);
     adminService = new AdminService(context, statusCollector, transitions, changeBarrier);
     lossReporter = new LossReporter(context, statusCollector);
+    suspensionReporter =
+        new SuspensionReporter(
+            context,
+            statusCollector,
+            () -> replicas.getReplicas().stream().anyMatch(Replica::isAwaitingLossReport));
+    problemSources.add(suspensionReporter);
     balancer = new Balancer(context, statusCollector);
     healthLog = new HealthLog(context);
     automaticFailover = new AutomaticFailover(context, statusCollector, transitions);
@@ -162,6 +170,7 @@ final class RunningNode implements ReplicaSet.Listener {
   private void runMaintenance() {
     leaderPolicy.sendHeartbeats();
     lossReporter.advance();
+    suspensionReporter.advance();
     replicas.runMaintenance();
   }
 

@@ -96,7 +96,7 @@ final class NodeCommandTest {
     var partition =
         new PairStatus.PartitionStatus(
             0, "east-1", 1, 1, 1, CLUSTER, false, null, null, null, 0, null, false, null, null,
-            VOTER_IDS, VOTER_IDS);
+            VOTER_IDS, VOTER_IDS, null);
     var cluster = new PairStatus.ClusterStatus(Role.ACTIVE, List.of(), List.of(partition));
     return new PairStatus(
         PAIR,

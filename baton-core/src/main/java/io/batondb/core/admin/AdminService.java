@@ -1,5 +1,6 @@
 package io.batondb.core.admin;
 
+import io.batondb.core.control.ForkResolution;
 import io.batondb.core.control.StatusCollector;
 import io.batondb.core.control.TransitionRequests;
 import io.batondb.core.metadata.DocumentRefresh;
@@ -92,6 +93,8 @@ public final class AdminService {
           transitions.awaitResult(await.transitionId(), false, responder);
       case AdminRequest.AbortTransition abort ->
           transitions.awaitResult(abort.transitionId(), true, responder);
+      case AdminRequest.ResolveFork resolve ->
+          new ForkResolution(context, statusCollector).resolveForks(resolve, responder);
       case AdminRequest.GetLossReport get -> respondWithLossReport(get, responder);
       case AdminRequest.SetFailoverPolicy set -> setFailoverPolicy(set.policy(), responder);
       case AdminRequest.AddServer add ->

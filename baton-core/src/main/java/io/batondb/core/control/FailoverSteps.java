@@ -2,12 +2,10 @@ package io.batondb.core.control;
 
 import io.batondb.core.metadata.Documents;
 import io.batondb.core.peer.NodeContext;
-import io.batondb.protocol.cluster.LoadRecord;
 import io.batondb.protocol.cluster.LossReport;
 import io.batondb.protocol.cluster.PairStatus;
 import io.batondb.protocol.cluster.Role;
 import io.batondb.protocol.cluster.RoleRecord;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 
@@ -43,20 +41,12 @@ final class FailoverSteps implements TransitionSteps {
             .filter(Objects::nonNull)
             .toList();
     if (cuts.size() == context.metadata().getTopology().partitionCount()) {
-      var report =
-          new LossReport(
+      LossReport report =
+          PartitionLoss.createReport(
+              context,
               roles.epoch(),
               Objects.requireNonNull(roles.getPeer(context.getCluster())),
-              false,
-              null,
-              null,
-              cuts,
-              List.of(),
-              status.loads().stream()
-                  .sorted(Comparator.comparingLong(LoadRecord::openedAtMillis).reversed())
-                  .limit(LossReport.MAX_OPEN_LOAD_COUNT)
-                  .map(LoadRecord::loadId)
-                  .toList());
+              cuts);
       controller.complete(
           roles,
           RoleTransitions.reportLoss(roles),

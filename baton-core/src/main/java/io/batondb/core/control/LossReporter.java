@@ -24,7 +24,7 @@ public final class LossReporter {
   }
 
   public void advance() {
-    LossReport report = context.metadata().findLossReport();
+    LossReport report = context.metadata().findAbandonmentReport();
     if (running
         || report == null
         || report.isFinal()
@@ -61,7 +61,10 @@ public final class LossReporter {
    */
   private static LossReport.@Nullable Tail findTail(
       LossReport report, PairStatus.PartitionStatus partition) {
-    if (partition.epoch() == report.epoch()) {
+    if (!report.partitions().get(partition.partition()).isAffected()) {
+      return new LossReport.Tail(null, true, List.of());
+    }
+    if (partition.epoch() >= report.epoch()) {
       return new LossReport.Tail(
           report.partitions().get(partition.partition()).cutPosition(), true, List.of());
     }

@@ -59,11 +59,11 @@ final class RejoinSteps implements TransitionSteps {
     }
     List<PairStatus.PartitionStatus> positions = goals != null ? goals : sources;
     goals = positions;
-    LossReport report = context.metadata().findLossReport();
+    LossReport report = context.metadata().findAbandonmentReport();
     if (targets.stream()
             .allMatch(partition ->
                 partition.position() >= positions.get(partition.partition()).position())
-        && (roles.lossEpochs().isEmpty() || (report != null && report.isFinal()))
+        && (roles.findAbandonmentReportEpoch() == null || (report != null && report.isFinal()))
         && context.peers().haveGrantorsConfirmed(context.getCluster(), roles.version())) {
       controller.complete(
           roles,

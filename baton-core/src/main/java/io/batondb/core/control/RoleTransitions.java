@@ -6,6 +6,7 @@ import io.batondb.protocol.cluster.Topology;
 import io.batondb.protocol.cluster.Transition;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -88,6 +89,20 @@ final class RoleTransitions {
     return next.build();
   }
 
+  /** Active @e to Active @e+1, after a partition of the Active has lost writes. */
+  static RoleRecord beginEpochAfterLoss(RoleRecord current) {
+    return new RoleTransitions(current).addLossEpoch().build();
+  }
+
+  /** Active, Standby @e to Active, Offline @e+1, which gives up the Standby's side of a fork. */
+  static RoleRecord abandonStandby(RoleRecord current, Topology topology) {
+    String standby = Objects.requireNonNull(current.getPeer(current.getOwner()));
+    RoleTransitions next = new RoleTransitions(current).setRole(standby, Role.OFFLINE);
+    next.abandonment =
+        new RoleRecord.Abandonment(standby, current.epoch(), topology.getGeneration(standby));
+    return next.addLossEpoch().build();
+  }
+
   /** Offline, Active @e to Standby, Active @e. */
   static RoleRecord rejoin(RoleRecord current, String cluster) {
     return new RoleTransitions(current).endTransition().setRole(cluster, Role.STANDBY).build();
@@ -96,6 +111,11 @@ final class RoleTransitions {
   /** Ends the transition, and leaves the roles as they are. */
   static RoleRecord end(RoleRecord current) {
     return new RoleTransitions(current).endTransition().build();
+  }
+
+  private RoleTransitions addLossEpoch() {
+    lossEpochs.add(++epoch);
+    return this;
   }
 
   private RoleTransitions setRole(String cluster, Role role) {

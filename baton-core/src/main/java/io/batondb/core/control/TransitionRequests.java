@@ -16,7 +16,6 @@ import io.batondb.protocol.cluster.Topology;
 import io.batondb.protocol.cluster.Transition;
 import io.batondb.protocol.message.AdminRequest;
 import java.time.Duration;
-import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -62,8 +61,9 @@ public final class TransitionRequests {
     if (known.transition() != null) {
       paths.add(Documents.getHistoryPath(known.transition().id()));
     }
-    if (!known.lossEpochs().isEmpty()) {
-      paths.add(Documents.getLossPath(known.lossEpochs().getLast()));
+    Long reportEpoch = known.findAbandonmentReportEpoch();
+    if (reportEpoch != null) {
+      paths.add(Documents.getLossPath(reportEpoch));
     }
     DocumentUpdate.run(
         context,
@@ -79,13 +79,10 @@ public final class TransitionRequests {
             throw new BatonException(
                 ErrorCode.UNAVAILABLE, "the role record has changed to version=" + roles.version());
           }
-          if (!roles.lossEpochs().isEmpty()
-              && update.getVersion(Documents.getLossPath(roles.lossEpochs().getLast())) == 0) {
+          if (reportEpoch != null && update.getVersion(Documents.getLossPath(reportEpoch)) == 0) {
             throw new BatonException(
                 ErrorCode.UNAVAILABLE,
-                "the read of the loss report of epoch="
-                    + roles.lossEpochs().getLast()
-                    + " was stale");
+                "the read of the loss report of epoch=" + reportEpoch + " was stale");
           }
           TransitionRules.requireStartable(roles, transition, request.expectedEpoch());
           if (status != null) {
@@ -113,15 +110,12 @@ public final class TransitionRequests {
     }
     if (transition.kind() == Transition.Kind.REJOIN && transition.forced()) {
       update.put(Documents.TOPOLOGY, topology.withNewGeneration(transition.target()));
-      if (!roles.lossEpochs().isEmpty()) {
-        String lossPath = Documents.getLossPath(roles.lossEpochs().getLast());
+      Long reportEpoch = roles.findAbandonmentReportEpoch();
+      if (reportEpoch != null) {
+        String lossPath = Documents.getLossPath(reportEpoch);
         LossReport report = update.get(lossPath, LossReport.class);
         if (!report.isFinal()) {
-          update.put(
-              lossPath,
-              report.withTails(
-                  Collections.nCopies(
-                      topology.partitionCount(), new LossReport.Tail(null, false, List.of()))));
+          update.put(lossPath, report.withoutExport());
         }
       }
     }

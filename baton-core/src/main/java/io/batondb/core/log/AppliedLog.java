@@ -53,6 +53,7 @@ public final class AppliedLog {
   private long recoveredIndex;
 
   private PartitionState state = new PartitionState();
+  private @Nullable Suspension suspension;
   private long appliedIndex;
   private long appliedTerm;
   private long savedIndex;
@@ -168,6 +169,20 @@ public final class AppliedLog {
 
   public StreamHead getHead() {
     return state.getHead();
+  }
+
+  /** Returns the suspension that is in force, or null. */
+  public @Nullable Suspension findSuspension() {
+    return findSuspensionAt(getHead().position());
+  }
+
+  /** Returns the last suspension, unless the stream had passed its epoch at {@code position}. */
+  public @Nullable Suspension findSuspensionAt(long position) {
+    return suspension != null
+            && (suspension.epoch() >= getHead().role().epoch()
+                || state.getSharedLimit(suspension.epoch()) >= position)
+        ? suspension
+        : null;
   }
 
   public long getAppliedIndex() {
@@ -307,6 +322,7 @@ public final class AppliedLog {
       case LocalCommand.StageRows(int tableId, RowBlock rows) -> keyspaces.stageRows(tableId, rows);
       case LocalCommand.ReplaceRows(int tableId, RowBlock keys, RowBlock rows) ->
           keyspaces.replaceRows(tableId, keys, rows);
+      case LocalCommand.Suspend(Suspension next) -> suspension = next;
       case LocalCommand.InstallState(boolean staged, byte[] encodedState) -> {
         if (staged) {
           keyspaces.installStaged();
@@ -324,7 +340,9 @@ public final class AppliedLog {
       LogPoint point,
       long senderRecoveredIndex,
       byte[] encodedState,
-      @Nullable List<Integer> stagedTables) {
+      @Nullable List<Integer> stagedTables,
+      @Nullable Suspension senderSuspension) {
+    suspension = senderSuspension;
     recoveredIndex = Math.max(recoveredIndex, senderRecoveredIndex);
     appliedIndex = point.index();
     appliedTerm = point.term();
@@ -396,6 +414,7 @@ public final class AppliedLog {
       positionIndex.writeTo(output);
       WireFields.writeBytes(state.encode(), output);
       output.writeLong(recoveredIndex);
+      WireFields.writeNullable(suspension, output, Suspension::writeTo);
       states.put(groupId, ByteBufUtil.getBytes(output));
     }
     Runnable reclaim = reclaimer.prepareSave(keyspaces.getLive(), state);
@@ -433,5 +452,7 @@ public final class AppliedLog {
       positionIndex.reset(appliedIndex, getHead().position());
     }
     recoveredIndex = Math.max(recoveredIndex, input.readLong());
+    // Release 0.1.0 ends the state here.
+    suspension = input.isReadable() ? WireFields.readNullable(input, Suspension::readFrom) : null;
   }
 }

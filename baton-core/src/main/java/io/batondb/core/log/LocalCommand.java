@@ -9,13 +9,14 @@ import io.netty.buffer.Unpooled;
 
 /**
  * A Raft command that belongs to one cluster and not to the stream: a step of a snapshot's
- * installation or of a rewind. Its first byte is above those of stream records.
+ * installation or of a rewind, or a suspension. Its first byte is above those of stream records.
  */
 public sealed interface LocalCommand {
   int BEGIN_STAGING = 0x40;
   int STAGE_ROWS = 0x41;
   int REPLACE_ROWS = 0x42;
   int INSTALL_STATE = 0x43;
+  int SUSPEND = 0x44;
 
   /** Starts an empty keyspace beside the live one. Any stream record ends the staging. */
   record BeginStaging() implements LocalCommand {}
@@ -31,6 +32,9 @@ public sealed interface LocalCommand {
   /** Replaces the partition's state, and if {@code staged}, its rows with the staged ones. */
   record InstallState(boolean staged, byte[] state) implements LocalCommand {}
 
+  /** Stops the partition's stream in this cluster, and replaces any earlier suspension. */
+  record Suspend(Suspension suspension) implements LocalCommand {}
+
   default byte[] encode() {
     ByteBuf output = Unpooled.buffer();
     switch (this) {
@@ -41,6 +45,7 @@ public sealed interface LocalCommand {
         WireFields.writeRows(keys, output.writeByte(REPLACE_ROWS).writeInt(tableId));
         WireFields.writeRows(rows, output);
       }
+      case Suspend(Suspension suspension) -> suspension.writeTo(output.writeByte(SUSPEND));
       case InstallState(boolean staged, byte[] state) ->
           WireFields.writeBytes(state, output.writeByte(INSTALL_STATE).writeBoolean(staged));
     }
@@ -58,6 +63,7 @@ public sealed interface LocalCommand {
       case STAGE_ROWS -> new StageRows(input.readInt(), WireFields.readRows(input));
       case REPLACE_ROWS ->
           new ReplaceRows(input.readInt(), WireFields.readRows(input), WireFields.readRows(input));
+      case SUSPEND -> new Suspend(Suspension.readFrom(input));
       case INSTALL_STATE -> new InstallState(input.readBoolean(), WireFields.readBytes(input));
       default -> throw new IllegalArgumentException("unknown local command type=" + payload[0]);
     };

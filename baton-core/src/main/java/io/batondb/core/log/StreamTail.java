@@ -60,6 +60,8 @@ public final class StreamTail {
   private long clock;
   private long receivedPosition;
   private boolean replaced;
+  private @Nullable Suspension appendedSuspension;
+  private @Nullable String stopReason;
 
   /** The position of the last record that has lowered the time, or 0. */
   private long repairPosition;
@@ -108,6 +110,21 @@ public final class StreamTail {
         && repairPosition <= log.getHead().position()
         && isCurrent()
         && raft.canPropose();
+  }
+
+  /** Returns the suspension that is in force at the end of the log, or null. */
+  public @Nullable Suspension findSuspension() {
+    Suspension suspension = appendedSuspension != null ? appendedSuspension : log.findSuspension();
+    return suspension != null && suspension.epoch() >= head.role().epoch() ? suspension : null;
+  }
+
+  /** Returns why this leader must admit no write and answer no strong read, or null. */
+  public @Nullable String findStopReason() {
+    return stopReason;
+  }
+
+  public void setStopReason(@Nullable String reason) {
+    stopReason = reason;
   }
 
   /** Returns the partition's own role: the last role record in the log. */
@@ -298,6 +315,10 @@ public final class StreamTail {
   public void appendLocal(LocalCommand command) {
     seal();
     replaced = command instanceof LocalCommand.InstallState;
+    if (command instanceof LocalCommand.Suspend(Suspension suspension)) {
+      appendedSuspension = suspension;
+      stopReason = "the partition is being suspended";
+    }
     raft.propose(command.encode());
   }
 

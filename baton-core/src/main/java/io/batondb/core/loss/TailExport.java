@@ -32,6 +32,8 @@ final class TailExport {
   private final Router router;
   private final int tableId;
   private final long cutPosition;
+  private final @Nullable Long forkPosition;
+  private final boolean rolledBack;
   private final StreamReader reader;
   private final boolean complete;
   private final Scheduler.Cancellable cursorCall;
@@ -39,12 +41,24 @@ final class TailExport {
   private @Nullable TargetPartition target;
   private boolean failed;
 
-  TailExport(NodeContext context, AppliedLog log, Router router, LossReport report) {
+  /** {@code forkPosition} replaces the cut of {@code report} unless it is null. */
+  TailExport(
+      NodeContext context,
+      AppliedLog log,
+      Router router,
+      LossReport report,
+      @Nullable Long forkPosition) {
+    this.forkPosition = forkPosition;
     this.context = context;
     this.log = log;
     this.router = router;
     tableId = LostRow.getExportTableId(report.epoch());
-    cutPosition = report.partitions().get(log.getPartition()).cutPosition();
+    cutPosition =
+        forkPosition != null
+            ? forkPosition
+            : report.partitions().get(log.getPartition()).cutPosition();
+    // A stream that has gone back has lost rows that no log has any longer.
+    rolledBack = forkPosition != null || log.findSuspensionAt(log.getHead().position() - 1) != null;
     complete = log.getFirstPosition() <= cutPosition && cutPosition <= log.getHead().position();
     reader = Objects.requireNonNull(log.openReader(Math.max(cutPosition, log.getFirstPosition())));
     // The cursor of an export that began later than this one would hide the rows before its start.
@@ -113,7 +127,11 @@ final class TailExport {
             && reader.getPosition() >= log.getHead().position()
             && target.getConfirmedSequence() == Long.MAX_VALUE;
     return finished
-        ? new LossReport.Tail(Math.max(cutPosition, log.getHead().position() - 1), complete, counts)
+        ? new LossReport.Tail(
+            Math.max(cutPosition, log.getHead().position() - 1),
+            complete && !rolledBack,
+            counts,
+            complete && counts.isEmpty() ? null : forkPosition)
         : null;
   }
 

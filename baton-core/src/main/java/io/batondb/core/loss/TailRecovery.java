@@ -4,6 +4,7 @@ import io.batondb.core.link.RouterPool;
 import io.batondb.core.log.AppliedLog;
 import io.batondb.core.log.StreamTail;
 import io.batondb.core.peer.NodeContext;
+import io.batondb.core.replication.StreamComparison;
 import io.batondb.core.stream.RoleEntry;
 import io.batondb.core.stream.StreamRecord;
 import io.batondb.protocol.cluster.LossReport;
@@ -27,12 +28,25 @@ public final class TailRecovery {
   private final AppliedLog log;
   private final StreamTail tail;
   private final RouterPool routers;
+  private final StreamComparison comparison;
   private @Nullable TailExport export;
   private @Nullable Rewind rewind;
   private LossReport.@Nullable Tail emptyTail;
   private long offeredAtNanos;
+  private boolean compared;
 
-  public TailRecovery(NodeContext context, AppliedLog log, StreamTail tail, RouterPool routers) {
+  /** A position before the cut after which this stream differs from the Active's. */
+  private @Nullable Long forkPosition;
+
+  private boolean snapshotRequired;
+
+  public TailRecovery(
+      NodeContext context,
+      AppliedLog log,
+      StreamTail tail,
+      StreamComparison comparison,
+      RouterPool routers) {
+    this.comparison = comparison;
     this.context = context;
     this.log = log;
     this.tail = tail;
@@ -46,11 +60,11 @@ public final class TailRecovery {
    */
   private static @Nullable Long findCutPosition(NodeContext context, AppliedLog log) {
     RoleRecord roles = context.metadata().getRoles();
-    LossReport report = context.metadata().findLossReport();
+    LossReport report = context.metadata().findAbandonmentReport();
     return report != null
             && context.getRole() == Role.OFFLINE
             && roles.isAbandoned(context.getCluster(), log.getHead().role().epoch())
-            && report.epoch() == roles.epoch()
+            && report.partitions().get(log.getPartition()).isAffected()
         ? report.partitions().get(log.getPartition()).cutPosition()
         : null;
   }
@@ -81,19 +95,29 @@ public final class TailRecovery {
       close();
       return;
     }
+    LossReport report = context.metadata().findAbandonmentReport();
+    if (report == null
+        ? !roles.hasTransition(Transition.Kind.FAILOVER)
+        : !report.partitions().get(log.getPartition()).isAffected()) {
+      return;
+    }
     // The seal is a fence, after which no leader can append to the epoch, whatever role record it
     // has.
     tail.appendControl(StreamRecord.Type.FENCE, abandonment.epoch());
-    LossReport report = context.metadata().findLossReport();
     RoleEntry role = log.getHead().role();
-    if (report == null
-        || report.epoch() != abandonment.epoch() + 1
-        || !role.fence()
-        || role.epoch() != abandonment.epoch()) {
+    if (report == null || !role.fence() || role.epoch() != abandonment.epoch()) {
+
       return;
     }
     long cutPosition = report.partitions().get(log.getPartition()).cutPosition();
-    if (log.getHead().position() == cutPosition) {
+    if (!compared) {
+      comparison.compareUpToCut(
+          cutPosition,
+          position -> {
+            compared = true;
+            forkPosition = position;
+          });
+    } else if (forkPosition == null && log.getHead().position() == cutPosition) {
       // The seal itself has reached the Active before the cut. There is no tail, and the Active's
       // stream may continue this one at any moment.
       emptyTail = new LossReport.Tail(cutPosition, true, List.of());
@@ -102,9 +126,19 @@ public final class TailRecovery {
       close();
     } else if (!report.isFinal()) {
       if (export == null || export.hasFailed()) {
-        export = new TailExport(context, log, getActiveRouter(roles), report);
+        export = new TailExport(context, log, getActiveRouter(roles), report, forkPosition);
       }
     } else if (roles.hasTransition(Transition.Kind.REJOIN)) {
+      advanceRewind(roles, cutPosition);
+    }
+  }
+
+  /**
+   * After a fork, this cluster also lacks rows from before the cut, which no rewind would bring.
+   */
+  private void advanceRewind(RoleRecord roles, long cutPosition) {
+    snapshotRequired = forkPosition != null;
+    if (!snapshotRequired) {
       if (rewind == null) {
         rewind = new Rewind(log, tail, getActiveRouter(roles), cutPosition);
       }
@@ -125,11 +159,12 @@ public final class TailRecovery {
 
   /** Returns whether the tail has been reported, and a snapshot must replace it. */
   public boolean needsSnapshot() {
-    return rewind != null && rewind.isImpossible();
+    return snapshotRequired || (rewind != null && rewind.isImpossible());
   }
 
   public void close() {
     emptyTail = null;
+    snapshotRequired = false;
     if (export != null) {
       export.close();
       export = null;

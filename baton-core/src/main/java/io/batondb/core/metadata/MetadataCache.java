@@ -260,6 +260,15 @@ public final class MetadataCache {
     return epochs.isEmpty() ? null : findLossReport(epochs.getLast());
   }
 
+  /**
+   * Returns the report of the role record's abandonment, or null if there is none or it has not
+   * arrived. Later reports have no export.
+   */
+  public @Nullable LossReport findAbandonmentReport() {
+    Long epoch = getRoles().findAbandonmentReportEpoch();
+    return epoch == null ? null : findLossReport(epoch);
+  }
+
   public @Nullable LossReport findLossReport(long epoch) {
     return lossReportsByEpoch.get(epoch);
   }

@@ -46,7 +46,7 @@ final class Admission {
     STALE_EPOCH,
     /**
      * This server has not learned of the epoch yet, or has not activated the partition in it, or
-     * has no lease, or does not lead.
+     * has no lease, or does not lead, or the partition is suspended.
      */
     NOT_YET
   }
@@ -78,6 +78,7 @@ final class Admission {
     }
     if (tail == null
         || !tail.canAppend()
+        || tail.findStopReason() != null
         || !context.lease().isValid()
         || !context.clock().isSynchronized()
         || tail.getRole().epoch() < epoch) {

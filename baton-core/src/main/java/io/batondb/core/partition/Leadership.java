@@ -3,12 +3,16 @@ package io.batondb.core.partition;
 import io.batondb.core.link.PartitionLinks;
 import io.batondb.core.log.AppliedLog;
 import io.batondb.core.log.StreamTail;
+import io.batondb.core.log.Suspension;
 import io.batondb.core.loss.TailRecovery;
 import io.batondb.core.peer.NodeContext;
 import io.batondb.core.peer.PeerMessage;
+import io.batondb.core.replication.RecentRecords;
 import io.batondb.core.replication.RemoteLeader;
+import io.batondb.core.replication.StreamComparison;
 import io.batondb.core.replication.StreamReceiver;
 import io.batondb.core.replication.StreamSender;
+import io.batondb.core.replication.StreamWitness;
 import io.batondb.core.snapshot.SnapshotFetcher;
 import io.batondb.core.stream.PartitionState;
 import io.batondb.core.stream.RoleEntry;
@@ -41,6 +45,9 @@ final class Leadership {
   private final RemoteLeader remote;
   private final TailRecovery recovery;
   private final SnapshotFetcher snapshotFetcher;
+  private final StreamComparison comparison;
+  private final StreamWitness witness;
+  private final RecentRecords recentRecords;
   private long drainedEpoch;
 
   Leadership(
@@ -58,10 +65,26 @@ final class Leadership {
     tail = new StreamTail(raft, log, context);
     sender = new StreamSender(context, log, tail, remote);
     this.remote = remote;
-    recovery = new TailRecovery(context, log, tail, host.getRouterPool());
-    receiver = new StreamReceiver(context, log, tail, recovery::needsSnapshot);
-    snapshotFetcher = SnapshotFetcher.forStandby(context, log, tail, recovery::needsSnapshot);
+    comparison = new StreamComparison(context, raft, log, tail, remote);
+    witness = new StreamWitness(context, log, tail, remote, comparison);
+    recentRecords = new RecentRecords(context, log);
+    recovery = new TailRecovery(context, log, tail, comparison, host.getRouterPool());
+    receiver = new StreamReceiver(context, log, tail, remote, witness, this::needsSnapshot);
+    snapshotFetcher = SnapshotFetcher.forStandby(context, log, tail, this::needsSnapshot);
     links = new PartitionLinks(context, log, host.getRouterPool());
+    witness.updateState();
+  }
+
+  private boolean needsSnapshot() {
+    return recovery.needsSnapshot() || witness.needsSnapshot();
+  }
+
+  StreamWitness getWitness() {
+    return witness;
+  }
+
+  StreamComparison getComparison() {
+    return comparison;
   }
 
   StreamTail getTail() {
@@ -88,6 +111,10 @@ final class Leadership {
    * stale, so the log guards the step: see {@link RoleEntry#allows}.
    */
   void reconcileRole() {
+    witness.updateState();
+    if (tail.findStopReason() != null) {
+      return;
+    }
     long epoch = context.metadata().getRoles().epoch();
     switch (context.getRole()) {
       case ACTIVE -> {
@@ -121,6 +148,7 @@ final class Leadership {
   private void reportDrain() {
     RoleEntry role = log.getHead().role();
     if (role.fence()
+        && !witness.isForked()
         && role.epoch() >= context.metadata().getRoles().epoch()
         && !role.cluster().equals(context.getCluster())) {
       drainedEpoch = role.epoch();
@@ -148,6 +176,7 @@ final class Leadership {
   }
 
   void onRemoteProgress(PeerMessage.StreamProgress progress) {
+    witness.updateState();
     sender.onProgress(progress);
     requestShipping();
   }
@@ -164,7 +193,12 @@ final class Leadership {
   void runMaintenance() {
     receiver.announceProgress();
     sender.probeIfIdle();
-    log.releaseUpTo(Math.min(getReplicatedPosition(), links.getReleasedPosition()));
+    witness.checkForFork(sender.isUnconfirmed());
+    long releasedPosition = Math.min(getReplicatedPosition(), links.getReleasedPosition());
+    log.releaseUpTo(
+        Math.min(
+            releasedPosition,
+            Math.min(witness.getRetainedPosition(), recentRecords.advanceStart())));
     reportDrain();
   }
 
@@ -241,7 +275,8 @@ final class Leadership {
         findCut(),
         recovery.findTail(),
         members.getVoterServerIds(false),
-        members.getVoterServerIds(true));
+        members.getVoterServerIds(true),
+        witness.findStatus());
   }
 
   private LossReport.@Nullable Range findCut() {
@@ -249,7 +284,12 @@ final class Leadership {
       return null;
     }
     PartitionState state = log.getState();
-    long cutPosition = state.getHead().role().position() - 1;
+    long endPosition = state.getHead().role().position() - 1;
+    Suspension suspension = log.findSuspensionAt(endPosition);
+    long cutPosition =
+        suspension != null && suspension.isFork()
+            ? Math.min(endPosition, suspension.sharedPosition())
+            : endPosition;
     return new LossReport.Range(
         log.getPartition(),
         cutPosition,
@@ -257,6 +297,7 @@ final class Leadership {
         Math.max(cutPosition, remote.getPositionBefore(state.getHead().role().epoch())),
         state.getActivation().version(),
         state.getCursors().getCount(ProducerId.Kind.INBOUND) > 0,
-        null);
+        null,
+        state.getActivation().previousClock());
   }
 }

@@ -1,6 +1,7 @@
 package io.batondb.core.partition;
 
 import io.batondb.core.log.AppliedLog;
+import io.batondb.core.log.Suspension;
 import io.batondb.core.loss.LostRow;
 import io.batondb.core.metadata.MetadataCache;
 import io.batondb.core.peer.NodeContext;
@@ -27,6 +28,8 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Answers one partition's reads of rows and cursors, strong or stale. */
 final class ReadPath {
@@ -37,6 +40,7 @@ final class ReadPath {
   private final AppliedLog log;
   private final RoleRecordCheck roleRecordCheck;
   private final BooleanSupplier isCaughtUp;
+  private final Supplier<@Nullable String> findStopReason;
   private final Deque<WaitingRead> waitingReads = new ArrayDeque<>();
   private int pendingReadCount;
   private boolean closed;
@@ -60,7 +64,9 @@ final class ReadPath {
       RaftNode raft,
       AppliedLog log,
       RoleRecordCheck roleRecordCheck,
-      BooleanSupplier isCaughtUp) {
+      BooleanSupplier isCaughtUp,
+      Supplier<@Nullable String> findStopReason) {
+    this.findStopReason = findStopReason;
     this.isCaughtUp = isCaughtUp;
     this.context = context;
     this.raft = raft;
@@ -144,7 +150,14 @@ final class ReadPath {
         counted -> counted.respond(new CutStateRequest.Response(log.getState().findCutState())));
   }
 
+  /** A cursor in a forked Standby does not show that a producer's rows are replicated. */
   void handleCursorRead(CursorRequest request, Responder responder) {
+    Suspension suspension = log.findSuspension();
+    if (suspension != null && suspension.isFork() && request.consistency() == Consistency.STALE) {
+      throw new BatonException(
+          ErrorCode.UNAVAILABLE,
+          "the stream of partition=" + log.getPartition() + " has forked; see 'baton status'");
+    }
     startRead(
         request.consistency(),
         responder,
@@ -256,7 +269,10 @@ final class ReadPath {
   private void checkRoleAndAnswer(Read read) {
     RoleEntry role = log.getHead().role();
     boolean owned = role.cluster().equals(context.getCluster());
-    if (owned && !role.fence() && context.isAuthoritative(role.epoch())) {
+    String stopReason = findStopReason.get();
+    if (stopReason != null) {
+      read.responder().fail(ErrorCode.UNAVAILABLE, stopReason);
+    } else if (owned && !role.fence() && context.isAuthoritative(role.epoch())) {
       read.runAnswer();
     } else if (!context.lease().isValid()) {
       read.responder().failWithoutLease();

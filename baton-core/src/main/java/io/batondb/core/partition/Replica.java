@@ -77,7 +77,9 @@ public final class Replica implements PendingSave.Source {
     log = new AppliedLog(groupId, raft, context, new LogListener());
     trimmer = new LogTrimmer(context, raft, log);
     writePath = new WritePath(context, raft, log, this::requestFlush);
-    readPath = new ReadPath(context, raft, log, host.getRoleRecordCheck(), this::isReadable);
+    readPath =
+        new ReadPath(
+            context, raft, log, host.getRoleRecordCheck(), this::isReadable, this::findStopReason);
     checkpoints = new CheckpointSnapshots(context, log);
     remoteLeader = new RemoteLeader(context);
     members = new GroupMembers(context, partition, raft);
@@ -86,6 +88,11 @@ public final class Replica implements PendingSave.Source {
     snapshotSender =
         new SnapshotSender(context, raft, log, host.getSnapshotSlots(), members.getDamaged());
     snapshotFetcher = SnapshotFetcher.forFollower(context, raft, log, host::requestSave);
+    problemSources.add(problems -> {
+      if (leadership != null) {
+        leadership.getWitness().collectProblems(problems);
+      }
+    });
     problemSources.add(writePath::collectRepairProblems);
   }
 
@@ -131,6 +138,16 @@ public final class Replica implements PendingSave.Source {
       case PeerMessage.StreamProgress progress -> {
         if (remoteLeader.recordProgress(serverId, progress) && leadership != null) {
           leadership.onRemoteProgress(progress);
+        }
+      }
+      case PeerMessage.StreamQuery query -> {
+        if (leadership != null) {
+          leadership.getComparison().answerQuery(serverId, query);
+        }
+      }
+      case PeerMessage.StreamSummary summary -> {
+        if (leadership != null) {
+          leadership.getComparison().receiveSummary(summary);
         }
       }
       case PeerMessage.JoinRequest join -> members.handleJoin(join.memberId());
@@ -438,6 +455,15 @@ public final class Replica implements PendingSave.Source {
 
   public boolean hasLeader() {
     return raft.getLeaderId() != 0;
+  }
+
+  private @Nullable String findStopReason() {
+    return leadership == null ? null : leadership.getTail().findStopReason();
+  }
+
+  /** Returns whether this replica leads a repaired partition that needs its loss report. */
+  public boolean isAwaitingLossReport() {
+    return leadership != null && leadership.getWitness().isAwaitingReport();
   }
 
   private boolean isReadable() {

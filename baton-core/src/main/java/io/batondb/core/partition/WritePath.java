@@ -216,6 +216,8 @@ final class WritePath {
           "partition=" + log.getPartition() + " is fenced for epoch=" + epoch);
     } else if (raft.isLeader() && !context.lease().isValid()) {
       responder.failWithoutLease();
+    } else if (raft.isLeader() && tail != null && tail.findStopReason() != null) {
+      responder.fail(ErrorCode.UNAVAILABLE, Objects.requireNonNull(tail.findStopReason()));
     } else if (!raft.isLeader()) {
       responder.failNotLeader(log.getPartition(), raft.getLeaderId());
     } else {

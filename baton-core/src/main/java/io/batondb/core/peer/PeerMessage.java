@@ -3,7 +3,10 @@ package io.batondb.core.peer;
 import io.batondb.core.clock.ClockStamp;
 import io.batondb.core.disk.DiskHistory;
 import io.batondb.core.disk.DiskObservation;
+import io.batondb.core.log.Suspension;
 import io.batondb.core.metadata.DefinitionVersions;
+import io.batondb.core.stream.BranchHistory;
+import io.batondb.core.stream.StreamPoint;
 import io.batondb.protocol.cluster.PairStatus;
 import io.batondb.protocol.cluster.Problem;
 import io.batondb.protocol.cluster.RoleChange;
@@ -134,22 +137,40 @@ public sealed interface PeerMessage extends Message {
    * Tells the other cluster who leads a partition here, and how much of the stream it has.
    *
    * @param tailPosition the end of the leader's log, which may be lost with its term
-   * @param appliedPosition the end of what is committed and applied
+   * @param applied the end of what is committed and applied
+   * @param witnessed the latest point that the receiving cluster has reported as applied
    * @param rejectedSession the session of a push that did not reach back to {@code tailPosition},
    *     or 0
    * @param roleEpoch the epoch of the last role record up to {@code tailPosition}
    * @param needsSnapshot whether the stream ends with a lost tail that cannot be rewound
+   * @param fetching whether the sender owns the stream, and needs the records that it has lost
+   * @param forked whether the sender has stopped at a fork
    */
   record StreamProgress(
       int partition,
       long term,
       long tailPosition,
-      long appliedPosition,
+      StreamPoint applied,
+      StreamPoint witnessed,
       long appliedByteCount,
       long appliedTimeMillis,
       long rejectedSession,
       long roleEpoch,
-      boolean needsSnapshot)
+      boolean needsSnapshot,
+      boolean fetching,
+      boolean forked)
+      implements ForPartition {}
+
+  /** Asks the other cluster's leader for a {@link StreamSummary}. */
+  record StreamQuery(int partition, long queryId) implements ForPartition {}
+
+  /** The applied stream of a replica that was the leader after the {@link StreamQuery} arrived. */
+  record StreamSummary(
+      int partition,
+      long queryId,
+      StreamPoint head,
+      BranchHistory branches,
+      @Nullable Suspension suspension)
       implements ForPartition {}
 
   /**

@@ -2,6 +2,8 @@ package io.batondb.core.replication;
 
 import io.batondb.core.peer.NodeContext;
 import io.batondb.core.peer.PeerMessage;
+import io.batondb.core.stream.StreamPoint;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,9 +17,15 @@ public final class RemoteLeader {
   private PeerMessage.@Nullable StreamProgress progress;
   private int serverId;
   private long heardAtNanos;
+  private final long startNanos;
+  private @Nullable Long firstLeadershipNanos;
+
+  /** The latest point that the other cluster has ever reported as applied. */
+  private StreamPoint witnessed = StreamPoint.ORIGIN;
 
   public RemoteLeader(NodeContext context) {
     this.context = context;
+    startNanos = context.getNanoTime();
   }
 
   /**
@@ -25,6 +33,7 @@ public final class RemoteLeader {
    * did.
    */
   public boolean recordProgress(int fromServerId, PeerMessage.StreamProgress next) {
+    witnessed = witnessed.selectLater(next.applied());
     if (progress != null && next.term() < progress.term() && !isSilent()) {
       return false;
     }
@@ -36,7 +45,7 @@ public final class RemoteLeader {
 
   /** Returns the position that the other cluster last reported as applied, or null. */
   public @Nullable Long findPosition() {
-    return progress == null ? null : progress.appliedPosition();
+    return progress == null ? null : progress.applied().position();
   }
 
   /**
@@ -44,7 +53,32 @@ public final class RemoteLeader {
    * reached {@code epoch}, else 0.
    */
   public long getPositionBefore(long epoch) {
-    return progress == null || progress.roleEpoch() >= epoch ? 0 : progress.appliedPosition();
+    return progress == null || progress.roleEpoch() >= epoch ? 0 : progress.applied().position();
+  }
+
+  /** Returns the highest position that the other cluster has applied, or has seen applied here. */
+  long getKnownPosition() {
+    return progress == null
+        ? 0
+        : Math.max(progress.applied().position(), progress.witnessed().position());
+  }
+
+  StreamPoint getWitnessedPoint() {
+    return witnessed;
+  }
+
+  void recordLeadership() {
+    if (firstLeadershipNanos == null) {
+      firstLeadershipNanos = context.getNanoTime();
+    }
+  }
+
+  long getMillisSinceFirstLeadership() {
+    return context.getElapsedMillis(Objects.requireNonNull(firstLeadershipNanos));
+  }
+
+  long getMillisSinceStart() {
+    return context.getElapsedMillis(startNanos);
   }
 
   PeerMessage.@Nullable StreamProgress findProgress() {

@@ -24,6 +24,8 @@ public final class StreamReceiver {
   private final NodeContext context;
   private final AppliedLog log;
   private final StreamTail tail;
+  private final RemoteLeader remote;
+  private final StreamWitness witness;
   private final BooleanSupplier needsSnapshot;
   private int sourceServerId;
   private long reportedPosition;
@@ -31,7 +33,14 @@ public final class StreamReceiver {
   private @Nullable String error;
 
   public StreamReceiver(
-      NodeContext context, AppliedLog log, StreamTail tail, BooleanSupplier needsSnapshot) {
+      NodeContext context,
+      AppliedLog log,
+      StreamTail tail,
+      RemoteLeader remote,
+      StreamWitness witness,
+      BooleanSupplier needsSnapshot) {
+    this.remote = remote;
+    this.witness = witness;
     this.needsSnapshot = needsSnapshot;
     this.context = context;
     this.log = log;
@@ -39,7 +48,7 @@ public final class StreamReceiver {
   }
 
   public void receivePush(int fromServerId, PeerMessage.StreamPush push) {
-    if (!tail.canAppend()) {
+    if (!tail.canAppend() || witness.isForked()) {
       return;
     }
     sourceServerId = fromServerId;
@@ -49,6 +58,7 @@ public final class StreamReceiver {
       return;
     }
     List<StreamRecord> records = StreamRecord.parseAll(push.records());
+    // A skipped record confirms nothing: the sender checks the checksum of each progress report.
     records.removeIf(record -> record.getEndPosition() <= tail.getPosition());
     if (records.isEmpty()
         || context.isDiskFull(log.getPartition())
@@ -96,12 +106,15 @@ public final class StreamReceiver {
                 log.getPartition(),
                 tail.getTerm(),
                 tail.getPosition(),
-                head.position(),
+                head.getPoint(),
+                remote.getWitnessedPoint(),
                 head.byteCount(),
                 head.timeMillis(),
                 rejectedSession,
                 tail.getRole().epoch(),
-                needsSnapshot.getAsBoolean()));
+                needsSnapshot.getAsBoolean(),
+                witness.isFetching(),
+                witness.isForked()));
   }
 
   /** Returns why replication has stopped, or null. */

@@ -5,6 +5,7 @@ import io.batondb.core.log.StreamReader;
 import io.batondb.core.log.StreamTail;
 import io.batondb.core.peer.NodeContext;
 import io.batondb.core.peer.PeerMessage;
+import io.batondb.core.stream.StreamPoint;
 import io.batondb.core.stream.StreamRecord;
 import io.batondb.protocol.cluster.Role;
 import io.batondb.protocol.runtime.Lane;
@@ -15,7 +16,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Sends a leader's applied stream records to the partition's leader in the other cluster, while the
- * last role record in the stream names this cluster.
+ * last role record in the stream names this cluster, or while that leader fetches records that it
+ * has lost.
  *
  * <p>Nothing is resent on a timer, because a slow link would then be filled with copies. The
  * receiver rejects a push that leaves a gap, and an idle sender probes for one.
@@ -44,7 +46,14 @@ public final class StreamSender {
   /** About the time of the first record that has not been sent. */
   private long unsentTimeMillis;
 
-  private record Push(long endPosition, int byteCount, long firstTimeMillis) {}
+  /** The last reported point that was checked against this stream, and the result. */
+  private StreamPoint checkedPoint = StreamPoint.ORIGIN;
+
+  private PrefixCheck.Result checkResult = PrefixCheck.Result.UNKNOWN;
+  private long matchedPosition;
+  private boolean checking;
+
+  private record Push(long endPosition, long checksum, int byteCount, long firstTimeMillis) {}
 
   public StreamSender(NodeContext context, AppliedLog log, StreamTail tail, RemoteLeader remote) {
     this.context = context;
@@ -54,7 +63,9 @@ public final class StreamSender {
   }
 
   private boolean isSource() {
-    return log.getHead().role().cluster().equals(context.getCluster());
+    PeerMessage.StreamProgress progress = remote.findProgress();
+    return log.getHead().role().cluster().equals(context.getCluster())
+        || (progress != null && progress.fetching());
   }
 
   /** Returns the position up to which the other cluster is known to have committed this stream. */
@@ -62,7 +73,7 @@ public final class StreamSender {
     PeerMessage.StreamProgress progress = remote.findProgress();
     return Math.max(
         getReceivedPosition(),
-        progress == null ? 0 : Math.min(progress.appliedPosition(), getSharedLimit(progress)));
+        progress == null ? 0 : Math.min(progress.applied().position(), matchedPosition));
   }
 
   /** The other cluster has what it has sent, even if its last report is older. */
@@ -80,6 +91,11 @@ public final class StreamSender {
     return isSource() ? getConfirmedPosition() : log.getHead().position();
   }
 
+  /** Returns whether the other cluster's stream may not be a prefix of this one. */
+  public boolean isUnconfirmed() {
+    return isSource() && (reader == null || checkResult != PrefixCheck.Result.MATCH);
+  }
+
   /**
    * Returns the server that leads the other cluster's partition if only a snapshot can bring it up
    * to date, else 0.
@@ -91,8 +107,7 @@ public final class StreamSender {
             && !remote.isSilent()
             && reader == null
             && (progress.needsSnapshot()
-                || (progress.tailPosition() <= getSharedLimit(progress)
-                    && progress.tailPosition() < log.getFirstPosition()))
+                || (canContinue(progress) && progress.tailPosition() < log.getFirstPosition()))
         ? remote.getServerId()
         : 0;
   }
@@ -125,7 +140,10 @@ public final class StreamSender {
   /** Reacts to the progress that {@link RemoteLeader} has just recorded. */
   public void onProgress(PeerMessage.StreamProgress progress) {
     rejectedReceived |= progress.rejectedSession() == session && session != 0;
-    if (progress.tailPosition() > getSharedLimit(progress)
+    if (isSource()) {
+      checkPoint(progress.applied());
+    }
+    if (!canContinue(progress)
         || reader == null
         || reader.isTruncated()
         || progress.term() != remoteTerm
@@ -134,9 +152,56 @@ public final class StreamSender {
       restartSession();
     }
     while (!unconfirmedPushes.isEmpty()
-        && unconfirmedPushes.getFirst().endPosition() <= progress.appliedPosition()) {
+        && unconfirmedPushes.getFirst().endPosition() <= progress.applied().position()) {
       unconfirmedBytes -= unconfirmedPushes.removeFirst().byteCount();
     }
+  }
+
+  /** Nothing is confirmed by its position alone. The end of a push needs no read of the log. */
+  private void checkPoint(StreamPoint point) {
+    if (checkResult != PrefixCheck.Result.UNKNOWN && point.equals(checkedPoint)) {
+      return;
+    }
+    for (Push push : unconfirmedPushes) {
+      if (push.endPosition() == point.position()) {
+        recordCheck(point, PrefixCheck.Result.fromEquality(push.checksum() == point.checksum()));
+        return;
+      } else if (push.endPosition() > point.position()) {
+        break;
+      }
+    }
+    if (!checking) {
+      checking = true;
+      StreamPoint previous = checkedPoint;
+      PrefixCheck.checkPrefix(
+          log,
+          point.position(),
+          point.checksum(),
+          result -> {
+            checking = false;
+            // A later report may have been checked during the read.
+            if (checkedPoint.equals(previous)) {
+              recordCheck(point, result);
+            }
+          });
+    }
+  }
+
+  private void recordCheck(StreamPoint point, PrefixCheck.Result result) {
+    checkedPoint = point;
+    checkResult = result;
+    if (result == PrefixCheck.Result.MATCH) {
+      matchedPosition = point.position();
+    }
+  }
+
+  /** Returns whether records of this log may continue the other cluster's stream. */
+  private boolean canContinue(PeerMessage.StreamProgress progress) {
+    return isSource()
+        && progress.tailPosition() <= getSharedLimit(progress)
+        && !progress.needsSnapshot()
+        && !progress.forked()
+        && checkResult != PrefixCheck.Result.MISMATCH;
   }
 
   private void restartSession() {
@@ -144,7 +209,7 @@ public final class StreamSender {
     reader = null;
     unconfirmedPushes.clear();
     unconfirmedBytes = 0;
-    if (progress != null && isSource() && progress.tailPosition() <= getSharedLimit(progress)) {
+    if (progress != null && canContinue(progress)) {
       session = context.getScheduler().getRandom().nextLong(1, Long.MAX_VALUE);
       remoteTerm = progress.term();
       unsentTimeMillis = progress.appliedTimeMillis();
@@ -181,7 +246,10 @@ public final class StreamSender {
     byte[] data = StreamRecord.concatenate(records);
     unconfirmedPushes.add(
         new Push(
-            records.getLast().getEndPosition(), data.length, records.getFirst().getTimeMillis()));
+            records.getLast().getEndPosition(),
+            records.getLast().computeChecksum(),
+            data.length,
+            records.getFirst().getTimeMillis()));
     unconfirmedBytes += data.length;
     unsentTimeMillis = records.getLast().getTimeMillis();
     sendPush(records.getFirst().getPreviousPosition(), data);
@@ -214,7 +282,10 @@ public final class StreamSender {
    * unknown. It is an estimate: it may choose the moment of a fence, but never proves a drain.
    */
   public @Nullable Long findLagMillis() {
-    if (reader == null || !isSource() || remote.isSilent()) {
+    boolean matches =
+        checkResult == PrefixCheck.Result.MATCH
+            || (checkResult == PrefixCheck.Result.UNKNOWN && getReceivedPosition() > 0);
+    if (reader == null || !isSource() || remote.isSilent() || !matches) {
       return null;
     }
     if (getConfirmedPosition() >= log.getHead().position()) {
@@ -232,7 +303,10 @@ public final class StreamSender {
    */
   public @Nullable Long findLagBytes() {
     PeerMessage.StreamProgress progress = remote.findProgress();
-    return progress == null || !isSource()
+    return progress == null
+            || !isSource()
+            || checkResult == PrefixCheck.Result.MISMATCH
+            || progress.applied().position() > log.getHead().position()
         ? null
         : Math.max(0, log.getHead().byteCount() - progress.appliedByteCount());
   }
@@ -242,7 +316,8 @@ public final class StreamSender {
     PeerMessage.StreamProgress progress = remote.findProgress();
     return progress != null
             && isSource()
-            && progress.tailPosition() > getSharedLimit(progress)
+            && (progress.tailPosition() > getSharedLimit(progress)
+                || checkResult == PrefixCheck.Result.MISMATCH)
             && !context.metadata().getRoles().roles().containsValue(Role.OFFLINE)
         ? "the other cluster's stream, at position=%d in epoch=%d, is not a prefix of this one"
             .formatted(progress.tailPosition(), progress.roleEpoch())

@@ -72,7 +72,12 @@ final class FollowerSink implements SnapshotFetcher.Sink {
 
   @Override
   public void finish(SnapshotHeader header) {
-    log.restore(header.point(), header.recoveredIndex(), header.state(), header.stagedTables());
+    log.restore(
+        header.point(),
+        header.recoveredIndex(),
+        header.state(),
+        header.stagedTables(),
+        header.suspension());
     saveAndSkipAhead(header);
   }
 

@@ -1,6 +1,7 @@
 package io.batondb.core.snapshot;
 
 import io.batondb.core.log.AppliedLog;
+import io.batondb.core.log.Suspension;
 import io.batondb.core.stream.PartitionState;
 import io.batondb.raft.LogPoint;
 import java.util.List;
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param membership the encoded members at {@code point}
  * @param state the encoded {@link PartitionState}
  * @param stagedTables the tables of the sender's staged keyspace, or null if it has none
+ * @param suspension of use only inside the sender's cluster
  */
 record SnapshotHeader(
     LogPoint point,
@@ -22,7 +24,8 @@ record SnapshotHeader(
     byte[] membership,
     byte[] state,
     List<Integer> tables,
-    @Nullable List<Integer> stagedTables) {
+    @Nullable List<Integer> stagedTables,
+    @Nullable Suspension suspension) {
   /** A segment is one table of the live or of the staged keyspace. */
   int getSegmentCount() {
     return tables.size() + (stagedTables == null ? 0 : stagedTables.size());

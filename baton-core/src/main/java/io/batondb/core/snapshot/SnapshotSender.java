@@ -173,7 +173,8 @@ public final class SnapshotSender {
         raft.getMembershipAt(log.getAppliedIndex()).encode(),
         log.getState().encode(),
         tables,
-        receiver.isRemote() ? null : log.getKeyspaces().findStagedTables());
+        receiver.isRemote() ? null : log.getKeyspaces().findStagedTables(),
+        log.findSuspensionAt(log.getHead().position() - 1));
   }
 
   public void handleRequest(int serverId, PeerMessage.SnapshotRequest request) {

@@ -26,7 +26,8 @@ public final class PartitionState {
   private StreamHead head = StreamHead.EMPTY;
   private long clock;
   private RepairState repair = RepairState.NONE;
-  private Activation activation = new Activation(0, 0);
+  private Activation activation = new Activation(0, 0, null);
+  private BranchHistory branches = BranchHistory.startAt(0);
 
   /**
    * The encoded state just after the last role record, if that is an activation with no drain
@@ -41,19 +42,33 @@ public final class PartitionState {
   /**
    * The time of the record before the last activation, and the version to which the activation
    * raised the clock.
+   *
+   * @param previousClock null if release 0.1.0 has applied the activation
    */
-  public record Activation(long previousTimeMillis, long version) {}
+  public record Activation(long previousTimeMillis, long version, @Nullable Long previousClock) {}
 
   /**
    * Returns the clock after {@code activation}. It leaves a version for the replay of a lost row.
    */
   public static long raiseClock(long clock, StreamRecord activation) {
-    return Math.max(
-        Math.max(clock, activation.getMinClock()) + 3, activation.getTimeMillis() * 1000);
+    return raiseClock(Math.max(clock, activation.getMinClock()), activation.getTimeMillis());
+  }
+
+  private static long raiseClock(long clock, long timeMillis) {
+    return Math.max(clock + 3, timeMillis * 1000);
+  }
+
+  /** Returns the lowest version to which an activation after the head would raise the clock. */
+  public long getMinActivationVersion() {
+    return raiseClock(clock, head.timeMillis());
   }
 
   public RepairState getRepair() {
     return repair;
+  }
+
+  public BranchHistory getBranches() {
+    return branches;
   }
 
   public Activation getActivation() {
@@ -118,7 +133,8 @@ public final class PartitionState {
         && roleHistory.stream()
             .filter(role -> role.position() <= other.head.position())
             .toList()
-            .equals(other.roleHistory);
+            .equals(other.roleHistory)
+        && branches.findForkPosition(other.branches, other.head.position()) == null;
   }
 
   public StreamHead getHead() {
@@ -149,6 +165,7 @@ public final class PartitionState {
   public void applyRecord(StreamRecord record, List<RowBatch> rows) {
     StreamHead previous = head;
     head = previous.advance(record);
+    branches = branches.advance(previous, head);
     if (head.role().position() == head.position()) {
       applyRole(record, previous);
     } else if (record.getType() == StreamRecord.Type.HORIZON) {
@@ -208,11 +225,17 @@ public final class PartitionState {
   private void applyRole(StreamRecord record, StreamHead previous) {
     RoleEntry role = head.role();
     roleHistory.add(role);
-    cutState = null;
+    // An epoch that follows a repair must not end the rewind of an earlier failover.
+    boolean sameOwner =
+        !previous.role().fence() && previous.role().cluster().equals(role.cluster());
+    if (role.fence() || !sameOwner) {
+      cutState = null;
+    }
     if (!role.fence()) {
+      long previousClock = clock;
       clock = raiseClock(clock, record);
-      activation = new Activation(previous.timeMillis(), clock);
-      if (!previous.role().fence() || previous.role().epoch() != role.epoch() - 1) {
+      activation = new Activation(previous.timeMillis(), clock, previousClock);
+      if (!sameOwner && (!previous.role().fence() || previous.role().epoch() != role.epoch() - 1)) {
         cutState = encode();
       }
     }
@@ -234,6 +257,9 @@ public final class PartitionState {
         output.writeLong(activation.previousTimeMillis()).writeLong(activation.version()),
         WireFields::writeBytes);
     repair.writeTo(output);
+    branches.writeTo(output);
+    WireFields.writeNullable(
+        activation.previousClock(), output, (value, buffer) -> buffer.writeLong(value));
     return ByteBufUtil.getBytes(output);
   }
 
@@ -256,10 +282,19 @@ public final class PartitionState {
       state.tables.put(input.readInt(), TableState.readFrom(input));
     }
     state.cursors.readFrom(input);
-    state.activation = new Activation(input.readLong(), input.readLong());
+    long previousTimeMillis = input.readLong();
+    long activationVersion = input.readLong();
     state.cutState = WireFields.readNullable(input, WireFields::readBytes);
     // Release 0.1.0 ends the state here.
     state.repair = input.isReadable() ? RepairState.readFrom(input) : RepairState.NONE;
+    boolean hasBranches = input.isReadable();
+    state.branches =
+        hasBranches ? BranchHistory.readFrom(input) : BranchHistory.startAt(state.head.position());
+    state.activation =
+        new Activation(
+            previousTimeMillis,
+            activationVersion,
+            hasBranches ? WireFields.readNullable(input, ByteBuf::readLong) : null);
     return state;
   }
 }

@@ -11,6 +11,10 @@ public record StreamHead(
     long position, long checksum, long byteCount, long timeMillis, RoleEntry role) {
   public static final StreamHead EMPTY = new StreamHead(0, 0, 0, 0, RoleEntry.NONE);
 
+  public StreamPoint getPoint() {
+    return new StreamPoint(role.epoch(), position, checksum);
+  }
+
   /** Returns whether {@code record} was encoded to follow exactly this stream. */
   public boolean isContinuedBy(StreamRecord record) {
     return record.getPreviousPosition() == position && record.getPreviousChecksum() == checksum;

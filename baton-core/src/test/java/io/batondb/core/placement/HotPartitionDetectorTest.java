@@ -48,7 +48,8 @@ class HotPartitionDetectorTest {
                 null,
                 null,
                 List.of(),
-                List.of()))
+                List.of(),
+                null))
         .toList();
   }
 }

@@ -1,9 +1,11 @@
 package io.batondb.protocol.cluster;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import io.batondb.protocol.BatonException;
 import io.batondb.protocol.Receipt;
 import io.batondb.protocol.message.Message;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.TreeMap;
@@ -11,11 +13,12 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a forced failover has lost. The cuts are exact from the start. The rest is on the old
- * cluster's disks, and is null or empty until the report is final.
+ * What a forced failover has lost, or what some partitions may have lost in a repair or a fork. The
+ * cuts are known from the start. The rest is on the disks of {@code cluster}, and is null or empty
+ * until the report is final. If those disks then show a fork, the final report has a lower cut.
  *
- * @param epoch the epoch that the failover began
- * @param cluster the old Active
+ * @param epoch the epoch that the loss began
+ * @param cluster the cluster whose writes are lost
  * @param exportComplete whether every lost row could be exported
  * @param partitions indexed by partition
  * @param openLoads the loads that were open at the failover; they send their lost rows again, as
@@ -44,6 +47,9 @@ public record LossReport(
    *     client write
    * @param hasInboundLinks whether the partition had a cursor of an inbound link, or of an earlier
    *     loss export or replay
+   * @param cutVersion the highest version up to the cut, or null if it is unknown. A later write
+   *     has a higher one, even if a cluster that was restored from a backup has given it a lower
+   *     position.
    */
   public record Range(
       int partition,
@@ -52,29 +58,59 @@ public record LossReport(
       long knownPosition,
       long activationVersion,
       boolean hasInboundLinks,
-      @Nullable Long lastPosition) {
-    public Range withLastPosition(@Nullable Long position) {
+      @Nullable Long lastPosition,
+      @Nullable Long cutVersion) {
+    /** Returns the range of a partition that has lost nothing. */
+    public static Range forUnaffected(int partition) {
+      return new Range(partition, Long.MAX_VALUE, 0, 0, 0, false, null, null);
+    }
+
+    @JsonIgnore
+    public boolean isAffected() {
+      return cutPosition != Long.MAX_VALUE;
+    }
+
+    private Range withTail(Tail tail) {
       return new Range(
           partition,
-          cutPosition,
+          tail.forkPosition() == null ? cutPosition : tail.forkPosition(),
           cutTimeMillis,
           knownPosition,
           activationVersion,
           hasInboundLinks,
-          position);
+          tail.lastPosition(),
+          cutVersion);
     }
   }
 
   /** The number of lost rows of one table and write path. */
   public record Count(int tableId, String path, long rowCount) {}
 
-  /** What the old cluster has found in one partition, and exported to the Active. */
-  public record Tail(@Nullable Long lastPosition, boolean exportComplete, List<Count> counts) {}
+  /**
+   * What the old cluster has found in one partition, and exported to the Active.
+   *
+   * @param forkPosition where the tail begins, if the old cluster's stream had forked before the
+   *     cut
+   */
+  public record Tail(
+      @Nullable Long lastPosition,
+      boolean exportComplete,
+      List<Count> counts,
+      @Nullable Long forkPosition) {
+    public Tail(@Nullable Long lastPosition, boolean exportComplete, List<Count> counts) {
+      this(lastPosition, exportComplete, counts, null);
+    }
+  }
 
-  /** Returns whether this failover has lost the write that {@code receipt} acknowledged. */
+  /**
+   * Returns whether the write that {@code receipt} acknowledged is lost. After a fork, this is also
+   * true of the surviving writes above the cut.
+   */
   public boolean isLost(Receipt receipt) {
+    Range range = partitions.get(receipt.partition());
     return receipt.epoch() < epoch
-        && receipt.position() > partitions.get(receipt.partition()).cutPosition();
+        && (receipt.position() > range.cutPosition()
+            || (range.cutVersion() != null && receipt.version() > range.cutVersion()));
   }
 
   /** Throws CONFLICT unless the lost rows have been exported. */
@@ -95,11 +131,14 @@ public record LossReport(
         true,
         totals.stream().mapToLong(Count::rowCount).sum(),
         tails.stream().allMatch(Tail::exportComplete),
-        partitions.stream()
-            .map(range -> range.withLastPosition(tails.get(range.partition()).lastPosition()))
-            .toList(),
+        partitions.stream().map(range -> range.withTail(tails.get(range.partition()))).toList(),
         totals,
         openLoads);
+  }
+
+  /** Returns the final report of rows that no cluster has any longer. */
+  public LossReport withoutExport() {
+    return withTails(Collections.nCopies(partitions.size(), new Tail(null, false, List.of())));
   }
 
   /** Returns one count per table and path. */

@@ -89,6 +89,7 @@ public record PairStatus(
    * @param tail on the old Active after a failover, the lost tail once it has been exported
    * @param voterIds the server of each voting member
    * @param caughtUpIds the server of each voting member that responds and has caught up
+   * @param suspension why the leader appends nothing, whatever the roles say
    */
   public record PartitionStatus(
       int partition,
@@ -107,7 +108,8 @@ public record PairStatus(
       LossReport.@Nullable Range cut,
       LossReport.@Nullable Tail tail,
       List<Integer> voterIds,
-      List<Integer> caughtUpIds) {}
+      List<Integer> caughtUpIds,
+      @Nullable SuspensionStatus suspension) {}
 
   /**
    * One inbound link, seen from its source.

@@ -51,6 +51,8 @@ public record Problem(
     POSSIBLE_LOSS,
     /** The two clusters have different records at one position of a partition's stream. */
     STREAM_FORK(Action.WRITE, Action.SWITCHOVER),
+    /** A partition of the Active may have lost committed records, and is being repaired. */
+    STREAM_ROLLBACK(Action.WRITE, Action.SWITCHOVER),
     /** A partition has no leader that a majority of its replicas follows. */
     NO_QUORUM(Action.WRITE, Action.SWITCHOVER, Action.FAILOVER);
 

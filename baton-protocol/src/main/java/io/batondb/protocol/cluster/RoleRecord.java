@@ -99,6 +99,13 @@ public record RoleRecord(
         && abandonment.cluster().equals(cluster);
   }
 
+  /** Returns the epoch of the loss report of {@link #abandonment}, or null if there is none yet. */
+  public @Nullable Long findAbandonmentReportEpoch() {
+    return abandonment != null && lossEpochs.contains(abandonment.epoch() + 1)
+        ? abandonment.epoch() + 1
+        : null;
+  }
+
   /** Returns the grantor lists of {@code cluster}, the current one last. */
   public List<Grantors> getGrantors(String cluster) {
     return grantors.stream().filter(list -> list.cluster().equals(cluster)).toList();

@@ -103,6 +103,12 @@ public sealed interface AdminRequest extends Message {
    */
   record GetLossReport(long epoch, boolean confirmed) implements Query {}
 
+  /**
+   * Keeps the stream of {@code keptCluster}, the Active, in every partition that has forked, and
+   * takes the other cluster Offline with a loss report. Returns the {@link RoleRecord}.
+   */
+  record ResolveFork(String keptCluster, long expectedEpoch) implements AdminRequest {}
+
   /** Stores and returns {@code policy}. */
   record SetFailoverPolicy(FailoverPolicy policy) implements AdminRequest {}
 

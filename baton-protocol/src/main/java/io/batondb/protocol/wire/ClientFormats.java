@@ -126,6 +126,7 @@ final class ClientFormats {
         .addJson(62, AdminRequest.SetServerAddress.class)
         .addJson(90, AdminRequest.AcceptTime.class)
         .addJson(91, AdminRequest.TimeStep.class)
+        .addJson(63, AdminRequest.ResolveFork.class)
         .addJson(70, AdminRequest.GetLinks.class)
         .addJson(71, AdminRequest.CreateLink.class)
         .addJson(72, AdminRequest.UpdateLink.class)

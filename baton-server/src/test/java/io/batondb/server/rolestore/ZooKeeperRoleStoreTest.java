@@ -288,7 +288,8 @@ class ZooKeeperRoleStoreTest {
                     random.nextLong(1L << 40),
                     random.nextLong(1L << 51),
                     false,
-                    random.nextLong(1L << 40)))
+                    random.nextLong(1L << 40),
+                    random.nextLong(1L << 60)))
             .toList();
     List<String> loadIds =
         Stream.generate(() -> new BigInteger(330, random).toString(36))

@@ -1,0 +1,54 @@
+package io.batondb.core.log;
+
+import com.fasterxml.jackson.annotation.JsonIgnore;
+import io.batondb.protocol.cluster.LossReport;
+import io.netty.buffer.ByteBuf;
+
+/**
+ * The replicated decision of one cluster that a partition must not continue its stream. It is in
+ * force until the stream reaches an epoch above {@code epoch}, which a leader begins only once a
+ * loss report covers the partition.
+ *
+ * @param epoch the latest epoch in which the partition may have acknowledged a write that it lacks
+ * @param sharedPosition for a fork, a position up to which the streams of both clusters are equal
+ * @param remotePosition the highest position that the other cluster had, or knew to be committed
+ */
+public record Suspension(Kind kind, long epoch, long sharedPosition, long remotePosition) {
+  /** The ordinal is stored on disk, so constants are only ever appended. */
+  public enum Kind {
+    /** The log may lack committed records. It takes what the other cluster has. */
+    POSSIBLE_LOSS,
+    /** The clusters have different records at one position. An operator chooses between them. */
+    FORK
+  }
+
+  /** Returns the suspension of a log that may lack records of {@code epoch} or earlier. */
+  public static Suspension forPossibleLoss(long epoch) {
+    return new Suspension(Kind.POSSIBLE_LOSS, epoch, 0, 0);
+  }
+
+  @JsonIgnore
+  public boolean isFork() {
+    return kind == Kind.FORK;
+  }
+
+  /** Returns whether {@code report} has told the clients of everything that may be lost. */
+  public boolean isCoveredBy(LossReport report, int partition) {
+    LossReport.Range range = report.partitions().get(partition);
+    return report.epoch() > epoch
+        && (isFork() ? range.cutPosition() <= sharedPosition : range.isAffected());
+  }
+
+  void writeTo(ByteBuf output) {
+    output
+        .writeByte(kind.ordinal())
+        .writeLong(epoch)
+        .writeLong(sharedPosition)
+        .writeLong(remotePosition);
+  }
+
+  static Suspension readFrom(ByteBuf input) {
+    return new Suspension(
+        Kind.values()[input.readByte()], input.readLong(), input.readLong(), input.readLong());
+  }
+}

@@ -1,0 +1,63 @@
+package io.batondb.core.replication;
+
+import io.batondb.core.log.Suspension;
+import io.batondb.core.metadata.MetadataCache;
+import io.batondb.core.stream.StreamPoint;
+import io.batondb.protocol.cluster.LossReport;
+import io.batondb.protocol.cluster.Role;
+import io.batondb.protocol.cluster.RoleRecord;
+import java.util.Objects;
+import java.util.stream.Stream;
+
+/** What the role record and the loss reports already say about the streams of one partition. */
+record LossCoverage(MetadataCache metadata, int partition) {
+  /**
+   * Returns whether the stream of {@code cluster} that ends at {@code point} must be a prefix or a
+   * continuation of the other cluster's. It need not if it has a tail that is reported as lost, or
+   * if this server's role record is older than the stream.
+   */
+  boolean isComparable(String cluster, StreamPoint point) {
+    RoleRecord roles = metadata.getRoles();
+    if (point.epoch() > roles.epoch()) {
+      return false;
+    }
+    if (roles.getRole(cluster) == Role.OFFLINE && roles.isAbandoned(cluster, point.epoch())) {
+      LossReport report = metadata.findAbandonmentReport();
+      return report != null && !report.partitions().get(partition).isAffected();
+    }
+    return !hasDiscardedTail(cluster, point);
+  }
+
+  /**
+   * Returns whether {@code cluster} is the Standby, and has a tail that it reported and discarded
+   * earlier. Its disks have then been restored from a backup.
+   */
+  boolean hasDiscardedTail(String cluster, StreamPoint point) {
+    return metadata.getRoles().getRole(cluster) == Role.STANDBY
+        && streamReportsAfter(point.epoch())
+            .anyMatch(report ->
+                report.isFinal()
+                    && report.cluster().equals(cluster)
+                    && point.position() > report.partitions().get(partition).cutPosition());
+  }
+
+  boolean isReported(Suspension suspension) {
+    return streamReportsAfter(suspension.epoch())
+        .anyMatch(report -> suspension.isCoveredBy(report, partition));
+  }
+
+  /**
+   * Returns whether this server has every report that its role record lists after {@code epoch}.
+   */
+  boolean hasAllReportsAfter(long epoch) {
+    return metadata.getRoles().lossEpochs().stream()
+        .allMatch(lossEpoch -> lossEpoch <= epoch || metadata.findLossReport(lossEpoch) != null);
+  }
+
+  private Stream<LossReport> streamReportsAfter(long epoch) {
+    return metadata.getRoles().lossEpochs().reversed().stream()
+        .takeWhile(lossEpoch -> lossEpoch > epoch)
+        .map(lossEpoch -> metadata.findLossReport(lossEpoch))
+        .filter(Objects::nonNull);
+  }
+}
