@@ -21,6 +21,7 @@ final class FakeConnection implements Connection {
   private final Deque<Runnable> upstream = new ArrayDeque<>();
   private final Deque<Runnable> downstream = new ArrayDeque<>();
   private long upstreamIdleNanos;
+  private long progressCount;
   private boolean closed;
 
   FakeConnection(Scheduler scheduler, FakeServer server, ConnectionListener listener) {
@@ -53,6 +54,7 @@ final class FakeConnection implements Connection {
         server.oneWayDelay,
         () -> {
           if (!closed) {
+            progressCount++;
             listener.onMessage(this, message);
           }
         });
@@ -70,6 +72,12 @@ final class FakeConnection implements Connection {
   @Override
   public long getQueuedBytes() {
     return 0;
+  }
+
+  @Override
+  public long getProgressCount() {
+    // The server sends keepalives while a request is arriving.
+    return scheduler.getNanoTime() < upstreamIdleNanos ? ++progressCount : progressCount;
   }
 
   @Override

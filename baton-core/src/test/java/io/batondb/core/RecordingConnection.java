@@ -22,6 +22,11 @@ final class RecordingConnection implements Connection {
   }
 
   @Override
+  public long getProgressCount() {
+    return 0;
+  }
+
+  @Override
   public boolean isWritable() {
     return true;
   }

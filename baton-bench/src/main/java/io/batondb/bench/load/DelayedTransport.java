@@ -81,6 +81,11 @@ final class DelayedTransport implements Transport {
     }
 
     @Override
+    public long getProgressCount() {
+      return connection.getProgressCount();
+    }
+
+    @Override
     public boolean isWritable() {
       return connection.isWritable();
     }

@@ -7,17 +7,22 @@ import io.batondb.protocol.runtime.Connection;
 import io.batondb.protocol.runtime.ConnectionListener;
 import io.batondb.protocol.runtime.Lane;
 import io.batondb.protocol.runtime.Scheduler;
+import io.batondb.protocol.runtime.StallDetector;
 import io.batondb.protocol.runtime.Transport;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Another server of the pair: this server's outgoing connections to it, and what its last heartbeat
  * said.
  */
 final class Peer {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Peer.class);
   private static final long LIVENESS_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final long RECONNECT_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
@@ -25,14 +30,14 @@ final class Peer {
    * After a network outage, a new connection recovers sooner than one whose retransmission timer
    * has backed off.
    */
-  private static final long SILENCE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
+  private static final Duration STALL_TIMEOUT = Duration.ofSeconds(3);
 
   private final ServerInfo server;
   private final Scheduler scheduler;
   private final List<Channel> channels;
   private PeerMessage.@Nullable Heartbeat heartbeat;
   private long heardAtNanos;
-  private long resetAtNanos;
+
   private long roundTripNanos;
   private long grantNanos = Long.MIN_VALUE;
   private PeerMessage.RemoteSilence silence = new PeerMessage.RemoteSilence(0, 0);
@@ -42,8 +47,7 @@ final class Peer {
   Peer(ServerInfo server, Handshake handshake, NodeEnvironment environment, Runnable onDisconnect) {
     this.server = server;
     scheduler = environment.scheduler();
-    resetAtNanos = scheduler.getNanoTime();
-    heardAtNanos = resetAtNanos;
+    heardAtNanos = scheduler.getNanoTime();
     channels =
         Stream.of(Lane.values())
             .map(lane ->
@@ -148,12 +152,9 @@ final class Peer {
     return roundTripNanos;
   }
 
-  void resetIfSilent() {
-    long nowNanos = scheduler.getNanoTime();
-    if (nowNanos - Math.max(heardAtNanos, resetAtNanos) > SILENCE_TIMEOUT_NANOS) {
-      resetAtNanos = nowNanos;
-      close();
-    }
+  /** Closes each connection that has stalled. The next message opens its replacement. */
+  void closeStalledConnections() {
+    channels.forEach(Channel::closeIfStalled);
   }
 
   void close() {
@@ -166,6 +167,7 @@ final class Peer {
     private final Handshake handshake;
     private final Transport transport;
     private final Runnable onDisconnect;
+    private final StallDetector stallDetector = new StallDetector(scheduler, STALL_TIMEOUT);
     private @Nullable Connection connection;
     private long retryAtNanos;
 
@@ -180,10 +182,24 @@ final class Peer {
     @Nullable Connection getConnection() {
       if (connection == null && scheduler.getNanoTime() >= retryAtNanos) {
         retryAtNanos = scheduler.getNanoTime() + RECONNECT_DELAY_NANOS;
+        stallDetector.restartTimeout();
         connection = transport.connect(server.address(), lane, this);
         connection.send(handshake.createHello(server));
       }
       return connection;
+    }
+
+    void closeIfStalled() {
+      if (connection != null && stallDetector.detectStall(connection.getProgressCount())) {
+        if (!isSilent()) {
+          LOGGER.warn(
+              "replacing the {} connection to server={}: no progress for {} ms, although the server is alive",
+              lane,
+              server.name(),
+              STALL_TIMEOUT.toMillis());
+        }
+        connection.close();
+      }
     }
 
     void close() {

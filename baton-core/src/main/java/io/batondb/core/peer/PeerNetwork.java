@@ -144,7 +144,7 @@ public final class PeerNetwork {
     followRoleVersion();
     PairView view = metadata.getView();
     for (Peer peer : peers.values()) {
-      peer.resetIfSilent();
+      peer.closeStalledConnections();
       peer.send(
           Lane.CONTROL,
           new PeerMessage.Heartbeat(

@@ -22,7 +22,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The socket's side of a connection: it decodes frames for the owner and writes the owner's output.
- * Confined to its worker's loop, except for the count of queued bytes.
+ * Confined to its worker's loop, except for the counts of queued bytes and of reads.
  */
 final class FrameChannel extends ByteToMessageDecoder {
   private static final Logger LOGGER = LoggerFactory.getLogger(FrameChannel.class);
@@ -44,7 +44,9 @@ final class FrameChannel extends ByteToMessageDecoder {
   private final IoWorker worker;
   private final FrameCodec frames;
   private final FrameGate gate;
+  private final Keepalive keepalive;
   private final AtomicLong queuedBytes = new AtomicLong();
+  private final AtomicLong readCount = new AtomicLong();
   private @Nullable SocketChannel socket;
   private int writesInFlight;
   private boolean paused;
@@ -57,6 +59,7 @@ final class FrameChannel extends ByteToMessageDecoder {
     this.accepted = accepted;
     this.worker = worker;
     this.frames = frames;
+    keepalive = new Keepalive(lane, accepted);
     gate =
         new FrameGate(
             worker.getFrameBudget(), worker.getLoop(), this::updateAutoRead, this::handleError);
@@ -71,6 +74,10 @@ final class FrameChannel extends ByteToMessageDecoder {
     return queuedBytes.get();
   }
 
+  long getReadCount() {
+    return readCount.get();
+  }
+
   long addQueuedBytes(long bytes) {
     return queuedBytes.addAndGet(bytes);
   }
@@ -78,11 +85,15 @@ final class FrameChannel extends ByteToMessageDecoder {
   /** Queues the preface on {@code newSocket}, which is registered but may not be connected yet. */
   void startWriting(SocketChannel newSocket) {
     socket = newSocket;
+    if (Keepalive.isNeeded(lane, accepted)) {
+      worker.startKeepalives(this);
+    }
     newSocket
         .closeFuture()
         .addListener(future -> {
           closing = true;
           gate.releaseFrame();
+          worker.stopKeepalives(this);
           // TLS closes the socket first, and then reports the reason.
           worker.getLoop().executeUnlessShutDown(this::reportClose);
         });
@@ -127,6 +138,15 @@ final class FrameChannel extends ByteToMessageDecoder {
     }
   }
 
+  /** Output that is still in flight shows the same progress once it arrives. */
+  void sendKeepaliveIfDue() {
+    if (keepalive.advanceTick(paused || gate.isWaiting()) && writesInFlight == 0) {
+      ByteBuf frame = FrameCodec.encodeKeepalive(ByteBufAllocator.DEFAULT.ioBuffer());
+      addQueuedBytes(frame.readableBytes());
+      writeBuffer(frame);
+    }
+  }
+
   private void writeBuffer(ByteBuf buffer) {
     SocketChannel target = socket;
     if (target == null || closing) {
@@ -135,6 +155,7 @@ final class FrameChannel extends ByteToMessageDecoder {
     }
     int bytes = buffer.readableBytes();
     writesInFlight++;
+    keepalive.recordWrite();
     target
         .write(buffer)
         .addListener(future -> {
@@ -264,6 +285,9 @@ final class FrameChannel extends ByteToMessageDecoder {
 
   @Override
   public void channelReadComplete(ChannelHandlerContext context) {
+    // TLS and LZ4 pass this event on even if they have only a part of a record or block.
+    readCount.lazySet(readCount.get() + 1);
+    keepalive.recordRead();
     // The superclass would also request another read, which defeats backpressure.
     discardSomeReadBytes();
   }

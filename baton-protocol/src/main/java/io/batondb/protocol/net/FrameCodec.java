@@ -17,6 +17,9 @@ final class FrameCodec {
   private static final int MAX_CLIENT_BODY_BYTES = Limits.MAX_REQUEST_BYTES + Limits.MAX_ROW_BYTES;
   private static final int MAX_PEER_BODY_BYTES = 64 << 20;
 
+  /** The body of a keepalive frame: a type id that no message has. */
+  private static final short KEEPALIVE_ID = 0;
+
   private final MessageCodec codec;
 
   FrameCodec(MessageCodec codec) {
@@ -32,17 +35,37 @@ final class FrameCodec {
       buffer.writerIndex(start);
       throw e;
     }
+    writeHeader(buffer, start);
+  }
+
+  static ByteBuf encodeKeepalive(ByteBuf buffer) {
+    int start = buffer.writerIndex();
+    writeHeader(buffer.writeLong(0).writeShort(KEEPALIVE_ID), start);
+    return buffer;
+  }
+
+  private static void writeHeader(ByteBuf buffer, int start) {
     int length = buffer.writerIndex() - start - HEADER_BYTES;
     buffer.setInt(start, length);
     buffer.setInt(start + Integer.BYTES, computeChecksum(buffer, start + HEADER_BYTES, length));
   }
 
   /**
-   * Consumes one frame, or returns null and consumes nothing if {@code buffer} holds only a part.
+   * Consumes keepalives and one message. Returns null, and leaves the incomplete frame, if {@code
+   * buffer} holds no whole message.
    *
    * @throws BatonException if the frame is malformed or too large for {@code lane}
    */
   @Nullable Message decode(ByteBuf buffer, Lane lane) {
+    for (ByteBuf body = readBody(buffer, lane); body != null; body = readBody(buffer, lane)) {
+      if (body.readableBytes() != Short.BYTES || body.getShort(0) != KEEPALIVE_ID) {
+        return codec.decode(body);
+      }
+    }
+    return null;
+  }
+
+  private static @Nullable ByteBuf readBody(ByteBuf buffer, Lane lane) {
     if (!buffer.isReadable(HEADER_BYTES)) {
       return null;
     }
@@ -64,7 +87,7 @@ final class FrameCodec {
           "frame of length=%d has checksum=0x%08x, but its bytes have checksum=0x%08x",
           length, declared, computed);
     }
-    return codec.decode(buffer.skipBytes(HEADER_BYTES).readSlice((int) length));
+    return buffer.skipBytes(HEADER_BYTES).readSlice((int) length);
   }
 
   /**

@@ -2,7 +2,10 @@ package io.batondb.protocol.net;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
 
 /**
  * The link between the owner and one loop that serves sockets, which may be the owner loop itself.
@@ -19,6 +22,8 @@ final class IoWorker {
 
   // Confined to the thread of loop.
   private final List<FrameChannel> pausedChannels = new ArrayList<>();
+  private final Set<FrameChannel> keepaliveChannels = new LinkedHashSet<>();
+  private boolean keepaliveTimerStarted;
   private ArrayDeque<Inbox.Event> events = new ArrayDeque<>();
   private long eventBytes;
 
@@ -88,6 +93,29 @@ final class IoWorker {
       inbox.addCapacityListener(() -> loop.executeUnlessShutDown(this::resumeChannels));
     }
     pausedChannels.add(channel);
+  }
+
+  /** On the loop: one timer serves all channels, so idle connections cause no wake-ups. */
+  void startKeepalives(FrameChannel channel) {
+    keepaliveChannels.add(channel);
+    if (!keepaliveTimerStarted) {
+      keepaliveTimerStarted = true;
+      long intervalMillis = Keepalive.TICK_INTERVAL.toMillis();
+      loop.scheduleWithFixedDelay(
+          () -> owner.runTask(this::sendKeepalives),
+          intervalMillis,
+          intervalMillis,
+          TimeUnit.MILLISECONDS);
+    }
+  }
+
+  void stopKeepalives(FrameChannel channel) {
+    keepaliveChannels.remove(channel);
+  }
+
+  private void sendKeepalives() {
+    // A failed write closes its channel at once.
+    List.copyOf(keepaliveChannels).forEach(FrameChannel::sendKeepaliveIfDue);
   }
 
   private void resumeChannels() {

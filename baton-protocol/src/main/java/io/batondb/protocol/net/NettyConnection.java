@@ -119,6 +119,11 @@ final class NettyConnection implements Connection {
     return pendingBytes + channel.getQueuedBytes();
   }
 
+  @Override
+  public long getProgressCount() {
+    return channel.getReadCount();
+  }
+
   private void requestFlush() {
     if (!flushRequested) {
       flushRequested = true;

@@ -1,20 +1,18 @@
 package io.batondb.protocol.routing;
 
 import io.batondb.protocol.ErrorCode;
-import io.batondb.protocol.Limits;
 import io.batondb.protocol.message.Envelope;
 import io.batondb.protocol.message.Failure;
 import io.batondb.protocol.message.LeaderUpdate;
 import io.batondb.protocol.message.Message;
 import io.batondb.protocol.message.Ping;
-import io.batondb.protocol.message.ReadRequest;
 import io.batondb.protocol.message.Subscribe;
 import io.batondb.protocol.message.TopologyNotice;
-import io.batondb.protocol.message.WriteRequest;
 import io.batondb.protocol.runtime.Connection;
 import io.batondb.protocol.runtime.ConnectionListener;
 import io.batondb.protocol.runtime.Lane;
 import io.batondb.protocol.runtime.Scheduler;
+import io.batondb.protocol.runtime.StallDetector;
 import io.batondb.protocol.runtime.Transport;
 import io.batondb.protocol.schema.Catalog;
 import java.time.Duration;
@@ -30,9 +28,8 @@ import org.jspecify.annotations.Nullable;
  * requests.
  *
  * <p>Silence has two stages. After about two seconds the server is <em>unresponsive</em>, and
- * requests that have a choice avoid it. The connection closes only when even a slow link would have
- * delivered something. Silence is counted in ticks, so a pause of this process is not mistaken for
- * it.
+ * requests that have a choice avoid it. The connection is replaced only when its {@link
+ * StallDetector} has seen no byte for {@link #STALL_TIMEOUT}.
  */
 final class ServerConnection implements ConnectionListener {
   static final Duration TICK_INTERVAL = Duration.ofMillis(500);
@@ -40,10 +37,7 @@ final class ServerConnection implements ConnectionListener {
   private static final int BUSY_PING_TICKS = 2;
   private static final int IDLE_PING_TICKS = 20;
   private static final int UNRESPONSIVE_TICKS = 2;
-  private static final int CLOSE_TICKS = 16;
-  private static final int SLOW_LINK_BYTES_PER_TICK = 32 << 10;
-  private static final int MAX_TIMEOUT_DOUBLING_COUNT = 4;
-  private static final int ESTIMATED_ROW_BYTES = 256;
+  private static final Duration STALL_TIMEOUT = Duration.ofSeconds(8);
   private static final Duration MIN_RECONNECT_DELAY = Duration.ofMillis(100);
   private static final Duration MAX_RECONNECT_DELAY = Duration.ofSeconds(2);
   private static final long MIN_DIAL_INTERVAL_NANOS = Duration.ofMillis(200).toNanos();
@@ -66,14 +60,13 @@ final class ServerConnection implements ConnectionListener {
     void onDisconnect();
   }
 
-  private record Attempt(int transferBytes, Consumer<Message> onResponse) {}
-
   private final String address;
   private final Scheduler scheduler;
   private final Transport transport;
   private final Host host;
   private final Backoff reconnectBackoff;
-  private final Map<Long, Attempt> attempts = new LinkedHashMap<>();
+  private final StallDetector stallDetector;
+  private final Map<Long, Consumer<Message>> attempts = new LinkedHashMap<>();
   private @Nullable Connection connection;
   private boolean established;
   private boolean closed;
@@ -94,6 +87,7 @@ final class ServerConnection implements ConnectionListener {
     this.scheduler = scheduler;
     this.transport = transport;
     this.host = host;
+    stallDetector = new StallDetector(scheduler, STALL_TIMEOUT);
     reconnectBackoff = new Backoff(scheduler, MIN_RECONNECT_DELAY, MAX_RECONNECT_DELAY);
   }
 
@@ -125,6 +119,7 @@ final class ServerConnection implements ConnectionListener {
     dialNanos = scheduler.getNanoTime();
     silentTicks = 0;
     pingSilentTicks = 0;
+    stallDetector.restartTimeout();
     connection = transport.connect(address, Lane.CLIENT, this);
     noticedTopologyVersion = 0;
     subscribe();
@@ -168,17 +163,8 @@ final class ServerConnection implements ConnectionListener {
     if (attempts.isEmpty()) {
       silentTicks = 0;
     }
-    attempts.put(++nextRequestId, new Attempt(estimateTransferBytes(request), onResponse));
+    attempts.put(++nextRequestId, onResponse);
     connection.send(new Envelope(nextRequestId, request));
-  }
-
-  private static int estimateTransferBytes(Message request) {
-    if (request instanceof WriteRequest write) {
-      return write.batch().getEncodedSize();
-    }
-    return request instanceof ReadRequest read
-        ? Math.min(read.limit(), Limits.MAX_PAGE_BYTES / ESTIMATED_ROW_BYTES) * ESTIMATED_ROW_BYTES
-        : 0;
   }
 
   /** Must be called every {@link #TICK_INTERVAL}. */
@@ -189,29 +175,15 @@ final class ServerConnection implements ConnectionListener {
     silentTicks++;
     if (established && !pingInFlight) {
       reconnectBackoff.reset();
-      if (attempts.isEmpty()) {
-        timeoutDoublingCount = 0;
-      }
+      stallDetector.restartTimeout();
       if (silentTicks >= (attempts.isEmpty() ? IDLE_PING_TICKS : BUSY_PING_TICKS)) {
         sendPing();
       }
-    } else if (++pingSilentTicks >= CLOSE_TICKS && pingSilentTicks >= getCloseTicks()) {
-      // If the link is slower than assumed, the resent requests get more time.
-      if (attempts.size() > 1 && timeoutDoublingCount < MAX_TIMEOUT_DOUBLING_COUNT) {
-        timeoutDoublingCount++;
-      }
-      disconnect("was silent for %d ms".formatted(pingSilentTicks * TICK_INTERVAL.toMillis()));
-    } else if (established && pingSilentTicks == UNRESPONSIVE_TICKS) {
+    } else if (stallDetector.detectStall(connection.getProgressCount())) {
+      disconnect("was silent for %d ms".formatted(STALL_TIMEOUT.toMillis()));
+    } else if (established && ++pingSilentTicks == UNRESPONSIVE_TICKS) {
       host.onStateChange();
     }
-  }
-
-  private int getCloseTicks() {
-    if (!established) {
-      return CLOSE_TICKS;
-    }
-    int largestBytes = attempts.values().stream().mapToInt(Attempt::transferBytes).max().orElse(0);
-    return (CLOSE_TICKS + largestBytes / SLOW_LINK_BYTES_PER_TICK) << timeoutDoublingCount;
   }
 
   private void sendPing() {
@@ -254,9 +226,9 @@ final class ServerConnection implements ConnectionListener {
       // The view must have the catalog before the caller acts on the response.
       receivePush(envelope.body());
     }
-    Attempt attempt = attempts.remove(envelope.requestId());
+    Consumer<Message> attempt = attempts.remove(envelope.requestId());
     if (attempt != null) {
-      attempt.onResponse().accept(envelope.body());
+      attempt.accept(envelope.body());
     }
   }
 
@@ -302,10 +274,10 @@ final class ServerConnection implements ConnectionListener {
       reconnectBackoff.scheduleRetry(this::connect);
     }
     host.onDisconnect();
-    List<Attempt> lostAttempts = List.copyOf(attempts.values());
+    List<Consumer<Message>> lostAttempts = List.copyOf(attempts.values());
     attempts.clear();
     var failure = new Failure(ErrorCode.OUTCOME_UNKNOWN, describeProblem());
-    lostAttempts.forEach(attempt -> attempt.onResponse().accept(failure));
+    lostAttempts.forEach(attempt -> attempt.accept(failure));
     if (wasEstablished) {
       host.onStateChange();
     }

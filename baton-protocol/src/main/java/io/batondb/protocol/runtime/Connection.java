@@ -25,6 +25,13 @@ public interface Connection {
   long getQueuedBytes();
 
   /**
+   * Returns a number that changes whenever bytes arrive, even a part of a message or a keepalive.
+   * On a healthy dialed connection it changes at least every second: always between servers, and on
+   * the CLIENT lane while the server receives bytes or applies backpressure.
+   */
+  long getProgressCount();
+
+  /**
    * Returns who has opened an accepted connection, and {@link Caller#ANONYMOUS} for a dialed one.
    */
   Caller getCaller();

@@ -19,6 +19,7 @@ import java.net.Socket;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -99,8 +100,14 @@ class FrameChannelTest {
       if (endOutput) {
         socket.shutdownOutput();
       }
-      return socket.getInputStream().readAllBytes();
+      return removeKeepalives(socket.getInputStream().readAllBytes());
     }
+  }
+
+  private static byte[] removeKeepalives(byte[] stream) {
+    var format = HexFormat.of().withPrefix(":");
+    byte[] keepalive = ByteBufUtil.getBytes(FrameCodec.encodeKeepalive(Unpooled.buffer()));
+    return format.parseHex(format.formatHex(stream).replace(format.formatHex(keepalive), ""));
   }
 
   @ParameterizedTest

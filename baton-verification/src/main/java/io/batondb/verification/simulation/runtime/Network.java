@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 
 /**
@@ -110,12 +111,23 @@ public final class Network {
     Scheduler.Cancellable limit = addCondition(new Condition(filter, false, 0, bytesPerSecond));
     return () -> {
       limit.cancel();
-      getMachines().stream()
-          .map(Machine::findProcess)
-          .filter(Objects::nonNull)
-          .flatMap(process -> process.getConnections().stream())
-          .forEach(connection -> connection.expediteFrames(filter));
+      listConnections().forEach(connection -> connection.expediteFrames(filter));
     };
+  }
+
+  /**
+   * Silently stops the selected directions of the open connections for ever, like a firewall that
+   * has lost their state. New connections work.
+   */
+  public void stallOpenConnections(PathFilter filter) {
+    listConnections().forEach(connection -> connection.stallDirection(filter));
+  }
+
+  private Stream<SimulatedConnection> listConnections() {
+    return getMachines().stream()
+        .map(Machine::findProcess)
+        .filter(Objects::nonNull)
+        .flatMap(process -> process.getConnections().stream());
   }
 
   private Scheduler.Cancellable addCondition(Condition condition) {

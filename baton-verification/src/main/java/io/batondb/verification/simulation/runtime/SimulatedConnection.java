@@ -39,6 +39,8 @@ public final class SimulatedConnection implements Connection {
   private boolean established;
   private boolean closed;
   private boolean deliveryPending;
+  private boolean stalled;
+  private long progressCount;
   private long queuedBytes;
   private long busyUntilNanos;
 
@@ -102,6 +104,30 @@ public final class SimulatedConnection implements Connection {
   }
 
   @Override
+  public long getProgressCount() {
+    return isReceivingBytes() ? ++progressCount : progressCount;
+  }
+
+  /** Stands in for keepalives and for the parts of a large message, which are not simulated. */
+  private boolean isReceivingBytes() {
+    return (lane != Lane.CLIENT || !frames.isEmpty() || !peer.frames.isEmpty())
+        && peer.owner != null
+        && !peer.owner.process().isPaused()
+        && !peer.closed
+        && !isBlocked()
+        && !peer.isBlocked();
+  }
+
+  private boolean isBlocked() {
+    return stalled || network.isBlocked(machine, peer.machine, lane);
+  }
+
+  /** Stops this direction for ever, if {@code filter} selects it. */
+  void stallDirection(PathFilter filter) {
+    stalled |= filter.matches(machine, peer.machine, lane);
+  }
+
+  @Override
   public boolean isWritable() {
     return !closed && queuedBytes <= network.getHighWatermarkBytes();
   }
@@ -153,7 +179,7 @@ public final class SimulatedConnection implements Connection {
   private void deliverFrames() {
     if (peer.closed) {
       frames.clear();
-    } else if (network.isBlocked(machine, peer.machine, lane)) {
+    } else if (isBlocked()) {
       network.stallDelivery(this::retransmitFrames);
       return;
     }
@@ -229,6 +255,7 @@ public final class SimulatedConnection implements Connection {
 
   private void readMessage(ConnectionListener listener, byte[] data) {
     peer.queuedBytes -= data.length;
+    progressCount++;
     if (!closed) {
       listener.onMessage(this, network.decodeMessage(data));
     }
