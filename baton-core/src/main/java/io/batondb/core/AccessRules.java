@@ -11,6 +11,8 @@ import io.batondb.protocol.message.LookupRequest;
 import io.batondb.protocol.message.Message;
 import io.batondb.protocol.message.Ping;
 import io.batondb.protocol.message.ReadRequest;
+import io.batondb.protocol.message.ReplayCheckRequest;
+import io.batondb.protocol.message.ReplayRequest;
 import io.batondb.protocol.message.RestoreRowsRequest;
 import io.batondb.protocol.message.Subscribe;
 import io.batondb.protocol.message.TimeRepairRequest;
@@ -27,7 +29,9 @@ final class AccessRules {
   static Permission getRequiredPermission(Message message) {
     return switch (message) {
       case WriteRequest write -> getWritePermission(write.batch());
-      case ReadRequest _, LookupRequest _, CheckpointRead _ -> Permission.READ;
+      case ReplayRequest replay -> getWritePermission(replay.write().batch());
+      case ReadRequest _, ReplayCheckRequest _, LookupRequest _, CheckpointRead _ ->
+          Permission.READ;
       case CursorRequest request ->
           request.producer().kind().isBulk() ? Permission.LOAD : Permission.MONITOR;
       case Ping _,
@@ -47,6 +51,7 @@ final class AccessRules {
       case CheckpointRequest _,
           TimeRepairRequest _,
           RestoreRowsRequest _,
+          AdminRequest.RepairLoads _,
           AdminRequest.CreateTable _,
           AdminRequest.AddColumn _,
           AdminRequest.DropTable _,

@@ -8,8 +8,10 @@ import io.batondb.cli.Subcommand;
 import io.batondb.cli.verify.Verifier;
 import io.batondb.cli.verify.VerifyReport;
 import io.batondb.client.ClientCore;
+import io.batondb.protocol.cluster.LoadRecord;
 import io.batondb.protocol.cluster.PairStatus;
 import io.batondb.protocol.cluster.Problem;
+import io.batondb.protocol.message.AdminRequest;
 import io.batondb.protocol.message.TimeRepairRequest;
 import io.batondb.protocol.routing.Destination;
 import io.batondb.protocol.schema.Table;
@@ -64,6 +66,9 @@ public final class RepairTimeCommand implements Subcommand {
 
   private int repairPartitions(PairSession session, List<Problem> problems)
       throws InterruptedException {
+    if (!problems.isEmpty()) {
+      repairLoads(session);
+    }
     waitForLeaders(session);
     // Each replica has reclaimed other rows under the wrong time.
     List<Table> tables =
@@ -82,6 +87,26 @@ public final class RepairTimeCommand implements Subcommand {
                 report.differenceCount(),
                 repaired ? "" : " Not every replica was compared: run the command again."));
     return repaired ? ExitStatus.OK : ExitStatus.FAILED;
+  }
+
+  private void repairLoads(PairSession session) throws InterruptedException {
+    while (true) {
+      LoadRecord load =
+          session
+              .call(
+                  Destination.ANY_SERVER,
+                  new AdminRequest.RepairLoads(),
+                  AdminRequest.LoadRepairStep.class)
+              .endedLoad();
+      if (load == null) {
+        return;
+      }
+      if (load.cancelled()) {
+        output.printProgress(
+            "Cancelled load=%s, whose version is in the future. Run it again with another id."
+                .formatted(load.loadId()));
+      }
+    }
   }
 
   /** Starts the repair of each partition that needs one, and waits until all have ended. */

@@ -134,6 +134,7 @@ public final class AdminService {
       case AdminRequest.GetLoad get -> loads.getLoad(get, responder);
       case AdminRequest.CompleteLoad complete -> loads.completeLoad(complete, responder);
       case AdminRequest.CancelLoad cancel -> loads.cancelLoad(cancel, responder);
+      case AdminRequest.RepairLoads _ -> loads.repairLoads(responder);
     }
   }
 

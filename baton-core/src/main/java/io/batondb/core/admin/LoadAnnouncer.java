@@ -82,12 +82,15 @@ final class LoadAnnouncer {
         });
   }
 
+  LoadChangeLog getStoredLog(DocumentUpdate update) {
+    return update.getVersion(Documents.LOAD_CHANGES) == 0
+        ? LoadChangeLog.createEmpty(context.metadata().getRoles().pairId())
+        : update.get(Documents.LOAD_CHANGES, LoadChangeLog.class);
+  }
+
   /** The records are read again, so that the log never shows a load open after its end. */
   private LoadChangeLog appendRecords(DocumentUpdate update, List<String> paths) {
-    LoadChangeLog stored =
-        update.getVersion(Documents.LOAD_CHANGES) == 0
-            ? LoadChangeLog.createEmpty(context.metadata().getRoles().pairId())
-            : update.get(Documents.LOAD_CHANGES, LoadChangeLog.class);
+    LoadChangeLog stored = getStoredLog(update);
     LoadChangeLog next =
         stored.append(paths.stream().map(path -> update.get(path, LoadRecord.class)).toList());
     if (next.version() != stored.version()) {

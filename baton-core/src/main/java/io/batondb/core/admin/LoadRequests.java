@@ -1,6 +1,7 @@
 package io.batondb.core.admin;
 
 import io.batondb.core.metadata.Documents;
+import io.batondb.core.metadata.LoadChangeLog;
 import io.batondb.core.partition.BatchValidator;
 import io.batondb.core.peer.DocumentUpdate;
 import io.batondb.core.peer.NodeContext;
@@ -75,6 +76,50 @@ final class LoadRequests {
         request.loadId(),
         responder,
         load -> requireLoad(load, request.loadId()).cancel());
+  }
+
+  /** Runs one step of {@link AdminRequest.RepairLoads}. */
+  void repairLoads(Responder responder) {
+    long nowMicros = context.clock().requireTimeMicros();
+    for (LoadRecord load : context.metadata().getOpenLoads()) {
+      if (load.rowVersion() > nowMicros) {
+        changeLoad(
+            load.tableId(),
+            load.loadId(),
+            responder.mapResponse(response ->
+                response instanceof AdminRequest.LoadResponse(LoadRecord ended)
+                    ? new AdminRequest.LoadRepairStep(ended)
+                    : response),
+            stored -> stored != null && stored.hasEnded() ? stored : load.cancel());
+        return;
+      }
+    }
+    limitRowVersion(nowMicros, barrier.delayResponse(responder));
+  }
+
+  private void limitRowVersion(long limit, Responder responder) {
+    long checkedVersion = context.metadata().getLoadStates().getChangeLog().version();
+    DocumentUpdate.run(
+        context,
+        responder,
+        List.of(Documents.LOAD_CHANGES),
+        update -> {
+          LoadChangeLog stored = announcer.getStoredLog(update);
+          if (stored.version() != checkedVersion) {
+            throw new BatonException(
+                ErrorCode.UNAVAILABLE,
+                "the loads have version=%d, not checkedVersion=%d; send the request again"
+                    .formatted(stored.version(), checkedVersion));
+          }
+          LoadChangeLog next = stored.limitRowVersion(limit);
+          if (next.version() != stored.version()) {
+            update.put(Documents.LOAD_CHANGES, next);
+          }
+          return () -> {
+            context.metadata().offer(next);
+            responder.respond(new AdminRequest.LoadRepairStep(null));
+          };
+        });
   }
 
   private static LoadRecord requireLoad(@Nullable LoadRecord load, String loadId) {

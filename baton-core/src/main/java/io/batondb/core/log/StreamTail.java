@@ -195,6 +195,11 @@ public final class StreamTail {
     batchObserver = observer;
   }
 
+  /** Returns the producers whose last batch is not acknowledged yet. */
+  public List<ProducerId> getPendingProducers() {
+    return List.copyOf(pendingSequences.keySet());
+  }
+
   /** Frees the memory of {@code batch}, which has been applied. */
   public void forgetBatch(Batch batch) {
     pendingSequences.remove(batch.producer(), batch.sequence());

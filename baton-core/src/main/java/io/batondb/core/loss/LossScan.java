@@ -4,21 +4,14 @@ import io.batondb.protocol.BatonException;
 import io.batondb.protocol.ErrorCode;
 import io.batondb.protocol.cluster.LossReport;
 import io.batondb.protocol.message.AdminRequest;
-import io.batondb.protocol.message.ProducerId;
 import io.batondb.protocol.routing.Destination;
-import io.batondb.protocol.routing.PartitionWrite;
-import io.batondb.protocol.routing.ProducerPipeline;
 import io.batondb.protocol.routing.Router;
 import io.batondb.protocol.schema.Catalog;
-import io.batondb.protocol.schema.RowBlock;
 import java.time.Duration;
 import java.util.HashMap;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.TreeMap;
-import java.util.random.RandomGenerator;
 
 /**
  * Reads every row of a final {@link LossReport} from the Active, and optionally replays the missing
@@ -122,7 +115,17 @@ public final class LossScan {
 
   private void startNextPartition(Catalog catalog) {
     if (startedPartitionCount < report.partitions().size()) {
-      new PartitionScan(catalog, startedPartitionCount++).readNextPage();
+      int index = startedPartitionCount++;
+      var partition =
+          new ActivePartition(
+              router,
+              catalog,
+              report.epoch(),
+              report.partitions().get(index),
+              Objects.requireNonNull(streamTimesByPartition.get(index)),
+              timeout,
+              this::failScan);
+      readNextPage(new LossReader(partition, replay), catalog);
     }
   }
 
@@ -133,81 +136,18 @@ public final class LossScan {
     }
   }
 
-  private final class PartitionScan {
-    private final Catalog catalog;
-    private final LossReader reader;
-    private final ProducerPipeline pipeline;
-    private long sequence;
-
-    PartitionScan(Catalog catalog, int partition) {
-      this.catalog = catalog;
-      reader =
-          new LossReader(
-              router,
-              catalog,
-              report,
-              partition,
-              Objects.requireNonNull(streamTimesByPartition.get(partition)),
-              timeout,
-              LossScan.this::failScan);
-      RandomGenerator random = router.getScheduler().getRandom();
-      var producer = new ProducerId(ProducerId.Kind.INBOUND, random.nextLong(), random.nextLong());
-      pipeline =
-          ProducerPipeline.forProducer(
-              router,
-              partition,
-              producer,
-              Long.MAX_VALUE,
-              cursor ->
-                  failScan(
-                      new BatonException(
-                          ErrorCode.SEQUENCE_GAP,
-                          "another failover has lost replayed rows of partition=%d; run the replay again"
-                              .formatted(partition))));
-    }
-
-    void readNextPage() {
-      if (reader.hasNextPage()) {
-        reader.readPage(rows -> writeRows(encodeMissingRows(rows), rows));
-      } else if (++finishedPartitionCount == report.partitions().size()) {
-        listener.onCompleted();
-      } else {
-        startNextPartition(catalog);
-      }
-    }
-
-    private Iterator<PartitionWrite> encodeMissingRows(List<MarkedRow> rows) {
-      var blocksByTable = new TreeMap<Integer, RowBlock.Builder>();
-      rows.stream()
-          .filter(marked -> replay && marked.isReplayable())
-          .map(MarkedRow::row)
-          .forEach(row ->
-              blocksByTable
-                  .computeIfAbsent(row.tableId(), _ -> new RowBlock.Builder())
-                  .add(row.key(), row.value(), reader.getReplayVersion(row)));
-      return blocksByTable.entrySet().stream()
-          .map(block ->
-              new PartitionWrite(block.getKey(), catalog.version(), block.getValue().build()))
-          .iterator();
-    }
-
-    private void writeRows(Iterator<PartitionWrite> writes, List<MarkedRow> rows) {
-      if (failed) {
-        return;
-      }
-      if (writes.hasNext()) {
-        sequence++;
-        pipeline.submit(
-            sequence - 1,
-            sequence,
-            writes.next(),
-            router.computeDeadline(timeout),
-            _ -> writeRows(writes, rows),
-            LossScan.this::failScan);
-      } else {
-        listener.onRows(rows);
-        readNextPage();
-      }
+  private void readNextPage(LossReader reader, Catalog catalog) {
+    if (reader.hasNextPage()) {
+      reader.readPage(rows -> {
+        if (!failed) {
+          listener.onRows(rows);
+          readNextPage(reader, catalog);
+        }
+      });
+    } else if (++finishedPartitionCount == report.partitions().size()) {
+      listener.onCompleted();
+    } else {
+      startNextPartition(catalog);
     }
   }
 }

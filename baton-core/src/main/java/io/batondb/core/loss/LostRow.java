@@ -3,9 +3,11 @@ package io.batondb.core.loss;
 import io.batondb.core.stream.StreamRecord;
 import io.batondb.protocol.BatonException;
 import io.batondb.protocol.cluster.LossReport;
+import io.batondb.protocol.message.LostBatch;
 import io.batondb.protocol.message.ProducerId;
 import io.batondb.protocol.schema.RowBlock;
 import io.batondb.protocol.schema.RowKeys;
+import io.batondb.protocol.schema.RowRange;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -19,6 +21,8 @@ import org.jspecify.annotations.Nullable;
  * are adjacent and ordered by position.
  *
  * @param value null for a delete
+ * @param producer the load or link; null for other kinds, and in an export of release 0.1.0
+ * @param sequence the sequence of the batch of {@code producer}, or 0
  */
 public record LostRow(
     int tableId,
@@ -26,11 +30,16 @@ public record LostRow(
     long position,
     long version,
     byte[] key,
-    byte @Nullable [] value) {
+    byte @Nullable [] value,
+    @Nullable ProducerId producer,
+    long sequence) {
   private static final int FIRST_TABLE_ID = 1 << 30;
   private static final long EXPORT_VERSION = 1;
   private static final int KEY_FIELD_BYTES = Integer.BYTES + Short.BYTES + Long.BYTES;
   private static final int VALUE_FIELD_BYTES = 2 + Long.BYTES;
+  private static final int PRODUCER_FIELD_BYTES = 3 * Long.BYTES;
+  private static final int DELETE_FLAG = 1;
+  private static final int PRODUCER_FLAG = 2;
 
   /** Returns the id of the hidden table of the {@link LossReport} of {@code epoch}. */
   public static int getExportTableId(long epoch) {
@@ -50,23 +59,44 @@ public record LostRow(
     };
   }
 
-  void addTo(RowBlock.Builder rows) {
+  LostBatch getBatch() {
+    return new LostBatch(version, producer, sequence);
+  }
+
+  /** Returns the range of an export table that holds all mutations of this key. */
+  RowRange getExportRange() {
+    return new RowRange(
+        RowRange.forKey(key).prefix(), encodeExportKey(0), encodeExportKey(Long.MAX_VALUE), false);
+  }
+
+  private byte[] encodeExportKey(long mutationPosition) {
     int prefixLength = RowKeys.getPrefixLength(key, 0);
-    byte[] exportKey =
-        ByteBuffer.allocate(key.length + KEY_FIELD_BYTES)
-            .put(key, 0, prefixLength)
-            .putInt(tableId)
-            .putShort((short) key.length)
-            .put(key, prefixLength, key.length - prefixLength)
-            .putLong(position)
-            .array();
+    return ByteBuffer.allocate(key.length + KEY_FIELD_BYTES)
+        .put(key, 0, prefixLength)
+        .putInt(tableId)
+        .putShort((short) key.length)
+        .put(key, prefixLength, key.length - prefixLength)
+        .putLong(mutationPosition)
+        .array();
+  }
+
+  void addTo(RowBlock.Builder rows) {
     ByteBuffer exportValue =
-        ByteBuffer.allocate(VALUE_FIELD_BYTES + (value == null ? 0 : value.length))
+        ByteBuffer.allocate(
+                VALUE_FIELD_BYTES
+                    + (producer == null ? 0 : PRODUCER_FIELD_BYTES)
+                    + (value == null ? 0 : value.length))
             .put((byte) kind.ordinal())
-            .put((byte) (value == null ? 1 : 0))
+            .put(
+                (byte) ((value == null ? DELETE_FLAG : 0) | (producer == null ? 0 : PRODUCER_FLAG)))
             .putLong(version);
+    if (producer != null) {
+      exportValue.putLong(producer.high()).putLong(producer.low()).putLong(sequence);
+    }
     rows.add(
-        exportKey, (value == null ? exportValue : exportValue.put(value)).array(), EXPORT_VERSION);
+        encodeExportKey(position),
+        (value == null ? exportValue : exportValue.put(value)).array(),
+        EXPORT_VERSION);
   }
 
   /** Decodes the row of an export table at {@code reader}. */
@@ -82,11 +112,19 @@ public record LostRow(
             .getLong();
     ByteBuffer exportValue = ByteBuffer.wrap(Objects.requireNonNull(reader.copyValue()));
     ProducerId.Kind kind = ProducerId.Kind.values()[exportValue.get()];
-    byte[] value =
-        exportValue.get() == 1
+    int flags = exportValue.get();
+    long version = exportValue.getLong();
+    ProducerId producer =
+        (flags & PRODUCER_FLAG) == 0
             ? null
-            : Arrays.copyOfRange(exportValue.array(), VALUE_FIELD_BYTES, exportValue.capacity());
-    return new LostRow(tableId, kind, position, exportValue.getLong(), key, value);
+            : new ProducerId(kind, exportValue.getLong(), exportValue.getLong());
+    long sequence = producer == null ? 0 : exportValue.getLong();
+    byte[] value =
+        (flags & DELETE_FLAG) != 0
+            ? null
+            : Arrays.copyOfRange(
+                exportValue.array(), exportValue.position(), exportValue.capacity());
+    return new LostRow(tableId, kind, position, version, key, value, producer, sequence);
   }
 
   /**
@@ -106,6 +144,7 @@ public record LostRow(
     records.forEach(record ->
         record.forEachBatch((batch, firstPosition) -> {
           long position = firstPosition;
+          boolean bulk = batch.producer().kind().isBulk();
           for (RowBlock.Reader row = batch.rows().createReader(); row.advance(); position++) {
             rows.add(
                 new LostRow(
@@ -114,7 +153,9 @@ public record LostRow(
                     position,
                     row.getVersion(batch.version()),
                     row.copyKey(),
-                    row.copyValue()));
+                    row.copyValue(),
+                    bulk ? batch.producer() : null,
+                    bulk ? batch.sequence() : 0));
           }
         }));
     return rows;

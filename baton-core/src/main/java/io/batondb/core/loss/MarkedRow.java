@@ -8,8 +8,10 @@ import org.jspecify.annotations.Nullable;
  *
  * @param table null if the table has been dropped
  * @param state as it was before any replay by the same {@link LossScan}
+ * @param replayVersion the version with which a missing row is written, else 0
  */
-public record MarkedRow(int partition, @Nullable Table table, LostRow row, State state) {
+public record MarkedRow(
+    int partition, @Nullable Table table, LostRow row, State state, long replayVersion) {
   /** How a lost mutation relates to the Active's current row. */
   public enum State {
     /** The Active has an older row, or none. A replay writes the mutation. */

@@ -11,7 +11,8 @@ import java.util.stream.Stream;
  *
  * @param version the role store's version of this document; 0 before the first load
  * @param changeCount the number of records that were ever appended
- * @param maxRowVersion the highest row version of any load that was ever opened
+ * @param maxRowVersion the highest row version of any load that was ever opened, until a repair of
+ *     the time lowers it
  * @param recentChanges the last appended records, the oldest first
  */
 public record LoadChangeLog(
@@ -44,6 +45,16 @@ public record LoadChangeLog(
         Stream.concat(recentChanges.stream(), added.stream())
             .skip(Math.max(0, recentChanges.size() + added.size() - MAX_RECENT_CHANGE_COUNT))
             .toList());
+  }
+
+  /**
+   * Returns the next version with {@code maxRowVersion} at {@code limit}, or this one if it is not
+   * above.
+   */
+  public LoadChangeLog limitRowVersion(long limit) {
+    return maxRowVersion <= limit
+        ? this
+        : new LoadChangeLog(pairId, version + 1, changeCount, limit, recentChanges);
   }
 
   /** Returns whether this version lists every change since {@code earlier}. */

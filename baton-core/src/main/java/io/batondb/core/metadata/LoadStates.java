@@ -72,11 +72,12 @@ public final class LoadStates {
   }
 
   /**
-   * Returns a partition's {@code clock}, raised to the version of every load that has opened. The
-   * stream may lack such a load: its chunks are not sent yet, or a failover has lost them.
+   * Returns a partition's {@code clock}, raised above the version of every load that has opened.
+   * The stream may lack such a load: its chunks are not sent yet, or a failover has lost them.
    */
   public long raiseClock(long clock) {
-    return Math.max(clock, changeLog.maxRowVersion());
+    // A lost write is replayed one version lower, and must still outrank the load then.
+    return Math.max(clock, changeLog.maxRowVersion() + 1);
   }
 
   public @Nullable LoadRecord findRecord(ProducerId producer) {

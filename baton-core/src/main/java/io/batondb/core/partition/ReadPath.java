@@ -21,6 +21,7 @@ import io.batondb.protocol.message.CutStateRequest;
 import io.batondb.protocol.message.LookupRequest;
 import io.batondb.protocol.message.ReadRequest;
 import io.batondb.protocol.message.ReadResponse;
+import io.batondb.protocol.message.ReplayCheckRequest;
 import io.batondb.protocol.schema.ExpiryRule;
 import io.batondb.protocol.schema.RowRange;
 import io.batondb.raft.RaftNode;
@@ -141,6 +142,16 @@ final class ReadPath {
                     counted::respond,
                     () -> counted.fail(log.createDamageException()))
                 .readNextKeys());
+  }
+
+  void handleReplayCheck(ReplayCheckRequest request, Responder responder) {
+    startRead(
+        Consistency.STRONG,
+        responder,
+        counted ->
+            counted.respond(
+                new ReplayCheckRequest.Response(
+                    OvertakenBatches.findInState(request, log.getState()))));
   }
 
   void handleCutStateRead(Responder responder) {

@@ -20,6 +20,8 @@ import io.batondb.protocol.message.CutStateRequest;
 import io.batondb.protocol.message.LookupRequest;
 import io.batondb.protocol.message.PartitionRequest;
 import io.batondb.protocol.message.ReadRequest;
+import io.batondb.protocol.message.ReplayCheckRequest;
+import io.batondb.protocol.message.ReplayRequest;
 import io.batondb.protocol.message.RestoreRowsRequest;
 import io.batondb.protocol.message.TimeRepairRequest;
 import io.batondb.protocol.message.WriteRequest;
@@ -116,6 +118,8 @@ public final class Replica implements PendingSave.Source {
       case ReadRequest read -> readPath.handleRead(read, responder);
       case CursorRequest cursor -> readPath.handleCursorRead(cursor, responder);
       case CheckpointRead read -> checkpoints.handleRead(read, responder);
+      case ReplayRequest replay -> writePath.handleReplay(replay, responder);
+      case ReplayCheckRequest check -> readPath.handleReplayCheck(check, responder);
       case LookupRequest lookup -> readPath.handleLookup(lookup, responder);
       case CutStateRequest _ -> readPath.handleCutStateRead(responder);
     }

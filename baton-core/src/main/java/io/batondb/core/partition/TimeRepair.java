@@ -66,6 +66,7 @@ final class TimeRepair implements ProblemSource {
   void handleStart(Responder responder) {
     boolean damaged = isInFuture();
     if (damaged) {
+      requireRepairedLoads();
       // A read that began before this record must not be used after it.
       cancelRead();
       tail.appendRepair(new RepairStep.Begin());
@@ -250,6 +251,16 @@ final class TimeRepair implements ProblemSource {
     if (restore != null) {
       restore.responder().fail(ErrorCode.UNAVAILABLE, cause);
       restore = null;
+    }
+  }
+
+  /** The next write would follow a load's version back into the future. */
+  private void requireRepairedLoads() {
+    long version = context.metadata().getLoadStates().getChangeLog().maxRowVersion();
+    if (RepairState.isInFuture(version / 1000, context.getTimeMillis())) {
+      throw BatonException.conflict(
+          "a load has opened with rowVersion=%d, which is in the future; stop the loaders, and run 'baton repair-time' again",
+          version);
     }
   }
 

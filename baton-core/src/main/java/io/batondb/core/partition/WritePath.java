@@ -14,6 +14,9 @@ import io.batondb.protocol.cluster.Problem;
 import io.batondb.protocol.cluster.Role;
 import io.batondb.protocol.message.Batch;
 import io.batondb.protocol.message.CheckpointRequest;
+import io.batondb.protocol.message.LostBatch;
+import io.batondb.protocol.message.ReplayCheckRequest;
+import io.batondb.protocol.message.ReplayRequest;
 import io.batondb.protocol.message.WriteRequest;
 import io.batondb.protocol.message.WriteResponse;
 import io.batondb.raft.RaftNode;
@@ -92,14 +95,40 @@ final class WritePath {
     }
   }
 
+  /**
+   * Checks the condition of {@code request} in the step that appends its rows, so it is never held.
+   */
+  void handleReplay(ReplayRequest request, Responder responder) {
+    Admission.Verdict verdict = checkWrite(request.write());
+    if (verdict != Admission.Verdict.OPEN) {
+      refuseWrite(verdict, request.write().epoch(), responder);
+      return;
+    }
+    List<LostBatch> overtakenBatches =
+        OvertakenBatches.findInTail(
+            request.toCheck(),
+            log.getState(),
+            Objects.requireNonNull(tail),
+            context.metadata().getLoadStates());
+    if (overtakenBatches.isEmpty()) {
+      admitWrite(request.write(), responder);
+    } else {
+      responder.respond(new ReplayCheckRequest.Response(overtakenBatches));
+    }
+  }
+
+  private Admission.Verdict checkWrite(WriteRequest request) {
+    Admission.Verdict verdict = admission.checkRole(request.epoch(), tail);
+    return verdict == Admission.Verdict.OPEN
+            && request.catalogVersion() > context.metadata().getCatalog().version()
+        ? Admission.Verdict.NOT_YET
+        : verdict;
+  }
+
   private void decideWrite(HeldWrites.Write write) {
     WriteRequest request = write.request();
     Responder responder = write.responder();
-    Admission.Verdict verdict = admission.checkRole(request.epoch(), tail);
-    if (verdict == Admission.Verdict.OPEN
-        && request.catalogVersion() > context.metadata().getCatalog().version()) {
-      verdict = Admission.Verdict.NOT_YET;
-    }
+    Admission.Verdict verdict = checkWrite(request);
     if (verdict == Admission.Verdict.OPEN) {
       admitWrite(request, responder);
     } else if (verdict != Admission.Verdict.NOT_YET

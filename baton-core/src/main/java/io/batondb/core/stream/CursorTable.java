@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -75,6 +76,20 @@ public final class CursorTable {
                 : 0)
         .min()
         .orElse(Long.MAX_VALUE);
+  }
+
+  /**
+   * Returns the version of each load that has written to {@code tableId} after {@code position}.
+   */
+  public Map<ProducerId, Long> findLoadVersions(int tableId, long position) {
+    return slots
+        .streamSlots()
+        .filter(slot ->
+            slots.getKind(slot) == ProducerId.Kind.LOAD
+                && slots.getTableId(slot) == tableId
+                && slots.getReceipt(slot, 0).position() > position)
+        .boxed()
+        .collect(Collectors.toMap(slots::getProducer, slot -> slots.getReceipt(slot, 0).version()));
   }
 
   /** Returns the receipt that {@code batch} was saved with, if it is still kept. */

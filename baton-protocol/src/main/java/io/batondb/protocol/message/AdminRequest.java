@@ -96,6 +96,15 @@ public sealed interface AdminRequest extends Message {
   record CancelLoad(int tableId, String loadId) implements AdminRequest {}
 
   /**
+   * Cancels one open load whose version is in the future. If there is none, leaders stop raising
+   * versions to those of such loads. The response is a {@link LoadRepairStep}.
+   */
+  record RepairLoads() implements AdminRequest {}
+
+  /** {@code endedLoad} is null after the last step. */
+  record LoadRepairStep(@Nullable LoadRecord endedLoad) implements Message {}
+
+  /**
    * Returns the {@link LossReport} of an epoch in {@link RoleRecord#lossEpochs}, or NOT_FOUND.
    *
    * @param confirmed whether the role store must confirm that a report is not final yet. That is a

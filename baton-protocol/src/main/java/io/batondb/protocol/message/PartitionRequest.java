@@ -8,6 +8,8 @@ public sealed interface PartitionRequest extends Message
         CheckpointRequest,
         CheckpointRead,
         LookupRequest,
+        ReplayCheckRequest,
+        ReplayRequest,
         CutStateRequest,
         TimeRepairRequest,
         RestoreRowsRequest {

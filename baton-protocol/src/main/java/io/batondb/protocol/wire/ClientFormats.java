@@ -19,6 +19,8 @@ import io.batondb.protocol.message.LookupResponse;
 import io.batondb.protocol.message.Ping;
 import io.batondb.protocol.message.ReadRequest;
 import io.batondb.protocol.message.ReadResponse;
+import io.batondb.protocol.message.ReplayCheckRequest;
+import io.batondb.protocol.message.ReplayRequest;
 import io.batondb.protocol.message.RestoreRowsRequest;
 import io.batondb.protocol.message.Subscribe;
 import io.batondb.protocol.message.TimeRepairRequest;
@@ -97,6 +99,13 @@ final class ClientFormats {
             buffer -> new LookupResponse(buffer.readInt(), WireFields.readRows(buffer)))
         .addJson(31, CutStateRequest.class)
         .addJson(32, CutStateRequest.Response.class)
+        .addJson(33, ReplayCheckRequest.class)
+        .addJson(34, ReplayCheckRequest.Response.class)
+        .addBinary(
+            35,
+            ReplayRequest.class,
+            PartitionFormats::writeReplayRequest,
+            PartitionFormats::readReplayRequest)
         .addJson(36, TimeRepairRequest.class)
         .addJson(37, TimeRepairRequest.Response.class)
         .addJson(38, RestoreRowsRequest.class)
@@ -127,6 +136,8 @@ final class ClientFormats {
         .addJson(90, AdminRequest.AcceptTime.class)
         .addJson(91, AdminRequest.TimeStep.class)
         .addJson(63, AdminRequest.ResolveFork.class)
+        .addJson(92, AdminRequest.RepairLoads.class)
+        .addJson(93, AdminRequest.LoadRepairStep.class)
         .addJson(70, AdminRequest.GetLinks.class)
         .addJson(71, AdminRequest.CreateLink.class)
         .addJson(72, AdminRequest.UpdateLink.class)

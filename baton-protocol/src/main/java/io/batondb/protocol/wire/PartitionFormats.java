@@ -5,6 +5,7 @@ import static io.batondb.protocol.wire.WireFields.readNullable;
 import static io.batondb.protocol.wire.WireFields.writeEnum;
 import static io.batondb.protocol.wire.WireFields.writeNullable;
 
+import io.batondb.protocol.Json;
 import io.batondb.protocol.Receipt;
 import io.batondb.protocol.message.Batch;
 import io.batondb.protocol.message.CheckpointPage;
@@ -14,6 +15,8 @@ import io.batondb.protocol.message.CursorResponse;
 import io.batondb.protocol.message.ProducerId;
 import io.batondb.protocol.message.ReadRequest;
 import io.batondb.protocol.message.ReadResponse;
+import io.batondb.protocol.message.ReplayCheckRequest;
+import io.batondb.protocol.message.ReplayRequest;
 import io.batondb.protocol.message.WriteRequest;
 import io.batondb.protocol.message.WriteResponse;
 import io.batondb.protocol.schema.RowRange;
@@ -41,6 +44,16 @@ final class PartitionFormats {
         buffer.readLong(),
         buffer.readLong(),
         Batch.readFrom(buffer, /* shareArray= */ false));
+  }
+
+  static void writeReplayRequest(ReplayRequest request, ByteBuf buffer) {
+    WireFields.writeBytes(Json.encode(request.toCheck()), buffer);
+    writeWriteRequest(request.write(), buffer);
+  }
+
+  static ReplayRequest readReplayRequest(ByteBuf buffer) {
+    ReplayCheckRequest check = Json.decode(WireFields.readBytes(buffer), ReplayCheckRequest.class);
+    return new ReplayRequest(readWriteRequest(buffer), check.cutPosition(), check.batches());
   }
 
   static void writeWriteResponse(WriteResponse response, ByteBuf buffer) {

@@ -16,6 +16,7 @@ import io.batondb.verification.simulation.check.StreamCheck;
 import io.batondb.verification.simulation.check.VoteCheck;
 import io.batondb.verification.simulation.cluster.Deployment;
 import io.batondb.verification.simulation.cluster.DeploymentSettings;
+import io.batondb.verification.simulation.cluster.SideWorkload;
 import io.batondb.verification.simulation.cluster.SimulatedPair;
 import io.batondb.verification.simulation.cluster.SimulatedServer;
 import io.batondb.verification.simulation.operator.Operator;
@@ -27,6 +28,8 @@ import io.batondb.verification.simulation.workload.Workload;
 import io.batondb.verification.simulation.workload.WorkloadContext;
 import io.batondb.verification.simulation.workload.Workloads;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -214,6 +217,7 @@ public final class Simulation {
     awaitReadyServers();
     runUntil("the role change had ended", () -> pair.getRoles().transition() == null);
     stopWorkloads();
+    finishSideWorkloads();
     requireWritablePartitions();
     runUntil(
         "the third cluster's replicas were equal",
@@ -256,6 +260,21 @@ public final class Simulation {
               .formatted(first.size(), report, second));
     }
     return first;
+  }
+
+  private void finishSideWorkloads() {
+    List<SideWorkload> sideWorkloads = deployment.removeSideWorkloads();
+    sideWorkloads.stream().map(SideWorkload::stop).toList().forEach(this::awaitResult);
+    if (sideWorkloads.stream().anyMatch(SideWorkload::needsReplay)) {
+      var reports = new ArrayList<>(pair.getLossReports());
+      Collections.shuffle(reports, events.getRandom());
+      for (LossReport report : reports) {
+        List<MarkedRow> rows = awaitResult(operator.scanLoss(report, false));
+        sideWorkloads.forEach(workload -> awaitResult(workload.checkMarks(rows)));
+        replayLoss(report);
+      }
+    }
+    sideWorkloads.forEach(workload -> awaitResult(workload.finish()));
   }
 
   private void requireWritablePartitions() {

@@ -7,7 +7,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.batondb.client.KeyRange;
 import io.batondb.client.ReadOptions;
+import io.batondb.protocol.cluster.LoadRecord;
 import io.batondb.protocol.cluster.Problem;
+import io.batondb.protocol.message.AdminRequest;
 import io.batondb.protocol.message.RestoreRowsRequest;
 import io.batondb.protocol.message.TimeRepairRequest;
 import io.batondb.protocol.routing.Destination;
@@ -22,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** The repair of a pair that was written while the clocks of all sites were ahead. */
 final class TimeRepairScenarioTest extends RetentionFixture {
@@ -32,6 +35,10 @@ final class TimeRepairScenarioTest extends RetentionFixture {
   private Table table;
 
   private void damageTime(long seed) {
+    damageTime(seed, () -> {});
+  }
+
+  private void damageTime(long seed, Runnable runInFuture) {
     startSimulation(seed);
     table = awaitResult(client.createTable(TABLE, SCHEMA));
     setClockOffsets(OFFSET);
@@ -41,6 +48,7 @@ final class TimeRepairScenarioTest extends RetentionFixture {
           forEachParcel(parcel -> putNote(parcel, "future"));
           return listStoredRows(table).stream().allMatch(this::isInFuture);
         });
+    runInFuture.run();
     setClockOffsets(Duration.ZERO);
     simulation.runUntil("status named both partitions", () -> countProblems() == 2);
   }
@@ -182,6 +190,41 @@ final class TimeRepairScenarioTest extends RetentionFixture {
     assertThat(restoreRows(request)).isEqualTo(1);
     assertExpectedNotes();
     awaitEqualReplicas();
+  }
+
+  @SeededTest
+  void loadsOfTheWrongTimeDoNotUndoTheRepair(long seed) {
+    damageTime(
+        seed,
+        () -> {
+          long version = listStoredRows(table).getFirst().version();
+          changeLoad(new AdminRequest.OpenLoad(table.id(), "open", version));
+          changeLoad(new AdminRequest.OpenLoad(table.id(), "complete", version + 1));
+          changeLoad(new AdminRequest.CompleteLoad(table.id(), "complete", 0));
+        });
+    assertThatThrownBy(() -> requestRepair(0)).hasMessageContaining("a load has opened");
+
+    assertThat(repairLoads())
+        .returns("open", LoadRecord::loadId)
+        .returns(true, LoadRecord::cancelled);
+    assertThat(repairLoads()).isNull();
+    completeRepair();
+    Scenario.completeSwitchover(simulation);
+    forEachParcel(parcel -> putNote(parcel, "after"));
+    assertExpectedNotes();
+    awaitEqualReplicas();
+  }
+
+  private void changeLoad(AdminRequest request) {
+    callServer(Destination.ANY_SERVER, request, AdminRequest.LoadResponse.class);
+  }
+
+  private @Nullable LoadRecord repairLoads() {
+    return callServer(
+            Destination.ANY_SERVER,
+            new AdminRequest.RepairLoads(),
+            AdminRequest.LoadRepairStep.class)
+        .endedLoad();
   }
 
   private int restoreRows(RestoreRowsRequest request) {

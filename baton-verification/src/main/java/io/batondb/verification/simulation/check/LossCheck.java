@@ -190,12 +190,19 @@ public final class LossCheck {
 
   /**
    * A replayed row ranks below its lost original, and below every client write that followed that
-   * failover.
+   * failover. Only to replace a row of a load or link may it have that row's version, which is at
+   * most its original's; and then the original has not been sent again.
    */
   private void checkReplayedRows(Predicate<StreamRow> isReplayed) {
     List<StreamRow> surviving = rows.getSurvivingRows();
     var originals = new HashMap<RowKey.Entry, Long>();
+    var originalVersions = new HashMap<RowKey.Entry, Long>();
     for (LossReport report : pair.getLossReports()) {
+      rows.getLostRows(report).stream()
+          .filter(row -> !row.isExported())
+          .forEach(row ->
+              originalVersions.merge(
+                  RowKey.decodeEntry(row.row()), row.row().version(), Math::max));
       var firstVersions = new HashMap<Integer, Long>();
       surviving.stream()
           .filter(row -> row.epoch() >= report.epoch() && !row.kind().isBulk())
@@ -210,9 +217,27 @@ public final class LossCheck {
                       firstVersions.getOrDefault(row.partition(), Long.MAX_VALUE)),
                   Math::max));
     }
-    for (StreamRow row : surviving) {
+    var storedRows = new HashMap<String, StreamRow>();
+    var sentPuts = new HashSet<RowKey.Entry>();
+    for (StreamRow row : surviving.stream().filter(candidate -> !candidate.isExported()).toList()) {
+      RowKey.Entry entry = RowKey.decodeEntry(row.row());
+      long version = row.row().version();
+      StreamRow stored = storedRows.get(entry.key());
+      boolean replacesBulkRow =
+          stored != null
+              && stored.kind().isBulk()
+              && stored.row().version() == version
+              && version <= originalVersions.getOrDefault(entry, 0L)
+              && !sentPuts.contains(entry);
+      if (stored == null || version >= stored.row().version()) {
+        storedRows.put(entry.key(), row);
+      }
+      if (!isReplayed.test(row) && entry.value() != null) {
+        sentPuts.add(entry);
+      }
       if (isReplayed.test(row)
-          && row.row().version() >= originals.getOrDefault(RowKey.decodeEntry(row.row()), 0L)) {
+          && !replacesBulkRow
+          && version >= originals.getOrDefault(entry, 0L)) {
         throw new AssertionError(
             "P7: the replayed %s was not lost, or can overwrite a newer row".formatted(row));
       }

@@ -22,6 +22,9 @@ import java.util.List;
 public final class TimeCheck {
   private static final Duration INTERVAL = Duration.ofMillis(250);
 
+  /** More than the number of writes in a simulation. */
+  private static final long MAX_VERSION_INCREMENTS = 100_000;
+
   /** One site alone can move the time by the skew, once from each side of a small step. */
   private static final long BASE_BOUND_MICROS = 2 * AgreedClock.MAX_SKEW_MICROS;
 
@@ -82,11 +85,18 @@ public final class TimeCheck {
     }
   }
 
-  /** The partition's clock is above every version and every tombstone horizon. */
-  private static long getLatestMicros(PartitionState state) {
+  /**
+   * The partition's clock is above every version and every tombstone horizon. It may count up from
+   * a version that a workload has requested.
+   */
+  private long getLatestMicros(PartitionState state) {
+    long clock =
+        state.getClock() <= deployment.getMaxRequestedVersion() + MAX_VERSION_INCREMENTS
+            ? 0
+            : state.getClock();
     return state.getTableIds().stream()
         .mapToLong(tableId -> state.getHorizon(tableId).reclaimTimeMillis() * 1000)
-        .reduce(Math.max(state.getClock(), state.getHead().timeMillis() * 1000), Math::max);
+        .reduce(Math.max(clock, state.getHead().timeMillis() * 1000), Math::max);
   }
 
   private void requireWithinBound(String description, long errorMicros) {

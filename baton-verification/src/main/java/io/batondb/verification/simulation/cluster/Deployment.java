@@ -8,6 +8,7 @@ import io.batondb.verification.simulation.runtime.EventQueue;
 import io.batondb.verification.simulation.runtime.Machine;
 import io.batondb.verification.simulation.runtime.Network;
 import io.batondb.verification.simulation.runtime.PathFilter;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -22,7 +23,9 @@ public final class Deployment {
   private final Network network;
   private final SimulatedPair pair;
   private final SimulatedPair thirdCluster;
+  private final List<SideWorkload> sideWorkloads = new ArrayList<>();
   private int clientMachineCount;
+  private long maxRequestedVersion;
 
   /** Creates the deployment with {@link #EAST} as the Active. Its servers are not started. */
   public Deployment(EventQueue events, DeploymentSettings settings) {
@@ -97,6 +100,26 @@ public final class Deployment {
   /** Returns the servers of all three clusters. */
   public List<SimulatedServer> getServers() {
     return Stream.concat(pair.getServers().stream(), thirdCluster.getServers().stream()).toList();
+  }
+
+  /** Records that a workload opens a load at a {@code version} that it has chosen itself. */
+  public void recordRequestedVersion(long version) {
+    maxRequestedVersion = Math.max(maxRequestedVersion, version);
+  }
+
+  public long getMaxRequestedVersion() {
+    return maxRequestedVersion;
+  }
+
+  public void addSideWorkload(SideWorkload workload) {
+    sideWorkloads.add(workload);
+  }
+
+  /** Returns the side workloads that have been added since the last call. */
+  public List<SideWorkload> removeSideWorkloads() {
+    List<SideWorkload> removed = List.copyOf(sideWorkloads);
+    sideWorkloads.clear();
+    return removed;
   }
 
   /** Adds a machine whose name starts with {@code kind}. */

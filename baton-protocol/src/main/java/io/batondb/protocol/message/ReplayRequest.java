@@ -1,0 +1,20 @@
+package io.batondb.protocol.message;
+
+import java.util.List;
+
+/**
+ * A write of lost rows that replace rows of their own version. The response is a {@link
+ * WriteResponse}, or a {@link ReplayCheckRequest.Response} and no write if one of {@code batches}
+ * is overtaken at the end of the leader's log.
+ */
+public record ReplayRequest(WriteRequest write, long cutPosition, List<LostBatch> batches)
+    implements PartitionRequest {
+  @Override
+  public int partition() {
+    return write.partition();
+  }
+
+  public ReplayCheckRequest toCheck() {
+    return new ReplayCheckRequest(partition(), write.batch().tableId(), cutPosition, batches);
+  }
+}

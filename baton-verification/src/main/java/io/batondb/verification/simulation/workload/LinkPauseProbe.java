@@ -1,0 +1,111 @@
+package io.batondb.verification.simulation.workload;
+
+import io.batondb.core.metadata.Documents;
+import io.batondb.protocol.cluster.InboundLinks;
+import io.batondb.protocol.message.AdminRequest;
+import io.batondb.protocol.routing.Destination;
+import io.batondb.verification.simulation.cluster.Deployment;
+import io.batondb.verification.simulation.cluster.SideWorkload;
+import io.batondb.verification.simulation.cluster.SimulatedPair;
+import io.batondb.verification.simulation.workload.SideTableClient.Mutation;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Pauses the deployment's inbound link, and from the moment that returns writes to a table that
+ * both sides have. No such row may reach the pair before the link is resumed.
+ */
+public final class LinkPauseProbe implements SideWorkload {
+  private static final Duration WRITE_INTERVAL = Duration.ofMillis(200);
+  private static final int WRITE_COUNT = 20;
+
+  private final SimulatedPair source;
+  private final SideTableClient sourceClient;
+  private final SideTableClient targetClient;
+  private CompletableFuture<?> lastStep = CompletableFuture.completedFuture(true);
+  private boolean stopped;
+  private int writeCount;
+
+  /** The version of the links with which the pause has returned, or 0. */
+  private long pausedVersion;
+
+  public LinkPauseProbe(Deployment deployment) {
+    source = deployment.getThirdCluster();
+    sourceClient = new SideTableClient(deployment, source, Deployment.THIRD);
+    targetClient =
+        new SideTableClient(
+            deployment, deployment.getPair(), Deployment.THIRD, sourceClient.getName());
+    deployment
+        .getPair()
+        .addRowObserver((server, _, row) -> {
+          if (targetClient.hasTable(row.tableId())
+              && source.getRoleStore().getDocument(Documents.LINKS).version() == pausedVersion) {
+            sourceClient.reportViolation(
+                "server=%s applied %s, which was written after the pause had returned"
+                    .formatted(server, row));
+          }
+        });
+    deployment.addSideWorkload(this);
+  }
+
+  /** Creates the table on both sides. */
+  public CompletableFuture<?> prepareChange() {
+    lastStep =
+        CompletableFuture.allOf(
+            sourceClient.createTable(Destination.ANY_SERVER),
+            targetClient.createTable(Destination.ANY_SERVER));
+    return lastStep;
+  }
+
+  /** Pauses the link through {@code destination}, writes for some seconds, and resumes it. */
+  public CompletableFuture<?> startChange(Destination destination) {
+    lastStep =
+        lastStep
+            .thenCompose(_ -> updateLink(destination, true))
+            .thenCompose(links -> {
+              pausedVersion = links.version();
+              return writeRows();
+            })
+            .thenCompose(_ -> updateLink(Destination.ANY_SERVER, false));
+    return lastStep;
+  }
+
+  /** Returns how many rows the source has acknowledged. */
+  public int getWriteCount() {
+    return writeCount;
+  }
+
+  private CompletableFuture<Boolean> writeRows() {
+    return stopped || writeCount == WRITE_COUNT
+        ? CompletableFuture.completedFuture(true)
+        : sourceClient
+            .writeRow(new Mutation(writeCount, sourceClient.getName() + "-" + writeCount))
+            .thenCompose(_ -> {
+              writeCount++;
+              return sourceClient.startTimer(WRITE_INTERVAL);
+            })
+            .thenCompose(_ -> writeRows());
+  }
+
+  private CompletableFuture<InboundLinks> updateLink(Destination destination, boolean paused) {
+    return sourceClient.callServer(
+        destination,
+        new AdminRequest.UpdateLink(Deployment.LINK, paused, null),
+        InboundLinks.class);
+  }
+
+  @Override
+  public CompletableFuture<?> stop() {
+    stopped = true;
+    return lastStep.handle((_, failure) -> failure == null);
+  }
+
+  /** A delayed duplicate of the pause may have followed the first resumption. */
+  @Override
+  public CompletableFuture<?> finish() {
+    return sourceClient
+        .dropTables()
+        .thenCompose(_ -> targetClient.dropTables())
+        .thenCompose(_ -> updateLink(Destination.ANY_SERVER, false));
+  }
+}

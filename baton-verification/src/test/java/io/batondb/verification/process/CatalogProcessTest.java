@@ -1,0 +1,45 @@
+package io.batondb.verification.process;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.batondb.cli.local.Site;
+import io.batondb.protocol.cluster.ServerInfo;
+import io.batondb.protocol.message.AdminRequest;
+import io.batondb.protocol.message.Failure;
+import io.batondb.protocol.message.ReadResponse;
+import io.batondb.protocol.schema.Catalog;
+import io.batondb.verification.process.workload.RecordingClient;
+import io.batondb.verification.process.workload.ServerProbe;
+import io.batondb.verification.simulation.workload.RowKey;
+import org.junit.jupiter.api.Test;
+
+/** Changes of the catalog that the Active cannot receive. */
+class CatalogProcessTest extends ProcessTestBase {
+  @Test
+  void isolatedActiveAnswersNothingOfATableThatWasDroppedAndCreatedAgain() throws Exception {
+    var key = new RowKey("p0", 0);
+    RecordingClient.create(deployment, Site.EAST, "writer").put(key);
+    ServerInfo leader =
+        deployment.getServer(
+            faults.findLeader(EAST, key.getPartition(deployment.getTable().partitionCount())));
+    ServerProbe east = deployment.addResource(new ServerProbe(deployment, leader));
+    ServerProbe west =
+        deployment.addResource(new ServerProbe(deployment, deployment.getServer("west-1")));
+    assertThat(east.readParcel(key).get()).isInstanceOf(ReadResponse.class);
+    // An election in the role store after the cut would outlast the leases of east.
+    faults.kill("east-store");
+    changeCatalog(west, new AdminRequest.CreateTable("other", RowKey.SCHEMA));
+
+    faults.isolate(Site.EAST);
+    changeCatalog(west, new AdminRequest.DropTable(deployment.getTable().table().id()));
+    changeCatalog(west, new AdminRequest.CreateTable(RowKey.TABLE, RowKey.SCHEMA));
+
+    assertThat(east.readParcel(key).get()).isInstanceOf(Failure.class);
+    assertThat(east.put(key, 1).response().get()).isInstanceOf(Failure.class);
+  }
+
+  private void changeCatalog(ServerProbe server, AdminRequest request) throws Exception {
+    deployment.waitUntil(
+        request + " had returned", () -> server.send(request).join() instanceof Catalog);
+  }
+}

@@ -1,0 +1,185 @@
+package io.batondb.verification.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.batondb.core.loss.MarkedRow;
+import io.batondb.core.loss.MarkedRow.State;
+import io.batondb.protocol.Receipt;
+import io.batondb.protocol.cluster.LossReport;
+import io.batondb.protocol.message.AdminRequest;
+import io.batondb.protocol.message.Envelope;
+import io.batondb.protocol.message.ReplayCheckRequest;
+import io.batondb.protocol.routing.Destination;
+import io.batondb.protocol.runtime.Scheduler;
+import io.batondb.verification.simulation.Scenario.SeededTest;
+import io.batondb.verification.simulation.cluster.Deployment;
+import io.batondb.verification.simulation.runtime.PathFilter;
+import io.batondb.verification.simulation.workload.SideTableClient;
+import io.batondb.verification.simulation.workload.SideTableClient.Mutation;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
+
+/** The order of loads, client writes and replays after a failover that has lost some of them. */
+final class LoadLossScenarioTest {
+  private static final String LOAD_ID = "load";
+  private static final String CLIENT_SITE = "depot";
+  private static final int KEY_COUNT = 8;
+
+  private Simulation simulation;
+  private SideTableClient client;
+
+  private void startSimulation(long seed) {
+    simulation = new Simulation(seed);
+    client = new SideTableClient(simulation.getDeployment(), simulation.getPair(), CLIENT_SITE);
+    simulation.awaitResult(client.createTable(Destination.ANY_SERVER));
+  }
+
+  private void openLoad(Duration clockOffset) {
+    simulation.awaitResult(
+        client.openLoad(LOAD_ID, client.getTimeMicros() + clockOffset.toNanos() / 1000));
+  }
+
+  private void putChunk(int chunkNumber, String value) {
+    simulation.awaitResult(client.putChunk(LOAD_ID, chunkNumber, createRows(value)));
+  }
+
+  private void writeRows(String value) {
+    createRows(value).forEach(row -> simulation.awaitResult(client.writeRow(row)));
+  }
+
+  private static List<Mutation> createRows(String value) {
+    return IntStream.range(0, KEY_COUNT).mapToObj(key -> new Mutation(key, value)).toList();
+  }
+
+  private LossReport loseWrites(Runnable writes) {
+    simulation.runFor(Duration.ofSeconds(1));
+    Scheduler.Cancellable cut = Scenario.blockStream(simulation);
+    writes.run();
+    Scenario.completeFailover(simulation);
+    cut.cancel();
+    return Scenario.awaitFinalReport(simulation);
+  }
+
+  private LossReport loseSecondChunk() {
+    openLoad(Duration.ZERO);
+    putChunk(1, "first");
+    return loseWrites(() -> putChunk(2, "second"));
+  }
+
+  private void assertValues(String expected) {
+    assertThat(IntStream.range(0, KEY_COUNT))
+        .map(key -> simulation.awaitResult(client.readValue(key)))
+        .containsOnly(Optional.of(expected));
+  }
+
+  private static void assertStates(List<MarkedRow> rows, State expected) {
+    assertThat(rows).hasSize(KEY_COUNT).extracting(MarkedRow::state).containsOnly(expected);
+  }
+
+  @SeededTest
+  void resumedLoadOfAFastClockKeepsTheWritesAfterTheFailover(long seed) {
+    startSimulation(seed);
+    loseWrites(() -> {
+      openLoad(Duration.ofSeconds(15));
+      putChunk(1, "load");
+    });
+    writeRows("client");
+    putChunk(1, "load");
+    assertValues("client");
+  }
+
+  @SeededTest
+  void lostClientWriteIsMissingAfterAnOlderLoadHasResumed(long seed) {
+    startSimulation(seed);
+    LossReport report =
+        loseWrites(() -> {
+          openLoad(Duration.ofSeconds(15));
+          writeRows("client");
+        });
+    putChunk(1, "load");
+    assertStates(simulation.replayLoss(report), State.MISSING);
+    putChunk(2, "load");
+    assertValues("client");
+  }
+
+  @SeededTest
+  void replayRestoresTheLastRowsOfACompletedLoad(long seed) {
+    startSimulation(seed);
+    openLoad(Duration.ZERO);
+    putChunk(1, "first");
+    LossReport report =
+        loseWrites(() -> {
+          putChunk(2, "second");
+          simulation.awaitResult(
+              client.callServer(
+                  Destination.ANY_SERVER,
+                  new AdminRequest.CompleteLoad(client.getTableId(), LOAD_ID, 2),
+                  AdminRequest.LoadResponse.class));
+        });
+    assertStates(simulation.replayLoss(report), State.MISSING);
+    assertValues("second");
+    assertStates(simulation.replayLoss(report), State.RECOVERED);
+  }
+
+  @SeededTest
+  void replayKeepsALaterChunkThatArrivesBetweenItsLookupAndItsWrite(long seed) {
+    startSimulation(seed);
+    LossReport report = loseSecondChunk();
+    var checked = new AtomicBoolean();
+    simulation
+        .getNetwork()
+        .addObserver((_, _, message) -> {
+          if (message instanceof Envelope(_, ReplayCheckRequest.Response _)) {
+            checked.set(true);
+          }
+        });
+    CompletableFuture<List<MarkedRow>> replay = simulation.getOperator().scanLoss(report, true);
+    simulation.runUntil("a partition had confirmed missing rows", checked::get);
+    Scheduler.Cancellable cut =
+        simulation.getNetwork().block(PathFilter.around(Deployment.selectSite("office")));
+    putChunk(2, "second");
+    putChunk(3, "third");
+    cut.cancel();
+    assertStates(simulation.awaitResult(replay), State.SUPERSEDED);
+    assertValues("third");
+  }
+
+  @SeededTest
+  void replayOfAnEarlierReportKeepsTheReplayedRowsOfALaterChunk(long seed) {
+    startSimulation(seed);
+    LossReport earlier = loseSecondChunk();
+    Scenario.completeRejoin(simulation, false);
+    LossReport later =
+        loseWrites(() -> {
+          putChunk(2, "second");
+          putChunk(3, "third");
+        });
+    simulation.replayLoss(later);
+    assertStates(simulation.replayLoss(earlier), State.SUPERSEDED);
+    assertValues("third");
+  }
+
+  @SeededTest
+  void reportHasACommittedWriteWhoseAcknowledgementNeverArrived(long seed) {
+    startSimulation(seed);
+    writeRows("acknowledged");
+    var writes = new ArrayList<CompletableFuture<Receipt>>();
+    LossReport report =
+        loseWrites(() -> {
+          simulation
+              .getNetwork()
+              .block(PathFilter.fromTo(_ -> true, Deployment.selectSite(CLIENT_SITE)));
+          writes.add(client.writeRow(new Mutation(0, "unacknowledged")));
+          simulation.runFor(Duration.ofSeconds(1));
+        });
+    assertThat(writes.getFirst()).isNotDone();
+    assertThat(simulation.replayLoss(report))
+        .extracting(MarkedRow::state)
+        .containsExactly(State.MISSING);
+  }
+}
