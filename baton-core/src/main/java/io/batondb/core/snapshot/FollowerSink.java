@@ -66,6 +66,11 @@ final class FollowerSink implements SnapshotFetcher.Sink {
   }
 
   @Override
+  public boolean isDamaged() {
+    return !saving && log.isDamaged();
+  }
+
+  @Override
   public void addRows(boolean staged, int tableId, RowBlock rows) {
     log.getKeyspaces().restoreRows(staged, tableId, rows);
   }

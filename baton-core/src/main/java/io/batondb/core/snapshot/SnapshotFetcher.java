@@ -41,6 +41,13 @@ public final class SnapshotFetcher {
       return false;
     }
 
+    /**
+     * Returns whether the installed rows are damaged, so that the same snapshot is needed again.
+     */
+    default boolean isDamaged() {
+      return false;
+    }
+
     void addRows(boolean staged, int tableId, RowBlock rows);
 
     void finish(SnapshotHeader header);
@@ -97,7 +104,7 @@ public final class SnapshotFetcher {
   }
 
   public void receiveOffer(int serverId, PeerMessage.SnapshotOffer offer) {
-    if (offer.snapshotId() == finishedId) {
+    if (offer.snapshotId() == finishedId && !sink.isDamaged()) {
       return;
     }
     if (transfer == null

@@ -211,8 +211,14 @@ public final class SimulatedRowStore implements RowStore {
     return isOverloaded() || disk.hasFlushBacklog();
   }
 
-  /** Returns the rows and tombstones that a read of {@code keyspace} would see now. */
+  /**
+   * Returns the intact rows and tombstones of {@code keyspace}. It reads every block, like {@code
+   * baton verify}, and so detects any damage.
+   */
   public List<StoredRow> getRows(int keyspace) {
+    if (memory.getRows(keyspace).isDamaged()) {
+      detectedKeyspaces.add(keyspace);
+    }
     return memory.getRows(keyspace).getRows();
   }
 
