@@ -16,6 +16,37 @@ tests:
         exp_alerts:
           - exp_labels: {severity: critical, pair: orders}
             exp_annotations: {summary: 'No scraped server of pair orders is in an Active cluster, so writes are refused.'}
+  - name: a problem is reported once for its pair, and one server that cannot know raises no alert
+    interval: 15s
+    input_series:
+      - {series: 'baton_server_info{job="baton", instance="a", pair="orders"}', values: 1x60}
+      - {series: 'baton_server_info{job="baton", instance="b", pair="orders"}', values: 1x60}
+      - {series: 'baton_problems{job="baton", instance="a", kind="DISK_FULL"}', values: 0x29 1x30}
+      - {series: 'baton_problems{job="baton", instance="b", kind="DISK_FULL"}', values: 0x29 1x30}
+      - {series: 'baton_problems{job="baton", instance="a", kind="NO_QUORUM"}', values: 0x60}
+      - {series: 'baton_readiness{job="baton", instance="a", action="write", verdict="ready"}', values: 1x29 0x30}
+      - {series: 'baton_readiness{job="baton", instance="b", action="write", verdict="ready"}', values: 0x60}
+      - {series: 'baton_readiness{job="baton", instance="a", action="failover", verdict="ready"}', values: 1x29 0x30}
+      - {series: 'baton_readiness{job="baton", instance="b", action="failover", verdict="ready"}', values: 0x60}
+    alert_rule_test:
+      - {eval_time: 7m, alertname: BatonProblem, exp_alerts: []}
+      - {eval_time: 7m, alertname: BatonNotWritable, exp_alerts: []}
+      - {eval_time: 7m, alertname: BatonFailoverNotReady, exp_alerts: []}
+      - eval_time: 9m
+        alertname: BatonProblem
+        exp_alerts:
+          - exp_labels: {severity: warning, pair: orders, kind: DISK_FULL}
+            exp_annotations: {summary: 'Pair orders has the problem DISK_FULL. See "baton status".'}
+      - eval_time: 9m
+        alertname: BatonNotWritable
+        exp_alerts:
+          - exp_labels: {severity: critical, pair: orders}
+            exp_annotations: {summary: 'No scraped server of pair orders sees every partition writable. See "baton status".'}
+      - eval_time: 14m
+        alertname: BatonFailoverNotReady
+        exp_alerts:
+          - exp_labels: {severity: warning, pair: orders}
+            exp_annotations: {summary: 'Pair orders may not survive the loss of its Active. See "baton status".'}
   - name: a missing lease matters only on the Active
     interval: 15s
     input_series:

@@ -14,6 +14,24 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: 'No scraped server of pair {{ $labels.pair }} is in an Active cluster, so writes are refused.'
+      - alert: BatonNotWritable
+        expr: max by (pair) (baton_readiness{action="write", verdict="ready"} * on (job, instance) group_left (pair) baton_server_info) == 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: 'No scraped server of pair {{ $labels.pair }} sees every partition writable. See "baton status".'
+      - alert: BatonFailoverNotReady
+        expr: max by (pair) (baton_readiness{action="failover", verdict="ready"} * on (job, instance) group_left (pair) baton_server_info) == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: 'Pair {{ $labels.pair }} may not survive the loss of its Active. See "baton status".'
+      - alert: BatonProblem
+        expr: max by (pair, kind) (baton_problems * on (job, instance) group_left (pair) baton_server_info) > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: 'Pair {{ $labels.pair }} has the problem {{ $labels.kind }}. See "baton status".'
       - alert: BatonLeaseLost
         expr: baton_lease_valid == 0 and on (job, instance) baton_role{role="Active"} == 1
         for: 15s

@@ -3,6 +3,8 @@ import {createBadge, createElement, createTable, formatBytes, formatCount, forma
 
 const ROLE_TONES = {Active: 'good', Standby: 'info', ActiveToStandby: 'warning', StandbyToActive: 'warning', Offline: 'bad'};
 const OUTCOMES = {completed: ['good', 'completed'], rolledBack: ['warning', 'rolled back'], notStarted: ['neutral', 'not started']};
+const VERDICTS = {ready: ['good', 'ready'], atRisk: ['warning', 'at risk'], blocked: ['warning', 'blocked'], unknown: ['neutral', 'unknown']};
+const WRITE_VERDICTS = {...VERDICTS, ready: ['good', 'accepted'], blocked: ['bad', 'interrupted']};
 const HIGH_LAG_MILLIS = 5000;
 
 function findCluster(status, ...roles) {
@@ -24,28 +26,34 @@ function describeTransition({kind, target, forced}) {
 export function createSummary(status) {
   const createTile = (label, tone, value) =>
     createElement('section', tone, createElement('small', '', label), createElement('strong', '', value));
-  const createReadiness = (label, blockers) => {
+  const createReadiness = (label, verdict) => {
     if (status.transition?.kind === label.toLowerCase()) {
       return createTile(label, 'info', 'running');
     }
-    return blockers.length === 0 ? createTile(label, 'good', 'ready') : createTile(label, 'warning', 'blocked');
+    return createTile(label, ...VERDICTS[verdict]);
   };
   const tiles = [
     createTile('Active', '', findCluster(status, 'Active')[0] ?? 'none'),
     createTile('Epoch', '', status.epoch),
-    status.writable ? createTile('Writes', 'good', 'accepted') : createTile('Writes', 'bad', 'interrupted'),
+    createTile('Writes', ...WRITE_VERDICTS[status.readiness.writes]),
   ];
   return !isPaired(status) ? tiles : [
     ...tiles,
     createTile('Lag', getLagTone(status.lagMillis), formatMillis(status.lagMillis)),
-    createReadiness('Switchover', status.switchoverBlockers),
-    createReadiness('Failover', status.failoverBlockers),
+    createReadiness('Switchover', status.readiness.switchover),
+    createReadiness('Failover', status.readiness.failover),
   ];
 }
 
+function describeProblem({kind, cluster, server, partition, message}) {
+  const scope = Object.entries({cluster, server, partition}).filter(([, value]) => value != null);
+  return `${kind} (${scope.map(entry => entry.join('=')).join(', ')}): ${message}`;
+}
+
 export function createBlockers(status) {
-  const {transition} = status;
-  const blockers = [...new Set([...status.switchoverBlockers, ...status.failoverBlockers])];
+  const {transition, readiness} = status;
+  const roleBlockers = isPaired(status) ? [...readiness.failoverWarnings, ...status.switchoverBlockers, ...status.failoverBlockers] : [];
+  const blockers = [...new Set([...status.problems.map(describeProblem), ...readiness.writeBlockers, ...roleBlockers])];
   const list = createElement('ul', '', ...blockers.map(blocker => createElement('li', '', blocker)));
   if (transition) {
     return [
@@ -54,7 +62,7 @@ export function createBlockers(status) {
       list,
     ];
   }
-  return blockers.length === 0 || !isPaired(status) ? [] : [createElement('h2', '', 'Blockers'), list];
+  return blockers.length === 0 ? [] : [createElement('h2', '', 'Problems and blockers'), list];
 }
 
 function createServerRow(server) {
@@ -83,7 +91,7 @@ function describePartition(status, source, target) {
     return ['good', 'drained', `at ${formatCount(target.position)}`];
   }
   if (!source) {
-    return ['bad', 'no leader', 'no report'];
+    return status.writable == null ? ['neutral', 'unknown', 'no report'] : ['bad', 'no leader', 'no report'];
   }
   const error = source.error ?? target?.error;
   if (error) {

@@ -3,6 +3,7 @@ package io.batondb.client;
 import io.batondb.protocol.ErrorCode;
 import io.batondb.protocol.cluster.FailoverPolicy;
 import io.batondb.protocol.cluster.PairStatus;
+import io.batondb.protocol.cluster.Readiness;
 import io.batondb.protocol.cluster.RoleRecord;
 import io.batondb.protocol.cluster.ServerInfo;
 import io.batondb.protocol.message.AdminRequest;
@@ -134,13 +135,14 @@ final class FakeServer {
                   roles.epoch(),
                   new TreeMap<>(),
                   false,
-                  true,
+                  Readiness.READY,
                   null,
                   null,
                   null,
                   List.of(),
                   List.of(),
                   FailoverPolicy.MANUAL,
+                  List.of(),
                   List.of(),
                   List.of(),
                   List.of(),

@@ -11,6 +11,7 @@ import io.batondb.core.metrics.RequestTracker;
 import io.batondb.core.peer.PeerMessage;
 import io.batondb.core.peer.Responder;
 import io.batondb.core.port.NodeEnvironment;
+import io.batondb.core.status.WriteHealth;
 import io.batondb.protocol.BatonException;
 import io.batondb.protocol.Diagnostics;
 import io.batondb.protocol.ErrorCode;
@@ -104,7 +105,15 @@ public final class Node implements ConnectionListener {
     return metadata.findView();
   }
 
-  /** Returns whether this server takes writes, as far as it knows. */
+  public WriteHealth getWriteHealth() {
+    return running == null ? WriteHealth.STARTING : running.getWriteHealth();
+  }
+
+  public long getLeaseRemainingNanos() {
+    return running == null ? 0 : running.getLeaseRemainingNanos();
+  }
+
+  /** Returns whether this server has a lease, and its cluster is Active. */
   public boolean isActive() {
     return running != null && running.isActive();
   }
@@ -126,9 +135,13 @@ public final class Node implements ConnectionListener {
     return running == null ? null : running.getClock();
   }
 
-  /** Returns nothing until the replicas have started. */
-  public Optional<NodeMetrics> getMetrics() {
-    return Optional.ofNullable(running).map(RunningNode::getMetrics);
+  /** Passes the metrics to {@code onMetrics}, or nothing until the replicas have started. */
+  public void collectMetrics(Consumer<Optional<NodeMetrics>> onMetrics) {
+    if (running == null) {
+      onMetrics.accept(Optional.empty());
+    } else {
+      running.collectMetrics(metrics -> onMetrics.accept(Optional.of(metrics)));
+    }
   }
 
   /** Returns what this server has seen of the disks of {@code serverId}. */

@@ -26,6 +26,7 @@ import io.batondb.protocol.wire.WireFields;
 import io.batondb.raft.RaftMessage;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
+import java.util.BitSet;
 
 /** The wire encoding of the messages between servers. */
 public final class PeerMessages {
@@ -71,7 +72,9 @@ public final class PeerMessages {
     output.writeLong(heartbeat.roleVersion()).writeLong(heartbeat.topologyVersion());
     heartbeat.definitions().writeTo(output);
     output.writeBoolean(heartbeat.roleStoreConnected()).writeBoolean(heartbeat.acceptsLeadership());
-    output.writeBoolean(heartbeat.diskFull()).writeLong(heartbeat.durableSequence());
+    output.writeBoolean(heartbeat.diskFull());
+    WireFields.writeBytes(heartbeat.servingPartitions().toByteArray(), output);
+    output.writeLong(heartbeat.durableSequence());
     output.writeLong(heartbeat.stamp().runId()).writeLong(heartbeat.stamp().nanos());
     output
         .writeLong(heartbeat.echo().runId())
@@ -93,6 +96,7 @@ public final class PeerMessages {
         input.readBoolean(),
         input.readBoolean(),
         input.readBoolean(),
+        BitSet.valueOf(WireFields.readBytes(input)),
         input.readLong(),
         new Stamp(input.readLong(), input.readLong()),
         new Stamp(input.readLong(), input.readLong()),

@@ -33,6 +33,8 @@ import io.batondb.core.placement.Balancer;
 import io.batondb.core.port.NodeEnvironment;
 import io.batondb.core.port.ServerLog;
 import io.batondb.core.problem.ProblemSource;
+import io.batondb.core.status.ProblemLog;
+import io.batondb.core.status.WriteHealth;
 import io.batondb.protocol.BatonException;
 import io.batondb.protocol.Diagnostics;
 import io.batondb.protocol.cluster.PairStatus;
@@ -48,7 +50,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 
 /**
  * A server that knows its pair. It owns the parts of the state machine, their timers, and the
@@ -80,6 +84,8 @@ final class RunningNode implements ReplicaSet.Listener {
   private final RequestTracker requests;
   private final LogGrowth logGrowth = new LogGrowth();
   private final HealthLog healthLog;
+  private final ProblemLog problemLog;
+  private final ServerObserver observer;
   private final List<ProblemSource> problemSources = new ArrayList<>();
   private long electionCount;
   private long tickCount;
@@ -120,7 +126,8 @@ final class RunningNode implements ReplicaSet.Listener {
     registration.setTimeSource(context::getTimeMillis);
     problemSources.add(context.clock());
     problemSources.add(diskGuard);
-    leaderPolicy = new LeaderPolicy(context, replicas);
+    observer = new ServerObserver(context, replicas);
+    leaderPolicy = new LeaderPolicy(context, replicas, observer::sampleServingPartitions);
     statusCollector = new StatusCollector(context, this::createReport);
     controller = new Controller(context, statusCollector, drainTracker);
     var transitions = new TransitionRequests(context, controller, statusCollector);
@@ -135,6 +142,12 @@ final class RunningNode implements ReplicaSet.Listener {
     problemSources.add(suspensionReporter);
     balancer = new Balancer(context, statusCollector);
     healthLog = new HealthLog(context);
+    problemLog =
+        new ProblemLog(
+            () -> observer.hasSymptom() || !listProblems().isEmpty(),
+            onProblems ->
+                statusCollector.collectStatus(status -> onProblems.accept(status.problems())),
+            LoggerFactory.getLogger(ProblemLog.class)::warn);
     automaticFailover = new AutomaticFailover(context, statusCollector, transitions);
     problemSources.add(
         problems -> replicas.getReplicas().forEach(replica -> replica.collectProblems(problems)));
@@ -179,6 +192,7 @@ final class RunningNode implements ReplicaSet.Listener {
     diskGuard.advance();
     requests.adjustSampling();
     healthLog.logChanges();
+    problemLog.advance();
     logGrowth.recordSize(context.environment().logStore().getSizeBytes());
     automaticFailover.advance();
     TargetClockProbe.probeTargets(context, replicas.getRouterPool());
@@ -290,6 +304,7 @@ final class RunningNode implements ReplicaSet.Listener {
       }
       case PeerMessage.Heartbeat heartbeat -> {
         witness.recordSequence(serverId, heartbeat.durableSequence());
+        observer.recordServing(heartbeat.servingPartitions());
         context.peers().onHeartbeat(serverId, heartbeat, context.clock().getWitnesses());
       }
       case PeerMessage.DefinitionRequest request -> changeBarrier.answerRequest(serverId, request);
@@ -323,12 +338,16 @@ final class RunningNode implements ReplicaSet.Listener {
     controller.advance();
   }
 
+  private List<Problem> listProblems() {
+    var problems = new ArrayList<Problem>();
+    problemSources.forEach(source -> source.collectProblems(problems));
+    return problems;
+  }
+
   private PeerMessage.Report createReport(long requestId) {
     var partitions = new ArrayList<PairStatus.PartitionStatus>();
     var links = new ArrayList<PairStatus.LinkStatus>();
     replicas.getReplicas().forEach(replica -> replica.collectStatus(partitions, links));
-    var problems = new ArrayList<Problem>();
-    problemSources.forEach(source -> source.collectProblems(problems));
     // The address may have changed since start-up.
     ServerInfo self =
         Objects.requireNonNullElse(
@@ -347,15 +366,26 @@ final class RunningNode implements ReplicaSet.Listener {
             isReady(),
             context.lease().isValid());
     return new PeerMessage.Report(
-        requestId, server, partitions, links, problems, context.peers().getRemoteSilence());
+        requestId,
+        server,
+        partitions,
+        links,
+        listProblems(),
+        observer.observeConditions(automaticFailover.getOwnerSilenceMillis()),
+        context.peers().getRemoteSilence());
   }
 
-  NodeMetrics getMetrics() {
+  void collectMetrics(Consumer<NodeMetrics> onMetrics) {
+    statusCollector.collectSettledStatus(status -> onMetrics.accept(createMetrics(status)));
+  }
+
+  private NodeMetrics createMetrics(PairStatus status) {
     ServerLog log = context.environment().logStore();
     long budgetBytes = context.getLogBudgetBytes();
     return new NodeMetrics(
         context.getCluster(),
         context.metadata().getRoles(),
+        status,
         createReport(0),
         requests.copyCounters(),
         context.lease().getRemainingNanos(),
@@ -368,6 +398,14 @@ final class RunningNode implements ReplicaSet.Listener {
             logGrowth.estimateRemainingSeconds(budgetBytes),
             log.getUsableDiskBytes(),
             context.settings().diskReserveBytes()));
+  }
+
+  long getLeaseRemainingNanos() {
+    return context.lease().getRemainingNanos();
+  }
+
+  WriteHealth getWriteHealth() {
+    return observer.getHealth(isActive());
   }
 
   boolean isActive() {

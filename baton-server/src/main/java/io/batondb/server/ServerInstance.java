@@ -150,7 +150,7 @@ final class ServerInstance implements Disk {
             config,
             runtime.getSecurity(),
             new HttpApi.Health(
-                runtime.getScheduler(), node::isActive, node::isReady, node::getMetrics));
+                runtime.getScheduler(), node::getWriteHealth, node::isReady, node::collectMetrics));
     runtime
         .getScheduler()
         .execute(() ->

@@ -101,7 +101,8 @@ public final class FailoverCommand extends TransitionCommand {
       @Nullable Long maxLossMillis,
       long knownLostPositionCount,
       boolean needsForce,
-      List<String> blockers) {}
+      List<String> blockers,
+      List<String> warnings) {}
 
   @Override
   @Nullable String validateOptions() {
@@ -176,7 +177,8 @@ public final class FailoverCommand extends TransitionCommand {
                             - partition.position()))
                 .sum(),
             status.isReplicating(),
-            status.failoverBlockers());
+            status.failoverBlockers(),
+            status.readiness().failoverWarnings());
     output.printResult(estimate, formatEstimate(estimate, cluster));
     return ExitStatus.ROLES_UNCHANGED;
   }
@@ -196,6 +198,7 @@ public final class FailoverCommand extends TransitionCommand {
                     cluster,
                     estimate.knownLostPositionCount()));
     estimate.blockers().forEach(blocker -> lines.add("The failover cannot run: " + blocker));
+    estimate.warnings().forEach(warning -> lines.add("Warning: " + warning));
     if (estimate.needsForce()) {
       lines.add(
           "The Active is healthy, so 'baton switchover' would lose nothing. A failover needs --force.");

@@ -6,6 +6,7 @@ import io.batondb.cli.TextTable;
 import io.batondb.protocol.cluster.FailoverPolicy;
 import io.batondb.protocol.cluster.LoadRecord;
 import io.batondb.protocol.cluster.PairStatus;
+import io.batondb.protocol.cluster.Readiness;
 import io.batondb.protocol.cluster.Transition;
 import java.time.Duration;
 import java.time.Instant;
@@ -21,11 +22,12 @@ final class StatusText {
   static String formatStatus(PairStatus status) {
     var text =
         new StringBuilder(
-            "Pair %s, epoch %d, %s\n\n"
+            "Pair %s, epoch %d, %s\n%s\n"
                 .formatted(
                     status.pairName(),
                     status.epoch(),
-                    status.writable() ? "writable" : status.fenced() ? "fenced" : "not writable"));
+                    formatWrites(status),
+                    formatReasons(status.readiness().writeBlockers())));
     status
         .problems()
         .forEach(problem -> text.append("Problem ").append(problem.describe()).append("\n\n"));
@@ -49,6 +51,18 @@ final class StatusText {
               .formatted(load.loadId(), Instant.ofEpochMilli(load.openedAtMillis())));
     }
     return text.toString();
+  }
+
+  private static String formatWrites(PairStatus status) {
+    return switch (status.readiness().writes()) {
+      case READY -> "writable";
+      case UNKNOWN -> "writes unknown";
+      case AT_RISK, BLOCKED -> status.fenced() ? "fenced" : "not writable";
+    };
+  }
+
+  private static String formatReasons(List<String> reasons) {
+    return reasons.stream().map(reason -> "  " + reason + "\n").collect(Collectors.joining());
   }
 
   static String formatLag(PairStatus status) {
@@ -97,11 +111,14 @@ final class StatusText {
               .formatted(transition.describe(), transition.requestedBy()));
     }
     text.append(
-        formatBlockers(
-            Transition.Kind.SWITCHOVER, "Switchover", status.switchoverBlockers(), transition));
+        formatVerdict(
+            Transition.Kind.SWITCHOVER, "Switchover", status.readiness().switchover(), transition));
+    text.append(formatReasons(status.switchoverBlockers()));
     text.append(
-        formatBlockers(
-            Transition.Kind.FAILOVER, "Failover", status.failoverBlockers(), transition));
+        formatVerdict(
+            Transition.Kind.FAILOVER, "Failover", status.readiness().failover(), transition));
+    text.append(formatReasons(status.failoverBlockers()));
+    text.append(formatReasons(status.readiness().failoverWarnings()));
     text.append(formatPolicy(status.failoverPolicy())).append('\n');
     status
         .openLossEpochs()
@@ -111,17 +128,21 @@ final class StatusText {
     return text.toString();
   }
 
-  private static String formatBlockers(
-      Transition.Kind kind, String label, List<String> blockers, @Nullable Transition transition) {
+  private static String formatVerdict(
+      Transition.Kind kind,
+      String label,
+      Readiness.Verdict verdict,
+      @Nullable Transition transition) {
     String state =
         transition != null && transition.kind() == kind
             ? "in progress to " + transition.target()
-            : blockers.isEmpty() ? "can run" : "cannot run";
-    return label
-        + ": "
-        + state
-        + blockers.stream().map(blocker -> "\n  " + blocker).collect(Collectors.joining())
-        + "\n";
+            : switch (verdict) {
+              case READY -> "can run";
+              case AT_RISK -> "at risk";
+              case BLOCKED -> "cannot run";
+              case UNKNOWN -> "unknown";
+            };
+    return label + ": " + state + "\n";
   }
 
   static String formatPolicy(FailoverPolicy policy) {

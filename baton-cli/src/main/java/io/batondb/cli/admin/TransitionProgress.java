@@ -1,6 +1,7 @@
 package io.batondb.cli.admin;
 
 import io.batondb.protocol.cluster.PairStatus;
+import io.batondb.protocol.cluster.Problem;
 import io.batondb.protocol.cluster.Role;
 import io.batondb.protocol.cluster.Transition;
 import java.util.function.Predicate;
@@ -46,7 +47,10 @@ final class TransitionProgress {
     if (target.partitions().size() < partitionCount) {
       return "waiting: "
           + describeCount(target, _ -> true, "have a leader")
-          + "; if a majority of a partition's disks is lost, use --discard";
+          + (hasProblem(status, Problem.Kind.NO_QUORUM)
+                  && hasProblem(status, Problem.Kind.UNTRUSTED_DISK)
+              ? "; a server has an old or empty disk, see 'baton status'; if a majority of a partition's disks is lost for good, use --discard"
+              : "");
     }
     if (!status.openLossEpochs().isEmpty()) {
       return "exporting the lost rows: "
@@ -80,6 +84,12 @@ final class TransitionProgress {
             .findFirst()
             .map(partition -> "; partition=" + partition.partition() + ": " + partition.error())
             .orElse("");
+  }
+
+  private boolean hasProblem(PairStatus status, Problem.Kind kind) {
+    return status.problems().stream()
+        .anyMatch(
+            problem -> problem.kind() == kind && problem.cluster().equals(transition.target()));
   }
 
   private String describeCount(

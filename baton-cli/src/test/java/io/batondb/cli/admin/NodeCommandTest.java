@@ -9,6 +9,7 @@ import io.batondb.core.placement.Placement;
 import io.batondb.protocol.cluster.FailoverPolicy;
 import io.batondb.protocol.cluster.PairStatus;
 import io.batondb.protocol.cluster.PairView;
+import io.batondb.protocol.cluster.Readiness;
 import io.batondb.protocol.cluster.Role;
 import io.batondb.protocol.cluster.RoleRecord;
 import io.batondb.protocol.cluster.ServerInfo;
@@ -104,13 +105,14 @@ final class NodeCommandTest {
         1,
         new TreeMap<>(Map.of(CLUSTER, cluster)),
         false,
-        true,
+        Readiness.READY,
         null,
         null,
         null,
         List.of(),
         List.of(),
         FailoverPolicy.MANUAL,
+        List.of(),
         List.of(),
         List.of(),
         List.of(),

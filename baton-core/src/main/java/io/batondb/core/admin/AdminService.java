@@ -86,7 +86,7 @@ public final class AdminService {
       case AdminRequest.DropTable drop ->
           changeCatalog(responder, catalog -> CatalogChanges.dropTable(catalog, drop.tableId()));
       case AdminRequest.GetStatus _ ->
-          statusCollector.collectStatus(
+          statusCollector.collectSettledStatus(
               status -> responder.respond(new AdminRequest.StatusResponse(status)));
       case AdminRequest.StartTransition start -> transitions.startTransition(start, responder);
       case AdminRequest.AwaitTransition await ->

@@ -20,7 +20,10 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Starts a failover on the Standby's controller when the {@link FailoverPolicy} allows it. */
+/**
+ * On the Standby's controller, follows a silent Active in the role store, and starts a failover
+ * when the {@link FailoverPolicy} allows it.
+ */
 public final class AutomaticFailover {
   private static final Logger LOGGER = LoggerFactory.getLogger(AutomaticFailover.class);
 
@@ -32,6 +35,14 @@ public final class AutomaticFailover {
   private final TransitionRequests requests;
   private final Map<Integer, Long> recordVersions = new HashMap<>();
   private long aliveAtMillis;
+
+  /**
+   * When the policy was last off, or last led to a decision. Its silence counts from then at the
+   * earliest.
+   */
+  private long decidedAtMillis;
+
+  private long ownerSilenceMillis;
   private long lastRecordTimeMillis;
   private boolean deciding;
 
@@ -49,12 +60,15 @@ public final class AutomaticFailover {
   public void advance() {
     RoleRecord roles = context.metadata().getRoles();
     FailoverPolicy policy = context.metadata().getFailoverPolicy();
-    if (!policy.automatic()
-        || context.getRole() != Role.STANDBY
+    if (!policy.automatic()) {
+      decidedAtMillis = context.getMonotonicMillis();
+    }
+    if (context.getRole() != Role.STANDBY
         || !context.peers().isController()
         || !context.clock().isSynchronized()
         || context.peers().isAnyAlive(roles.getOwner())) {
       aliveAtMillis = context.getMonotonicMillis();
+      ownerSilenceMillis = 0;
     } else if (!deciding) {
       deciding = true;
       ServerRecord.readDocuments(
@@ -65,8 +79,19 @@ public final class AutomaticFailover {
     }
   }
 
+  /**
+   * Returns for how long the Active's records in the role store had not changed when last read, or
+   * 0.
+   */
+  public long getOwnerSilenceMillis() {
+    return ownerSilenceMillis;
+  }
+
   private void startIfSilent(RoleRecord roles, FailoverPolicy policy) {
-    if (context.getMonotonicMillis() - aliveAtMillis >= policy.silenceMillis()) {
+    long nowMillis = context.getMonotonicMillis();
+    ownerSilenceMillis = nowMillis - aliveAtMillis;
+    if (policy.automatic()
+        && Math.min(ownerSilenceMillis, nowMillis - decidedAtMillis) >= policy.silenceMillis()) {
       statusCollector.collectStatus(status -> startIfLossIsAcceptable(roles, policy, status));
     } else {
       deciding = false;
@@ -100,7 +125,7 @@ public final class AutomaticFailover {
                 .orElse(0);
     if (lossMillis > policy.maxLossMillis()) {
       deciding = false;
-      aliveAtMillis = context.getMonotonicMillis();
+      decidedAtMillis = context.getMonotonicMillis();
       LOGGER.warn(
           "cluster={} is silent, but a failover could lose {} ms of writes; maxLossMillis={}",
           roles.getOwner(),
@@ -121,7 +146,7 @@ public final class AutomaticFailover {
         new Responder(
             response -> {
               deciding = false;
-              aliveAtMillis = context.getMonotonicMillis();
+              decidedAtMillis = context.getMonotonicMillis();
               LOGGER.warn(
                   "automatic failover to cluster={}: {}",
                   context.getCluster(),

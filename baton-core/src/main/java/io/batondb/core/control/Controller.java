@@ -169,21 +169,30 @@ public final class Controller {
     commit(
         next,
         Stream.concat(Stream.of(put), operations.stream()).toList(),
-        () -> recordPause(result));
+        () -> recordPause(result, () -> {}));
   }
 
   /**
    * The commit of a result is most of a switchover's pause, so the history gets the whole pause in
-   * a second write. Nothing depends on it, and it is not retried.
+   * a second write. Any server may attempt it, and the first that commits fixes the figure for all.
    */
-  private void recordPause(RoleChange result) {
-    String id = result.request().id();
-    long pauseMillis = getPauseMillis(id);
-    if (pauseMillis > result.pauseMillis()) {
+  void recordPause(RoleChange result, Runnable onDone) {
+    if (endsPause(result)) {
+      String id = result.request().id();
+      long pauseMillis = Math.max(result.pauseMillis(), getPauseMillis(id));
       RoleStore.Operation put =
           Documents.put(Documents.getHistoryPath(id), 2, result.withPauseMillis(pauseMillis));
-      context.environment().roleStore().commit(List.of(put), _ -> {});
+      context.environment().roleStore().commit(List.of(put), _ -> onDone.run());
+    } else {
+      onDone.run();
     }
+  }
+
+  /** Returns whether writes were refused until the commit of {@code result}. */
+  static boolean endsPause(RoleChange result) {
+    return result.outcome() == RoleChange.Outcome.ROLLED_BACK
+        || (result.outcome() == RoleChange.Outcome.COMPLETED
+            && result.request().kind() == Transition.Kind.SWITCHOVER);
   }
 
   RoleChange describeResult(

@@ -2,6 +2,8 @@ package io.batondb.core.control;
 
 import io.batondb.core.peer.NodeContext;
 import io.batondb.core.peer.PeerMessage;
+import io.batondb.core.status.PairEvaluation;
+import io.batondb.core.status.PairObservation;
 import io.batondb.protocol.cluster.PairStatus;
 import io.batondb.protocol.cluster.ServerInfo;
 import io.batondb.protocol.runtime.Lane;
@@ -22,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class StatusCollector {
   private static final Duration TIMEOUT = Duration.ofSeconds(1);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
 
   private final NodeContext context;
   private final LongFunction<PeerMessage.Report> createReport;
@@ -44,6 +47,18 @@ public final class StatusCollector {
   public void collectStatus(Consumer<PairStatus> onStatus) {
     waiters.add(onStatus);
     startRound();
+  }
+
+  /**
+   * Like {@link #collectStatus}, but a server that has just started first waits, for at most a
+   * second, for the heartbeats of its peers.
+   */
+  public void collectSettledStatus(Consumer<PairStatus> onStatus) {
+    if (context.peers().hasUndecidedPeer()) {
+      context.getScheduler().schedule(POLL_INTERVAL, () -> collectSettledStatus(onStatus));
+    } else {
+      collectStatus(onStatus);
+    }
   }
 
   private void startRound() {
@@ -94,7 +109,9 @@ public final class StatusCollector {
     }
     round = null;
     finished.reports().put(context.self().id(), createReport.apply(id));
-    PairStatus status = new StatusBuilder(context.metadata(), finished.reports()).build();
+    PairStatus status =
+        PairEvaluation.evaluateStatus(
+            PairObservation.fromMetadata(context.metadata(), finished.reports()));
     finished.waiters().forEach(waiter -> waiter.accept(status));
     startRound();
   }

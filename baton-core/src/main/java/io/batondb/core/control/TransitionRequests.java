@@ -25,7 +25,9 @@ public final class TransitionRequests {
   private static final long AWAIT_MILLIS = 1000;
   private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
 
-  /** A history document holds the request at version 1 and the result at version 2. */
+  /**
+   * A history document holds the request at version 1, the result at 2, and its whole pause at 3.
+   */
   private static final long RESULT_VERSION = 2;
 
   private final NodeContext context;
@@ -160,12 +162,13 @@ public final class TransitionRequests {
             document -> {
               if (document == null || document.version() < RESULT_VERSION) {
                 retry.run();
+                return;
+              }
+              RoleChange result = Json.decode(document.data(), RoleChange.class);
+              if (document.version() == RESULT_VERSION && Controller.endsPause(result)) {
+                controller.recordPause(result, retry);
               } else {
-                RoleChange result = Json.decode(document.data(), RoleChange.class);
-                responder.respond(
-                    new AdminRequest.TransitionResponse(
-                        result.withPauseMillis(
-                            Math.max(result.pauseMillis(), controller.getPauseMillis(id)))));
+                responder.respond(new AdminRequest.TransitionResponse(result));
               }
             });
   }

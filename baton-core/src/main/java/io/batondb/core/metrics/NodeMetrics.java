@@ -1,6 +1,7 @@
 package io.batondb.core.metrics;
 
 import io.batondb.core.peer.PeerMessage;
+import io.batondb.protocol.cluster.PairStatus;
 import io.batondb.protocol.cluster.RoleRecord;
 import java.util.Map;
 
@@ -14,6 +15,7 @@ import java.util.Map;
 public record NodeMetrics(
     String cluster,
     RoleRecord roles,
+    PairStatus status,
     PeerMessage.Report report,
     Map<RequestKind, RequestCounters> requests,
     long leaseRemainingNanos,

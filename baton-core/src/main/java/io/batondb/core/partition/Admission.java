@@ -5,6 +5,7 @@ import io.batondb.core.log.AppliedLog;
 import io.batondb.core.log.StreamTail;
 import io.batondb.core.peer.NodeContext;
 import io.batondb.core.peer.Responder;
+import io.batondb.core.problem.WriteObstacle;
 import io.batondb.core.retention.HorizonPlanner;
 import io.batondb.core.stream.CursorTable;
 import io.batondb.core.stream.HorizonChange;
@@ -78,15 +79,29 @@ final class Admission {
     }
     if (tail == null
         || !tail.canAppend()
-        || tail.findStopReason() != null
-        || !context.lease().isValid()
-        || !context.clock().isSynchronized()
+        || findAppendObstacle(tail) != null
         || tail.getRole().epoch() < epoch) {
       return Verdict.NOT_YET;
     }
     // The fence: the role record may be stale, but every leader's log has every committed role
     // record.
     return tail.getRole().isOpen(epoch) ? Verdict.OPEN : Verdict.NOT_ACTIVE;
+  }
+
+  private @Nullable WriteObstacle findAppendObstacle(StreamTail tail) {
+    if (tail.findStopReason() != null) {
+      return WriteObstacle.SUSPENDED;
+    }
+    if (!context.lease().isValid()) {
+      return WriteObstacle.NO_LEASE;
+    }
+    return context.clock().isSynchronized() ? null : WriteObstacle.UNKNOWN_TIME;
+  }
+
+  /** Returns why every batch would be held or refused even if the roles allowed it, or null. */
+  @Nullable WriteObstacle findWriteObstacle(StreamTail tail) {
+    WriteObstacle obstacle = findAppendObstacle(tail);
+    return obstacle == null && diskFull ? WriteObstacle.DISK_FULL : obstacle;
   }
 
   /** Returns whether a write of the latest known epoch may be appended. */

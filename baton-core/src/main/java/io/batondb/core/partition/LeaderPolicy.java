@@ -4,6 +4,8 @@ import io.batondb.core.disk.SyncMonitor;
 import io.batondb.core.peer.NodeContext;
 import io.batondb.protocol.cluster.Transition;
 import java.time.Duration;
+import java.util.BitSet;
+import java.util.function.Supplier;
 
 /** Decides when a server offers to lead partitions, and when it passes them to other replicas. */
 public final class LeaderPolicy {
@@ -13,9 +15,12 @@ public final class LeaderPolicy {
   private final NodeContext context;
   private final ReplicaSet replicas;
   private final SyncMonitor syncMonitor;
+  private final Supplier<BitSet> sampleServingPartitions;
   private boolean stopping;
 
-  public LeaderPolicy(NodeContext context, ReplicaSet replicas) {
+  public LeaderPolicy(
+      NodeContext context, ReplicaSet replicas, Supplier<BitSet> sampleServingPartitions) {
+    this.sampleServingPartitions = sampleServingPartitions;
     this.context = context;
     this.replicas = replicas;
     syncMonitor = new SyncMonitor(context.environment().logStore());
@@ -31,7 +36,11 @@ public final class LeaderPolicy {
     syncMonitor.takeSample();
     context
         .peers()
-        .sendHeartbeats(acceptsLeadership(), context.isDiskFull(), context.clock().createStamp());
+        .sendHeartbeats(
+            acceptsLeadership(),
+            context.isDiskFull(),
+            sampleServingPartitions.get(),
+            context.clock().createStamp());
   }
 
   /** A replica that is damaged or still being filled does not keep the others from leading. */

@@ -8,6 +8,7 @@ import io.batondb.core.peer.NodeContext;
 import io.batondb.core.peer.PeerMessage;
 import io.batondb.core.peer.Responder;
 import io.batondb.core.problem.ProblemSource;
+import io.batondb.core.problem.WriteObstacle;
 import io.batondb.core.replication.RemoteLeader;
 import io.batondb.core.snapshot.SnapshotFetcher;
 import io.batondb.core.snapshot.SnapshotSender;
@@ -57,6 +58,7 @@ public final class Replica implements PendingSave.Source {
   private final SnapshotSender snapshotSender;
   private final SnapshotFetcher snapshotFetcher;
   private final List<ProblemSource> problemSources = new ArrayList<>();
+  private final StallDetector stallDetector = new StallDetector();
   private @Nullable Leadership leadership;
   private boolean flushRequested;
   private boolean closed;
@@ -271,6 +273,7 @@ public final class Replica implements PendingSave.Source {
   /** Runs every 50 ms. */
   public void tick() {
     raft.tick();
+    stallDetector.recordTick(log.getAppliedIndex(), raft.isLeader() && hasPendingEntries());
     reconcileRole();
     writePath.retryHeldWritesIfDue();
     requestFlush();
@@ -470,6 +473,23 @@ public final class Replica implements PendingSave.Source {
     return leadership != null && leadership.getWitness().isAwaitingReport();
   }
 
+  private boolean hasPendingEntries() {
+    return log.getAppliedIndex() < raft.getLastIndex()
+        || (leadership != null && leadership.getTail().getPendingBytes() > 0);
+  }
+
+  public boolean leadsWithQuorum() {
+    return leadership != null && leadership.getTail().isCurrent() && raft.hasRecentQuorum();
+  }
+
+  /** Returns null if there is none, or if this replica is not an elected leader with a quorum. */
+  public @Nullable WriteObstacle findWriteObstacle() {
+    if (!raft.hasRecentQuorum()) {
+      return null;
+    }
+    return stallDetector.isStalled() ? WriteObstacle.APPLY_STALLED : writePath.findWriteObstacle();
+  }
+
   private boolean isReadable() {
     return members.isVoter()
         && members.isPlaced()
@@ -483,7 +503,7 @@ public final class Replica implements PendingSave.Source {
    */
   public void collectStatus(
       List<PairStatus.PartitionStatus> partitions, List<PairStatus.LinkStatus> links) {
-    if (leadership != null && leadership.getTail().isCurrent() && raft.hasRecentQuorum()) {
+    if (leadership != null && leadsWithQuorum()) {
       partitions.add(leadership.getStatus());
       links.addAll(leadership.getLinkStatuses());
     }

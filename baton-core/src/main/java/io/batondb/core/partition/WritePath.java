@@ -4,6 +4,7 @@ import io.batondb.core.log.AppliedLog;
 import io.batondb.core.log.StreamTail;
 import io.batondb.core.peer.NodeContext;
 import io.batondb.core.peer.Responder;
+import io.batondb.core.problem.WriteObstacle;
 import io.batondb.core.stream.CursorTable;
 import io.batondb.core.stream.DuplicateCheck;
 import io.batondb.core.stream.StreamRecord;
@@ -258,6 +259,11 @@ final class WritePath {
               + epoch
               + " and the request's catalog");
     }
+  }
+
+  /** See {@link Admission#findWriteObstacle}. */
+  @Nullable WriteObstacle findWriteObstacle() {
+    return tail == null ? null : admission.findWriteObstacle(tail);
   }
 
   void checkDisks() {

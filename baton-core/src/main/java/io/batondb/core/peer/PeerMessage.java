@@ -5,6 +5,7 @@ import io.batondb.core.disk.DiskHistory;
 import io.batondb.core.disk.DiskObservation;
 import io.batondb.core.log.Suspension;
 import io.batondb.core.metadata.DefinitionVersions;
+import io.batondb.core.problem.ServerConditions;
 import io.batondb.core.stream.BranchHistory;
 import io.batondb.core.stream.StreamPoint;
 import io.batondb.protocol.cluster.PairStatus;
@@ -14,6 +15,7 @@ import io.batondb.protocol.cluster.ServerInfo;
 import io.batondb.protocol.message.Message;
 import io.batondb.protocol.schema.RowPage;
 import io.batondb.raft.RaftMessage;
+import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +38,8 @@ public sealed interface PeerMessage extends Message {
    *
    * @param acceptsLeadership whether the sender has caught up, has a lease and is not stopping
    * @param diskFull whether the sender's disk has reached its reserve
+   * @param servingPartitions those that the sender leads with a quorum and no write obstacle; empty
+   *     for the other cluster
    * @param echo the last {@code stamp} from the receiver, which proves that this heartbeat is newer
    *     than it
    * @param echoDelayNanos the time since {@code echo} arrived
@@ -47,6 +51,7 @@ public sealed interface PeerMessage extends Message {
       boolean roleStoreConnected,
       boolean acceptsLeadership,
       boolean diskFull,
+      BitSet servingPartitions,
       long durableSequence,
       Stamp stamp,
       Stamp echo,
@@ -213,6 +218,7 @@ public sealed interface PeerMessage extends Message {
       List<PairStatus.PartitionStatus> partitions,
       List<PairStatus.LinkStatus> links,
       List<Problem> problems,
+      ServerConditions conditions,
       RemoteSilence silence)
       implements PeerMessage {}
 }

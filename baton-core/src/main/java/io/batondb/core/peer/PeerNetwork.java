@@ -13,6 +13,7 @@ import io.batondb.protocol.cluster.ServerInfo;
 import io.batondb.protocol.cluster.Topology;
 import io.batondb.protocol.message.Message;
 import io.batondb.protocol.runtime.Lane;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -139,7 +140,8 @@ public final class PeerNetwork {
     metadata.offer(document);
   }
 
-  public void sendHeartbeats(boolean acceptsLeadership, boolean diskFull, ClockStamp clock) {
+  public void sendHeartbeats(
+      boolean acceptsLeadership, boolean diskFull, BitSet servingPartitions, ClockStamp clock) {
     var stamp = new PeerMessage.Stamp(runId, environment.scheduler().getNanoTime());
     followRoleVersion();
     PairView view = metadata.getView();
@@ -154,6 +156,7 @@ public final class PeerNetwork {
               environment.roleStore().isConnected(),
               acceptsLeadership,
               diskFull,
+              peer.getServer().cluster().equals(self.cluster()) ? servingPartitions : new BitSet(0),
               environment.logStore().getDurableSequence(),
               stamp,
               peer.getEcho(),
@@ -194,6 +197,12 @@ public final class PeerNetwork {
         environment.scheduler().getNanoTime(),
         peer -> definitions.getGrantNanos(peer.getServer().id()),
         _ -> Long.MIN_VALUE);
+  }
+
+  /** Returns whether a peer is too new to this server to count as either alive or silent. */
+  public boolean hasUndecidedPeer() {
+    return peers.values().stream()
+        .anyMatch(peer -> !peer.isSilent() && peer.findRecentHeartbeat() == null);
   }
 
   public boolean isAlive(int serverId) {

@@ -50,6 +50,19 @@ public interface RoleStore {
   /** Returns whether the store is believed to be reachable. */
   boolean isConnected();
 
+  /** Returns the members of the store's ensemble, or nothing if it is not replicated. */
+  default List<Member> getMembers() {
+    return List.of();
+  }
+
+  /**
+   * A member, as this server sees it.
+   *
+   * @param near whether it is in this server's site
+   * @param reachable whether it has a session with this server; null while one is being opened
+   */
+  record Member(String address, boolean near, @Nullable Boolean reachable) {}
+
   /** A version of a document. {@code data} is empty if {@code version} is 0. */
   record Document(String path, long version, byte[] data) {}
 

@@ -1,6 +1,7 @@
 package io.batondb.protocol.cluster;
 
 import com.fasterxml.jackson.annotation.JsonIgnore;
+import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.List;
 import java.util.Objects;
 import java.util.SortedMap;
@@ -11,8 +12,6 @@ import org.jspecify.annotations.Nullable;
  * The state of a pair, as one server gathered it from all the others.
  *
  * @param fenced whether the owner is ActiveToStandby and has committed the fence in every partition
- * @param writable whether a cluster is Active and every partition there has been activated in this
- *     epoch, and its leader has a lease
  * @param lagMillis the worst partition's lag, or null if any partition's lag is unknown
  * @param lagBytes the uncompressed stream bytes that the Standby lacks, or null if unknown
  * @param switchoverBlockers why a switchover cannot start now; empty if it can
@@ -27,7 +26,7 @@ public record PairStatus(
     long epoch,
     SortedMap<String, ClusterStatus> clusters,
     boolean fenced,
-    boolean writable,
+    Readiness readiness,
     @Nullable Long lagMillis,
     @Nullable Long lagBytes,
     @Nullable Transition transition,
@@ -37,7 +36,19 @@ public record PairStatus(
     List<Long> openLossEpochs,
     List<LinkStatus> links,
     List<LoadRecord> loads,
-    List<Problem> problems) {
+    List<Problem> problems,
+    List<RoleStoreMemberStatus> roleStoreMembers) {
+
+  /** Returns whether every partition is known to save writes. */
+  public boolean writable() {
+    return readiness.writes() == Readiness.Verdict.READY;
+  }
+
+  /** Like {@link #writable}, but null if the server cannot know. */
+  @JsonProperty("writable")
+  public @Nullable Boolean findWritable() {
+    return readiness.writes() == Readiness.Verdict.UNKNOWN ? null : writable();
+  }
 
   public ClusterStatus getCluster(String name) {
     return Objects.requireNonNull(clusters.get(name), name);
@@ -46,8 +57,17 @@ public record PairStatus(
   /** Returns whether the Active is healthy enough for a switchover to replace a failover. */
   @JsonIgnore
   public boolean isReplicating() {
-    return writable && lagMillis != null;
+    return writable() && lagMillis != null;
   }
+
+  /**
+   * One member of the role store.
+   *
+   * @param cluster the cluster whose servers list it as near, or null
+   * @param reachable whether a server has a session with it; null while they are connecting
+   */
+  public record RoleStoreMemberStatus(
+      String address, @Nullable String cluster, @Nullable Boolean reachable) {}
 
   /** One cluster. {@code partitions} has the partitions whose leader answered. */
   public record ClusterStatus(

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param cluster the affected cluster, which need not be that of the reporting server
  * @param server the affected server, or null if it is the whole cluster or partition
- * @param partition the affected partition, or null if it is every partition
+ * @param partition the affected partition, or null if it is not one in particular
  * @param message the cause, and the command that corrects it
  */
 public record Problem(
@@ -45,6 +45,14 @@ public record Problem(
     FUTURE_STREAM_TIME,
     /** A server's disk may be old, empty or duplicated, so its replicas do not vote. */
     UNTRUSTED_DISK,
+    /** A server's disk has reached its reserve. */
+    DISK_FULL(Action.WRITE),
+    /** A partition's leader has pending entries, and applies none. */
+    APPLY_STALLED(Action.WRITE, Action.SWITCHOVER),
+    /** A partition's leader has no lease. */
+    NO_LEASE(Action.WRITE),
+    /** No server has a session with a member of the role store. */
+    ROLE_STORE_MEMBER_UNREACHABLE,
     /** A replica's log or rows are damaged. */
     DAMAGED_REPLICA,
     /** A partition has continued without records that may have been acknowledged. */

@@ -2,6 +2,7 @@ package io.batondb.server.http;
 
 import io.batondb.client.ClientCore;
 import io.batondb.core.metrics.NodeMetrics;
+import io.batondb.core.status.WriteHealth;
 import io.batondb.protocol.BatonException;
 import io.batondb.protocol.ErrorCode;
 import io.batondb.protocol.cluster.PairView;
@@ -24,6 +25,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -41,9 +43,9 @@ public final class HttpApi implements AutoCloseable {
   /** The server's health checks and metrics, which run on {@code owner}. */
   public record Health(
       Executor owner,
-      BooleanSupplier isActive,
+      Supplier<WriteHealth> getWriteHealth,
       BooleanSupplier isReady,
-      Supplier<Optional<NodeMetrics>> getMetrics) {}
+      Consumer<Consumer<Optional<NodeMetrics>>> collectMetrics) {}
 
   private final NettyRuntime runtime;
   private final ExecutorService parserPool;

@@ -1,5 +1,6 @@
 package io.batondb.server.http;
 
+import io.batondb.core.metrics.NodeMetrics;
 import io.batondb.protocol.BatonException;
 import io.batondb.protocol.ErrorCode;
 import io.batondb.protocol.net.TransportSecurity;
@@ -11,6 +12,7 @@ import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
@@ -38,7 +40,9 @@ record MonitoringEndpoints(
   }
 
   private CompletableFuture<Response> scrapeMetrics() {
-    return CompletableFuture.supplyAsync(health.getMetrics(), health.owner())
+    var metrics = new CompletableFuture<Optional<NodeMetrics>>();
+    health.owner().execute(() -> health.collectMetrics().accept(metrics::complete));
+    return metrics
         .orTimeout(OWNER_TIMEOUT_SECONDS, TimeUnit.SECONDS)
         .exceptionally(failure -> {
           throw new BatonException(

@@ -5,6 +5,8 @@ import io.batondb.core.metrics.RequestCounters;
 import io.batondb.core.metrics.RequestKind;
 import io.batondb.protocol.ErrorCode;
 import io.batondb.protocol.cluster.PairStatus;
+import io.batondb.protocol.cluster.Problem;
+import io.batondb.protocol.cluster.Readiness;
 import io.batondb.protocol.cluster.Role;
 import io.batondb.protocol.cluster.RoleRecord;
 import io.batondb.protocol.cluster.Transition;
@@ -15,6 +17,7 @@ import java.util.function.Predicate;
 record NodeCollector(NodeMetrics node, MetricFamilies families) {
   void collectMetrics() {
     collectRoles();
+    collectEvaluation(node.status());
     collectServer();
     collectLog();
     node.requests().forEach(this::collectRequests);
@@ -56,6 +59,45 @@ record NodeCollector(NodeMetrics node, MetricFamilies families) {
         "loss_reports",
         "The pair's loss reports, one per forced failover.",
         roles.lossEpochs().size());
+  }
+
+  private void collectEvaluation(PairStatus status) {
+    addVerdict("write", status.readiness().writes());
+    if (status.clusters().size() > 1) {
+      addVerdict("switchover", status.readiness().switchover());
+      addVerdict("failover", status.readiness().failover());
+    }
+    for (Problem.Kind kind : Problem.Kind.values()) {
+      families.addGauge(
+          "problems",
+          "The pair's problems that the status lists.",
+          (double) status.problems().stream().filter(problem -> problem.kind() == kind).count(),
+          "kind",
+          kind.name());
+    }
+    for (PairStatus.RoleStoreMemberStatus member : status.roleStoreMembers()) {
+      if (member.reachable() != null) {
+        families.addFlag(
+            "role_store_member_reachable",
+            "1 if a server has a session with this member.",
+            member.reachable(),
+            "member",
+            member.address());
+      }
+    }
+  }
+
+  private void addVerdict(String action, Readiness.Verdict actual) {
+    for (Readiness.Verdict verdict : Readiness.Verdict.values()) {
+      families.addFlag(
+          "readiness",
+          "1 for this server's verdict on an action of the pair.",
+          verdict == actual,
+          "action",
+          action,
+          "verdict",
+          verdict.toString());
+    }
   }
 
   private void collectServer() {

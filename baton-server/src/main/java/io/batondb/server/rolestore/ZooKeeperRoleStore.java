@@ -77,6 +77,7 @@ public final class ZooKeeperRoleStore implements RoleStore, AutoCloseable {
   private final Map<String, String> addressMap;
   private final List<String> members;
   private final List<String> preferredMembers;
+  private final List<MemberProbe> probes;
   private final Map<String, MemberSession> candidates = new HashMap<>();
   private final List<Watch> watches = new ArrayList<>();
   private final Set<String> finalPaths = new HashSet<>();
@@ -123,6 +124,14 @@ public final class ZooKeeperRoleStore implements RoleStore, AutoCloseable {
         access.nearMembers().isEmpty() ? access.members().subList(0, 1) : access.nearMembers();
     members =
         Stream.concat(preferredMembers.stream(), access.members().stream()).distinct().toList();
+    probes =
+        members.stream()
+            .map(member ->
+                new MemberProbe(
+                    member,
+                    access.nearMembers().contains(member),
+                    listener -> openSession(member, listener)))
+            .toList();
   }
 
   @Override
@@ -184,6 +193,11 @@ public final class ZooKeeperRoleStore implements RoleStore, AutoCloseable {
     return active != null;
   }
 
+  @Override
+  public List<Member> getMembers() {
+    return probes.stream().map(MemberProbe::getMember).toList();
+  }
+
   /** Returns the member that serves the requests, or null. */
   public @Nullable String getConnectedMember() {
     return active == null ? null : active.getMember();
@@ -193,6 +207,7 @@ public final class ZooKeeperRoleStore implements RoleStore, AutoCloseable {
   @Override
   public void close() {
     closed = true;
+    probes.forEach(MemberProbe::close);
     closeActiveSession();
     closeCandidates();
   }
@@ -224,6 +239,7 @@ public final class ZooKeeperRoleStore implements RoleStore, AutoCloseable {
       LOGGER.warn("no quorum of the role store answers at members={}", members);
     }
     selectSession();
+    probes.forEach(MemberProbe::tick);
     tickCount++;
   }
 
@@ -245,12 +261,14 @@ public final class ZooKeeperRoleStore implements RoleStore, AutoCloseable {
     }
   }
 
-  private MemberSession openSession(String member) {
+  private MemberSession openSession(String member, MemberSession.Listener listener) {
     return new MemberSession(
+        member, Address.translate(member, addressMap), nodes, scheduler, listener);
+  }
+
+  private MemberSession openSession(String member) {
+    return openSession(
         member,
-        Address.translate(member, addressMap),
-        nodes,
-        scheduler,
         new MemberSession.Listener() {
           @Override
           public void onConnected(MemberSession session) {

@@ -3,6 +3,7 @@ package io.batondb.server.http;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.batondb.core.load.LoadProgress;
+import io.batondb.core.status.WriteHealth;
 import io.batondb.protocol.Receipt;
 import io.batondb.protocol.cluster.ServerInfo;
 import io.batondb.protocol.net.TransportSecurity;
@@ -134,7 +135,12 @@ class OpenApiTest {
             new RoleStoreAccess(List.of(address), List.of(), "/unused"),
             Map.of(),
             0);
-    var health = new HttpApi.Health(Runnable::run, () -> true, () -> true, Optional::empty);
+    var health =
+        new HttpApi.Health(
+            Runnable::run,
+            () -> WriteHealth.STARTING,
+            () -> true,
+            onMetrics -> onMetrics.accept(Optional.empty()));
     try (var api = HttpApi.start(config, TransportSecurity.create(null, false), health)) {
       api.connectToCluster(new ServerInfo(1, "east-1", "east", "a", address, "http://unused"));
       return api.listRoutes().stream()

@@ -4,7 +4,6 @@ import io.batondb.core.Node;
 import io.batondb.core.NodeSettings;
 import io.batondb.core.disk.DiskObservation;
 import io.batondb.core.log.AppliedLog;
-import io.batondb.core.metrics.NodeMetrics;
 import io.batondb.core.port.Disk;
 import io.batondb.core.port.NodeEnvironment;
 import io.batondb.core.stream.PartitionState;
@@ -157,7 +156,7 @@ public final class SimulatedServer {
   public long getLeaseRemainingNanos() {
     return incarnation == null || Objects.requireNonNull(machine.findProcess()).isPaused()
         ? 0
-        : incarnation.node().getMetrics().map(NodeMetrics::leaseRemainingNanos).orElse(0L);
+        : incarnation.node().getLeaseRemainingNanos();
   }
 
   /** Returns the state machine of the running process, or null. */

@@ -51,6 +51,11 @@ public final class Operator {
         Destination.ANY_SERVER, new AdminRequest.CreateTable(name, schema), Catalog.class);
   }
 
+  /** Returns the result of transition {@code id}, as the server {@code serverId} gives it. */
+  public CompletableFuture<RoleChange> getResult(int serverId, String id) {
+    return awaitOutcome(new Destination.Server(serverId), id, new AdminRequest.AwaitTransition(id));
+  }
+
   public CompletableFuture<PairStatus> getStatus() {
     return callServer(
             Destination.ANY_SERVER, new AdminRequest.GetStatus(), AdminRequest.StatusResponse.class)

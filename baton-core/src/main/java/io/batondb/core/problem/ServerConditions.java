@@ -1,0 +1,22 @@
+package io.batondb.core.problem;
+
+import io.batondb.core.port.RoleStore;
+import java.util.List;
+import java.util.SortedMap;
+
+/**
+ * What one server observes of itself and its surroundings. Only the evaluation of all servers'
+ * conditions turns them into problems.
+ *
+ * @param obstacles by partition, for those that the server leads
+ * @param diskFull whether the server has replicas, and its disk has reached the reserve
+ * @param silentServerIds the peers that send this server no heartbeats
+ * @param ownerSilenceMillis for how long no server of the Active has updated its record in the role
+ *     store; 0 except on the Standby's controller
+ */
+public record ServerConditions(
+    SortedMap<Integer, WriteObstacle> obstacles,
+    boolean diskFull,
+    List<Integer> silentServerIds,
+    List<RoleStore.Member> roleStoreMembers,
+    long ownerSilenceMillis) {}

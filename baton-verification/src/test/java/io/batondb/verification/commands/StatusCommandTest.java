@@ -1,0 +1,100 @@
+package io.batondb.verification.commands;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.batondb.cli.local.LocalDeployment;
+import io.batondb.cli.local.LocalSettings;
+import io.batondb.verification.process.PortRange;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The command, the health check, the metrics and the log of real processes agree. */
+final class StatusCommandTest {
+  @AutoClose
+  private final HttpClient client =
+      HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+
+  private LocalDeployment local;
+  private CommandRunner commands;
+
+  private HttpResponse<String> sendGet(String path) throws IOException, InterruptedException {
+    URI uri = URI.create(local.getProcess("east-1").httpUrl() + path);
+    return client.send(HttpRequest.newBuilder(uri).build(), HttpResponse.BodyHandlers.ofString());
+  }
+
+  private void waitForHealth(int expectedStatus) throws IOException, InterruptedException {
+    TlsDeployment.waitUntil(
+        "the health check answers " + expectedStatus,
+        () -> sendGet("/v1/health/active").statusCode() == expectedStatus);
+  }
+
+  private void waitForLogLine(String text) throws IOException, InterruptedException {
+    TlsDeployment.waitUntil(
+        "the log has " + text,
+        () -> Files.readString(local.getDirectory().resolve("east-1/output.log")).contains(text));
+  }
+
+  @Test
+  void deadMemberAndLostQuorumShowOnEveryInterface(@TempDir Path directory) throws Exception {
+    LocalSettings settings =
+        LocalSettings.DEFAULT
+            .withServerCount(4)
+            .withPartitionCount(8)
+            .withRoundTripTime(Duration.ofMillis(10));
+    try (PortRange ports = PortRange.reserve();
+        LocalDeployment deployment =
+            LocalDeployment.up(directory, settings.withBasePort(ports.getBasePort()))) {
+      local = deployment;
+      commands = new CommandRunner(directory);
+      verifyDeadMember();
+      verifyLostQuorum();
+    }
+  }
+
+  private void verifyDeadMember() throws IOException, InterruptedException {
+    String member = "third-store";
+    local.kill(member);
+    waitForLogLine("problem ROLE_STORE_MEMBER_UNREACHABLE");
+    commands.waitForStatus(
+        "the other members have a quorum",
+        status -> status.get("problems").size() == 1 && status.get("switchoverBlockers").isEmpty());
+    assertThat(commands.expectSuccess("status").out())
+        .contains(
+            "Problem ROLE_STORE_MEMBER_UNREACHABLE",
+            "Switchover: can run",
+            "Failover: at risk",
+            "the loss of the site of cluster=east");
+    assertThat(sendGet("/metrics").body())
+        .contains(
+            "baton_problems{kind=\"ROLE_STORE_MEMBER_UNREACHABLE\"} 1",
+            "baton_readiness{action=\"failover\",verdict=\"atRisk\"} 1");
+    local.start(member);
+    commands.waitForStatus(
+        "a failover is ready",
+        status ->
+            status.at("/readiness/failover").asString().equals("ready")
+                && status.get("problems").isEmpty());
+  }
+
+  private void verifyLostQuorum() throws IOException, InterruptedException {
+    waitForHealth(200);
+    local.kill("east-3", "east-4");
+    waitForHealth(207);
+    local.kill("east-2");
+    waitForHealth(503);
+    waitForLogLine("problem NO_QUORUM");
+    assertThat(commands.expectSuccess("status").out())
+        .contains("not writable", "Problem NO_QUORUM");
+    assertThat(sendGet("/metrics").body())
+        .contains("baton_readiness{action=\"write\",verdict=\"blocked\"} 1");
+  }
+}

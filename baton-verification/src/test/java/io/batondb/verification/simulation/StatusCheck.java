@@ -1,0 +1,77 @@
+package io.batondb.verification.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.batondb.core.Node;
+import io.batondb.core.metrics.NodeMetrics;
+import io.batondb.protocol.cluster.PairStatus;
+import io.batondb.protocol.cluster.Readiness.Verdict;
+import io.batondb.verification.history.Write;
+import io.batondb.verification.simulation.cluster.SimulatedServer;
+import io.batondb.verification.simulation.workload.ClientWorkload;
+import io.batondb.verification.simulation.workload.RowKey;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/** Compares what every running server says about writes with what happens to real writes. */
+final class StatusCheck {
+  /** Longer than a lease, followed by the time that the Standby needs to see its expiry. */
+  static final Duration SETTLE_TIME = Duration.ofSeconds(14);
+
+  private static final Duration WRITE_TIMEOUT = Duration.ofSeconds(8);
+
+  private StatusCheck() {}
+
+  /** Returns the status that {@code server} evaluates, whichever clients can reach it. */
+  static PairStatus getStatus(Simulation simulation, SimulatedServer server) {
+    var metrics = new CompletableFuture<Optional<NodeMetrics>>();
+    Objects.requireNonNull(server.getMachine().findProcess())
+        .execute(() -> getNode(server).collectMetrics(metrics::complete));
+    return simulation.awaitResult(metrics).orElseThrow().status();
+  }
+
+  static int countWritablePartitions(SimulatedServer server) {
+    return getNode(server).getWriteHealth().writablePartitionCount();
+  }
+
+  static Node getNode(SimulatedServer server) {
+    return Objects.requireNonNull(server.findNode());
+  }
+
+  /**
+   * Lets the current faults take effect, checks each running server, and returns their statuses.
+   */
+  static List<PairStatus> verifyStatuses(Simulation simulation) {
+    simulation.runFor(SETTLE_TIME);
+    int partitionCount = simulation.getPair().getPartitionCount();
+    ClientWorkload client = simulation.getWorkloads().addClient("office", WRITE_TIMEOUT);
+    List<Write> writes =
+        RowKey.listKeysByPartition(partitionCount).stream().map(client::put).toList();
+    simulation.runUntil("the writes had outcomes", client::isIdle);
+    int savedCount =
+        (int)
+            writes.stream()
+                .filter(write -> write.getOutcome() == Write.Outcome.ACKNOWLEDGED)
+                .count();
+    var statuses = new ArrayList<PairStatus>();
+    for (SimulatedServer server : simulation.getPair().getServers()) {
+      if (server.findNode() == null) {
+        continue;
+      }
+      PairStatus status = getStatus(simulation, server);
+      assertThat(status.readiness().writes())
+          .as("savedCount=%d, server=%s: %s", savedCount, server, status)
+          .isIn(Verdict.UNKNOWN, savedCount == partitionCount ? Verdict.READY : Verdict.BLOCKED);
+      assertThat(countWritablePartitions(server))
+          .as("the health of server=%s: %s", server, status)
+          .isBetween(
+              status.writable() && getNode(server).isActive() ? partitionCount : 0, savedCount);
+      statuses.add(status);
+    }
+    return statuses;
+  }
+}
