@@ -103,7 +103,8 @@ final class JsonLinesSplitter implements RecordSplitter {
       String stripped = line.strip();
       if (!stripped.startsWith("{") || !stripped.endsWith("}")) {
         throw BatonException.invalid(
-            "expected one whole JSON object per line, found %s", Diagnostics.describeValue(line));
+            "expected one whole JSON object per line, found %s; convert an array with jq -c '.[]', or indented objects with jq -c .",
+            Diagnostics.describeValue(line));
       }
       return rowJson.parseValues(line);
     }

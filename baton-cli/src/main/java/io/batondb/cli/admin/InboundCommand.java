@@ -18,6 +18,8 @@ import io.batondb.protocol.cluster.RoleRecord;
 import io.batondb.protocol.message.AdminRequest;
 import io.batondb.protocol.schema.Catalog;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -77,6 +79,8 @@ public final class InboundCommand {
 
   /** The {@code --skip-before} mixin. */
   static final class SkipOption {
+    private static final Duration MAX_CLOCK_SKEW = Duration.ofMinutes(1);
+
     @Option(
         names = "--skip-before",
         paramLabel = "TIME",
@@ -86,10 +90,16 @@ public final class InboundCommand {
 
     @Nullable Long parseMicros(OutputOptions output) {
       String text = time;
-      return text == null
-          ? null
-          : output.parseUsage(
-              () -> Timestamps.toMicros(ValueText.DEFAULT.parseTimestamp("--skip-before", text)));
+      if (text == null) {
+        return null;
+      }
+      Instant instant =
+          output.parseUsage(() -> ValueText.DEFAULT.parseTimestamp("--skip-before", text));
+      output.requireUsage(
+          instant.isBefore(Instant.now().plus(MAX_CLOCK_SKEW)),
+          "--skip-before=%s is in the future, so the link would skip new rows until then; pass a past time, or pause the link"
+              .formatted(text));
+      return Timestamps.toMicros(instant);
     }
   }
 
@@ -231,7 +241,15 @@ public final class InboundCommand {
   static final class DropCommand extends ChangeCommand {
     @Override
     public Integer call() throws InterruptedException {
-      return applyChange(new AdminRequest.DropLink(name), "Link %s is dropped.".formatted(name));
+      boolean exists;
+      try (PairSession session = sessionOptions.openSession()) {
+        session.getView();
+        exists =
+            session.call(new AdminRequest.GetLinks(), InboundLinks.class).findLink(name) != null;
+      }
+      String text =
+          exists ? "Link %s is dropped." : "Link %s does not exist; see 'baton inbound list'.";
+      return applyChange(new AdminRequest.DropLink(name), text.formatted(name));
     }
   }
 

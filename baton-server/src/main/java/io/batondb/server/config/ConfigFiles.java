@@ -16,6 +16,7 @@ import tools.jackson.databind.ValueDeserializer;
 import tools.jackson.databind.exc.UnrecognizedPropertyException;
 import tools.jackson.databind.module.SimpleModule;
 import tools.jackson.databind.ser.std.ToStringSerializer;
+import tools.jackson.dataformat.yaml.YAMLAnchorReplayingFactory;
 import tools.jackson.dataformat.yaml.YAMLMapper;
 import tools.jackson.dataformat.yaml.YAMLWriteFeature;
 
@@ -23,7 +24,8 @@ import tools.jackson.dataformat.yaml.YAMLWriteFeature;
 public final class ConfigFiles {
   private static final String FILE_ATTRIBUTE = "file";
   private static final YAMLMapper MAPPER =
-      YAMLMapper.builder()
+      // The default factory reads an alias as the name of its anchor.
+      YAMLMapper.builder(YAMLAnchorReplayingFactory.builder().build())
           .enable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
           .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
           .disable(DeserializationFeature.ACCEPT_FLOAT_AS_INT)
@@ -105,6 +107,11 @@ public final class ConfigFiles {
       String text = context.readValue(parser, String.class);
       if (text.isBlank()) {
         throw BatonException.invalid("path=\"%s\" is blank", text);
+      }
+      if (text.equals("~") || text.startsWith("~/")) {
+        throw BatonException.invalid(
+            "path=\"%s\" starts with ~, which is not expanded; write the full path, or ./%s for a directory of that name",
+            text, text);
       }
       return ((Path) context.getAttribute(FILE_ATTRIBUTE)).resolveSibling(text).normalize();
     }

@@ -40,6 +40,12 @@ class ConfigFilesTest {
   }
 
   @Test
+  void resolvesAnAliasToTheValueOfItsAnchor() throws IOException {
+    String text = SERVER.replace("east-1", "&server east-1").replace(": data", ": *server");
+    assertThat(readServer(text).dataDirectory()).isEqualTo(directory.resolve("east-1"));
+  }
+
+  @Test
   void readsWhatItWrites() {
     var access = new RoleStoreAccess(List.of("a:1", "b:1"), List.of("b:1"), "/baton");
     var addressMap = Map.of("a:1", "127.0.0.1:9");
@@ -68,6 +74,8 @@ class ConfigFilesTest {
           :7101               | :7100                           | address=127.0.0.1:7100 appears twice
           dataDirectory:      | dataDir:                        | dataDirectory
           ': data'            | ': " "'                         | dataDirectory: path=" " is blank
+          ': data'            | ': ~/data'                      | dataDirectory: .* is not expanded
+          ': data'            | ': *absent'                     | absent
           /baton/orders       | baton                           | roleStore: rootPath=baton
           /baton/orders       | /zookeeper                      | roleStore: rootPath=/zookeeper
           127.0.0.1:2181      | null                            | roleStore: an element of members is missing

@@ -67,6 +67,11 @@ final class InboundCommandTest {
       commands.expectSuccess("table add-column scans weight:bigint" + source);
       commands.expectSuccess("put scans id=heavy weight=7" + source);
       assertThat(commands.expectSuccess("inbound list" + source).out()).contains("feed", "paused");
+      commands.expectStatus(
+          ExitStatus.WRONG_USAGE,
+          "inbound resume feed --skip-before 2999-01-01T00:00:00Z" + source);
+      assertThat(commands.expectSuccess("inbound drop fed" + source).out())
+          .contains("does not exist");
       commands.expectSuccess("inbound resume feed --skip-before 2020-01-01T00:00:00Z" + source);
       waitForLink(commands, source, link -> link.get("state").asString().equals("stalled"));
       assertThat(commands.expectSuccess("inbound list" + source).out())
