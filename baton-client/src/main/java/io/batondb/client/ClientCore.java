@@ -30,6 +30,7 @@ import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,7 +47,8 @@ public final class ClientCore {
   private final Duration timeout;
   private final TableResolver tables;
   private final LossTracker losses;
-  private final Map<Integer, PartitionWriter> writers = new HashMap<>();
+  private final Map<Integer, PartitionWriter> writers;
+  private final LongConsumer reservePageBytes;
 
   /** Creates a client whose operations each retry for {@code timeout}. */
   public ClientCore(Router router, Duration timeout) {
@@ -54,6 +56,25 @@ public final class ClientCore {
     this.timeout = timeout;
     tables = new TableResolver(router);
     losses = new LossTracker(router);
+    writers = new HashMap<>();
+    reservePageBytes = byteCount -> {};
+  }
+
+  private ClientCore(ClientCore source, LongConsumer reservePageBytes) {
+    router = source.router;
+    timeout = source.timeout;
+    tables = source.tables;
+    losses = source.losses;
+    writers = source.writers;
+    this.reservePageBytes = reservePageBytes;
+  }
+
+  /**
+   * Returns a view of this client whose reads pass {@code reserveBytes} the size of rows before
+   * they keep or decode them. A {@link BatonException} from it fails the read.
+   */
+  public ClientCore withPageBudget(LongConsumer reserveBytes) {
+    return new ClientCore(this, reserveBytes);
   }
 
   public CompletableFuture<Receipt> put(String table, Map<String, ?> row) {
@@ -175,7 +196,8 @@ public final class ClientCore {
                     handle,
                     createRange.apply(handle.codec()),
                     options,
-                    deadlineNanos)
+                    deadlineNanos,
+                    reservePageBytes)
                 .readPage());
   }
 

@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +30,9 @@ final class PageReader {
    */
   private static final int MAX_CELL_COUNT = 256_000;
 
+  /** A decoded cell is an entry of a linked map, and perhaps a boxed value. */
+  private static final long DECODED_CELL_BYTES = 80;
+
   private final Router router;
   private final int rowLimit;
   private final TableResolver tables;
@@ -37,7 +41,12 @@ final class PageReader {
   private final ReadOptions options;
   private final long deadlineNanos;
   private final CompletableFuture<Page> result = new CompletableFuture<>();
-  private final List<Map<String, @Nullable Object>> rows = new ArrayList<>();
+  private final LongConsumer reserveBytes;
+
+  /** They stay encoded until the page is complete, because other reads run in between. */
+  private final List<RowBlock> blocks = new ArrayList<>(1);
+
+  private int rowCount;
   private int requestCount;
   private long byteCount;
   private long stalenessMillis;
@@ -48,7 +57,9 @@ final class PageReader {
       TableHandle table,
       RowRange range,
       ReadOptions options,
-      long deadlineNanos) {
+      long deadlineNanos,
+      LongConsumer reserveBytes) {
+    this.reserveBytes = reserveBytes;
     this.router = router;
     this.tables = tables;
     this.table = table;
@@ -80,7 +91,7 @@ final class PageReader {
             table.table().id(),
             options.consistency(),
             start.getRemainder(range),
-            rowLimit - rows.size()),
+            rowLimit - rowCount),
         ReadResponse.class,
         deadlineNanos,
         response -> receiveResponse(start.partition(), response),
@@ -89,33 +100,47 @@ final class PageReader {
 
   private void receiveResponse(int partition, ReadResponse response) {
     try {
-      addRows(response.page().rows());
+      addResponse(partition, response);
     } catch (BatonException e) {
       result.completeExceptionally(e);
-      return;
     }
+  }
+
+  private void addResponse(int partition, ReadResponse response) {
+    RowBlock block = response.page().rows();
+    reserveBytes.accept(block.length());
+    blocks.add(block);
+    rowCount += block.rowCount();
+    byteCount += block.length();
     stalenessMillis = Math.max(stalenessMillis, response.stalenessMillis());
     PageToken next = findNextToken(partition, response.page().lastKey());
     if (next != null
-        && rows.size() < rowLimit
+        && rowCount < rowLimit
         && byteCount < Limits.MAX_PAGE_BYTES
         && requestCount < MAX_REQUEST_COUNT) {
       sendRequest(next);
     } else {
       result.complete(
           new Page(
-              rows, next == null ? null : next.encode(table.table().id(), range), stalenessMillis));
+              decodeRows(),
+              next == null ? null : next.encode(table.table().id(), range),
+              stalenessMillis));
     }
   }
 
-  private void addRows(RowBlock block) {
+  private List<Map<String, @Nullable Object>> decodeRows() {
     // A column may have been added while the request was in flight.
     RowCodec codec = tables.refreshHandle(table).codec();
-    RowBlock.Reader reader = block.createReader();
-    while (reader.advance()) {
-      rows.add(codec.decodeRow(block.data(), reader));
+    reserveBytes.accept(
+        DECODED_CELL_BYTES * rowCount * codec.getSchema().columns().size() + 2 * byteCount);
+    List<Map<String, @Nullable Object>> rows = new ArrayList<>(rowCount);
+    for (RowBlock block : blocks) {
+      RowBlock.Reader reader = block.createReader();
+      while (reader.advance()) {
+        rows.add(codec.decodeRow(block.data(), reader));
+      }
     }
-    byteCount += block.length();
+    return rows;
   }
 
   private @Nullable PageToken findNextToken(int partition, byte @Nullable [] lastKey) {

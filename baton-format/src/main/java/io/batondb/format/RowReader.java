@@ -12,6 +12,7 @@ import java.nio.charset.Charset;
 import java.nio.charset.CharsetDecoder;
 import java.nio.charset.CodingErrorAction;
 import java.nio.charset.StandardCharsets;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -110,6 +111,11 @@ public final class RowReader {
    * @throws BatonException TOO_LARGE if the rows encode to more than {@code maxBytes}
    */
   public RowBlock readRows(int maxBytes) {
+    return readRows(maxBytes, _ -> {});
+  }
+
+  /** Like {@link #readRows(int)}. {@code onGrowth} gets the size after each row, and may throw. */
+  public RowBlock readRows(int maxBytes, IntConsumer onGrowth) {
     var rows = new RowBlock.Builder();
     for (InputRecord record = readRecord(); record != null; record = readRecord()) {
       record.encodeTo(rows);
@@ -119,6 +125,7 @@ public final class RowReader {
             "%s:%d: the rows up to here encode to more than %d bytes"
                 .formatted(sourceName, record.getLineNumber(), maxBytes));
       }
+      onGrowth.accept(rows.getByteCount());
     }
     return rows.build();
   }

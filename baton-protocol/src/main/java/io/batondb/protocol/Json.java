@@ -1,5 +1,7 @@
 package io.batondb.protocol;
 
+import tools.jackson.core.StreamReadConstraints;
+import tools.jackson.core.json.JsonFactory;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -7,13 +9,17 @@ import tools.jackson.databind.json.JsonMapper;
  * The JSON encoding of role store documents and of infrequent messages. Unknown fields are ignored.
  */
 public final class Json {
-  public static final JsonMapper MAPPER =
-      JsonMapper.builder()
-          .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
-          .disable(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES)
-          .build();
+  public static final JsonMapper MAPPER = createMapper(StreamReadConstraints.defaults());
 
   private Json() {}
+
+  /** Returns a mapper like {@link #MAPPER} whose parsers enforce {@code constraints}. */
+  public static JsonMapper createMapper(StreamReadConstraints constraints) {
+    return JsonMapper.builder(JsonFactory.builder().streamReadConstraints(constraints).build())
+        .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
+        .disable(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES)
+        .build();
+  }
 
   public static byte[] encode(Object value) {
     return MAPPER.writeValueAsBytes(value);

@@ -233,7 +233,7 @@ final class FrameChannel extends ByteToMessageDecoder {
   protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> unused) {
     while (!closing) {
       int start = input.readerIndex();
-      Message message = frames.decode(input, lane);
+      Message message = frames.decode(input, lane, isFromClient());
       if (message == null) {
         reserveFrame(FrameCodec.peekLength(input));
         return;
@@ -246,8 +246,12 @@ final class FrameChannel extends ByteToMessageDecoder {
     input.skipBytes(input.readableBytes());
   }
 
+  private boolean isFromClient() {
+    return accepted && lane == Lane.CLIENT;
+  }
+
   private void reserveFrame(long frameBytes) {
-    if (accepted && lane == Lane.CLIENT && !paused) {
+    if (isFromClient() && !paused) {
       gate.reserveFrame(frameBytes);
       if (gate.isWaiting()) {
         updateAutoRead();
@@ -269,7 +273,9 @@ final class FrameChannel extends ByteToMessageDecoder {
       connection.deliverEvent(message);
       return;
     }
-    worker.addEvent(new Inbox.Event(connection, message), frameBytes);
+    worker.addEvent(
+        new Inbox.Event(connection, message),
+        isFromClient() ? FrameCodec.estimateDecodedBytes(message, frameBytes) : frameBytes);
     if (!paused && worker.isInboxFull()) {
       paused = true;
       updateAutoRead();
@@ -302,7 +308,7 @@ final class FrameChannel extends ByteToMessageDecoder {
     if (socket != null && !socket.isInputShutdown()) {
       // A client that does not read its responses gets no more requests served. Only one side of
       // a connection may apply this rule, or both could wait for each other.
-      boolean clientBehind = accepted && lane == Lane.CLIENT && !socket.isWritable();
+      boolean clientBehind = isFromClient() && !socket.isWritable();
       socket.config().setAutoRead(closing || !(paused || clientBehind || gate.isWaiting()));
     }
   }

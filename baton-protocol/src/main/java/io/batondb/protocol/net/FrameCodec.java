@@ -3,7 +3,9 @@ package io.batondb.protocol.net;
 import io.batondb.protocol.BatonException;
 import io.batondb.protocol.ErrorCode;
 import io.batondb.protocol.Limits;
+import io.batondb.protocol.message.Envelope;
 import io.batondb.protocol.message.Message;
+import io.batondb.protocol.message.WriteRequest;
 import io.batondb.protocol.runtime.Lane;
 import io.batondb.protocol.wire.MessageCodec;
 import io.netty.buffer.ByteBuf;
@@ -19,6 +21,12 @@ final class FrameCodec {
 
   /** The body of a keepalive frame: a type id that no message has. */
   private static final short KEEPALIVE_ID = 0;
+
+  /** Four bytes of JSON can be a string, which takes about fifty in the heap. */
+  private static final long MAX_EXPANSION = 12;
+
+  /** The rest of a longer request is keys or rows. See {@link MessageCodec#decodeFromClient}. */
+  private static final int MAX_EXPANDED_BYTES = 1 << 20;
 
   private final MessageCodec codec;
 
@@ -36,6 +44,15 @@ final class FrameCodec {
       throw e;
     }
     writeHeader(buffer, start);
+  }
+
+  /** Returns an upper estimate of the heap that {@code message} takes. */
+  static long estimateDecodedBytes(Message message, int frameBytes) {
+    boolean holdsRows =
+        message instanceof Envelope envelope && envelope.body() instanceof WriteRequest;
+    return holdsRows
+        ? frameBytes
+        : frameBytes + Math.min(frameBytes, MAX_EXPANDED_BYTES) * MAX_EXPANSION;
   }
 
   static ByteBuf encodeKeepalive(ByteBuf buffer) {
@@ -57,9 +74,13 @@ final class FrameCodec {
    * @throws BatonException if the frame is malformed or too large for {@code lane}
    */
   @Nullable Message decode(ByteBuf buffer, Lane lane) {
+    return decode(buffer, lane, false);
+  }
+
+  @Nullable Message decode(ByteBuf buffer, Lane lane, boolean fromClient) {
     for (ByteBuf body = readBody(buffer, lane); body != null; body = readBody(buffer, lane)) {
       if (body.readableBytes() != Short.BYTES || body.getShort(0) != KEEPALIVE_ID) {
-        return codec.decode(body);
+        return fromClient ? codec.decodeFromClient(body) : codec.decode(body);
       }
     }
     return null;

@@ -65,7 +65,7 @@ final class IoWorker {
   }
 
   /** On the loop: passes {@code event} to the owner after this iteration. */
-  void addEvent(Inbox.Event event, int frameBytes) {
+  void addEvent(Inbox.Event event, long decodedBytes) {
     if (events.isEmpty()) {
       loop.runAfterIteration(this::handOverEvents);
     }
@@ -73,7 +73,7 @@ final class IoWorker {
     if (!isOwnerLoop()) {
       loop.countMessage();
     }
-    eventBytes += frameBytes + Inbox.MESSAGE_OVERHEAD_BYTES;
+    eventBytes += decodedBytes + Inbox.MESSAGE_OVERHEAD_BYTES;
   }
 
   private void handOverEvents() {

@@ -1,6 +1,7 @@
 package io.batondb.protocol.net;
 
 import io.batondb.protocol.BatonException;
+import io.batondb.protocol.ErrorCode;
 import io.batondb.protocol.runtime.Connection;
 import io.batondb.protocol.runtime.ConnectionListener;
 import io.batondb.protocol.runtime.Lane;
@@ -38,6 +39,11 @@ import java.util.stream.Stream;
 public final class NettyRuntime implements AutoCloseable {
   private static final long SHUTDOWN_TIMEOUT_SECONDS = 10;
 
+  /** Each client connection has buffers of its own, so their number follows the heap. */
+  public static final long MAX_CLIENT_CONNECTION_COUNT =
+      Runtime.getRuntime().maxMemory() / (32 << 10);
+
+  private final AtomicInteger clientConnectionCount = new AtomicInteger();
   private final FrameCodec frames;
   private final TransportSecurity security;
   private final LoopScheduler scheduler;
@@ -186,6 +192,9 @@ public final class NettyRuntime implements AutoCloseable {
                     if (!caller.hasPermission(required)) {
                       throw caller.createRefusal(required, "lane=" + lane);
                     }
+                    if (lane == Lane.CLIENT) {
+                      admitClient(socket);
+                    }
                     return selectWorker.apply(lane).getLoop();
                   }
 
@@ -206,6 +215,21 @@ public final class NettyRuntime implements AutoCloseable {
                             .formatted(address, failure.getMessage()));
                   }
                 }));
+  }
+
+  private void admitClient(SocketChannel socket) {
+    int count = clientConnectionCount.incrementAndGet();
+    socket.closeFuture().addListener(future -> clientConnectionCount.decrementAndGet());
+    if (count > MAX_CLIENT_CONNECTION_COUNT) {
+      throw new BatonException(
+          ErrorCode.OVERLOADED,
+          "the server has reached its limit of %d client connections; share one client in each process, or give the server a larger heap"
+              .formatted(MAX_CLIENT_CONNECTION_COUNT));
+    }
+  }
+
+  public int getClientConnectionCount() {
+    return clientConnectionCount.get();
   }
 
   private Connection connect(String address, Lane lane, ConnectionListener listener) {

@@ -1,13 +1,26 @@
 package io.batondb.protocol.wire;
 
 import io.batondb.protocol.Json;
+import io.batondb.protocol.message.AdminRequest;
 import io.batondb.protocol.message.Message;
+import io.batondb.protocol.message.PartitionRequest;
 import io.netty.buffer.ByteBuf;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.core.StreamReadConstraints;
+import tools.jackson.databind.json.JsonMapper;
 
 /** The length-prefixed JSON encoding of one message type. Thread-safe. */
 final class JsonFormat<T extends Message> {
   private record Encoding(Message message, byte[] data) {}
+
+  /** Loaded by servers only. Each token of a request may become an object. */
+  private static final class RequestMapper {
+    /** Twice that of the largest request, which restores 1,024 rows. */
+    private static final int MAX_TOKEN_COUNT = 16_384;
+
+    static final JsonMapper INSTANCE =
+        Json.createMapper(StreamReadConstraints.builder().maxTokenCount(MAX_TOKEN_COUNT).build());
+  }
 
   private final Class<T> type;
 
@@ -29,7 +42,13 @@ final class JsonFormat<T extends Message> {
   }
 
   T readMessage(ByteBuf buffer) {
-    T message = Json.decode(WireFields.readBytes(buffer), type);
+    byte[] data = WireFields.readBytes(buffer);
+    // A short request cannot exceed the limit, and uses the mapper whose caches are warm.
+    boolean limited =
+        data.length > RequestMapper.MAX_TOKEN_COUNT
+            && (AdminRequest.class.isAssignableFrom(type)
+                || PartitionRequest.class.isAssignableFrom(type));
+    T message = (limited ? RequestMapper.INSTANCE : Json.MAPPER).readValue(data, type);
     NullChecker.requireNoNulls("message", message);
     return message;
   }

@@ -1,6 +1,8 @@
 package io.batondb.protocol.wire;
 
 import io.batondb.protocol.BatonException;
+import io.batondb.protocol.ErrorCode;
+import io.batondb.protocol.message.DataRequest;
 import io.batondb.protocol.message.Envelope;
 import io.batondb.protocol.message.Message;
 import io.netty.buffer.ByteBuf;
@@ -17,6 +19,9 @@ public final class MessageCodec {
 
   private static final int ENVELOPE_ID = 1;
   private static final int MAX_ID = 0xffff;
+
+  /** Above this size, a client may send only rows and keys, which do not grow when decoded. */
+  private static final int MAX_CLIENT_CONTROL_BYTES = 1 << 20;
 
   private record Format<T extends Message>(
       int id, Class<T> type, BiConsumer<T, ByteBuf> writer, Function<ByteBuf, T> reader) {
@@ -63,19 +68,37 @@ public final class MessageCodec {
    * @throws BatonException if the bytes are malformed
    */
   public Message decode(ByteBuf buffer) {
+    return decode(buffer, Integer.MAX_VALUE);
+  }
+
+  private Message decode(ByteBuf buffer, int maxControlBytes) {
     int id = readId(buffer);
     if (id != ENVELOPE_ID) {
-      return decodeBody(id, buffer);
+      return decodeBody(id, buffer, maxControlBytes);
     }
     requireReadable(buffer, "requestId", Long.BYTES);
     long requestId = buffer.readLong();
-    return new Envelope(requestId, decodeBody(readId(buffer), buffer));
+    return new Envelope(requestId, decodeBody(readId(buffer), buffer, maxControlBytes));
   }
 
-  private Message decodeBody(int id, ByteBuf buffer) {
+  /**
+   * Like {@link #decode(ByteBuf)}, but refuses a message whose decoded form could be very large.
+   */
+  public Message decodeFromClient(ByteBuf buffer) {
+    return decode(buffer, MAX_CLIENT_CONTROL_BYTES);
+  }
+
+  private Message decodeBody(int id, ByteBuf buffer, int maxControlBytes) {
     Format<?> format = formatsById.get(id);
     if (format == null) {
       throw BatonException.invalid("unexpected message typeId=%d", id);
+    }
+    if (buffer.readableBytes() > maxControlBytes
+        && !DataRequest.class.isAssignableFrom(format.type())) {
+      throw new BatonException(
+          ErrorCode.TOO_LARGE,
+          "%s has %d bytes; the limit is %d"
+              .formatted(format.type().getSimpleName(), buffer.readableBytes(), maxControlBytes));
     }
     try {
       Message message = format.reader().apply(buffer);

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.batondb.protocol.Limits;
+import io.batondb.protocol.message.DataRequest;
 import io.batondb.protocol.message.Failure;
 import io.batondb.protocol.message.Message;
 import io.batondb.protocol.message.Ping;
@@ -46,7 +47,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(120)
 class NettyRuntimeTest {
-  record Payload(int index, byte[] bytes) implements Message {}
+  record Payload(int index, byte[] bytes) implements DataRequest {}
 
   record Closed() implements Message {}
 

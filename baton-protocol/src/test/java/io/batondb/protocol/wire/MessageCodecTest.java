@@ -8,9 +8,12 @@ import io.batondb.protocol.cluster.Topology;
 import io.batondb.protocol.message.AdminRequest;
 import io.batondb.protocol.message.Batch;
 import io.batondb.protocol.message.Envelope;
+import io.batondb.protocol.message.LeaderUpdate;
+import io.batondb.protocol.message.LookupRequest;
 import io.batondb.protocol.message.Message;
 import io.batondb.protocol.message.Ping;
 import io.batondb.protocol.message.ProducerId;
+import io.batondb.protocol.message.RestoreRowsRequest;
 import io.batondb.protocol.message.WriteRequest;
 import io.batondb.protocol.schema.RowBlock;
 import io.netty.buffer.ByteBuf;
@@ -18,6 +21,7 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HexFormat;
 import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
@@ -44,6 +48,24 @@ class MessageCodecTest {
         assertThat(decoded).usingRecursiveComparison().isEqualTo(message);
       }
     }
+  }
+
+  @Test
+  void refusesRequestsThatWouldExpandInTheHeap() {
+    byte[] lookup = encode(new LookupRequest(0, 1, Collections.nCopies(100_000, new byte[0])));
+    assertThatThrownBy(() -> decode(lookup)).hasMessageContaining("Token count");
+
+    byte[] update =
+        encode(
+            new LeaderUpdate(1, Collections.nCopies(100_000, new LeaderUpdate.Leadership(0, 1))));
+    assertThatThrownBy(() -> CODEC.decodeFromClient(Unpooled.wrappedBuffer(update)))
+        .hasMessageContaining("LeaderUpdate has 1200008 bytes; the limit is 1048576");
+
+    var row = new RestoreRowsRequest.Row(new byte[1024], new byte[1024], 1);
+    byte[] largest =
+        encode(new RestoreRowsRequest(0, 1, Collections.nCopies(LookupRequest.MAX_KEYS, row)));
+    assertThat(CODEC.decodeFromClient(Unpooled.wrappedBuffer(largest)))
+        .isInstanceOf(RestoreRowsRequest.class);
   }
 
   @Test

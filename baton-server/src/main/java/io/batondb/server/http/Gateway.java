@@ -1,8 +1,10 @@
 package io.batondb.server.http;
 
 import io.batondb.client.ClientCore;
+import io.batondb.client.Futures;
 import io.batondb.client.TableHandle;
 import io.batondb.protocol.BatonException;
+import io.batondb.protocol.ErrorCode;
 import io.batondb.protocol.routing.PartitionWrite;
 import io.batondb.protocol.routing.Router;
 import java.time.Duration;
@@ -60,7 +62,8 @@ record Gateway(Router router, ClientCore core, ErrorRenderer errors, Executor pa
         .thenCompose(table -> {
           CompletableFuture<Parsed<T>> first = runParser(request, table, parse);
           return first
-              .handle((parsed, failure) -> failure != null || hasInvalidRows.test(parsed.body()))
+              .handle((parsed, failure) ->
+                  failure != null ? !isMemoryRefusal(failure) : hasInvalidRows.test(parsed.body()))
               .thenCompose(invalid ->
                   !invalid
                       ? first
@@ -72,6 +75,11 @@ record Gateway(Router router, ClientCore core, ErrorRenderer errors, Executor pa
         });
   }
 
+  private static boolean isMemoryRefusal(Throwable failure) {
+    return Futures.unwrapFailure(failure) instanceof BatonException refusal
+        && (refusal.getCode() == ErrorCode.OVERLOADED || refusal.getCode() == ErrorCode.TOO_LARGE);
+  }
+
   private CompletableFuture<TableHandle> refreshTable(Request request, TableHandle table) {
     return core.listTables().thenCompose(_ -> resolveTable(request)).exceptionally(_ -> table);
   }
@@ -79,7 +87,16 @@ record Gateway(Router router, ClientCore core, ErrorRenderer errors, Executor pa
   /** Parses on a thread that suits the size of the body, and completes on the gateway's thread. */
   private <T> CompletableFuture<Parsed<T>> runParser(
       Request request, TableHandle table, Function<TableHandle, T> parse) {
-    Supplier<Parsed<T>> task = () -> new Parsed<>(table, parse.apply(table));
+    Supplier<Parsed<T>> task =
+        () -> {
+          try {
+            return new Parsed<>(table, parse.apply(table));
+          } catch (RuntimeException e) {
+            // At once, so that one of the requests that compete for the budget can finish.
+            request.reservation().setBytes(request.body().length);
+            throw e;
+          }
+        };
     if (request.body().length <= MAX_INLINE_BODY_BYTES) {
       return CompletableFuture.supplyAsync(task, Runnable::run);
     }

@@ -2,6 +2,7 @@ package io.batondb.server.http;
 
 import io.batondb.protocol.BatonException;
 import io.batondb.protocol.Diagnostics;
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -10,7 +11,9 @@ import io.netty.channel.ChannelPipeline;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.channel.socket.DuplexChannel;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
-import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.DefaultHttpContent;
+import io.netty.handler.codec.http.DefaultHttpResponse;
+import io.netty.handler.codec.http.DefaultLastHttpContent;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpHeaderNames;
@@ -18,6 +21,7 @@ import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpRequestDecoder;
+import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpResponseEncoder;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
@@ -28,7 +32,10 @@ import io.netty.handler.timeout.IdleStateHandler;
 import io.netty.util.ReferenceCountUtil;
 import java.io.IOException;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Deque;
+import java.util.Iterator;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
@@ -49,6 +56,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
   private static final int MAX_HEADER_BYTES = 16 << 10;
   private static final int MAX_CONTENT_PART_BYTES = 64 << 10;
+  private static final int MAX_WRITE_BYTES = 256 << 10;
   private static final long IDLE_TIMEOUT_SECONDS = 120;
   private static final long LINGER_SECONDS = 5;
 
@@ -178,6 +186,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     services
         .handler()
         .apply(request)
+        .thenApply(response -> reserveResponse(request, response))
         .exceptionally(services.errors()::renderFailure)
         .thenAccept(this::writeResponse)
         .whenComplete((_, failure) -> {
@@ -189,25 +198,50 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         });
   }
 
+  /** Unlike a receipt, the result of a read can be dropped if slow readers fill the budget. */
+  private Response reserveResponse(Request request, Response response) {
+    if (request.method().equals(HttpMethod.GET)) {
+      reservation.ensureBytes(response.countBodyBytes());
+    }
+    return response;
+  }
+
   private void writeResponse(Response response) {
     buffer = null;
     state = State.WRITING;
-    reservation.setBytes(response.body().length);
-    channel
-        .writeAndFlush(encodeResponse(response))
-        .addListener(future -> finishResponse(future.isSuccess()));
+    reservation.setBytes(response.countRetainedBytes());
+    channel.write(encodeHead(response));
+    writeParts(omitBody ? Collections.emptyIterator() : response.parts().iterator());
   }
 
-  private FullHttpResponse encodeResponse(Response response) {
+  /** Writes a few parts at a time, because the socket copies what it is given to native memory. */
+  private void writeParts(Iterator<byte[]> parts) {
+    var group = new ArrayList<byte[]>(2);
+    for (int byteCount = 0; parts.hasNext() && byteCount < MAX_WRITE_BYTES; ) {
+      group.add(parts.next());
+      byteCount += group.getLast().length;
+    }
+    ByteBuf content = Unpooled.wrappedBuffer(group.toArray(byte[][]::new));
+    channel
+        .writeAndFlush(
+            parts.hasNext() ? new DefaultHttpContent(content) : new DefaultLastHttpContent(content))
+        .addListener(future -> {
+          if (future.isSuccess() && parts.hasNext()) {
+            channel.eventLoop().execute(() -> writeParts(parts));
+          } else {
+            finishResponse(future.isSuccess());
+          }
+        });
+  }
+
+  private HttpResponse encodeHead(Response response) {
     var message =
-        new DefaultFullHttpResponse(
-            HttpVersion.HTTP_1_1,
-            HttpResponseStatus.valueOf(response.status()),
-            omitBody ? Unpooled.EMPTY_BUFFER : Unpooled.wrappedBuffer(response.body()));
+        new DefaultHttpResponse(
+            HttpVersion.HTTP_1_1, HttpResponseStatus.valueOf(response.status()));
     message
         .headers()
         .set(HttpHeaderNames.CONTENT_TYPE, response.contentType())
-        .setInt(HttpHeaderNames.CONTENT_LENGTH, response.body().length)
+        .set(HttpHeaderNames.CONTENT_LENGTH, response.countBodyBytes())
         .set(HttpHeaderNames.CACHE_CONTROL, "no-store")
         .set("x-content-type-options", "nosniff");
     response.headers().forEach(message.headers()::set);

@@ -1,19 +1,31 @@
 package io.batondb.server.http;
 
 import io.batondb.protocol.BatonException;
+import io.batondb.protocol.ErrorCode;
 import io.batondb.protocol.Json;
+import io.batondb.protocol.Limits;
 import io.batondb.protocol.schema.Utf8;
 import java.nio.charset.StandardCharsets;
 import java.util.function.Function;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
+import tools.jackson.core.StreamReadConstraints;
+import tools.jackson.core.exc.StreamConstraintsException;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.ObjectReader;
 
 /** Parses request bodies that hold one JSON value. */
 final class JsonBodies {
+  /** The parser needs five bytes a character. No value of a valid row is this long. */
+  private static final int MAX_STRING_LENGTH = 3 * Limits.MAX_ROW_BYTES;
+
+  /** Comparing two decodings holds both, with up to two bytes a character. */
+  private static final int CHARSET_CHECK_EXPANSION = 4;
+
   private static final ObjectReader READER =
-      Json.MAPPER.reader().with(DeserializationFeature.FAIL_ON_READING_DUP_TREE_KEY);
+      Json.createMapper(StreamReadConstraints.builder().maxStringLength(MAX_STRING_LENGTH).build())
+          .reader()
+          .with(DeserializationFeature.FAIL_ON_READING_DUP_TREE_KEY);
 
   private JsonBodies() {}
 
@@ -46,7 +58,11 @@ final class JsonBodies {
    * @throws BatonException unless the body is exactly one well-formed value
    */
   static <T> T parseBody(Request request, String expected, Function<JsonParser, T> read) {
-    validateContent(request.body(), ContentType.fromHeaders(request));
+    ContentType type = ContentType.fromHeaders(request);
+    if (!type.charset().equals(StandardCharsets.UTF_8)) {
+      request.reserveDecodedBytes((long) CHARSET_CHECK_EXPANSION * request.body().length);
+    }
+    validateContent(request.body(), type);
     try (JsonParser parser = READER.createParser(request.body())) {
       if (parser.nextToken() == null) {
         throw BatonException.invalid("the request body is empty; expected %s", expected);
@@ -58,6 +74,13 @@ final class JsonBodies {
       }
       return value;
     } catch (JacksonException e) {
+      if (e instanceof StreamConstraintsException
+          && e.getOriginalMessage().startsWith("String value length")) {
+        throw new BatonException(
+            ErrorCode.TOO_LARGE,
+            "a string has more than %d characters; the limit of a row is %d bytes"
+                .formatted(MAX_STRING_LENGTH, Limits.MAX_ROW_BYTES));
+      }
       String position =
           e.getLocation() == null
               ? ""

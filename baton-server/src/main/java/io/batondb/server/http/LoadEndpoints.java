@@ -32,6 +32,9 @@ final class LoadEndpoints {
       List.of("allowMissingColumns", "timeFormat", "truncateTimestamps");
   private static final List<String> HEADERS = List.of(Request.EPOCH_HEADER);
 
+  /** The rows are in a buffer of up to twice their size, in the split chunk and in frames. */
+  private static final int ROW_COPY_COUNT = 4;
+
   private final Gateway gateway;
   private final LoadService service;
 
@@ -64,7 +67,7 @@ final class LoadEndpoints {
     return gateway
         .parseBody(
             request,
-            table -> parseChunk(request.body(), "chunk " + chunkNumber, table, options),
+            table -> parseChunk(request, "chunk " + chunkNumber, table, options),
             _ -> false)
         .thenCompose(parsed -> {
           var nextChunk = new CompletableFuture<Long>();
@@ -90,10 +93,12 @@ final class LoadEndpoints {
   private record ChunkBody(LoadChunk chunk, int expiredRowCount) {}
 
   private static ChunkBody parseChunk(
-      byte[] body, String sourceName, TableHandle table, ReadOptions options) {
+      Request request, String sourceName, TableHandle table, ReadOptions options) {
     RowBlock rows =
-        new RowReader(new ByteArrayInputStream(body), sourceName, table.codec(), options)
-            .readRows(Limits.MAX_REQUEST_BYTES);
+        new RowReader(new ByteArrayInputStream(request.body()), sourceName, table.codec(), options)
+            .readRows(
+                Limits.MAX_REQUEST_BYTES,
+                byteCount -> request.reserveDecodedBytes((long) ROW_COPY_COUNT * byteCount));
     ExpiryRule expiryRule = table.codec().findExpiryRule();
     return new ChunkBody(
         LoadChunk.split(rows, table.partitionCount()),

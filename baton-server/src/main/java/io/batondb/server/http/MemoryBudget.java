@@ -4,32 +4,48 @@ import io.batondb.protocol.BatonException;
 import io.batondb.protocol.ErrorCode;
 
 /**
- * Bounds the estimated memory of all requests and responses in progress. Used only on the gateway's
- * thread.
+ * Bounds the estimated memory of all requests and responses in progress. A request reserves the
+ * decoded size of each thing before it allocates it. Thread-safe.
  */
 final class MemoryBudget {
   private static final long MIN_CAPACITY_BYTES = 64 << 20;
   private static final int HEAP_DIVISOR = 8;
 
+  /** Covers 16 MiB of JSON with 100,000 rows that encode to as much. */
+  private static final long MIN_REQUEST_LIMIT_BYTES = 104 << 20;
+
   /**
    * Larger reservations leave an eighth of the capacity free, so that uploads cannot starve single
    * rows and health checks.
    */
-  private static final long MAX_SMALL_BYTES = 64 << 10;
+  static final int MAX_SMALL_BYTES = 64 << 10;
 
   private final long capacityBytes;
+  private final long requestLimitBytes;
   private long usedBytes;
+  private long largeBytes;
 
   MemoryBudget(long capacityBytes) {
+    this(capacityBytes, capacityBytes);
+  }
+
+  /** A request may exceed the capacity, up to {@code requestLimitBytes}, if no other is large. */
+  private MemoryBudget(long capacityBytes, long requestLimitBytes) {
     this.capacityBytes = capacityBytes;
+    this.requestLimitBytes = requestLimitBytes;
   }
 
   /** Returns a budget that has room for at least one request of the largest size. */
   static MemoryBudget forHeap(long heapBytes) {
-    return new MemoryBudget(Math.max(MIN_CAPACITY_BYTES, heapBytes / HEAP_DIVISOR));
+    long capacityBytes = Math.max(MIN_CAPACITY_BYTES, heapBytes / HEAP_DIVISOR);
+    return new MemoryBudget(capacityBytes, Math.max(MIN_REQUEST_LIMIT_BYTES, capacityBytes));
   }
 
-  long getUsedBytes() {
+  long getCapacityBytes() {
+    return capacityBytes;
+  }
+
+  synchronized long getUsedBytes() {
     return usedBytes;
   }
 
@@ -37,28 +53,62 @@ final class MemoryBudget {
     return new Reservation();
   }
 
-  /** The share of one request. */
+  private synchronized void growReservation(long previousBytes, long nextBytes) {
+    if (nextBytes > requestLimitBytes) {
+      throw new BatonException(
+          ErrorCode.TOO_LARGE,
+          "the decoded request needs more than the %d bytes that this server's heap gives one request (an absent column takes a byte in each row); send fewer rows at a time"
+              .formatted(requestLimitBytes));
+    }
+    long largeLimitBytes = capacityBytes / 8 * 7;
+    long otherLargeBytes = largeBytes - countLargeBytes(previousBytes);
+    boolean fits =
+        nextBytes > MAX_SMALL_BYTES
+            ? usedBytes - previousBytes + (otherLargeBytes == 0 ? 0 : nextBytes) <= largeLimitBytes
+            : usedBytes - previousBytes + nextBytes
+                <= capacityBytes + Math.max(0, largeBytes - largeLimitBytes);
+    if (!fits) {
+      throw new BatonException(
+          ErrorCode.OVERLOADED,
+          "the server's HTTP buffer has no room for %d bytes: usedBytes=%d, capacityBytes=%d; retry later"
+              .formatted(nextBytes, usedBytes, capacityBytes));
+    }
+    resizeReservation(previousBytes, nextBytes);
+  }
+
+  private synchronized void resizeReservation(long previousBytes, long nextBytes) {
+    usedBytes += nextBytes - previousBytes;
+    largeBytes += countLargeBytes(nextBytes) - countLargeBytes(previousBytes);
+  }
+
+  private static long countLargeBytes(long byteCount) {
+    return byteCount > MAX_SMALL_BYTES ? byteCount : 0;
+  }
+
+  /** The share of one request. One thread uses it at a time. */
   final class Reservation {
     private long byteCount;
 
-    /** Grows to at least {@code totalBytes}, or throws OVERLOADED. */
+    /**
+     * Grows to at least {@code totalBytes}.
+     *
+     * @throws BatonException OVERLOADED if that may fit later, TOO_LARGE if it never will
+     */
     void ensureBytes(long totalBytes) {
-      if (totalBytes <= byteCount) {
-        return;
+      if (totalBytes > byteCount) {
+        growReservation(byteCount, totalBytes);
+        byteCount = totalBytes;
       }
-      long limitBytes = totalBytes <= MAX_SMALL_BYTES ? capacityBytes : capacityBytes / 8 * 7;
-      if (usedBytes - byteCount + totalBytes > limitBytes) {
-        throw new BatonException(
-            ErrorCode.OVERLOADED,
-            "the server's HTTP buffer has no room for %d bytes: usedBytes=%d, limitBytes=%d; retry later"
-                .formatted(totalBytes, usedBytes, limitBytes));
-      }
-      setBytes(totalBytes);
+    }
+
+    /** Like {@link #ensureBytes}, for {@code addedBytes} more. */
+    void addBytes(long addedBytes) {
+      ensureBytes(byteCount + addedBytes);
     }
 
     /** Sets the size without a check, for memory that is allocated already or has been freed. */
     void setBytes(long totalBytes) {
-      usedBytes += totalBytes - byteCount;
+      resizeReservation(byteCount, totalBytes);
       byteCount = totalBytes;
     }
   }

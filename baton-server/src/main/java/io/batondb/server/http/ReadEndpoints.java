@@ -25,7 +25,7 @@ final class ReadEndpoints {
 
   /** The JSON form of a page. */
   record PageBody(
-      List<Map<String, @Nullable Object>> rows,
+      Iterable<Map<String, @Nullable Object>> rows,
       @Nullable String nextPageToken,
       long stalenessMillis) {}
 
@@ -52,6 +52,7 @@ final class ReadEndpoints {
   private CompletableFuture<Response> scanTable(Request request) {
     return gateway
         .core()
+        .withPageBudget(request.reservation()::addBytes)
         .scan(request.getTableName(), parseOptions(request.target()))
         .thenApply(page -> renderPage(request, page));
   }
@@ -61,7 +62,10 @@ final class ReadEndpoints {
     return gateway
         .resolveTable(request)
         .thenCompose(table ->
-            gateway.core().query(table.table().name(), parseRange(table, request), options))
+            gateway
+                .core()
+                .withPageBudget(request.reservation()::addBytes)
+                .query(table.table().name(), parseRange(table, request), options))
         .thenApply(page -> renderPage(request, page));
   }
 
@@ -72,6 +76,7 @@ final class ReadEndpoints {
         .thenCompose(table ->
             gateway
                 .core()
+                .withPageBudget(request.reservation()::addBytes)
                 .getPage(
                     table.table().name(),
                     ValueText.DEFAULT.parseKey(table.codec(), request.getItemSegments()),
@@ -119,14 +124,11 @@ final class ReadEndpoints {
   }
 
   private static Response renderPage(Request request, Page page) {
-    Response response =
-        Response.ofJson(
-            new PageBody(
-                page.rows().stream().map(RowJson::toJsonObject).toList(),
-                page.nextPageToken(),
-                page.stalenessMillis()));
-    // Unlike a receipt, a page can be dropped if slow readers have filled the budget.
-    request.reservation().ensureBytes(response.body().length);
-    return response;
+    return Response.encodeWithin(
+        request.reservation(),
+        new PageBody(
+            () -> page.rows().stream().map(RowJson::toJsonObject).iterator(),
+            page.nextPageToken(),
+            page.stalenessMillis()));
   }
 }

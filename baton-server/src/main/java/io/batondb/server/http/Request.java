@@ -28,6 +28,13 @@ record Request(
 
   private static final int MAX_EMPTY_BODY_BYTES = 8;
 
+  /** Reserves {@code decodedBytes} beside the body. It is cheap enough to call for each row. */
+  void reserveDecodedBytes(long decodedBytes) {
+    long totalBytes = body.length + decodedBytes;
+    long stepBytes = totalBytes > MemoryBudget.MAX_SMALL_BYTES ? MemoryBudget.MAX_SMALL_BYTES : 1;
+    reservation.ensureBytes(Math.ceilDiv(totalBytes, stepBytes) * stepBytes);
+  }
+
   boolean hasEmptyBody() {
     return body.length <= MAX_EMPTY_BODY_BYTES
         && EMPTY_BODIES.contains(new String(body, StandardCharsets.UTF_8).strip());

@@ -25,6 +25,15 @@ record RowsBody(
   static final int MAX_ROW_COUNT = 100_000;
   static final int MAX_ERROR_COUNT = 1000;
 
+  /** The memory of a row of an array besides its content: its mutation, future and receipt. */
+  private static final int ROW_OVERHEAD_BYTES = 384;
+
+  /** A row is in its mutation, its batch and its frame. */
+  private static final int ROW_COPY_COUNT = 3;
+
+  /** An exception with its stack trace. */
+  private static final int ERROR_BYTES = 2 << 10;
+
   /** Throws if the body is malformed as a whole, or if its only row is invalid. */
   static RowsBody parse(Request request, TableHandle table, long requiredEpoch) {
     var rowJson = new RowJson(table.codec());
@@ -35,7 +44,7 @@ record RowsBody(
         "a row object or an array of them",
         parser ->
             parser.isExpectedStartArrayToken()
-                ? readArray(parser, readRow)
+                ? readArray(request, parser, readRow)
                 : new RowsBody(
                     false, List.of(readRow.apply(parser)), Collections.emptySortedMap()));
   }
@@ -44,7 +53,9 @@ record RowsBody(
     return mutations.size() + errors.size();
   }
 
-  private static RowsBody readArray(JsonParser parser, Function<JsonParser, Mutation> readRow) {
+  private static RowsBody readArray(
+      Request request, JsonParser parser, Function<JsonParser, Mutation> readRow) {
+    long decodedBytes = 0;
     var rows = new RowsBody(true, new ArrayList<>(), new TreeMap<>());
     while (parser.nextToken() != JsonToken.END_ARRAY) {
       if (rows.getRowCount() == MAX_ROW_COUNT) {
@@ -54,10 +65,15 @@ record RowsBody(
       }
       try {
         rows.mutations.add(readRow.apply(parser));
+        decodedBytes +=
+            ROW_OVERHEAD_BYTES
+                + (long) ROW_COPY_COUNT * rows.mutations.getLast().write().rows().length();
       } catch (BatonException e) {
         rows.addError(e);
+        decodedBytes += ERROR_BYTES;
         skipRestOfRow(parser);
       }
+      request.reserveDecodedBytes(decodedBytes);
     }
     return rows;
   }

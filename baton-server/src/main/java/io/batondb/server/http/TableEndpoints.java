@@ -21,6 +21,10 @@ import tools.jackson.databind.JsonNode;
 /** Creates and describes tables. Either cluster answers, because both share the catalog. */
 final class TableEndpoints {
   private static final int MAX_SCHEMA_BYTES = 1 << 20;
+
+  /** Three bytes of JSON can be an empty object, which takes about a hundred as a tree node. */
+  private static final int TREE_EXPANSION = 40;
+
   private static final List<String> SCHEMA_FIELDS =
       List.of("columns", "partitionKey", "sortKey", "ttl", "ttlColumn");
   private static final List<String> COLUMN_FIELDS = List.of("name", "type");
@@ -69,6 +73,7 @@ final class TableEndpoints {
           ErrorCode.TOO_LARGE,
           "the schema has %d bytes; the limit is %d".formatted(body.length, MAX_SCHEMA_BYTES));
     }
+    request.reserveDecodedBytes((long) TREE_EXPANSION * body.length);
     JsonNode root =
         JsonBodies.parseBody(
             request, "an object with " + SCHEMA_FIELDS, JsonParser::readValueAsTree);

@@ -5,11 +5,14 @@ import io.batondb.client.Mutation;
 import io.batondb.client.WriteResult;
 import io.batondb.format.ValueText;
 import io.batondb.protocol.BatonException;
+import io.batondb.protocol.Json;
 import io.batondb.protocol.Receipt;
 import io.netty.handler.codec.http.HttpMethod;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -18,8 +21,9 @@ import org.jspecify.annotations.Nullable;
  * therefore its batches.
  */
 final class WriteEndpoints {
-  /** The memory of a row of an array besides its content: its mutation, future and receipt. */
-  private static final int ROW_OVERHEAD_BYTES = 384;
+  private static final byte[] ARRAY_START = {'['};
+  private static final byte[] SEPARATOR = {','};
+  private static final byte[] ARRAY_END = {']', '\n'};
 
   private static final List<String> HEADERS =
       List.of(Request.EPOCH_HEADER, NamedProducer.PRODUCER_HEADER, NamedProducer.SEQUENCE_HEADER);
@@ -60,9 +64,7 @@ final class WriteEndpoints {
             throw BatonException.invalid(
                 "Baton-Producer and Baton-Sequence need a single row object, but the body is an array");
           }
-          request
-              .reservation()
-              .ensureBytes(request.body().length + (long) ROW_OVERHEAD_BYTES * rows.getRowCount());
+
           return Futures.collectResults(gateway.core().writeMutations(rows.mutations()))
               .thenApply(results -> renderResults(rows, results));
         });
@@ -91,8 +93,11 @@ final class WriteEndpoints {
     return receipt.thenApply(Response::ofJson);
   }
 
+  /** Rows with the same error share its encoding, so the result fits in their reservation. */
   private Response renderResults(RowsBody rows, List<WriteResult> results) {
-    var items = new ArrayList<Object>(rows.getRowCount());
+    var parts = new ArrayList<byte[]>(2 * rows.getRowCount() + 2);
+    var encodedErrors = new HashMap<ErrorRenderer.ErrorBody, byte[]>();
+    parts.add(ARRAY_START);
     Iterator<WriteResult> written = results.iterator();
     boolean hasFailure = false;
     for (int index = 0; index < rows.getRowCount(); index++) {
@@ -102,8 +107,15 @@ final class WriteEndpoints {
               : written.next();
       BatonException error = result.error();
       hasFailure |= error != null;
-      items.add(error == null ? result.getReceiptOrThrow() : gateway.errors().describeError(error));
+      if (index > 0) {
+        parts.add(SEPARATOR);
+      }
+      parts.add(
+          error == null
+              ? Json.encode(result.getReceiptOrThrow())
+              : encodedErrors.computeIfAbsent(gateway.errors().describeError(error), Json::encode));
     }
-    return Response.ofJson(hasFailure ? 207 : 200, items);
+    parts.add(ARRAY_END);
+    return new Response(hasFailure ? 207 : 200, Response.JSON_TYPE, parts, Map.of());
   }
 }

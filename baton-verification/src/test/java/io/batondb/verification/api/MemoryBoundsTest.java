@@ -21,9 +21,12 @@ import io.batondb.protocol.net.NettyRuntime;
 import io.batondb.protocol.runtime.Connection;
 import io.batondb.protocol.runtime.ConnectionListener;
 import io.batondb.protocol.runtime.Lane;
+import io.batondb.protocol.schema.Column;
+import io.batondb.protocol.schema.ColumnType;
 import io.batondb.protocol.schema.RowCodec;
 import io.batondb.protocol.schema.RowRange;
 import io.batondb.protocol.schema.Table;
+import io.batondb.protocol.schema.TableSchema;
 import io.batondb.verification.process.CommandResult;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -35,6 +38,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -166,6 +170,36 @@ class MemoryBoundsTest {
       TestPair.waitUntil(() -> responseCount.get() == 8 * 200);
     }
     assertThat(failures).isNotEmpty().allMatch(MemoryBoundsTest::isRetryable);
+  }
+
+  @Test
+  void httpBodiesAndPagesAreChargedByTheirDecodedSize() throws Exception {
+    List<Column> columns =
+        IntStream.range(0, 1024)
+            .mapToObj(index -> new Column("c" + index, ColumnType.TEXT))
+            .toList();
+    pair.client.createTable("wide", new TableSchema(columns, "c0", List.of()));
+    HttpEndpoint http = pair.getActiveHttp();
+    String path = "/v1/tables/wide/rows";
+    String sparseRows = formatSparseRows(100_000);
+
+    http.send("POST", path, sparseRows).requireError(413, "TOO_LARGE", "send fewer rows");
+    http.send("POST", path, formatSparseRows(1000)).requireSuccess();
+    pair.client.put("wide", Map.of("c0", "escaped", "c1", "\u0001".repeat(1_000_000)));
+    LimitsTest.runConcurrently(
+        24,
+        _ -> {
+          assertThat(http.send("POST", path, sparseRows).status()).isIn(413, 503);
+          assertThat(http.get(path + "?limit=10000").status()).isIn(200, 503);
+          assertThat(http.get(path + "/escaped").status()).isIn(200, 503);
+        });
+    assertThat(http.readColumn(path + "/escaped", "c1").getFirst()).hasSize(1_000_000);
+  }
+
+  private static String formatSparseRows(int rowCount) {
+    return IntStream.range(0, rowCount)
+        .mapToObj("{\"c0\":\"%d\",\"c1023\":\"x\"}"::formatted)
+        .collect(Collectors.joining(",", "[", "]"));
   }
 
   private void writeAndReadRows(String idPrefix, int rowCount, int readsPerRow) {
