@@ -233,7 +233,33 @@ paths:
                     type: object
                     additionalProperties: {type: object, properties: {role: {type: string}}}
                   fenced: {type: boolean}
-                  writable: {type: boolean}
+                  writable: {type: [boolean, "null"], description: Null if this server cannot know.}
+                  readiness:
+                    type: object
+                    properties:
+                      writes: {type: string, enum: [ready, blocked, unknown]}
+                      switchover: {type: string, enum: [ready, blocked, unknown]}
+                      failover: {type: string, enum: [ready, atRisk, blocked, unknown]}
+                      writeBlockers: {type: array, items: {type: string}}
+                      failoverWarnings: {type: array, items: {type: string}}
+                  problems:
+                    type: array
+                    items:
+                      type: object
+                      properties:
+                        kind: {type: string}
+                        cluster: {type: string}
+                        server: {type: [string, "null"]}
+                        partition: {type: [integer, "null"]}
+                        message: {type: string}
+                  roleStoreMembers:
+                    type: array
+                    items:
+                      type: object
+                      properties:
+                        address: {type: string}
+                        cluster: {type: [string, "null"]}
+                        reachable: {type: [boolean, "null"]}
                   lagMillis: {type: [integer, "null"], format: int64}
         default: {$ref: "#/components/responses/Error"}
   /v1/history:
@@ -260,7 +286,8 @@ paths:
       summary: The health check of a load balancer.
       security: []
       responses:
-        "200": {description: This server accepts writes.}
+        "200": {description: Every partition saves writes through this server.}
+        "207": {description: Only writablePartitionCount of the partitionCount partitions do.}
         "503": {$ref: "#/components/responses/Error"}
   /v1/health/ready:
     get:
