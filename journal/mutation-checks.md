@@ -21,6 +21,27 @@ the last two columns ran, to save time on a shared machine; the script runs all 
 | `skip-sequence-check`: duplicates and gaps are accepted | 18, with history violations | `chunkAndRowThatAreResent…` (an assertion on the resent requests); `partlySavedChunk…`, `tenAlternating…` and `killedServersRecover…` (an HTTP load stops making progress) | none |
 | `skip-gap-check`: only gaps are accepted | `switchoverIsSafeWhenRoleChangesTakeSecondsToArrive`, the random seeds | `killedServersRecoverAloneAndAsAMajority` (11 violations; acknowledged inbound rows are missing) | both producer tests, `tenAlternating…` |
 
+## Wrong and damaged disks
+
+Each of these patches names the accident that finds it. Seeds 1 to 100 ran once per patch, through `SeedRunner`. The script runs them with:
+
+```sh
+JAVA_TOOL_OPTIONS='-Dbatondb.simulation.accidents=DISK -Dbatondb.simulation.seedCount=100' \
+  TESTS='RandomSimulationTest#everySeed*' baton-verification/mutations/run PATCH
+```
+
+| patch | accident | failed seeds | typical failure |
+| --- | --- | --- | --- |
+| `accept-old-disk` | `DISK` | 17 | a server trusts a disk of which a witness has seen more |
+| `ignore-other-cluster-witnesses` | `DISK` | 13 | the same, with every witness in the other cluster |
+| `discard-returning-disk` | `DISK` | 30 | no progress after healing |
+| `admit-duplicate-server` | `DISK` | 44 | the original process halts |
+| `discard-damaged-disk` | `BIT_FLIP` | 36 | no progress after healing |
+| `forget-damaged-batch` | `BIT_FLIP` | 19 | two different rows at one position |
+
+`forget-damaged-batch` first survived all 100 seeds. A damaged batch matters only if the third replica lacks it and the
+other copy returns last, which independent faults did not produce. `damageBatchWithOneOtherCopy` injects that combination.
+
 ## What the checks taught
 
 - **Both drain patches first survived the tests on real processes**, including the one with 40 s of lag. A large

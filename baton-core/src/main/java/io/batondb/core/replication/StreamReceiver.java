@@ -87,11 +87,13 @@ public final class StreamReceiver {
   public void announceProgress() {
     String otherCluster = context.metadata().getRoles().getPeer(context.getCluster());
     if (otherCluster != null) {
-      context
-          .metadata()
-          .getTopology()
-          .getReplicas(otherCluster, log.getPartition())
-          .forEach(this::sendProgress);
+      List<Integer> placement =
+          context.metadata().getTopology().getReplicas(otherCluster, log.getPartition());
+      placement.forEach(this::sendProgress);
+      // A leader with a lost tail stays, also outside the placement, until it has exported it.
+      if (!remote.isSilent() && !placement.contains(remote.getServerId())) {
+        sendProgress(remote.getServerId());
+      }
     }
   }
 

@@ -10,7 +10,9 @@ import io.batondb.protocol.cluster.LossReport;
 import io.batondb.protocol.cluster.RoleChange;
 import io.batondb.protocol.runtime.Scheduler;
 import io.batondb.verification.simulation.Scenario.SeededTest;
+import io.batondb.verification.simulation.cluster.DeploymentSettings;
 import io.batondb.verification.simulation.cluster.SimulatedServer;
+import io.batondb.verification.simulation.runtime.EventQueue;
 import io.batondb.verification.simulation.storage.DiskImage;
 import io.batondb.verification.simulation.workload.ClientWorkload;
 import io.batondb.verification.simulation.workload.RowKey;
@@ -22,6 +24,26 @@ import java.util.concurrent.CompletableFuture;
 
 /** Rejoins, and the log's budget. Every test also runs the checks of {@link Simulation}. */
 class RejoinScenarioTest {
+  @SeededTest
+  void drainedLeaderExportsItsTail(long seed) {
+    var simulation =
+        new Simulation(new EventQueue(seed), DeploymentSettings.DEFAULT.withServerCount(5));
+    Scenario.writeToEveryPartition(simulation);
+    SimulatedServer leader = simulation.getPair().getReplicas(EAST, 0).getFirst();
+    var cut = simulation.getNetwork().block(simulation.getDeployment().selectReplicationLink());
+    Scenario.writeToEveryPartition(simulation);
+    Scenario.completeFailover(simulation);
+    simulation.getPair().getServers(WEST).forEach(SimulatedServer::kill);
+    cut.cancel();
+    simulation.awaitResult(simulation.getOperator().drainServer(leader.getInfo().name()));
+    simulation.runUntil(
+        "the leader had left the placement",
+        () -> !simulation.getPair().getReplicas(EAST, 0).contains(leader));
+    simulation.getPair().getServers(WEST).forEach(SimulatedServer::start);
+    Scenario.completeRejoin(simulation, false);
+    simulation.finishAndVerify();
+  }
+
   private static final long LOG_BUDGET_BYTES = 32 << 10;
 
   @SeededTest

@@ -19,9 +19,13 @@ public final class DamageFaults {
           DamageFaults::damageRowMetadata,
           DamageFaults::damageLogEntries,
           DamageFaults::damageLastBatch,
+          DamageFaults::damageBatchWithOneOtherCopy,
           DamageFaults::tearBatches);
 
   private static final Duration BATCH_TRACKING_TIME = Duration.ofMillis(5);
+
+  /** Long enough that the last batch usually holds an acknowledged write. */
+  private static final Duration LONG_TRACKING_TIME = Duration.ofMillis(200);
 
   private DamageFaults() {}
 
@@ -77,15 +81,48 @@ public final class DamageFaults {
 
   /** Cuts a cluster's power, so that no peer remembers the batch that one disk then loses. */
   static Fault.Injection damageLastBatch(Deployment deployment) {
+    SimulatedServer server = deployment.getEvents().drawElement(deployment.getPair().getServers());
+    return cutPowerAndDamageBatch(deployment, server, BATCH_TRACKING_TIME);
+  }
+
+  /**
+   * Damages a batch that neither the third replica nor the other cluster has. The preferred leader,
+   * which has the other copy, restarts last.
+   */
+  static Fault.Injection damageBatchWithOneOtherCopy(Deployment deployment) {
     SimulatedPair pair = deployment.getPair();
-    SimulatedServer server = deployment.getEvents().drawElement(pair.getServers());
+    EventQueue events = deployment.getEvents();
+    List<SimulatedServer> replicas =
+        pair.getReplicas(
+            pair.getRoles().getOwner(), events.getRandom().nextInt(pair.getPartitionCount()));
+    if (replicas.size() < 3 || !isRedundant(pair, replicas.get(1))) {
+      return DiskFaults.NONE;
+    }
+    SimulatedServer leader = replicas.getFirst();
+    replicas.get(2).kill();
+    var linkCut = deployment.getNetwork().block(deployment.selectReplicationLink());
+    Fault.Injection damage =
+        cutPowerAndDamageBatch(deployment, replicas.get(1), LONG_TRACKING_TIME);
+    return new Fault.Injection(
+        damage.description() + ", whose only other copy is on " + leader,
+        () -> {
+          linkCut.cancel();
+          damage.healing().cancel();
+          leader.kill();
+          events.schedule(events.drawDuration(1000, 5000), leader::start);
+        });
+  }
+
+  private static Fault.Injection cutPowerAndDamageBatch(
+      Deployment deployment, SimulatedServer server, Duration trackingTime) {
+    SimulatedPair pair = deployment.getPair();
     List<SimulatedServer> cluster = pair.getServers(server.getInfo().cluster());
     var tracking = server.getDisk().trackLastBatch();
     var healed = new AtomicBoolean();
     deployment
         .getEvents()
         .schedule(
-            BATCH_TRACKING_TIME,
+            trackingTime,
             () -> {
               if (healed.get()) {
                 return;

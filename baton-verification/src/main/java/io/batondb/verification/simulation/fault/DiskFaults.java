@@ -56,6 +56,11 @@ final class DiskFaults {
     if (identity == null || document.version() == 0) {
       return false;
     }
+    if (identity.serverId() != server.getInfo().id()
+        && pair.getTopology().findServer(identity.serverId()) != null) {
+      // The copy was made while two disks were swapped, and the server refuses to start on it.
+      return false;
+    }
     List<DiskObservation> observations =
         Json.decode(document.data(), ServerRecord.class).listObservations().stream()
             .filter(observation -> observation.diskId() == identity.diskId())
