@@ -11,6 +11,7 @@ import io.batondb.verification.simulation.check.TimeCheck;
 import io.batondb.verification.simulation.cluster.DeploymentSettings;
 import io.batondb.verification.simulation.fault.Fault;
 import io.batondb.verification.simulation.fault.FaultInjector;
+import io.batondb.verification.simulation.operator.ForkResolver;
 import io.batondb.verification.simulation.operator.RandomOperator;
 import io.batondb.verification.simulation.runtime.EventQueue;
 import io.batondb.verification.simulation.workload.LoadWorkload;
@@ -87,6 +88,9 @@ public final class RandomScenario {
     if (events.drawChance(0.3)) {
       loseTail(simulation, events);
     }
+    if (!accidents.isEmpty()) {
+      new ForkResolver(simulation.getDeployment(), simulation.getHistory()).start();
+    }
     operator.start();
     faults.start();
     simulation.runFor(FAULT_PHASE);
@@ -100,6 +104,9 @@ public final class RandomScenario {
       simulation.getPair().getLossReports().forEach(simulation::replayLoss);
     }
     simulation.finishAndVerify();
+    if (accidents.isEmpty()) {
+      simulation.requireOnlyFailoverLosses();
+    }
 
     History history = simulation.getHistory();
     return new Result(

@@ -277,6 +277,15 @@ public final class Simulation {
     sideWorkloads.forEach(workload -> awaitResult(workload.finish()));
   }
 
+  void requireOnlyFailoverLosses() {
+    lossCheck.requireOnlyFailoverLosses();
+  }
+
+  /** For a scenario that forks a stream, and so cannot use {@link #finishAndVerify}. */
+  void expectFork() {
+    pairRows.expectFork();
+  }
+
   private void requireWritablePartitions() {
     ClientWorkload client = workloads.addClient(Deployment.EAST, PROGRESS_TIMEOUT);
     List<Write> writes =

@@ -28,11 +28,18 @@ public final class CommittedRows {
   private final Map<Slot, StreamRow> rows = new LinkedHashMap<>();
   private final Map<String, Set<Slot>> slotsByCluster = new HashMap<>();
 
+  private boolean forkExpected;
+
   /** Starts to observe {@code pair}. */
   public CommittedRows(SimulatedPair pair, History history) {
     this.pair = pair;
     this.history = history;
     pair.addRowObserver(this::recordRow);
+  }
+
+  /** Accepts two rows at one position from now on, and keeps the first. */
+  public void expectFork() {
+    forkExpected = true;
   }
 
   private void recordRow(SimulatedServer server, int partition, StoredRow row) {
@@ -44,7 +51,7 @@ public final class CommittedRows {
             _ ->
                 new StreamRow(
                     partition, slot.epoch(), getKind(server, slot), row, history.getTime()));
-    if (!known.row().equals(row)) {
+    if (!known.row().equals(row) && !forkExpected) {
       throw new AssertionError(
           "P9: partition=%d has applied both %s and %s".formatted(partition, known.row(), row));
     }

@@ -32,7 +32,12 @@ public final class LossCheck {
   private final SimulatedPair pair;
   private final CommittedRows rows;
   private final History history;
-  private final NavigableMap<Long, Long> takeoverTimes = new TreeMap<>();
+
+  /** The time at which each epoch with a loss report began. */
+  private final NavigableMap<Long, Long> lossTimes = new TreeMap<>();
+
+  /** The epochs of the reports that follow a repair or a fork, and not a failover. */
+  private final Set<Long> suspensionEpochs = new HashSet<>();
 
   /**
    * The epochs of the reports whose rows were discarded, or may have left the log for a good
@@ -47,16 +52,21 @@ public final class LossCheck {
     this.history = history;
     pair.addRoleObserver((previous, next) -> {
       if (SimulatedPair.isTakeover(previous, next)) {
-        takeoverTimes.put(next.epoch(), history.getTime());
+        lossTimes.put(next.epoch(), history.getTime());
+      } else if (next.epoch() > previous.epoch() && next.lossEpochs().contains(next.epoch())) {
+        lossTimes.put(next.epoch(), history.getTime());
+        suspensionEpochs.add(next.epoch());
       }
     });
     pair.addLossObserver(this::recordReport);
   }
 
   private void recordReport(LossReport report) {
-    long promotedAt = Objects.requireNonNull(takeoverTimes.get(report.epoch()));
+    long promotedAt = Objects.requireNonNull(lossTimes.get(report.epoch()));
     history.recordFailover(report, promotedAt, promotedAt);
-    if (!report.isFinal()) {
+    if (suspensionEpochs.contains(report.epoch())) {
+      truncatedEpochs.add(report.epoch());
+    } else if (!report.isFinal()) {
       report.partitions().forEach(range -> checkCut(report, range));
     } else if (pair.getTopology().getGeneration(report.cluster())
             != Objects.requireNonNull(pair.getRoles().abandonment()).generation()
@@ -99,6 +109,14 @@ public final class LossCheck {
     return List.of(RowKey.decodeEntry(row), row.version());
   }
 
+  /** Without an accident, no partition has a reason to report a loss or a fork. */
+  public void requireOnlyFailoverLosses() {
+    if (!suspensionEpochs.isEmpty()) {
+      throw new AssertionError(
+          "P3: the loss reports of epochs=%s follow no failover".formatted(suspensionEpochs));
+    }
+  }
+
   /** Call it once every report is final and everything has caught up. */
   public void verify(CommittedRows thirdRows) {
     for (LossReport report : pair.getLossReports()) {
@@ -107,7 +125,7 @@ public final class LossCheck {
       checkExport(report, lostRows);
     }
     checkReplayedRows(selectReplayedRows(thirdRows));
-    ReadCheck.verify(rows, takeoverTimes, history.getReads());
+    ReadCheck.verify(rows, lossTimes, history.getReads());
   }
 
   /** {@link StreamCheck} shows that every receipt that is not reported as lost has its row. */
@@ -115,7 +133,7 @@ public final class LossCheck {
     String newActive = Objects.requireNonNull(pair.getRoles().getPeer(report.cluster()));
     var rowsByReceipt = new HashMap<Receipt, StoredRow>();
     for (StreamRow row : lostRows) {
-      if (rows.hasApplied(newActive, row)) {
+      if (!suspensionEpochs.contains(report.epoch()) && rows.hasApplied(newActive, row)) {
         throw new AssertionError(
             "P7: cluster=%s has applied %s, which is reported as lost".formatted(newActive, row));
       }

@@ -1,5 +1,6 @@
 package io.batondb.verification.simulation.check;
 
+import io.batondb.protocol.cluster.Role;
 import io.batondb.protocol.cluster.RoleRecord;
 import io.batondb.verification.history.History;
 import io.batondb.verification.simulation.cluster.SimulatedPair;
@@ -38,6 +39,13 @@ public final class RoleTransitionCheck {
   private static boolean isLegal(RoleRecord previous, RoleRecord next) {
     if (next.getActive() == null && next.transition() == null) {
       return false;
+    }
+    if (previous.getActive() != null && !next.lossEpochs().equals(previous.lossEpochs())) {
+      // The Active reports a loss of its own, or gives up the other cluster's side of a fork.
+      return next.epoch() == previous.epoch() + 1
+          && next.lossEpochs().getLast() == next.epoch()
+          && previous.getActive().equals(next.getActive())
+          && (next.roles().equals(previous.roles()) || next.roles().containsValue(Role.OFFLINE));
     }
     if (next.roles().equals(previous.roles())) {
       return next.epoch() == previous.epoch() && next.getActive() != null;

@@ -32,7 +32,7 @@ public record DurableRange(
   }
 
   /** Returns the latest part of {@code log} that begins at or before {@code position}, or null. */
-  static @Nullable DurableRange findFloor(GroupLog log, long position) {
+  public static @Nullable DurableRange findFloor(GroupLog log, long position) {
     for (LogEntry entry : log.getEntries().reversed()) {
       DurableRange range =
           entry.type() == LogEntry.Type.COMMAND ? findFloor(entry, position) : null;

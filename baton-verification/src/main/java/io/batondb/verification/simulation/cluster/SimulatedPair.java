@@ -1,6 +1,7 @@
 package io.batondb.verification.simulation.cluster;
 
 import io.batondb.core.NodeSettings;
+import io.batondb.core.log.AppliedLog;
 import io.batondb.core.metadata.Documents;
 import io.batondb.core.placement.ServerChanges;
 import io.batondb.core.port.RoleStore;
@@ -35,6 +36,7 @@ import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -209,9 +211,10 @@ public final class SimulatedPair {
     return peer != null && roles.getRole(peer) == Role.OFFLINE ? peer : null;
   }
 
-  /** Returns whether a forced failover has begun in {@code epoch} or later. */
+  /** Returns whether a forced failover or another loss has begun in {@code epoch} or later. */
   public boolean hasFailoverSince(long epoch) {
-    return roles.abandonment() != null && roles.abandonment().epoch() >= epoch;
+    return (roles.abandonment() != null && roles.abandonment().epoch() >= epoch)
+        || roles.lossEpochs().stream().anyMatch(lossEpoch -> lossEpoch > epoch);
   }
 
   /** Returns the loss reports in the order of their epochs. */
@@ -309,6 +312,15 @@ public final class SimulatedPair {
     return serversByMachine.values().stream()
         .anyMatch(server ->
             server.getInfo().cluster().equals(cluster) && server.getDisk().hasDiscardedEntries());
+  }
+
+  /** Returns the log of each running replica of {@code partition} in {@code cluster}. */
+  public Stream<AppliedLog> streamAppliedLogs(String cluster, int partition) {
+    return getServers(cluster).stream()
+        .map(SimulatedServer::findNode)
+        .filter(Objects::nonNull)
+        .map(node -> node.findLog(partition))
+        .filter(Objects::nonNull);
   }
 
   public List<String> getSeeds() {

@@ -6,6 +6,7 @@ import java.util.List;
 public enum Accident {
   CLOCK(ClockFaults.ALL),
   DISK(DiskAccidents.ALL),
+  ROLLBACK(ClusterBackup.FAULTS),
   BIT_FLIP(DamageFaults.ALL);
 
   @SuppressWarnings("ImmutableEnumChecker") // An unmodifiable list of stateless functions.

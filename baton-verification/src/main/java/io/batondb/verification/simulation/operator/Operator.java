@@ -7,6 +7,7 @@ import io.batondb.protocol.cluster.FailoverPolicy;
 import io.batondb.protocol.cluster.LossReport;
 import io.batondb.protocol.cluster.PairStatus;
 import io.batondb.protocol.cluster.RoleChange;
+import io.batondb.protocol.cluster.RoleRecord;
 import io.batondb.protocol.cluster.Topology;
 import io.batondb.protocol.cluster.Transition;
 import io.batondb.protocol.message.AdminRequest;
@@ -84,6 +85,13 @@ public final class Operator {
 
   public CompletableFuture<RoleChange> startFailover(boolean forced) {
     return startTransition(Transition.Kind.FAILOVER, forced);
+  }
+
+  public CompletableFuture<RoleRecord> resolveFork(String keptCluster) {
+    return callServer(
+        new Destination.AnyServer(keptCluster),
+        new AdminRequest.ResolveFork(keptCluster, pair.getRoles().epoch()),
+        RoleRecord.class);
   }
 
   public CompletableFuture<RoleChange> startOffline() {

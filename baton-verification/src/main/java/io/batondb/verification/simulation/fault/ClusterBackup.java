@@ -1,0 +1,138 @@
+package io.batondb.verification.simulation.fault;
+
+import io.batondb.protocol.cluster.Role;
+import io.batondb.protocol.cluster.RoleRecord;
+import io.batondb.protocol.runtime.Scheduler;
+import io.batondb.verification.simulation.cluster.Deployment;
+import io.batondb.verification.simulation.cluster.DurableRange;
+import io.batondb.verification.simulation.cluster.SimulatedPair;
+import io.batondb.verification.simulation.cluster.SimulatedServer;
+import io.batondb.verification.simulation.operator.ForkResolver;
+import io.batondb.verification.simulation.runtime.PathFilter;
+import io.batondb.verification.simulation.storage.DiskImage;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.IntStream;
+
+/**
+ * Copies of a cluster's disks whose restore no start-up check can detect: the role store is
+ * unreachable from the copy on, and every server that has seen the later disks is restarted too.
+ * Only the streams show what is missing.
+ */
+public final class ClusterBackup {
+  static final List<Fault> FAULTS = List.of(ClusterBackup::rollBackActive);
+
+  private record Copy(SimulatedServer server, DiskImage original, DiskImage image) {}
+
+  private final SimulatedPair pair;
+  private final List<Copy> copies;
+  private final Scheduler.Cancellable outage;
+
+  /** Cuts off the role store of {@code pair}, and copies the disks of {@code servers}. */
+  public ClusterBackup(Deployment deployment, SimulatedPair pair, List<SimulatedServer> servers) {
+    this.pair = pair;
+    outage =
+        deployment.getNetwork().block(PathFilter.around(pair.getRoleStore().getMachine()::equals));
+    copies =
+        servers.stream()
+            .map(server ->
+                new Copy(server, server.getDisk().getImage(), server.getDisk().getImage().copy()))
+            .toList();
+  }
+
+  /** Kills every server of the pair, restores the copies, and ends the role store's outage. */
+  public void restoreCopies() {
+    pair.getServers().forEach(SimulatedServer::cutPower);
+    copies.forEach(copy -> copy.server().getDisk().restoreImage(copy.image()));
+    outage.cancel();
+  }
+
+  /** Depending on the other faults, the Active fetches its records back, or its streams fork. */
+  private static Fault.Injection rollBackActive(Deployment deployment) {
+    SimulatedPair pair = deployment.getPair();
+    RoleRecord roles = pair.getRoles();
+    long topologyVersion = pair.getTopology().version();
+    if (roles.transition() != null
+        || !roles.roles().containsValue(Role.STANDBY)
+        || !isIntact(pair)) {
+      return DiskFaults.NONE;
+    }
+    var backup = new ClusterBackup(deployment, pair, pair.getServers(roles.getOwner()));
+    return new Fault.Injection(
+        "copy the disks of %s without the role store".formatted(roles.getOwner()),
+        () -> {
+          if (roles.equals(pair.getRoles())
+              && topologyVersion == pair.getTopology().version()
+              && isIntact(pair)
+              && backup.isWitnessedOnlyByStandby()) {
+            deployment.getEvents().logEvent("restore the disks of " + roles.getOwner());
+            List<SimulatedServer> running =
+                pair.getServers().stream().filter(server -> server.findNode() != null).toList();
+            backup.restoreCopies();
+            blockClientsUntilReported(deployment);
+            running.forEach(SimulatedServer::start);
+          } else {
+            backup.outage.cancel();
+          }
+        });
+  }
+
+  private static boolean isIntact(SimulatedPair pair) {
+    return pair.getClusters().stream().allMatch(cluster -> DiskFaults.isIntact(pair, cluster));
+  }
+
+  private boolean isWitnessedOnlyByStandby() {
+    return copies.stream()
+        .allMatch(copy ->
+            copy.original().equals(copy.server().getDisk().getImage())
+                && copy.image().findIdentity() != null
+                && Objects.equals(copy.image().findIdentity(), copy.original().findIdentity())
+                && !DiskFaults.isBehindRecord(pair, copy.server(), copy.image())
+                && IntStream.range(0, pair.getPartitionCount())
+                    .allMatch(partition -> isStandbyAhead(copy.image(), partition)));
+  }
+
+  private boolean isStandbyAhead(DiskImage image, int partition) {
+    long endPosition =
+        Optional.ofNullable(Objects.requireNonNull(image.findIdentity()).members().get(partition))
+            .map(member -> DurableRange.findFloor(image.getLog(member.groupId()), Long.MAX_VALUE))
+            .map(DurableRange::endPosition)
+            .orElse(0L);
+    String standby = Objects.requireNonNull(pair.getRoles().getPeer(pair.getRoles().getOwner()));
+    return pair.streamAppliedLogs(standby, partition)
+        .anyMatch(log -> log.getHead().position() > endPosition);
+  }
+
+  /**
+   * An Active that reaches no witness serves its old rows until it does, which no history check
+   * accepts. ForkScenarioTest covers the clients of that period.
+   */
+  private static void blockClientsUntilReported(Deployment deployment) {
+    SimulatedPair pair = deployment.getPair();
+    long epoch = pair.getRoles().epoch();
+    Scheduler.Cancellable block =
+        deployment
+            .getNetwork()
+            .block(
+                PathFilter.between(
+                    machine -> pair.findServer(machine) != null,
+                    machine ->
+                        pair.findServer(machine) == null
+                            && !machine.equals(pair.getRoleStore().getMachine())
+                            && !machine.getSite().equals(ForkResolver.SITE)));
+    var unreported = new BitSet();
+    unreported.set(0, pair.getPartitionCount());
+    pair.addLossObserver(report -> {
+      if (report.epoch() > epoch && !unreported.isEmpty()) {
+        report.partitions().stream()
+            .filter(range -> range.isAffected())
+            .forEach(range -> unreported.clear(range.partition()));
+        if (unreported.isEmpty()) {
+          block.cancel();
+        }
+      }
+    });
+  }
+}
