@@ -16,6 +16,12 @@ final class CompactionPacer {
   /** Flushes are delayed at a higher count, so pacing alone never slows them. */
   static final int MAX_PACED_LEVEL0_FILES = 2 * RocksOptions.SORTED_RUN_TARGET;
 
+  /**
+   * Each overwritten byte causes up to this many bytes of compaction, so the rate is that much
+   * higher.
+   */
+  static final int GARBAGE_RATE_FACTOR = 4;
+
   private static final double SMOOTHING_NANOS = TimeUnit.SECONDS.toNanos(20);
 
   private long previousNanos;

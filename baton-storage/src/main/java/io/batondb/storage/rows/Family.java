@@ -22,18 +22,20 @@ final class Family {
    * An estimate of the bytes that deletes hide, and that only a compaction frees. Only the flush
    * thread uses it.
    */
-  long garbageBytes;
+  long deletedBytes;
+
+  volatile GarbageSampler.Estimate estimate = GarbageSampler.Estimate.NONE;
 
   /**
-   * Since a window was last checked for its final compaction. Only the flush thread uses them, or
-   * the shard's {@link FlushWriter} while that thread waits.
+   * Since a window was last checked for its final compaction. Only the flush thread uses them, or a
+   * {@link FlushWriter} while that thread waits.
    */
   long ingestedBytes;
 
   long checkedAtNanos = System.nanoTime();
 
-  /** Whether a full compaction is queued or running. */
-  volatile boolean compacting;
+  /** No manual compaction starts before this time, because the last one has failed. */
+  volatile long retryAtNanos = System.nanoTime();
 
   volatile boolean dropped;
 
@@ -56,6 +58,11 @@ final class Family {
 
   Set<Long> getSegmentIds() {
     return segmentIds;
+  }
+
+  /** Estimates the bytes that no read returns. Only the flush thread calls this. */
+  long getGarbageBytes() {
+    return Math.max(deletedBytes, estimate.garbageBytes());
   }
 
   int getGeneration() {

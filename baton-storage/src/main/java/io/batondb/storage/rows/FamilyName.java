@@ -16,8 +16,8 @@ record FamilyName(int shard, long windowMicros, long endMicros) {
   /** A compaction rewrites at most one shard. The low bits of a segment id are its shard. */
   static final int SHARD_COUNT = 8;
 
-  /** Expired rows occupy at most one window, and a look-up visits one more than this many. */
-  static final int WINDOWS_PER_TTL = 8;
+  /** The shard of the windows that may hold any segment. */
+  static final int SHARED_SHARD = SHARD_COUNT;
 
   private static final Pattern SYNTAX =
       Pattern.compile("rows-(\\d+)(?:-(\\d+)-(\\d+))?(?:-g(\\d+))?");
@@ -28,18 +28,6 @@ record FamilyName(int shard, long windowMicros, long endMicros) {
 
   static FamilyName forPermanentRows(long segmentId) {
     return new FamilyName(getShard(segmentId), 0, ExpiryRule.NEVER);
-  }
-
-  /**
-   * Returns the family of a row that expires at {@code expiryMicros} under a monotonic {@code
-   * rule}. Any later window is correct too, so {@code nowMicros} only bounds the number of windows.
-   */
-  static FamilyName forExpiry(long segmentId, ExpiryRule rule, long expiryMicros, long nowMicros) {
-    long windowMicros = rule.getTtl().toNanos() / 1000 / WINDOWS_PER_TTL;
-    long window = Math.max(expiryMicros, nowMicros) / windowMicros;
-    return window > nowMicros / windowMicros + 2 * WINDOWS_PER_TTL
-        ? forPermanentRows(segmentId)
-        : new FamilyName(getShard(segmentId), windowMicros, (window + 1) * windowMicros);
   }
 
   /** Returns null for the default family, which holds the metadata. */
@@ -58,6 +46,10 @@ record FamilyName(int shard, long windowMicros, long endMicros) {
   static int parseGeneration(byte[] name) {
     Matcher matcher = SYNTAX.matcher(new String(name, StandardCharsets.UTF_8));
     return matcher.matches() && matcher.group(4) != null ? Integer.parseInt(matcher.group(4)) : 0;
+  }
+
+  boolean canHoldSegment(long segmentId) {
+    return shard == SHARED_SHARD || shard == getShard(segmentId);
   }
 
   boolean isWindow() {

@@ -1,16 +1,14 @@
 package io.batondb.storage.rows;
 
-import io.batondb.protocol.schema.RowRange;
 import io.batondb.storage.rows.table.TableWriter;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.function.Consumer;
 import org.rocksdb.MutableColumnFamilyOptions;
-import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDBException;
-import org.rocksdb.RocksIterator;
 
 /**
  * Copies the intact segments of a damaged family to its next generation, because RocksDB can remove
@@ -24,10 +22,12 @@ final class FamilySalvage {
 
   private final RowFiles files;
   private final Family source;
-  private final Set<Long> copiedIds = new HashSet<>();
-  private final Map<Long, byte[]> lastKeysBySegment = new HashMap<>();
+  private final Consumer<Workers.Task> reclaimThread;
+  private final Map<Long, SegmentScan> scansBySegment = new HashMap<>();
 
-  FamilySalvage(RowFiles files, Family source) throws RocksDBException {
+  FamilySalvage(RowFiles files, Consumer<Workers.Task> reclaimThread, Family source)
+      throws RocksDBException {
+    this.reclaimThread = reclaimThread;
     this.files = files;
     this.source = source;
     files
@@ -39,57 +39,63 @@ final class FamilySalvage {
 
   /** Returns whether the family may be dropped. A damaged segment keeps it until its own drop. */
   boolean isComplete() {
-    return copiedIds.containsAll(source.getSegmentIds());
+    return source.getSegmentIds().stream().allMatch(segmentId -> getScan(segmentId).isComplete());
   }
 
-  /** Copies at most one chunk of one segment. */
+  private SegmentScan getScan(long segmentId) {
+    return scansBySegment.computeIfAbsent(
+        segmentId, _ -> new SegmentScan(files, reclaimThread, segmentId));
+  }
+
+  /** Copies rows for a bounded time, into at most one file. */
   void copyChunk() throws IOException, RocksDBException {
-    for (long segmentId : source.getSegmentIds()) {
-      if (!copiedIds.contains(segmentId) && !files.getDamagedSegments().contains(segmentId)) {
-        Family target = files.getOrCreateFamily(source.getName());
-        if (files.countLevel0Files(target) < CompactionPacer.MAX_PACED_LEVEL0_FILES) {
-          copyChunk(segmentId, target);
+    List<SegmentScan> scans =
+        source.getSegmentIds().stream()
+            .filter(segmentId -> !files.getDamagedSegments().contains(segmentId))
+            .sorted()
+            .map(this::getScan)
+            .filter(scan -> !scan.isSeeking() && !scan.isComplete())
+            .toList();
+    if (scans.isEmpty()) {
+      return;
+    }
+    Family target = files.getOrCreateFamily(source.getName());
+    if (files.hasCompactionBacklog(target)) {
+      return;
+    }
+    List<Long> copiedIds = new ArrayList<>();
+    try (TableWriter file = files.createFile()) {
+      long startNanos = System.nanoTime();
+      for (SegmentScan scan : scans) {
+        copiedIds.add(scan.getSegmentId());
+        copyRows(scan, file);
+        if (System.nanoTime() - startNanos >= SegmentScan.MAX_CHUNK_NANOS) {
+          break;
         }
-        return;
       }
+      if (file.getEntryCount() > 0) {
+        target.getSegmentIds().addAll(copiedIds);
+        files.ingestFile(target, file);
+      }
+    } catch (RocksDBException failure) {
+      target.markDamaged(failure);
+      // These scans have passed rows that were not ingested.
+      copiedIds.forEach(scansBySegment::remove);
     }
   }
 
-  private void copyChunk(long segmentId, Family target) throws IOException, RocksDBException {
-    byte[] previousKey = lastKeysBySegment.get(segmentId);
-    RowRange range = previousKey == null ? RowRange.ALL : RowRange.ALL.resumeAfter(previousKey);
-    byte[] keyPrefix = RowFormat.createFileKey(segmentId, new byte[0], 0, 0);
-    try (var options = new ReadOptions().setTotalOrderSeek(true).setFillCache(false);
-        RocksIterator iterator = files.getDatabase().newIterator(source.getHandle(), options);
-        TableWriter file = files.createFile()) {
-      var cursor = new FileCursor(iterator, segmentId, KeyInterval.from(range));
-      long byteCount = 0;
-      try {
-        while (byteCount < CHUNK_BYTES && cursor.advance()) {
-          StoredRow row = cursor.getRow();
-          row.writeTo(
-              file.appendToKey(keyPrefix, 0, keyPrefix.length), TableWriter.Operation.MERGE);
-          byteCount += row.getByteCount();
-        }
-      } catch (RocksDBException failure) {
-        source.markDamaged(failure);
-        files.getDamagedSegments().addSegment(segmentId, failure);
-        return;
-      }
-      if (byteCount > 0) {
-        target.getSegmentIds().add(segmentId);
-        try {
-          files.ingestFile(target, file);
-        } catch (RocksDBException failure) {
-          target.markDamaged(failure);
-          return;
-        }
-      }
-      if (byteCount < CHUNK_BYTES) {
-        copiedIds.add(segmentId);
-      } else {
-        lastKeysBySegment.put(segmentId, cursor.getRow().copyRowKey());
-      }
+  private void copyRows(SegmentScan scan, TableWriter file) throws IOException, RocksDBException {
+    byte[] keyPrefix = RowFormat.createFileKey(scan.getSegmentId(), new byte[0], 0, 0);
+    try {
+      scan.readChunk(
+          source,
+          CHUNK_BYTES,
+          row ->
+              row.writeTo(
+                  file.appendToKey(keyPrefix, 0, keyPrefix.length), TableWriter.Operation.MERGE));
+    } catch (RocksDBException failure) {
+      source.markDamaged(failure);
+      files.getDamagedSegments().addSegment(scan.getSegmentId(), failure);
     }
   }
 }

@@ -15,7 +15,8 @@ import org.rocksdb.RocksIterator;
  */
 final class FileView implements AutoCloseable {
   private final RocksDB database;
-  private final Map<Long, List<Family>> familiesBySegment;
+  private final List<Family> families;
+  private final Map<Long, List<Family>> familiesBySegment = new ConcurrentHashMap<>();
   private final org.rocksdb.Snapshot snapshot;
   private final ReadOptions lookupOptions = new ReadOptions();
   private final ReadOptions scanOptions = new ReadOptions();
@@ -23,17 +24,19 @@ final class FileView implements AutoCloseable {
   /** At most one per family and reader thread. Creating an iterator costs more than a look-up. */
   private final Map<Family, Deque<RocksIterator>> idleIterators = new ConcurrentHashMap<>();
 
-  FileView(RocksDB database, Map<Long, List<Family>> familiesBySegment) {
+  FileView(RocksDB database, List<Family> families) {
     this.database = database;
-    this.familiesBySegment = familiesBySegment;
+    this.families = families;
     snapshot = database.getSnapshot();
     lookupOptions.setSnapshot(snapshot).setPrefixSameAsStart(true);
     scanOptions.setSnapshot(snapshot).setTotalOrderSeek(true).setFillCache(false);
   }
 
-  /** Returns the families in which {@code segmentId} has rows. */
+  /** Returns the families in which {@code segmentId} may have rows. */
   List<Family> getFamilies(long segmentId) {
-    return familiesBySegment.getOrDefault(segmentId, List.of());
+    return familiesBySegment.computeIfAbsent(
+        segmentId,
+        id -> families.stream().filter(family -> family.getSegmentIds().contains(id)).toList());
   }
 
   RocksIterator acquireIterator(Family family, KeyInterval interval) {

@@ -7,7 +7,7 @@ import io.batondb.protocol.schema.RowBlock;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ScheduledExecutorService;
@@ -30,6 +30,8 @@ final class FlushPipeline {
   private static final Duration COMPACTION_POLL_INTERVAL = Duration.ofMillis(20);
   private static final long IDLE_ITERATOR_TIMEOUT_MILLIS = 1000;
   private static final long RECLAIM_DELAY_MILLIS = 100;
+  private static final long URGENT_RECLAIM_DELAY_MILLIS = 10;
+  private static final long SPACE_CHECK_DELAY_MILLIS = 100;
 
   private final RowFiles files;
   private final Workers workers;
@@ -37,6 +39,7 @@ final class FlushPipeline {
   private final FlushPacer pacer;
   private final SpaceReclaimer reclaimer;
   private final ChunkPool chunkPool;
+  private final LargeTables largeTables;
   private final long bufferBytes;
 
   /**
@@ -54,7 +57,8 @@ final class FlushPipeline {
   private Shared<FileView> view;
 
   private static final class Flush {
-    final Map<Segment, SegmentBuffer> buffersBySegment = new LinkedHashMap<>();
+    final Map<Integer, Shared<WriteBuffer>> buffersByKeyspace = new HashMap<>();
+    final List<Segment> segments = new ArrayList<>();
     final List<Runnable> callbacks = new ArrayList<>();
     @Nullable StoreMetadata metadata;
     long memoryBytes;
@@ -64,6 +68,7 @@ final class FlushPipeline {
     this.files = files;
     this.workers = workers;
     this.bufferBytes = bufferBytes;
+    largeTables = new LargeTables(files, bufferBytes);
     chunkPool = new ChunkPool(OVERLOAD_BUFFER_COUNT * bufferBytes);
     flushThread = workers.createBackgroundPool("rows-flush", 1);
     pacer = new FlushPacer(workers, System::nanoTime);
@@ -71,15 +76,28 @@ final class FlushPipeline {
     unreferencedSegmentIds =
         new Batcher<>(workers::runOnOwner, Integer.MAX_VALUE, this::deleteSegments);
     view = shareView(files.openView());
+    workers
+        .createPool("rows-space", 1)
+        .scheduleWithFixedDelay(
+            workers.guardTask(() -> files.getCompactionSpace().enforceBudget(files.getDatabase())),
+            0,
+            SPACE_CHECK_DELAY_MILLIS,
+            TimeUnit.MILLISECONDS);
     flushThread.scheduleWithFixedDelay(
         workers.guardTask(files::closeIdleIterators),
         IDLE_ITERATOR_TIMEOUT_MILLIS,
         IDLE_ITERATOR_TIMEOUT_MILLIS,
         TimeUnit.MILLISECONDS);
-    flushThread.scheduleWithFixedDelay(
-        workers.guardTask(reclaimer::runStep),
-        RECLAIM_DELAY_MILLIS,
-        RECLAIM_DELAY_MILLIS,
+    scheduleReclaimStep();
+  }
+
+  private void scheduleReclaimStep() {
+    flushThread.schedule(
+        workers.guardTask(() -> {
+          reclaimer.runStep();
+          scheduleReclaimStep();
+        }),
+        reclaimer.hasUrgentWork() ? URGENT_RECLAIM_DELAY_MILLIS : RECLAIM_DELAY_MILLIS,
         TimeUnit.MILLISECONDS);
   }
 
@@ -93,16 +111,18 @@ final class FlushPipeline {
    * is set.
    */
   void appendBatch(Segment segment, RowBatch batch, boolean removal) {
-    SegmentBuffer buffer = segment.getWritableBuffer();
-    long previousBytes = buffer == null ? 0 : buffer.getArena().getMemoryBytes();
+    WriteBuffer buffer = segment.getWritableBuffer();
+
     if (buffer == null) {
       buffer = openBuffer(segment);
     }
     RowArena arena = buffer.getArena();
+    long previousBytes = arena.getRowCount() == 0 ? 0 : arena.getMemoryBytes();
     long position = batch.firstPosition();
     for (RowBlock.Reader reader = batch.rows().createReader(); reader.advance(); position++) {
       byte kind = reader.isDelete() ? RowFormat.KIND_TOMBSTONE : RowFormat.KIND_PUT;
       arena.appendRow(
+          segment.getTag(),
           batch.rows().data(),
           reader,
           reader.getVersion(batch.version()),
@@ -122,13 +142,23 @@ final class FlushPipeline {
     }
   }
 
-  private SegmentBuffer openBuffer(Segment segment) {
-    var buffer =
-        new SegmentBuffer(Math.max(firstOpenNumber, segment.getLastFlushNumber() + 1), chunkPool);
-    Flush flush = getFlush(buffer.getFlushNumber());
-    flush.buffersBySegment.put(segment, buffer);
+  private WriteBuffer openBuffer(Segment segment) {
+    long flushNumber = Math.max(firstOpenNumber, segment.getLastFlushNumber() + 1);
+    Shared<WriteBuffer> buffer = getBuffer(flushNumber, segment);
+    getFlush(flushNumber).segments.add(segment);
     segment.addBuffer(buffer);
-    return buffer;
+    return buffer.get();
+  }
+
+  private Shared<WriteBuffer> getBuffer(long flushNumber, Segment segment) {
+    return getFlush(flushNumber)
+        .buffersByKeyspace
+        .computeIfAbsent(
+            segment.getKeyspace(),
+            _ ->
+                new Shared<>(
+                    new WriteBuffer(flushNumber, chunkPool),
+                    released -> released.getArena().releaseChunks()));
   }
 
   private long getEndNumber() {
@@ -164,10 +194,16 @@ final class FlushPipeline {
     for (; firstOpenNumber < getEndNumber(); firstOpenNumber++) {
       Flush flush = getFlush(firstOpenNumber);
       List<FlushWriter.Input> inputs = new ArrayList<>();
-      flush.buffersBySegment.forEach((segment, buffer) -> {
+      for (Segment segment : flush.segments) {
         segment.sealBuffer();
-        inputs.add(new FlushWriter.Input(segment.getId(), buffer, segment.getRetention()));
-      });
+        inputs.add(
+            new FlushWriter.Input(
+                segment.getId(),
+                segment.getTag(),
+                segment.getTableId(),
+                getBuffer(firstOpenNumber, segment).get(),
+                segment.getRetention()));
+      }
       flushThread.execute(workers.guardTask(() -> writeFiles(inputs, flush.metadata)));
     }
     openBytes = 0;
@@ -183,7 +219,8 @@ final class FlushPipeline {
       }
       Thread.sleep(COMPACTION_POLL_INTERVAL);
     }
-    pacer.runTasks(FlushWriter.createTasks(files, inputs));
+    largeTables.updateTables(inputs);
+    pacer.runTasks(FlushWriter.createTasks(files, largeTables, inputs));
     if (workers.isStopped()) {
       return; // A task has failed or was skipped, so the metadata must not be saved.
     }
@@ -198,7 +235,8 @@ final class FlushPipeline {
     firstPendingNumber++;
     pendingBytes -= flush.memoryBytes;
     pacer.setBacklog((double) pendingBytes / bufferBytes);
-    flush.buffersBySegment.keySet().forEach(Segment::removeOldestBuffer);
+    flush.segments.forEach(Segment::removeOldestBuffer);
+    flush.buffersByKeyspace.values().forEach(Shared::release);
     flush.callbacks.forEach(Runnable::run);
   }
 

@@ -4,13 +4,12 @@ import io.batondb.core.port.Retention;
 import io.batondb.protocol.schema.ExpiryRule;
 import io.batondb.storage.rows.table.TableWriter;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.Objects;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDBException;
@@ -23,36 +22,84 @@ final class FlushWriter implements AutoCloseable {
   private static final int MAX_ATTEMPTS = 64;
 
   private final RowFiles files;
-  private final Map<FamilyName, Family> targets = new HashMap<>();
-  private final Map<Family, Output> outputs = new LinkedHashMap<>();
+  private final LargeTables largeTables;
 
-  private record Output(TableWriter file, Set<Long> segmentIds) {}
+  /** The outputs for the families that take new rows. */
+  private final Map<FamilyName, Output> targets = new HashMap<>();
+
+  /** The outputs for the families that were damaged before the flush, which take only deletes. */
+  private final Map<Family, Output> damagedOutputs = new HashMap<>();
+
+  /** The outputs that have a file. */
+  private final List<Output> openOutputs = new ArrayList<>();
+
+  private final class Output {
+    final FamilyName name;
+    final List<Long> segmentIds = new ArrayList<>();
+
+    /** Null while the family does not exist. */
+    @Nullable Family family;
+
+    @Nullable TableWriter file;
+    long lastSegmentId;
+    boolean hasRows;
+
+    Output(FamilyName name, @Nullable Family family) {
+      this.name = name;
+      this.family = family;
+    }
+
+    TableWriter openFile(long segmentId) throws IOException {
+      if (file == null) {
+        file = files.createFile();
+        openOutputs.add(this);
+      }
+      if (segmentId != lastSegmentId) {
+        lastSegmentId = segmentId;
+        segmentIds.add(segmentId);
+      }
+      return file;
+    }
+  }
 
   /** The buffered mutations of one segment, and its retention when they were sealed. */
-  record Input(long segmentId, SegmentBuffer buffer, Retention retention) {}
+  record Input(
+      long segmentId, int segmentTag, int tableId, WriteBuffer buffer, Retention retention) {
+    /** Returns the rule by which the rows go to windows, or null if they are permanent. */
+    @Nullable ExpiryRule findWindowRule() {
+      ExpiryRule rule = retention.rule();
+      return rule != null && rule.isMonotonic() ? rule : null;
+    }
+  }
 
-  private FlushWriter(RowFiles files) {
+  private FlushWriter(RowFiles files, LargeTables largeTables) {
     this.files = files;
+    this.largeTables = largeTables;
   }
 
   /**
    * Returns the tasks that make {@code inputs} durable. They are independent of each other. Readers
    * see none of it before the next view.
    */
-  static List<Workers.Task> createTasks(RowFiles files, List<Input> inputs) {
+  static List<Workers.Task> createTasks(
+      RowFiles files, LargeTables largeTables, List<Input> inputs) {
     return inputs.stream()
         .sorted(Comparator.comparingLong(Input::segmentId))
-        .collect(Collectors.groupingBy(input -> FamilyName.getShard(input.segmentId())))
+        .collect(
+            Collectors.groupingBy(input -> {
+              WindowLayout layout = largeTables.findLayout(input);
+              return layout == null ? FamilyName.getShard(input.segmentId()) : layout.shard();
+            }))
         .values()
         .stream()
-        .<Workers.Task>map(shardInputs -> () -> writeShard(files, shardInputs))
+        .<Workers.Task>map(shardInputs -> () -> writeShard(files, largeTables, shardInputs))
         .toList();
   }
 
-  private static void writeShard(RowFiles files, List<Input> inputs)
+  private static void writeShard(RowFiles files, LargeTables largeTables, List<Input> inputs)
       throws IOException, RocksDBException {
     for (int attempt = 1; attempt <= MAX_ATTEMPTS; attempt++) {
-      try (var writer = new FlushWriter(files)) {
+      try (var writer = new FlushWriter(files, largeTables)) {
         for (Input input : inputs) {
           writer.writeSegment(input);
         }
@@ -71,17 +118,25 @@ final class FlushWriter implements AutoCloseable {
    * @return false if that has found damage, so that the rows must be written again
    */
   private boolean ingestFiles() throws IOException, RocksDBException {
-    for (Map.Entry<Family, Output> output : outputs.entrySet()) {
-      Family family = output.getKey();
+    Map<FamilyName, Family> created =
+        files.getOrCreateFamilies(
+            openOutputs.stream()
+                .filter(output -> output.family == null)
+                .map(output -> output.name)
+                .toList());
+    for (Output output : openOutputs) {
+      Family family =
+          output.family != null ? output.family : Objects.requireNonNull(created.get(output.name));
+      family.getSegmentIds().addAll(output.segmentIds);
       try {
-        files.ingestFile(family, output.getValue().file());
+        files.ingestFile(family, Objects.requireNonNull(output.file));
       } catch (RocksDBException failure) {
         family.markDamaged(failure);
-        if (targets.containsValue(family)) {
+        if (output.hasRows) {
           return false;
         }
         // The file has only deletes, without which the removed rows would reappear.
-        for (long segmentId : output.getValue().segmentIds()) {
+        for (long segmentId : output.segmentIds) {
           files.getDamagedSegments().addSegment(segmentId, failure);
         }
       }
@@ -91,83 +146,72 @@ final class FlushWriter implements AutoCloseable {
 
   private void writeSegment(Input input) throws IOException, RocksDBException {
     long segmentId = input.segmentId();
-    List<Family> olderFamilies = files.findFamilies(segmentId);
+    WindowLayout layout = largeTables.findLayout(input);
     long nowMicros =
         Math.max(input.retention().timeMicros(), input.buffer().getArena().getMaxVersion());
-    RowCursor cursor = input.buffer().sortAllRows().openCursor(KeyInterval.ALL);
-    FamilyName openName = null;
-    TableWriter writer = null;
+    RowCursor cursor = input.buffer().sortAllRows().openCursor(input.segmentTag(), KeyInterval.ALL);
+    List<Output> olderOutputs = null;
+    Output target = null;
     byte[] keyPrefix = RowFormat.createFileKey(segmentId, new byte[0], 0, 0);
     while (cursor.advance()) {
       StoredRow row = cursor.getRow();
-
-      FamilyName name = chooseFamily(input, row, nowMicros);
-      if (cursor.hidesOlderRows()) {
-        deleteKey(row.copyFileKey(segmentId), segmentId, olderFamilies, name);
-      }
+      FamilyName name = chooseFamily(input, layout, row, nowMicros);
       if (name == null) {
-        continue;
+        target = null;
+      } else if (target == null || !name.equals(target.name)) {
+        target = getTarget(name);
+        target.hasRows = true;
       }
-      if (writer == null || !name.equals(openName)) {
-        writer = openWriter(getTarget(name), segmentId);
-        openName = name;
+      if (cursor.hidesOlderRows()) {
+        if (olderOutputs == null) {
+          olderOutputs = files.findFamilies(segmentId).stream().map(this::getOutput).toList();
+        }
+        for (Output output : olderOutputs) {
+          if (!output.equals(target)) {
+            output.openFile(segmentId).addDelete(row.copyFileKey(segmentId));
+          }
+        }
       }
-      row.writeTo(
-          writer.appendToKey(keyPrefix, 0, keyPrefix.length),
-          cursor.hidesOlderRows() ? TableWriter.Operation.PUT : TableWriter.Operation.MERGE);
+      if (target != null) {
+        row.writeTo(
+            target.openFile(segmentId).appendToKey(keyPrefix, 0, keyPrefix.length),
+            cursor.hidesOlderRows() ? TableWriter.Operation.PUT : TableWriter.Operation.MERGE);
+      }
     }
   }
 
   /** Returns null if {@code row} need not be stored. */
-  private static @Nullable FamilyName chooseFamily(Input input, StoredRow row, long nowMicros) {
-    ExpiryRule rule = input.retention().rule();
+  private static @Nullable FamilyName chooseFamily(
+      Input input, @Nullable WindowLayout layout, StoredRow row, long nowMicros) {
     if (row.getKind() == RowFormat.KIND_REMOVAL) {
       return null;
     }
-    if (rule == null || !rule.isMonotonic()) {
+    if (layout == null) {
       return FamilyName.forPermanentRows(input.segmentId());
     }
-    long expiryMicros = row.getExpiryMicros(rule);
-    return input.retention().isForgotten(expiryMicros)
-        ? null
-        : FamilyName.forExpiry(input.segmentId(), rule, expiryMicros, nowMicros);
+    long expiryMicros = row.getExpiryMicros(input.retention().rule());
+    if (input.retention().isForgotten(expiryMicros)) {
+      return null;
+    }
+    FamilyName window = layout.findWindow(expiryMicros, nowMicros);
+    return window != null ? window : FamilyName.forPermanentRows(input.segmentId());
   }
 
-  private void deleteKey(
-      byte[] key, long segmentId, List<Family> families, @Nullable FamilyName exception)
-      throws IOException, RocksDBException {
-    for (Family family : families) {
-      if (exception == null || !family.equals(getTarget(exception))) {
-        openWriter(family, segmentId).addDelete(key);
-      }
-    }
+  private Output getTarget(FamilyName name) {
+    return targets.computeIfAbsent(name, _ -> new Output(name, files.findFamily(name)));
   }
 
-  private Family getTarget(FamilyName name) throws RocksDBException {
-    Family family = targets.get(name);
-    if (family == null) {
-      family = files.getOrCreateFamily(name);
-      targets.put(name, family);
-    }
-    return family;
-  }
-
-  private TableWriter openWriter(Family family, long segmentId) throws IOException {
-    Output output = outputs.get(family);
-    if (output == null) {
-      output = new Output(files.createFile(), new HashSet<>());
-      outputs.put(family, output);
-    }
-    if (output.segmentIds().add(segmentId)) {
-      family.getSegmentIds().add(segmentId);
-    }
-    return output.file();
+  private Output getOutput(Family family) {
+    Output target = getTarget(family.getName());
+    return family.equals(target.family)
+        ? target
+        : damagedOutputs.computeIfAbsent(family, _ -> new Output(family.getName(), family));
   }
 
   @Override
   public void close() throws IOException {
-    for (Output output : outputs.values()) {
-      output.file().close();
+    for (Output output : openOutputs) {
+      Objects.requireNonNull(output.file).close();
     }
   }
 }

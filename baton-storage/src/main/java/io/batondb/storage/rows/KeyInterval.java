@@ -43,6 +43,11 @@ record KeyInterval(
         range.reverse());
   }
 
+  /** Returns the interval from {@code orderedKey} to the end of the segment. */
+  static KeyInterval startAt(byte[] orderedKey) {
+    return new KeyInterval(orderedKey, null, false, false);
+  }
+
   private static byte[] createOrderedKey(byte[] hashedKey, byte[] rowKey) {
     return ByteBuffer.allocate(RowFormat.HASH_BYTES + rowKey.length)
         .putLong(RowKeys.hashPartitionKey(hashedKey, 0))

@@ -38,8 +38,9 @@ final class PageReader {
    * first.
    */
   static RowPage readPage(
-      long segmentId, FileView files, List<Shared<SegmentBuffer>> buffers, RowQuery query)
+      Segment segment, FileView files, List<Shared<WriteBuffer>> buffers, RowQuery query)
       throws RocksDBException {
+    long segmentId = segment.getId();
     KeyInterval interval = KeyInterval.from(query.range());
     List<Family> families = new ArrayList<>(files.getFamilies(segmentId));
     families.removeIf(family -> query.retention().isForgotten(family.getName().endMicros()));
@@ -50,8 +51,8 @@ final class PageReader {
         iterators.add(files.acquireIterator(family, interval));
         sources.add(new FileCursor(iterators.getLast(), segmentId, interval));
       }
-      for (Shared<SegmentBuffer> buffer : buffers) {
-        buffer.get().addCursors(interval, sources);
+      for (Shared<WriteBuffer> buffer : buffers) {
+        buffer.get().addCursors(segment.getTag(), interval, sources);
       }
       return new PageReader(sources, interval.reverse()).collectRows(query);
     } catch (RocksDBException failure) {

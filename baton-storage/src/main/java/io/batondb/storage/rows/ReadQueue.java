@@ -38,7 +38,7 @@ final class ReadQueue {
   record Read(
       Shared<Segment> segment,
       Shared<FileView> files,
-      List<Shared<SegmentBuffer>> buffers,
+      List<Shared<WriteBuffer>> buffers,
       RowQuery query,
       Consumer<RowPage> onRead,
       Runnable onDamaged) {}
@@ -83,7 +83,8 @@ final class ReadQueue {
   private RowPage readPage(Read read) throws IOException, RocksDBException {
     long segmentId = read.segment().get().getId();
     try {
-      return PageReader.readPage(segmentId, read.files().get(), read.buffers(), read.query());
+      return PageReader.readPage(
+          read.segment().get(), read.files().get(), read.buffers(), read.query());
     } catch (RocksDBException failure) {
       if (!StoreDirectory.isDamage(failure)) {
         throw failure;

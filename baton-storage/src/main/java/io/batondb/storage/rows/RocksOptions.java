@@ -25,6 +25,8 @@ import org.rocksdb.Priority;
 import org.rocksdb.RateLimiter;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
+import org.rocksdb.SstFileManager;
+import org.rocksdb.SstFileReader;
 
 /**
  * The RocksDB configuration and its native objects. {@code journal/row-store.md} has the
@@ -36,6 +38,8 @@ final class RocksOptions implements AutoCloseable {
    * costs each stored row about 2 µs.
    */
   static final int SORTED_RUN_TARGET = 48;
+
+  static final int MIN_MERGE_WIDTH = SORTED_RUN_TARGET / 2;
 
   private static final int BLOOM_BITS_PER_KEY = 10;
   private static final int BLOCK_BYTES = 8 << 10;
@@ -61,16 +65,19 @@ final class RocksOptions implements AutoCloseable {
   private final RateLimiter compactionLimiter =
       new RateLimiter(CompactionPacer.MIN_BYTES_PER_SECOND, RATE_REFILL_MICROS);
   private final Cache blockCache;
+  private final SstFileManager fileManager;
   private final BloomFilter bloomFilter = new BloomFilter(BLOOM_BITS_PER_KEY);
   private final CompressionOptions compression = new CompressionOptions().setLevel(ZSTD_LEVEL);
   private final CompactionFailures compactionFailures = new CompactionFailures();
   private final Options options = new Options();
   private final ColumnFamilyOptions familyOptions;
 
-  RocksOptions(RowStoreSettings settings) {
+  RocksOptions(RowStoreSettings settings) throws RocksDBException {
+    fileManager = new SstFileManager(Env.getDefault());
     blockCache = new HyperClockCache(settings.cacheBytes(), 0, -1, false);
     options
         .setCreateIfMissing(true)
+        .setSstFileManager(fileManager)
         // Otherwise one damaged file stops the writes to all families, or fails the open.
         .setParanoidChecks(false)
         .setListeners(List.of(compactionFailures))
@@ -147,7 +154,7 @@ final class RocksOptions implements AutoCloseable {
       options
           .setCompactionStyle(CompactionStyle.UNIVERSAL)
           .setCompactionOptionsUniversal(
-              universal.setMinMergeWidth(SORTED_RUN_TARGET / 2).setSizeRatio(1));
+              universal.setMinMergeWidth(MIN_MERGE_WIDTH).setSizeRatio(1));
     }
     // Compactions into the last level use this pool, so only one family is rewritten whole at a
     // time.
@@ -164,6 +171,14 @@ final class RocksOptions implements AutoCloseable {
         .setLevel0StopWritesTrigger(DISABLED_STALL_TRIGGER)
         .setSoftPendingCompactionBytesLimit(0)
         .setHardPendingCompactionBytesLimit(0);
+  }
+
+  SstFileManager getFileManager() {
+    return fileManager;
+  }
+
+  SstFileReader createFileReader() {
+    return new SstFileReader(options);
   }
 
   CompactionFailures getCompactionFailures() {
@@ -183,5 +198,6 @@ final class RocksOptions implements AutoCloseable {
     compression.close();
     bloomFilter.close();
     blockCache.close();
+    fileManager.close();
   }
 }

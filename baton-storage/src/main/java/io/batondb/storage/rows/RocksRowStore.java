@@ -231,7 +231,7 @@ public final class RocksRowStore implements RowStore, AutoCloseable {
   public void close() {
     if (closed.compareAndSet(false, true)) {
       workers.stop();
-      files.cancelFullCompaction();
+      files.getManualCompactions().cancelFullCompaction();
       workers.close();
       files.close();
     }

@@ -18,8 +18,11 @@ final class RowArena {
   private static final int MIN_CHUNK_BYTES = 512;
   private static final int INITIAL_ROW_CAPACITY = 16;
 
-  /** A hash, an address, a sorted entry, and a link and a bucket of the {@link HashIndex}. */
-  private static final int INDEX_BYTES_PER_ROW = Long.BYTES + 4 * Integer.BYTES;
+  /**
+   * A hash, a segment tag, an address, a sorted entry, and a link and a bucket of the {@link
+   * HashIndex}.
+   */
+  private static final int INDEX_BYTES_PER_ROW = Long.BYTES + 5 * Integer.BYTES;
 
   /** Each row starts with the lengths of its ordered key and its value, 32 bits each. */
   private static final int LENGTHS_BYTES = Long.BYTES;
@@ -32,7 +35,10 @@ final class RowArena {
   private final ChunkPool pool;
   private final AtomicInteger rowCount = new AtomicInteger();
   private volatile Index index =
-      new Index(new long[INITIAL_ROW_CAPACITY], new int[INITIAL_ROW_CAPACITY]);
+      new Index(
+          new long[INITIAL_ROW_CAPACITY],
+          new int[INITIAL_ROW_CAPACITY],
+          new int[INITIAL_ROW_CAPACITY]);
   private volatile byte[][] chunks = new byte[4][];
   private int chunkCount;
   private int chunkOffset;
@@ -44,14 +50,20 @@ final class RowArena {
   private int prefetchedSum;
 
   /** Arrays by row number. */
-  private record Index(long[] hashes, int[] addresses) {}
+  private record Index(long[] hashes, int[] addresses, int[] segmentTags) {}
 
   RowArena(ChunkPool pool) {
     this.pool = pool;
   }
 
   /** Appends the mutation at {@code reader}, which reads {@code source}. */
-  void appendRow(byte[] source, RowBlock.Reader reader, long version, long position, byte kind) {
+  void appendRow(
+      int segmentTag,
+      byte[] source,
+      RowBlock.Reader reader,
+      long version,
+      long position,
+      byte kind) {
     int keyLength = RowFormat.HASH_BYTES + reader.getKeyLength();
     int payloadLength = kind == RowFormat.KIND_PUT ? reader.getValueLength() : 0;
     int valueLength = RowFormat.VALUE_HEADER_BYTES + payloadLength;
@@ -77,7 +89,7 @@ final class RowArena {
         valueOffset + RowFormat.VALUE_HEADER_BYTES,
         payloadLength);
     maxVersion = Math.max(maxVersion, version);
-    publishRow(hash, address);
+    publishRow(segmentTag, hash, address);
   }
 
   /**
@@ -109,17 +121,20 @@ final class RowArena {
     return address;
   }
 
-  private void publishRow(long hash, int address) {
+  private void publishRow(int segmentTag, long hash, int address) {
     int row = rowCount.getPlain();
     Index target = index;
     if (row == target.hashes.length) {
       target =
           new Index(
-              Arrays.copyOf(target.hashes, row * 2), Arrays.copyOf(target.addresses, row * 2));
+              Arrays.copyOf(target.hashes, row * 2),
+              Arrays.copyOf(target.addresses, row * 2),
+              Arrays.copyOf(target.segmentTags, row * 2));
       index = target;
     }
     target.hashes[row] = hash;
     target.addresses[row] = address;
+    target.segmentTags[row] = segmentTag;
     rowCount.setRelease(row + 1);
   }
 
@@ -130,13 +145,18 @@ final class RowArena {
     Arrays.stream(released, 0, chunkCount).forEach(pool::releaseChunk);
   }
 
-  /** Returns the heap memory in use. Only the owner thread calls this. */
+  /** Returns the heap memory in use. Another thread may call this once no row is appended. */
   long getMemoryBytes() {
     return chunkBytes + (long) index.hashes.length * INDEX_BYTES_PER_ROW;
   }
 
   int getRowCount() {
     return rowCount.getAcquire();
+  }
+
+  /** See {@link Segment#getTag}. */
+  int getSegmentTag(int row) {
+    return index.segmentTags[row];
   }
 
   long getHash(int row) {

@@ -17,8 +17,9 @@ import java.util.SequencedMap;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 import org.rocksdb.ColumnFamilyHandle;
-import org.rocksdb.CompactRangeOptions;
 import org.rocksdb.IngestExternalFileOptions;
 import org.rocksdb.Range;
 import org.rocksdb.ReadOptions;
@@ -28,6 +29,7 @@ import org.rocksdb.RocksIterator;
 import org.rocksdb.SizeApproximationFlag;
 import org.rocksdb.Slice;
 import org.rocksdb.SstFileMetaData;
+import org.rocksdb.SstFileReader;
 
 /**
  * The RocksDB database and its column families. Its methods block. Once the store is open, only the
@@ -44,8 +46,8 @@ final class RowFiles implements AutoCloseable {
   private final RocksDB database;
   private final DamagedSegments damagedSegments;
   private final Set<Family> families = new LinkedHashSet<>();
-  private final CompactRangeOptions fullCompaction =
-      new CompactRangeOptions().setExclusiveManualCompaction(false).setAllowWriteStall(true);
+  private final CompactionSpace compactionSpace;
+  private final ManualCompactions manualCompactions;
 
   /** Handles that must be closed before the database. */
   private final Set<Family> droppedFamilies = ConcurrentHashMap.newKeySet();
@@ -54,13 +56,21 @@ final class RowFiles implements AutoCloseable {
   private final SequencedMap<FileView, List<Runnable>> actionsByView = new LinkedHashMap<>();
 
   private final CompactionPacer pacer = new CompactionPacer(System.nanoTime());
-  private final AtomicLong flushedBytes = new AtomicLong();
+  private final AtomicLong ingestedBytes = new AtomicLong();
+  private final AtomicLong ingestedEntries = new AtomicLong();
   private final AtomicLong stagingFileCount = new AtomicLong();
 
   RowFiles(StoreDirectory directory, RowStoreSettings settings) throws RocksDBException {
+    this(directory, settings, directory.path().toFile()::getUsableSpace);
+  }
+
+  RowFiles(StoreDirectory directory, RowStoreSettings settings, LongSupplier getFreeBytes)
+      throws RocksDBException {
     this.directory = directory;
     damagedSegments = new DamagedSegments(directory.path());
     options = new RocksOptions(settings);
+    compactionSpace =
+        new CompactionSpace(options.getFileManager(), getFreeBytes, settings.diskReserveBytes());
     List<ColumnFamilyHandle> handles = new ArrayList<>();
     try {
       database = options.openDatabase(directory.path(), handles);
@@ -68,6 +78,8 @@ final class RowFiles implements AutoCloseable {
       options.close();
       throw failure;
     }
+    manualCompactions =
+        new ManualCompactions(database, compactionSpace, settings.compactionThreadCount());
     for (ColumnFamilyHandle handle : handles) {
       FamilyName name = FamilyName.parse(handle.getName());
       if (name != null) {
@@ -95,6 +107,26 @@ final class RowFiles implements AutoCloseable {
   /** See {@link CompactionFailures#markDamagedFamilies}. */
   void checkCompactions() throws RocksDBException {
     options.getCompactionFailures().markDamagedFamilies(families);
+  }
+
+  CompactionSpace getCompactionSpace() {
+    return compactionSpace;
+  }
+
+  ManualCompactions getManualCompactions() {
+    return manualCompactions;
+  }
+
+  /** Any thread may call this. */
+  SstFileReader createFileReader() {
+    return options.createFileReader();
+  }
+
+  /** Any thread may call this. */
+  List<SstFileMetaData> listTableFiles(Family family) {
+    return database.getColumnFamilyMetaData(family.getHandle()).levels().stream()
+        .flatMap(level -> level.files().stream())
+        .toList();
   }
 
   RocksDB getDatabase() {
@@ -141,12 +173,9 @@ final class RowFiles implements AutoCloseable {
 
   /** Adds those of {@code segmentIds} that the key range of a file of {@code family} covers. */
   private void addPossibleSegments(Family family, List<Long> segmentIds) {
-    List<SstFileMetaData> tables =
-        database.getColumnFamilyMetaData(family.getHandle()).levels().stream()
-            .flatMap(level -> level.files().stream())
-            .toList();
+    List<SstFileMetaData> tables = listTableFiles(family);
     segmentIds.stream()
-        .filter(id -> FamilyName.getShard(id) == family.getName().shard())
+        .filter(family.getName()::canHoldSegment)
         .filter(id ->
             tables.stream()
                 .anyMatch(table ->
@@ -174,31 +203,55 @@ final class RowFiles implements AutoCloseable {
   }
 
   /** Returns the family that takes the rows of {@code name}, which is not known to be damaged. */
-  synchronized Family getOrCreateFamily(FamilyName name) throws RocksDBException {
-    for (Family family : families) {
-      if (family.getName().equals(name) && !family.isDamaged()) {
-        return family;
-      }
-    }
-    int generation = getNextGeneration(name);
-    var family =
-        new Family(
-            name,
-            generation,
-            database.createColumnFamily(options.describeFamily(name.encode(generation))));
-    families.add(family);
-    return family;
+  synchronized @Nullable Family findFamily(FamilyName name) {
+    return families.stream()
+        .filter(family -> family.getName().equals(name) && !family.isDamaged())
+        .findAny()
+        .orElse(null);
+  }
+
+  Family getOrCreateFamily(FamilyName name) throws RocksDBException {
+    return Objects.requireNonNull(getOrCreateFamilies(List.of(name)).get(name));
   }
 
   /**
-   * Drops {@code family} durably. The open views can read it until {@link #closeFamily}, which
+   * Like {@link #findFamily} for distinct {@code names}, and creates the missing families. RocksDB
+   * rewrites the options of all families once per call.
+   */
+  synchronized Map<FamilyName, Family> getOrCreateFamilies(List<FamilyName> names)
+      throws RocksDBException {
+    Map<FamilyName, Family> familiesByName = new HashMap<>();
+    names.forEach(name -> familiesByName.computeIfAbsent(name, this::findFamily));
+    List<FamilyName> missingNames =
+        names.stream().filter(name -> !familiesByName.containsKey(name)).toList();
+    if (missingNames.isEmpty()) {
+      return familiesByName;
+    }
+    List<ColumnFamilyHandle> handles =
+        database.createColumnFamilies(
+            missingNames.stream()
+                .map(name -> options.describeFamily(name.encode(getNextGeneration(name))))
+                .toList());
+    for (int index = 0; index < handles.size(); index++) {
+      FamilyName name = missingNames.get(index);
+      var family = new Family(name, getNextGeneration(name), handles.get(index));
+      families.add(family);
+      familiesByName.put(name, family);
+    }
+    return familiesByName;
+  }
+
+  /**
+   * Drops {@code obsolete} durably. The open views can read each until {@link #closeFamily}, which
    * frees its space.
    */
-  void dropFamily(Family family) throws RocksDBException {
-    family.dropped = true;
-    families.remove(family);
-    droppedFamilies.add(family);
-    database.dropColumnFamily(family.getHandle());
+  void dropFamilies(List<Family> obsolete) throws RocksDBException {
+    for (Family family : obsolete) {
+      family.dropped = true;
+      families.remove(family);
+      droppedFamilies.add(family);
+    }
+    database.dropColumnFamilies(obsolete.stream().map(Family::getHandle).toList());
   }
 
   /** Any thread may call this. */
@@ -216,8 +269,11 @@ final class RowFiles implements AutoCloseable {
   void ingestFile(Family family, TableWriter file) throws IOException, RocksDBException {
     Path path = file.finishFile();
     long sizeBytes = Files.size(path);
-    family.ingestedBytes += sizeBytes;
-    flushedBytes.addAndGet(sizeBytes);
+    synchronized (this) {
+      family.ingestedBytes += sizeBytes;
+    }
+    ingestedEntries.addAndGet(file.getEntryCount());
+    ingestedBytes.addAndGet(sizeBytes);
     try {
       ingestFile(family.getHandle(), path);
     } catch (RocksDBException failure) {
@@ -254,8 +310,12 @@ final class RowFiles implements AutoCloseable {
 
   /** Adapts the rate of compaction to that of the flushes, and to the backlog. */
   void paceCompaction() throws RocksDBException {
+    long bytesPerSecond =
+        pacer.updateRate(System.nanoTime(), ingestedBytes.get(), getMaxLevel0FileCount());
+    // The rate must be higher before the limit is reached, because only a flush changes it.
+    boolean collecting = getGarbageBytes() > GarbageMonitor.MAX_GARBAGE_SHARE / 2 * getTotalBytes();
     options.setCompactionRate(
-        pacer.updateRate(System.nanoTime(), flushedBytes.get(), getMaxLevel0FileCount()));
+        bytesPerSecond * (collecting ? CompactionPacer.GARBAGE_RATE_FACTOR : 1));
   }
 
   private int getMaxLevel0FileCount() throws RocksDBException {
@@ -271,6 +331,35 @@ final class RowFiles implements AutoCloseable {
   int countLevel0Files(Family family) throws RocksDBException {
     return Integer.parseInt(
         database.getProperty(family.getHandle(), "rocksdb.num-files-at-level0"));
+  }
+
+  /**
+   * Returns whether background work must add no file to {@code family}, so that flushes are not
+   * delayed.
+   */
+  boolean hasCompactionBacklog(Family family) throws RocksDBException {
+    return countLevel0Files(family) >= CompactionPacer.MAX_PACED_LEVEL0_FILES;
+  }
+
+  /** Returns the size of the files that were ingested since the store was opened. */
+  long getIngestedBytes() {
+    return ingestedBytes.get();
+  }
+
+  long getIngestedEntries() {
+    return ingestedEntries.get();
+  }
+
+  long getGarbageBytes() {
+    return families.stream().mapToLong(Family::getGarbageBytes).sum();
+  }
+
+  long getTotalBytes() throws RocksDBException {
+    long totalBytes = 0;
+    for (Family family : families) {
+      totalBytes += getSizeBytes(family);
+    }
+    return totalBytes;
   }
 
   long getSizeBytes(Family family) throws RocksDBException {
@@ -292,41 +381,8 @@ final class RowFiles implements AutoCloseable {
     }
   }
 
-  /**
-   * Merges {@code family} into one sorted run, unless it is dropped or damaged. Any thread may call
-   * this.
-   */
-  void compactFamily(Family family) throws RocksDBException {
-    try {
-      if (!family.dropped && !family.isDamaged()) {
-        database.compactRange(family.getHandle(), null, null, fullCompaction);
-      }
-    } catch (RocksDBException failure) {
-      if (!family.dropped) {
-        family.markDamaged(failure);
-      }
-    } catch (IllegalArgumentException failure) {
-      // RocksJava lacks the status "column family dropped", and throws IllegalArgumentException for
-      // it.
-      if (!family.dropped) {
-        throw failure;
-      }
-    }
-  }
-
-  /** Makes a running {@link #compactFamily} fail soon. Any thread may call this. */
-  void cancelFullCompaction() {
-    fullCompaction.setCanceled(true);
-  }
-
   FileView openView() {
-    Map<Long, List<Family>> familiesBySegment = new HashMap<>();
-    families.forEach(family ->
-        family
-            .getSegmentIds()
-            .forEach(segmentId ->
-                familiesBySegment.computeIfAbsent(segmentId, _ -> new ArrayList<>()).add(family)));
-    var view = new FileView(database, familiesBySegment);
+    var view = new FileView(database, listFamilies());
     actionsByView.put(view, new ArrayList<>());
     return view;
   }
@@ -361,7 +417,7 @@ final class RowFiles implements AutoCloseable {
     actionsByView.keySet().forEach(FileView::close);
     droppedFamilies.forEach(this::closeFamily);
     database.close();
-    fullCompaction.close();
+    manualCompactions.close();
     options.close();
   }
 }

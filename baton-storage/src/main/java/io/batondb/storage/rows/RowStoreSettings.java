@@ -7,9 +7,16 @@ package io.batondb.storage.rows;
  *     it holds three times this much heap.
  * @param cacheBytes native memory for data, index and filter blocks
  * @param readerThreadCount threads for reads of one partition key; scans get half as many more
+ * @param diskReserveBytes the free space below which the server refuses writes, and which
+ *     compactions leave alone
  */
 public record RowStoreSettings(
-    long bufferBytes, long cacheBytes, int readerThreadCount, int compactionThreadCount) {
+    long bufferBytes,
+    long cacheBytes,
+    int readerThreadCount,
+    int compactionThreadCount,
+    long diskReserveBytes) {
+  private static final long DEFAULT_DISK_RESERVE_BYTES = 512 << 20;
   private static final long MAX_BUFFER_BYTES = 256 << 20;
 
   public RowStoreSettings {
@@ -22,6 +29,22 @@ public record RowStoreSettings(
           "cacheBytes=%d, readerThreadCount=%d and compactionThreadCount=%d must be positive"
               .formatted(cacheBytes, readerThreadCount, compactionThreadCount));
     }
+  }
+
+  /** Creates settings with the default disk reserve. */
+  public RowStoreSettings(
+      long bufferBytes, long cacheBytes, int readerThreadCount, int compactionThreadCount) {
+    this(
+        bufferBytes,
+        cacheBytes,
+        readerThreadCount,
+        compactionThreadCount,
+        DEFAULT_DISK_RESERVE_BYTES);
+  }
+
+  public RowStoreSettings withDiskReserve(long byteCount) {
+    return new RowStoreSettings(
+        bufferBytes, cacheBytes, readerThreadCount, compactionThreadCount, byteCount);
   }
 
   /** Returns the settings for a server whose maximum heap size is {@code heapBytes}. */

@@ -11,11 +11,17 @@ import org.jspecify.annotations.Nullable;
  */
 final class Segment {
   private final long id;
+  private final int tag;
+  private final int keyspace;
+  private final int tableId;
   private Retention retention;
-  private List<Shared<SegmentBuffer>> buffers = List.of();
-  private @Nullable SegmentBuffer writableBuffer;
+  private List<Shared<WriteBuffer>> buffers = List.of();
+  private @Nullable WriteBuffer writableBuffer;
 
-  Segment(long id, Retention retention) {
+  Segment(long id, int tag, int keyspace, int tableId, Retention retention) {
+    this.tag = tag;
+    this.keyspace = keyspace;
+    this.tableId = tableId;
     this.id = id;
     this.retention = retention;
   }
@@ -28,6 +34,21 @@ final class Segment {
     retention = nextRetention;
   }
 
+  /**
+   * Returns the number that marks the rows of this segment in a buffer. Any thread may call this.
+   */
+  int getTag() {
+    return tag;
+  }
+
+  int getKeyspace() {
+    return keyspace;
+  }
+
+  int getTableId() {
+    return tableId;
+  }
+
   long getId() {
     return id;
   }
@@ -36,11 +57,11 @@ final class Segment {
    * Returns an immutable list of the buffers that are not yet in the files, the oldest first. A
    * reader must retain them, because their memory is recycled.
    */
-  List<Shared<SegmentBuffer>> getBuffers() {
+  List<Shared<WriteBuffer>> getBuffers() {
     return buffers;
   }
 
-  @Nullable SegmentBuffer getWritableBuffer() {
+  @Nullable WriteBuffer getWritableBuffer() {
     return writableBuffer;
   }
 
@@ -49,10 +70,15 @@ final class Segment {
     return buffers.isEmpty() ? 0 : buffers.getLast().get().getFlushNumber();
   }
 
-  void addBuffer(SegmentBuffer buffer) {
-    var shared = new Shared<>(buffer, released -> released.getArena().releaseChunks());
-    buffers = Stream.concat(buffers.stream(), Stream.of(shared)).toList();
-    writableBuffer = buffer;
+  void addBuffer(Shared<WriteBuffer> buffer) {
+    buffer.retain();
+    buffers =
+        switch (buffers.size()) {
+          case 0 -> List.of(buffer);
+          case 1 -> List.of(buffers.getFirst(), buffer);
+          default -> Stream.concat(buffers.stream(), Stream.of(buffer)).toList();
+        };
+    writableBuffer = buffer.get();
   }
 
   /** Makes the next write start a new buffer, in a later flush. */

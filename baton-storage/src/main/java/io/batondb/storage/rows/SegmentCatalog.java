@@ -29,6 +29,7 @@ final class SegmentCatalog {
   private final Consumer<Segment> deleter;
   private List<Shared<Segment>> droppedSegments = new ArrayList<>();
   private long nextSegmentId;
+  private int nextSegmentTag;
 
   /**
    * {@code deleter} gets each dropped segment that neither the saved catalog, a read nor a snapshot
@@ -45,7 +46,13 @@ final class SegmentCatalog {
   private Shared<Segment> addSegment(int keyspace, int tableId, long segmentId) {
     var segment =
         new Shared<>(
-            new Segment(segmentId, new Retention(rulesByTable.get(tableId), 0, 0)), deleter);
+            new Segment(
+                segmentId,
+                nextSegmentTag++,
+                keyspace,
+                tableId,
+                new Retention(rulesByTable.get(tableId), 0, 0)),
+            deleter);
     segmentsByKeyspace.computeIfAbsent(keyspace, _ -> new HashMap<>()).put(tableId, segment);
     return segment;
   }

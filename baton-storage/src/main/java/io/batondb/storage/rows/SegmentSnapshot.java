@@ -38,7 +38,7 @@ final class SegmentSnapshot {
   }
 
   ReadQueue.Read createRead(RowQuery query, Consumer<RowPage> onRead, Runnable onDamaged) {
-    List<Shared<SegmentBuffer>> buffers =
+    List<Shared<WriteBuffer>> buffers =
         segment.get().getBuffers().stream()
             .filter(buffer -> buffer.get().getFlushNumber() <= lastFlushNumber)
             .toList();

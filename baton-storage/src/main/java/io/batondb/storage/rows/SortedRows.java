@@ -4,8 +4,8 @@ import java.util.Arrays;
 import java.util.function.IntPredicate;
 
 /**
- * An immutable selection of an arena's rows in key order, with only the winning mutation of each
- * key.
+ * An immutable selection of an arena's rows by segment tag and key, with only the winning mutation
+ * of each key.
  *
  * <p>An entry is a row number shifted left by one. Its low bit is set if the key was removed.
  */
@@ -34,24 +34,48 @@ final class SortedRows {
   static SortedRows sortRows(RowArena arena, int[] rows) {
     long[] sortKeys = new long[rows.length];
     for (int index = 0; index < rows.length; index++) {
-      sortKeys[index] = ((arena.getHash(rows[index]) ^ Long.MIN_VALUE) & ~ROW_MASK) | rows[index];
+      sortKeys[index] = ((long) arena.getSegmentTag(rows[index]) << Integer.SIZE) | rows[index];
     }
+    // With one segment the keys ascend already, which takes the sort one pass.
     Arrays.sort(sortKeys);
     var comparer = new EntryComparer(arena);
     int entryCount = 0;
-    int prefetchedEnd = 0;
     for (int start = 0, end; start < rows.length; start = end) {
-      if (start >= prefetchedEnd) {
-        prefetchedEnd = Math.min(start + PREFETCH_ROW_COUNT, rows.length);
-        arena.prefetchRows(index -> (int) (sortKeys[index] & ROW_MASK), start, prefetchedEnd);
+      long tagBits = sortKeys[start] & ~ROW_MASK;
+      for (end = start; end < rows.length && (sortKeys[end] & ~ROW_MASK) == tagBits; end++) {
+        int row = (int) (sortKeys[end] & ROW_MASK);
+        sortKeys[end] = ((arena.getHash(row) ^ Long.MIN_VALUE) & ~ROW_MASK) | row;
       }
-      end = start + 1;
-      while (end < rows.length && (sortKeys[end] & ~ROW_MASK) == (sortKeys[start] & ~ROW_MASK)) {
-        end++;
-      }
-      entryCount = appendGroup(comparer, sortKeys, start, end, rows, entryCount);
+      Arrays.sort(sortKeys, start, end);
+      entryCount = appendSegment(comparer, sortKeys, start, end, rows, entryCount);
     }
     return new SortedRows(arena, rows, entryCount);
+  }
+
+  /** Like {@link #appendGroup}, for the sorted keys of one segment. */
+  private static int appendSegment(
+      EntryComparer comparer,
+      long[] sortKeys,
+      int segmentStart,
+      int segmentEnd,
+      int[] entries,
+      int entryCount) {
+    int count = entryCount;
+    int prefetchedEnd = 0;
+    for (int start = segmentStart, end; start < segmentEnd; start = end) {
+      if (start >= prefetchedEnd) {
+        prefetchedEnd = Math.min(start + PREFETCH_ROW_COUNT, segmentEnd);
+        comparer
+            .arena()
+            .prefetchRows(index -> (int) (sortKeys[index] & ROW_MASK), start, prefetchedEnd);
+      }
+      end = start + 1;
+      while (end < segmentEnd && (sortKeys[end] & ~ROW_MASK) == (sortKeys[start] & ~ROW_MASK)) {
+        end++;
+      }
+      count = appendGroup(comparer, sortKeys, start, end, entries, count);
+    }
+    return count;
   }
 
   /**
@@ -130,23 +154,28 @@ final class SortedRows {
   }
 
   /** Returns the first index from {@code start} whose key is not below {@code orderedKey}. */
-  private int findBound(int start, byte[] orderedKey, StoredRow scratch) {
+  private int findBound(int start, int segmentTag, byte[] orderedKey, StoredRow scratch) {
     long hash = RowFormat.getLong(orderedKey, 0);
     return findFirst(
         start,
         entry -> {
-          int order = Long.compareUnsigned(arena.getHash(entry >>> 1), hash);
+          int order = comparePrefix(arena, entry, segmentTag, hash);
           return (order != 0 ? order : arena.loadRow(entry >>> 1, scratch).compareKey(orderedKey))
               >= 0;
         });
+  }
+
+  private static int comparePrefix(RowArena arena, int entry, int segmentTag, long hash) {
+    int order = Integer.compare(arena.getSegmentTag(entry >>> 1), segmentTag);
+    return order != 0 ? order : Long.compareUnsigned(arena.getHash(entry >>> 1), hash);
   }
 
   boolean isEmpty() {
     return entryCount == 0;
   }
 
-  RowCursor openCursor(KeyInterval interval) {
-    return new Cursor(interval);
+  RowCursor openCursor(int segmentTag, KeyInterval interval) {
+    return new Cursor(segmentTag, interval);
   }
 
   private final class Cursor implements RowCursor {
@@ -157,11 +186,14 @@ final class SortedRows {
     private int entry;
     private int prefetchedEnd;
 
-    Cursor(KeyInterval interval) {
+    Cursor(int segmentTag, KeyInterval interval) {
       byte[] upper = interval.upper();
       reverse = interval.reverse();
-      start = findBound(0, interval.lower(), row);
-      end = upper == null ? entryCount : findBound(start, upper, row);
+      start = findBound(0, segmentTag, interval.lower(), row);
+      end =
+          upper == null
+              ? findFirst(start, entry -> arena.getSegmentTag(entry >>> 1) > segmentTag)
+              : findBound(start, segmentTag, upper, row);
     }
 
     @Override
@@ -201,7 +233,8 @@ final class SortedRows {
     }
 
     int compareKeys(int left, int right) {
-      int order = Long.compareUnsigned(arena.getHash(left >>> 1), arena.getHash(right >>> 1));
+      int order =
+          comparePrefix(arena, left, arena.getSegmentTag(right >>> 1), arena.getHash(right >>> 1));
       return order != 0
           ? order
           : arena.loadRow(left >>> 1, first).compareKey(arena.loadRow(right >>> 1, second));

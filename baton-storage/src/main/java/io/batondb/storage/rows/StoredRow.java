@@ -62,6 +62,10 @@ final class StoredRow {
     return Arrays.copyOfRange(keyData, keyOffset + RowFormat.HASH_BYTES, keyEnd);
   }
 
+  byte[] copyOrderedKey() {
+    return Arrays.copyOfRange(keyData, keyOffset, keyEnd);
+  }
+
   byte[] copyFileKey(long segmentId) {
     return RowFormat.createFileKey(segmentId, keyData, keyOffset, keyEnd - keyOffset);
   }

@@ -1,7 +1,6 @@
 package io.batondb.storage.rows;
 
 import io.batondb.core.port.Retention;
-import io.batondb.protocol.schema.RowRange;
 import io.batondb.storage.rows.table.TableWriter;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -11,11 +10,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
-import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDBException;
-import org.rocksdb.RocksIterator;
 
 /**
  * Deletes the tombstones and expired rows of permanent families one by one, because RocksJava
@@ -29,13 +26,15 @@ final class Sweeper {
   private static final double MIN_GARBAGE_SHARE = 0.2;
   private static final int SAMPLE_BYTES = 1 << 20;
   private static final int CHUNK_BYTES = 16 << 20;
-  private static final long STEP_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
   private final RowFiles files;
   private final SequencedMap<Long, Request> requests = new LinkedHashMap<>();
-  private final Map<Long, byte[]> lastKeysBySegment = new HashMap<>();
+  private final Consumer<Workers.Task> reclaimThread;
 
-  private record Request(Retention retention, int chunkBytes) {}
+  /** The scans that have started and not reached the end of their segment. */
+  private final Map<Long, SegmentScan> scansBySegment = new HashMap<>();
+
+  private record Request(Retention retention, int chunkBytes, boolean restarted) {}
 
   /** Replaces the row at {@code fileKey} with {@code tombstone}, or deletes it if that is null. */
   @SuppressWarnings("ArrayRecordComponent") // Never compared.
@@ -47,11 +46,22 @@ final class Sweeper {
     long byteCount;
     long garbageBytes;
 
-    /** Null if the chunk reaches the end of its segment. */
-    byte @Nullable [] lastKey;
+    void addRow(long segmentId, StoredRow row, Retention retention) {
+      Retention.Visibility visibility = row.getVisibility(retention);
+      boolean absent = visibility == Retention.Visibility.ABSENT;
+      if (absent
+          || (visibility == Retention.Visibility.TOMBSTONE
+              && row.getKind() == RowFormat.KIND_PUT)) {
+        changes.add(new Change(row.copyFileKey(segmentId), absent ? null : row.copyAsTombstone()));
+        garbageBytes += row.getByteCount();
+      }
+      rowCount++;
+      byteCount += row.getByteCount();
+    }
   }
 
-  Sweeper(RowFiles files) {
+  Sweeper(RowFiles files, Consumer<Workers.Task> reclaimThread) {
+    this.reclaimThread = reclaimThread;
     this.files = files;
   }
 
@@ -59,14 +69,14 @@ final class Sweeper {
     if (retention.horizon() > 0 || retention.timeMicros() > 0) {
       requests.merge(
           segmentId,
-          new Request(retention, SAMPLE_BYTES),
-          (pending, _) -> new Request(retention, pending.chunkBytes()));
+          new Request(retention, SAMPLE_BYTES, false),
+          (pending, _) -> new Request(retention, pending.chunkBytes(), false));
     }
   }
 
   void forgetSegment(long segmentId) {
     requests.remove(segmentId);
-    lastKeysBySegment.remove(segmentId);
+    scansBySegment.remove(segmentId);
   }
 
   boolean hasRequests() {
@@ -76,16 +86,26 @@ final class Sweeper {
   /** Sweeps chunks of the requested segments in turn, for a bounded time. */
   void sweepSegments() throws IOException, RocksDBException {
     long startNanos = System.nanoTime();
-    while (hasRequests() && System.nanoTime() - startNanos < STEP_NANOS) {
+    int seekingCount = 0;
+    while (seekingCount < requests.size()
+        && System.nanoTime() - startNanos < SegmentScan.MAX_CHUNK_NANOS) {
       Map.Entry<Long, Request> request = requests.pollFirstEntry();
-      if (sweepChunk(request.getKey(), request.getValue())) {
-        requests.put(request.getKey(), new Request(request.getValue().retention(), CHUNK_BYTES));
+      SegmentScan scan = scansBySegment.get(request.getKey());
+      if (scan != null && scan.isSeeking()) {
+        requests.put(request.getKey(), request.getValue());
+        seekingCount++;
+      } else {
+        Request next = sweepChunk(request.getKey(), request.getValue());
+        if (next != null) {
+          requests.put(request.getKey(), next);
+        }
       }
     }
   }
 
-  /** Returns whether the sweep should continue. */
-  private boolean sweepChunk(long segmentId, Request request) throws IOException, RocksDBException {
+  /** Returns the request with which the sweep continues, or null if it ends. */
+  private @Nullable Request sweepChunk(long segmentId, Request request)
+      throws IOException, RocksDBException {
     List<Family> families = files.findFamilies(segmentId);
     Family family =
         families.stream()
@@ -93,30 +113,32 @@ final class Sweeper {
             .findAny()
             .orElse(null);
     if (family == null || families.stream().anyMatch(Family::isDamaged)) {
-      return false;
+      return null;
     }
     try {
       return sweepChunk(segmentId, request, family, families.size() == 1);
     } catch (RocksDBException failure) {
       family.markDamaged(failure);
-      return false;
+      return null;
     }
   }
 
-  private boolean sweepChunk(long segmentId, Request request, Family family, boolean onlyFamily)
+  private @Nullable Request sweepChunk(
+      long segmentId, Request request, Family family, boolean onlyFamily)
       throws IOException, RocksDBException {
     // A tombstone may hide a lower version in a window. It then stays until it has expired.
     Retention retention =
         onlyFamily
             ? request.retention()
             : new Retention(request.retention().rule(), request.retention().timeMicros(), 0);
-    byte[] previousKey = lastKeysBySegment.remove(segmentId);
-    KeyInterval interval =
-        KeyInterval.from(
-            previousKey == null ? RowRange.ALL : RowRange.ALL.resumeAfter(previousKey));
-    Chunk chunk = readChunk(family, segmentId, interval, retention, request.chunkBytes());
-    if (chunk.lastKey != null) {
-      lastKeysBySegment.put(segmentId, chunk.lastKey);
+    SegmentScan resumedScan = scansBySegment.remove(segmentId);
+    SegmentScan scan =
+        resumedScan != null ? resumedScan : new SegmentScan(files, reclaimThread, segmentId);
+    var chunk = new Chunk();
+    scan.readChunk(family, request.chunkBytes(), row -> chunk.addRow(segmentId, row, retention));
+    boolean complete = scan.isComplete();
+    if (!complete) {
+      scansBySegment.put(segmentId, scan);
     }
     // A tombstone is small but may hide a large row, so the share of rows counts too.
     boolean worthwhile =
@@ -125,34 +147,17 @@ final class Sweeper {
     if (worthwhile) {
       applyChanges(family, chunk);
     }
-    // The end of a segment may be too short a sample, so the sweep continues at its start.
-    return chunk.lastKey == null ? previousKey != null : worthwhile;
-  }
-
-  private Chunk readChunk(
-      Family family, long segmentId, KeyInterval interval, Retention retention, int chunkBytes)
-      throws RocksDBException {
-    var chunk = new Chunk();
-    try (var options = new ReadOptions().setTotalOrderSeek(true).setFillCache(false);
-        RocksIterator iterator = files.getDatabase().newIterator(family.getHandle(), options)) {
-      var cursor = new FileCursor(iterator, segmentId, interval);
-      while (chunk.lastKey == null && cursor.advance()) {
-        StoredRow row = cursor.getRow();
-        Retention.Visibility visibility = row.getVisibility(retention);
-        boolean absent = visibility == Retention.Visibility.ABSENT;
-        if (absent
-            || (visibility == Retention.Visibility.TOMBSTONE
-                && row.getKind() == RowFormat.KIND_PUT)) {
-          chunk.changes.add(
-              new Change(row.copyFileKey(segmentId), absent ? null : row.copyAsTombstone()));
-          chunk.garbageBytes += row.getByteCount();
-        }
-        chunk.rowCount++;
-        chunk.byteCount += row.getByteCount();
-        chunk.lastKey = chunk.byteCount >= chunkBytes ? row.copyRowKey() : null;
-      }
+    if (complete) {
+      // The end of a segment may be too short a sample, so the sweep returns to its start, once.
+      return resumedScan != null && !request.restarted()
+          ? new Request(request.retention(), request.chunkBytes(), true)
+          : null;
     }
-    return chunk;
+    if (worthwhile) {
+      return new Request(request.retention(), CHUNK_BYTES, request.restarted());
+    }
+    // A chunk that deleted keys or the time limit have cut short is no sample.
+    return chunk.byteCount < SAMPLE_BYTES ? request : null;
   }
 
   private void applyChanges(Family family, Chunk chunk) throws IOException, RocksDBException {
@@ -164,7 +169,7 @@ final class Sweeper {
         Math.max(
             (double) chunk.garbageBytes / chunk.byteCount,
             (double) chunk.changes.size() / chunk.rowCount);
-    family.garbageBytes += (long) (share * rangeBytes);
+    family.deletedBytes += (long) (share * rangeBytes);
     try (TableWriter file = files.createFile()) {
       for (Change change : chunk.changes) {
         if (change.tombstone() == null) {

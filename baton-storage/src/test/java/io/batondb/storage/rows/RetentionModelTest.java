@@ -9,7 +9,6 @@ import io.batondb.protocol.schema.ExpiryRule;
 import io.batondb.protocol.schema.RowBlock;
 import io.batondb.protocol.schema.RowRange;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -37,9 +36,6 @@ final class RetentionModelTest {
   private static final int KEYSPACE_COUNT = 2;
   private static final int TABLE_ID = TestRows.TABLE_ID;
   private static final int BUFFER_BYTES = 64 << 10;
-  private static final long TTL_MICROS = 1_000_000;
-  private static final long GRACE_MICROS = 400_000;
-  private static final long MAX_STEP_MICROS = 20_000;
 
   /** What the time to live counts from. */
   enum TtlKind {
@@ -59,20 +55,31 @@ final class RetentionModelTest {
   private SplittableRandom random;
   private StoreDriver driver;
   private ExpiryRule rule;
-  private long nowMicros = 10 * TTL_MICROS;
+  private long ttlMicros;
+  private long graceMicros;
+  private long nowMicros;
   private long nextPosition;
 
+  /** The shorter time to live is below the minimum length of a shared window. */
   static Stream<Object[]> generateCases() {
     return Stream.of(TtlKind.values())
-        .flatMap(
-            kind -> LongStream.range(0, SEED_COUNT).mapToObj(seed -> new Object[] {kind, seed}));
+        .flatMap(kind ->
+            LongStream.range(0, SEED_COUNT)
+                .boxed()
+                .flatMap(seed ->
+                    Stream.of(1_000_000L, 100_000_000L)
+                        .map(ttl -> new Object[] {kind, seed, ttl})));
   }
 
-  @ParameterizedTest(name = "{0}, seed={1}")
+  @ParameterizedTest(name = "{0}, seed={1}, ttlMicros={2}")
   @MethodSource("generateCases")
-  void reclamationNeverChangesAnAnswer(TtlKind kind, long seed) throws IOException {
+  void reclamationNeverChangesAnAnswer(TtlKind kind, long seed, long tableTtlMicros)
+      throws IOException {
+    ttlMicros = tableTtlMicros;
+    graceMicros = ttlMicros * 2 / 5;
+    nowMicros = 10 * ttlMicros;
     random = new SplittableRandom(seed);
-    Duration ttl = Duration.ofNanos(TTL_MICROS * 1000);
+    Duration ttl = Duration.ofNanos(ttlMicros * 1000);
     rule =
         switch (kind) {
           case NONE -> null;
@@ -83,7 +90,7 @@ final class RetentionModelTest {
     driver = new StoreDriver(directory, BUFFER_BYTES);
     try {
       for (int step = 0; step < STEP_COUNT; step++) {
-        nowMicros += random.nextLong(MAX_STEP_MICROS);
+        nowMicros += random.nextLong(ttlMicros / 50);
         runRandomStep(random.nextInt(KEYSPACE_COUNT));
       }
       deleteAndReclaimAllRows();
@@ -93,7 +100,7 @@ final class RetentionModelTest {
   }
 
   private Retention getRetention() {
-    return new Retention(rule, nowMicros, nowMicros - GRACE_MICROS);
+    return new Retention(rule, nowMicros, nowMicros - graceMicros);
   }
 
   private void runRandomStep(int keyspace) throws IOException {
@@ -149,20 +156,14 @@ final class RetentionModelTest {
   private RowBlock createRows() {
     var rows = new RowBlock.Builder();
     for (int count = random.nextInt(1, 40); count > 0; count--) {
-      long keyTimeMicros = chooseTime() / (TTL_MICROS / 2) * (TTL_MICROS / 2);
-      byte[] key =
-          ByteBuffer.allocate(14)
-              .put(StoreDriver.createPrefix(random.nextInt(20)))
-              .putLong(keyTimeMicros ^ Long.MIN_VALUE)
-              .array();
+      long keyTimeMicros = chooseTime() / (ttlMicros / 2) * (ttlMicros / 2);
+      byte[] key = TestRows.createTimestampKey(random.nextInt(20), keyTimeMicros);
       byte[] value =
           random.nextInt(20) == 0
               ? new byte[0]
               : TestRows.createValue(chooseTime(), random.nextInt(9, 99));
       rows.add(
-          key,
-          random.nextInt(4) == 0 ? null : value,
-          nowMicros - random.nextLong(GRACE_MICROS + 1));
+          key, random.nextInt(4) == 0 ? null : value, nowMicros - random.nextLong(graceMicros + 1));
     }
     return rows.build();
   }
@@ -170,8 +171,8 @@ final class RetentionModelTest {
   private long chooseTime() {
     return nowMicros
         + (random.nextInt(20) == 0
-            ? random.nextLong(5 * TTL_MICROS)
-            : -random.nextLong(2 * TTL_MICROS));
+            ? random.nextLong(5 * ttlMicros)
+            : -random.nextLong(2 * ttlMicros));
   }
 
   private RowQuery createQuery(Retention retention) {
@@ -222,7 +223,7 @@ final class RetentionModelTest {
       }
       writeRows(keyspace, deletes.build());
     }
-    nowMicros += 10 * TTL_MICROS;
+    nowMicros += 10 * ttlMicros;
     saveAndSetRetention();
     driver.runUntil(() -> {
       driver.saveStates(Map.of());

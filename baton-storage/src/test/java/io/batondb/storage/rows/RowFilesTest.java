@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
@@ -33,7 +34,7 @@ final class RowFilesTest {
       writeOverlappingRuns(files.getDatabase(), family);
       var compaction =
           new FutureTask<>(() -> {
-            files.compactFamily(family);
+            files.getManualCompactions().compactFamily(family, 0);
             return null;
           });
       Thread thread = Thread.ofPlatform().start(compaction);
@@ -42,7 +43,7 @@ final class RowFilesTest {
             && files.getDatabase().getLongProperty("rocksdb.num-running-compactions") == 0) {
           Thread.onSpinWait();
         }
-        files.dropFamily(family);
+        files.dropFamilies(List.of(family));
       } finally {
         thread.join();
       }

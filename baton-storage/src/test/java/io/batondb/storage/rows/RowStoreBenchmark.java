@@ -61,7 +61,7 @@ public final class RowStoreBenchmark {
   private static final long MICROS_PER_ROW = 4;
 
   private final SplittableRandom random = new SplittableRandom(1);
-  private final byte[] text = createText();
+  private final byte[] text = createText(random);
   private final StoreDriver driver;
   private final int parcelCount;
   private final int interleavedCount;
@@ -90,13 +90,14 @@ public final class RowStoreBenchmark {
               driver, Integer.parseInt(arguments[1]), Integer.parseInt(arguments[2]), arguments[3]);
       long startNanos = getCpuNanos();
       benchmark.writeRows();
-      benchmark.waitUntilIdle();
+      driver.runUntil(() -> benchmark.pendingCount == 0);
+      waitUntilIdle(driver);
       System.out.printf(
           "writeMicros=%.2f diskMiB=%d writtenMiB=%d ",
           (getCpuNanos() - startNanos) / 1e3 / benchmark.rowCount,
           TestRows.sumTableFileBytes(directory) >> 20,
           getWrittenBytes() >> 20);
-      benchmark.printThreadMicros();
+      printThreadMicros(benchmark.rowCount);
       benchmark.measureLookups(true);
       System.out.printf(
           "lookupMicros=%.1f absentMicros=%.1f ",
@@ -108,18 +109,18 @@ public final class RowStoreBenchmark {
     }
   }
 
-  private static long getWrittenBytes() throws IOException {
+  static long getWrittenBytes() throws IOException {
     return Files.readAllLines(Path.of("/proc/self/io")).stream()
         .filter(line -> line.startsWith("wchar: "))
         .mapToLong(line -> Long.parseLong(line.substring("wchar: ".length())))
         .sum();
   }
 
-  private static long getCpuNanos() {
+  static long getCpuNanos() {
     return ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getProcessCpuTime();
   }
 
-  private byte[] createText() {
+  static byte[] createText(SplittableRandom random) {
     var builder = new StringBuilder();
     while (builder.length() < 4 << 20) {
       builder
@@ -132,7 +133,7 @@ public final class RowStoreBenchmark {
   }
 
   /** Prints the CPU time per row of the threads that flush, compact and collect garbage. */
-  private void printThreadMicros() throws IOException {
+  static void printThreadMicros(long rowCount) throws IOException {
     System.out.printf(
         "flushMicros=%.2f compactionMicros=%.2f collectorMicros=%.2f ",
         sumThreadNanos("rows-flush.*") / 1e3 / rowCount,
@@ -218,12 +219,12 @@ public final class RowStoreBenchmark {
   }
 
   /** Waits until background work takes less than a tenth of a core. */
-  private void waitUntilIdle() {
+  static void waitUntilIdle(StoreDriver driver) {
     long cpuNanos;
     do {
       cpuNanos = getCpuNanos();
       long endNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(1);
-      driver.runUntil(() -> pendingCount == 0 && System.nanoTime() >= endNanos);
+      driver.runUntil(() -> System.nanoTime() >= endNanos);
     } while (getCpuNanos() - cpuNanos > TimeUnit.MILLISECONDS.toNanos(100));
   }
 

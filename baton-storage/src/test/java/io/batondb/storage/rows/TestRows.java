@@ -44,6 +44,14 @@ final class TestRows {
         .findExpiryRule();
   }
 
+  /** Returns a key whose {@link #KEY_COLUMN} is {@code timeMicros}. */
+  static byte[] createTimestampKey(int partitionKey, long timeMicros) {
+    return ByteBuffer.allocate(14)
+        .put(StoreDriver.createPrefix(partitionKey))
+        .putLong(timeMicros ^ Long.MIN_VALUE)
+        .array();
+  }
+
   /**
    * Returns a value of {@code byteCount} bytes, at least 9, whose {@link #VALUE_COLUMN} is {@code
    * timeMicros}.

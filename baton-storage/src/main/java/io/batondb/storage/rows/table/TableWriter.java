@@ -130,6 +130,10 @@ public final class TableWriter implements AutoCloseable {
     dataBlockCount++;
   }
 
+  public long getEntryCount() {
+    return Arrays.stream(countsByOperation).sum();
+  }
+
   /** Completes the file, makes its content durable, and returns its path. */
   public Path finishFile() throws IOException {
     finished = true;
@@ -151,7 +155,7 @@ public final class TableWriter implements AutoCloseable {
             "rocksdb.num.data.blocks",
             dataBlockCount,
             "rocksdb.num.entries",
-            Arrays.stream(countsByOperation).sum(),
+            getEntryCount(),
             "rocksdb.num.filter_entries",
             (long) filter.getPrefixCount(),
             "rocksdb.deleted.keys",

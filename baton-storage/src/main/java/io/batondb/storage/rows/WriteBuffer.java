@@ -4,12 +4,13 @@ import java.util.List;
 import java.util.stream.IntStream;
 
 /**
- * The mutations of one segment that will be flushed together.
+ * The mutations of one keyspace that will be flushed together. Its segments share it, so that the
+ * cost of a row does not depend on the number of tables.
  *
  * <p>The owner thread only appends. Indexing and sorting are left to the threads that read or
  * flush, which share the results.
  */
-final class SegmentBuffer {
+final class WriteBuffer {
   /**
    * A look-up that meets more unsorted rows than this in its bucket sorts the buffer, which keeps
    * hot keys cheap.
@@ -24,7 +25,7 @@ final class SegmentBuffer {
   /** The first {@code rowCount} rows of the arena. */
   private record SortedPrefix(int rowCount, SortedRows rows) {}
 
-  SegmentBuffer(long flushNumber, ChunkPool pool) {
+  WriteBuffer(long flushNumber, ChunkPool pool) {
     this.flushNumber = flushNumber;
     arena = new RowArena(pool);
     index = new HashIndex(arena);
@@ -40,10 +41,10 @@ final class SegmentBuffer {
   }
 
   /**
-   * Adds cursors over the mutations in {@code interval} to {@code cursors}, the older mutations
-   * first.
+   * Adds cursors over one segment's mutations in {@code interval} to {@code cursors}, the older
+   * mutations first.
    */
-  void addCursors(KeyInterval interval, List<RowCursor> cursors) {
+  void addCursors(int segmentTag, KeyInterval interval, List<RowCursor> cursors) {
     SortedPrefix prefix = sortedPrefix;
     int[] unsortedRows =
         interval.singlePartitionKey()
@@ -51,10 +52,10 @@ final class SegmentBuffer {
             : null;
     SortedRows sortedRows = unsortedRows == null ? sortAllRows() : prefix.rows();
     if (!sortedRows.isEmpty()) {
-      cursors.add(sortedRows.openCursor(interval));
+      cursors.add(sortedRows.openCursor(segmentTag, interval));
     }
     if (unsortedRows != null && unsortedRows.length > 0) {
-      cursors.add(SortedRows.sortRows(arena, unsortedRows).openCursor(interval));
+      cursors.add(SortedRows.sortRows(arena, unsortedRows).openCursor(segmentTag, interval));
     }
   }
 

@@ -1,0 +1,89 @@
+package io.batondb.storage.rows;
+
+import io.batondb.protocol.schema.ExpiryRule;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.SequencedSet;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.RocksDBException;
+
+/**
+ * The few tables that get {@linkplain WindowLayout#createDedicated dedicated windows}, whose shards
+ * are flushed and compacted in parallel. The set is not saved: the first flush of a table finds its
+ * size again. Only the flush thread changes it, between flushes.
+ */
+final class LargeTables {
+  /** A large table has at least the inverse of this as its share of the store. */
+  private static final int MAX_TABLE_COUNT = 4;
+
+  private static final int MIN_SIZE_IN_BUFFERS = 4;
+
+  /** No table is added from this count on, because each new family rewrites the options of all. */
+  private static final int MAX_FAMILY_COUNT = 512;
+
+  private final RowFiles files;
+  private final long minBytes;
+
+  /** The table that was last the largest of a flush comes last. */
+  private final SequencedSet<Integer> tableIds = new LinkedHashSet<>();
+
+  LargeTables(RowFiles files, long bufferBytes) {
+    this.files = files;
+    minBytes = MIN_SIZE_IN_BUFFERS * bufferBytes;
+  }
+
+  /** Returns the windows for the rows of {@code input}, or null if they are permanent. */
+  @Nullable WindowLayout findLayout(FlushWriter.Input input) {
+    ExpiryRule rule = input.findWindowRule();
+    if (rule == null) {
+      return null;
+    }
+    return tableIds.contains(input.tableId())
+        ? WindowLayout.createDedicated(input.segmentId(), rule)
+        : WindowLayout.createShared(rule);
+  }
+
+  /** Examines the table with windows that has the most bytes in {@code inputs}. */
+  void updateTables(List<FlushWriter.Input> inputs) throws RocksDBException {
+    List<FlushWriter.Input> tableInputs =
+        inputs.stream()
+            .filter(input -> input.findWindowRule() != null)
+            .collect(Collectors.groupingBy(FlushWriter.Input::tableId))
+            .values()
+            .stream()
+            .max(Comparator.comparingLong(LargeTables::sumBufferBytes))
+            .orElse(null);
+    if (tableInputs == null) {
+      return;
+    }
+    int tableId = tableInputs.getFirst().tableId();
+    if (tableIds.contains(tableId) || isLarge(tableInputs)) {
+      tableIds.addLast(tableId);
+      if (tableIds.size() > MAX_TABLE_COUNT) {
+        tableIds.removeFirst();
+      }
+    }
+  }
+
+  private static long sumBufferBytes(List<FlushWriter.Input> inputs) {
+    return inputs.stream().mapToLong(input -> input.buffer().getArena().getMemoryBytes()).sum();
+  }
+
+  /** Extrapolates from one segment, because hash partitioning gives all a similar size. */
+  private boolean isLarge(List<FlushWriter.Input> tableInputs) throws RocksDBException {
+    if (!tableIds.isEmpty() && files.listFamilies().size() >= MAX_FAMILY_COUNT) {
+      return false;
+    }
+    long segmentId = tableInputs.getFirst().segmentId();
+    byte[] start = RowFormat.createSegmentStart(segmentId);
+    byte[] end = RowFormat.createSegmentStart(segmentId + 1);
+    long segmentBytes =
+        files.findFamilies(segmentId).stream()
+            .mapToLong(family -> files.estimateBytes(family, start, end))
+            .sum();
+    return segmentBytes * tableInputs.size()
+        >= Math.max(minBytes, files.getTotalBytes() / MAX_TABLE_COUNT);
+  }
+}

@@ -1,0 +1,157 @@
+package io.batondb.storage.rows;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.batondb.storage.rows.table.TableWriter;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.rocksdb.RocksDBException;
+
+/** Compactions, scans and estimates on one family, with a simulated amount of free space. */
+@Timeout(120)
+final class BackgroundWorkTest {
+  private static final long SEGMENT_ID = 8;
+  private static final long RESERVE_BYTES = 64 << 10;
+
+  @TempDir Path directory;
+  private final AtomicLong freeBytes = new AtomicLong(1L << 40);
+  private final SplittableRandom random = new SplittableRandom(1);
+  private RowFiles files;
+  private Family family;
+
+  @BeforeEach
+  void openFiles() throws IOException, RocksDBException {
+    RocksLibrary.loadLibrary();
+    files =
+        new RowFiles(
+            new StoreDirectory(directory),
+            new RowStoreSettings(1 << 20, 8 << 20, 2, 2, RESERVE_BYTES),
+            freeBytes::get);
+    family = files.getOrCreateFamily(FamilyName.forPermanentRows(SEGMENT_ID));
+  }
+
+  @AfterEach
+  void closeFiles() {
+    files.close();
+  }
+
+  /** Ingests consecutive keys of one partition key, as deletes if {@code valueBytes} is 0. */
+  private void ingestRows(int firstKey, int rowCount, int valueBytes)
+      throws IOException, RocksDBException {
+    try (TableWriter file = files.createFile()) {
+      for (int index = firstKey; index < firstKey + rowCount; index++) {
+        byte[] value = new byte[valueBytes];
+        random.nextBytes(value);
+        file.addEntry(
+            valueBytes == 0 ? TableWriter.Operation.DELETE : TableWriter.Operation.MERGE,
+            ByteBuffer.allocate(20).putLong(SEGMENT_ID).putLong(7).putInt(index).array(),
+            value);
+      }
+      family.getSegmentIds().add(SEGMENT_ID);
+      files.ingestFile(family, file);
+    }
+  }
+
+  private void setFreeBytes(long byteCount) {
+    freeBytes.set(byteCount);
+    files.getCompactionSpace().enforceBudget(files.getDatabase());
+  }
+
+  @Test
+  void fullCompactionStartsOnlyIfItsOutputFits() throws Exception {
+    for (int run = 0; run < 4; run++) {
+      ingestRows(0, 1000, 1000);
+    }
+    setFreeBytes(2_000_000);
+    assertThat(files.getManualCompactions().compactFamily(family, 0)).isFalse();
+    assertThat(files.getSizeBytes(family)).isGreaterThan(4_000_000);
+
+    assertThat(files.getManualCompactions().compactFamily(family, 3_000_000)).isTrue();
+    assertThat(files.getSizeBytes(family)).isLessThan(1_100_000);
+  }
+
+  @Test
+  void smallRunsAreMergedIfTheAutomaticCompactionDoesNotFit() throws Exception {
+    setFreeBytes(3_000_000);
+    int runCount = RocksOptions.SORTED_RUN_TARGET + RocksOptions.MIN_MERGE_WIDTH;
+    for (int run = 0; run < runCount; run++) {
+      ingestRows(0, 100, 1000);
+      setFreeBytes(3_000_000);
+    }
+    assertThat(files.listTableFiles(family)).hasSize(runCount);
+
+    assertThat(files.getManualCompactions().mergeSmallestRuns(family)).isTrue();
+    assertThat(files.listTableFiles(family))
+        .hasSizeLessThanOrEqualTo(runCount - RocksOptions.MIN_MERGE_WIDTH + 1);
+  }
+
+  @Test
+  void runningCompactionIsAbortedWhenOtherWritersTakeItsSpace() throws Exception {
+    // The rate limit makes this compaction last two seconds.
+    ingestRows(0, 64_000, 1000);
+    ingestRows(0, 1, 1000);
+    var compaction = new FutureTask<>(() -> files.getManualCompactions().compactFamily(family, 0));
+    Thread.ofPlatform().start(compaction);
+    while (!compaction.isDone() && TestRows.listTableFiles(directory).size() == 2) {
+      Thread.sleep(1);
+    }
+    setFreeBytes(RESERVE_BYTES);
+    assertThat(compaction.get()).isFalse();
+    assertThat(TestRows.listTableFiles(directory)).hasSize(2);
+
+    files.checkCompactions();
+    ingestRows(0, 64_000, 0);
+    setFreeBytes(1L << 40);
+    assertThat(files.getManualCompactions().compactFamily(family, 0)).isTrue();
+    assertThat(files.getSizeBytes(family)).isZero();
+  }
+
+  @Test
+  void scanLeavesALongRunOfDeletesToTheReclaimThread() throws Exception {
+    int deleteCount = 3 * ScanCursor.MAX_SKIPPED_ENTRIES;
+    ingestRows(0, deleteCount + 2, 20);
+    ingestRows(1, deleteCount, 0);
+    Deque<Workers.Task> reclaimTasks = new ArrayDeque<>();
+    List<Integer> keys = new ArrayList<>();
+    SegmentScan.RowVisitor visitor = row -> keys.add(ByteBuffer.wrap(row.copyRowKey()).getInt());
+    var scan = new SegmentScan(files, reclaimTasks::add, SEGMENT_ID);
+
+    while (!scan.isSeeking() && !scan.isComplete()) {
+      scan.readChunk(family, Long.MAX_VALUE, visitor);
+    }
+    assertThat(keys).containsExactly(0);
+
+    reclaimTasks.remove().run();
+    while (!scan.isComplete()) {
+      scan.readChunk(family, Long.MAX_VALUE, visitor);
+    }
+    assertThat(keys).containsExactly(0, deleteCount + 1);
+  }
+
+  @Test
+  void estimateIsZeroForAppendsAndFindsOverwritesInPartOfOnePartitionKey() throws Exception {
+    var sampler = new GarbageSampler(files, List.of(family), family);
+    for (int run = 0; run < 3; run++) {
+      ingestRows(run * 10_000, 10_000, 200);
+    }
+    assertThat(sampler.estimateGarbage(128 << 10)).isEqualTo(GarbageSampler.Estimate.NONE);
+
+    ingestRows(20_000, 10_000, 200);
+    assertThat(
+            (double) sampler.estimateGarbage(128 << 10).garbageBytes() / files.getSizeBytes(family))
+        .isBetween(0.22, 0.28);
+  }
+}

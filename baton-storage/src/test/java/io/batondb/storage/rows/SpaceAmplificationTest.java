@@ -1,0 +1,156 @@
+package io.batondb.storage.rows;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.batondb.core.port.Retention;
+import io.batondb.core.port.RowBatch;
+import io.batondb.core.port.RowQuery;
+import io.batondb.protocol.Limits;
+import io.batondb.protocol.schema.ExpiryRule;
+import io.batondb.protocol.schema.RowBlock;
+import io.batondb.protocol.schema.RowRange;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SplittableRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.rocksdb.Options;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+
+/** The families, files and bytes that many tables and overwritten rows take. */
+final class SpaceAmplificationTest {
+  private static final int KEYSPACE_COUNT = FamilyName.SHARD_COUNT;
+  private static final long DAY_MICROS = TimeUnit.DAYS.toMicros(1);
+  private static final long START_MICROS = 20_000 * DAY_MICROS;
+
+  @TempDir Path directory;
+  private final List<RowModel> models =
+      Stream.generate(RowModel::new).limit(KEYSPACE_COUNT).toList();
+  private final SplittableRandom random = new SplittableRandom(1);
+  private StoreDriver driver;
+
+  @AfterEach
+  void closeStore() {
+    driver.close();
+  }
+
+  /** Writes the same keys to each keyspace, with times of the 30 days before the start. */
+  private void writeRows(int tableId, ExpiryRule rule, int rowCount, int valueBytes, long version) {
+    for (int keyspace = 0; keyspace < KEYSPACE_COUNT; keyspace++) {
+      var rows = new RowBlock.Builder();
+      for (int index = 0; index < rowCount; index++) {
+        byte[] value = new byte[valueBytes];
+        random.nextBytes(value);
+        rows.add(
+            TestRows.createTimestampKey(index, START_MICROS - index % 30 * DAY_MICROS),
+            value,
+            RowBlock.NO_VERSION);
+      }
+      var batch = new RowBatch(tableId, 0, version, rows.build());
+      models.get(keyspace).writeBatch(batch);
+      driver.getStore().write(keyspace, List.of(batch));
+      driver.getStore().setRetention(keyspace, tableId, new Retention(rule, 0, 0));
+    }
+  }
+
+  private void verifyRows(int tableId, Retention retention) {
+    var query = new RowQuery(tableId, RowRange.ALL, Limits.MAX_PAGE_ROWS, false, retention);
+    for (int keyspace = 0; keyspace < KEYSPACE_COUNT; keyspace++) {
+      assertThat(RowModel.formatRows(driver.readPage(keyspace, query).rows()))
+          .isEqualTo(models.get(keyspace).selectRows(query));
+    }
+  }
+
+  /** Closes the store, because the manifest must not change while it is read. */
+  private List<FamilyName> closeAndListFamilies() throws RocksDBException {
+    driver.close();
+    try (var options = new Options()) {
+      return RocksDB.listColumnFamilies(options, directory.toString()).stream()
+          .map(FamilyName::parse)
+          .filter(Objects::nonNull)
+          .toList();
+    }
+  }
+
+  @Test
+  void tablesWithDifferentTtlsShareTheirWindowsAndExpireSeparately() throws Exception {
+    driver = new StoreDriver(directory, 16 << 20);
+    List<ExpiryRule> rules =
+        IntStream.range(30, 230)
+            .mapToObj(days -> TestRows.createRule(Duration.ofDays(days), TestRows.KEY_COLUMN))
+            .toList();
+    for (int tableId = 0; tableId < rules.size(); tableId++) {
+      writeRows(tableId, rules.get(tableId), 30, 50, START_MICROS);
+    }
+    driver.saveStates(Map.of());
+    long fullBytes = TestRows.sumTableFileBytes(directory);
+    assertThat(closeAndListFamilies()).hasSizeLessThan(40);
+
+    driver = new StoreDriver(directory, 16 << 20);
+    // Half of the rows have expired at this time.
+    List<Retention> retentions =
+        rules.stream()
+            .map(rule -> new Retention(rule, START_MICROS + 115 * DAY_MICROS, 0))
+            .toList();
+    for (int tableId = 0; tableId < rules.size(); tableId++) {
+      for (int keyspace = 0; keyspace < KEYSPACE_COUNT; keyspace++) {
+        driver.getStore().setRetention(keyspace, tableId, retentions.get(tableId));
+      }
+    }
+    driver.runUntil(() -> TestRows.sumTableFileBytes(directory) < 0.6 * fullBytes);
+    for (int tableId = 0; tableId < rules.size(); tableId++) {
+      verifyRows(tableId, retentions.get(tableId));
+    }
+  }
+
+  @Test
+  void largeTableMovesToShardedWindowsAndStaysThereAfterARestart() throws Exception {
+    ExpiryRule rule = TestRows.createRule(Duration.ofDays(30), null);
+    for (int run = 0; run < 2; run++) {
+      driver = new StoreDriver(directory, 128 << 10);
+      writeRows(1, rule, run == 0 ? 400 : 1, 200, START_MICROS + run * 10L * DAY_MICROS);
+      driver.saveStates(Map.of());
+      verifyRows(1, Retention.NONE);
+      driver.close();
+    }
+    assertThat(closeAndListFamilies())
+        .filteredOn(name -> name.endMicros() > START_MICROS + 40 * DAY_MICROS)
+        .extracting(FamilyName::shard)
+        .containsExactlyInAnyOrder(0, 1, 2, 3, 4, 5, 6, 7);
+  }
+
+  @ParameterizedTest(name = "ttlDays={0}, ttlColumn={1}, lastValueBytes={2}")
+  @CsvSource({",,200", ",,20", "100,,200", "100,scanned_at,200"})
+  void reloadsLeaveAtMostOneAndAHalfTimesTheLiveSize(
+      Integer ttlDays, String ttlColumn, int lastValueBytes) throws IOException {
+    driver = new StoreDriver(directory, 16 << 20);
+    ExpiryRule rule =
+        ttlDays == null ? null : TestRows.createRule(Duration.ofDays(ttlDays), ttlColumn);
+    int rowCount = 2000;
+    for (int load = 0; load < 4; load++) {
+      // Under a time to live by write time, each load has another window.
+      writeRows(
+          1,
+          rule,
+          rowCount,
+          load == 3 ? lastValueBytes : 200,
+          START_MICROS + load * 20L * DAY_MICROS);
+      driver.saveStates(Map.of());
+    }
+    int keyBytes = RowFormat.HASH_BYTES + TestRows.createTimestampKey(0, 0).length;
+    long liveBytes = (long) KEYSPACE_COUNT * rowCount * (keyBytes + lastValueBytes);
+    driver.runUntil(() -> TestRows.sumTableFileBytes(directory) <= 1.5 * liveBytes);
+    verifyRows(1, Retention.NONE);
+  }
+}
