@@ -40,7 +40,9 @@ public final class RoleTransitionCheck {
     if (next.getActive() == null && next.transition() == null) {
       return false;
     }
-    if (previous.getActive() != null && !next.lossEpochs().equals(previous.lossEpochs())) {
+    if (previous.getActive() != null
+        && next.epoch() > previous.epoch()
+        && !next.lossEpochs().equals(previous.lossEpochs())) {
       // The Active reports a loss of its own, or gives up the other cluster's side of a fork.
       return next.epoch() == previous.epoch() + 1
           && next.lossEpochs().getLast() == next.epoch()
