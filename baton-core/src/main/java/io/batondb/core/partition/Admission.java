@@ -118,7 +118,7 @@ final class Admission {
    */
   @Nullable PendingWrite admitBatch(WriteRequest request, StreamTail tail, Responder responder) {
     Batch batch = request.batch();
-    long suppliedVersion = BatchValidator.validate(request, context);
+    long suppliedVersion = BatchValidator.validate(request, context, tail.getClock());
     // A duplicate stays in memory too, until the original is applied.
     if (!context.memory().canAdmit(batch)) {
       responder.fail(

@@ -31,15 +31,21 @@ public final class BatchValidator {
 
   /**
    * Validates {@code request}, and returns the highest version that its producer has supplied, or
-   * 0.
+   * 0. {@code partitionClock} is the highest version in the partition.
    *
    * @throws BatonException if it is malformed
    */
-  static long validate(WriteRequest request, NodeContext context) {
+  static long validate(WriteRequest request, NodeContext context, long partitionClock) {
     Batch batch = request.batch();
     validateHeader(batch);
 
     long version = Math.max(batch.version(), validateRows(request, context.metadata()));
+    // The export of a lost tail must not wait for a clock, because the rejoin waits for it.
+    if (batch.producer().kind() == ProducerId.Kind.INBOUND
+        && version > partitionClock
+        && !LostRow.isExportTable(batch.tableId())) {
+      context.clock().validateInboundVersion(version);
+    }
     validateVersion(version, context);
     requireWritable(batch, context);
     return version;

@@ -224,7 +224,7 @@ public final class Simulation {
         () -> Convergence.hasEqualReplicas(deployment.getThirdCluster(), thirdRows),
         PROGRESS_TIMEOUT,
         CONVERGENCE_POLL_INTERVAL);
-    events.runFor(Convergence.computeInboundDelay(thirdRows, pair));
+    events.runFor(Convergence.computeInboundDelay(thirdRows, pair, getNetwork().getMachines()));
     runUntil(
         "the inbound link had caught up",
         this::hasInboundLinkCaughtUp,

@@ -7,14 +7,10 @@ import io.batondb.cli.Polling;
 import io.batondb.cli.local.LocalDeployment;
 import io.batondb.cli.local.LocalSettings;
 import io.batondb.cli.local.Site;
-import io.batondb.core.port.RowBatch;
 import io.batondb.protocol.schema.Column;
 import io.batondb.protocol.schema.ColumnType;
-import io.batondb.protocol.schema.RowBlock;
-import io.batondb.protocol.schema.RowCodec;
-import io.batondb.protocol.schema.RowKeys;
+import io.batondb.protocol.schema.Table;
 import io.batondb.protocol.schema.TableSchema;
-import io.batondb.storage.rows.RocksRowStore;
 import io.batondb.verification.process.PortRange;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -24,8 +20,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AutoClose;
@@ -267,7 +261,12 @@ final class PairCommandsTest {
       assertThat(
               commands.expectStatus(ExitStatus.FAILED, "verify --table damaged --timeout 5s").out())
           .contains("server=" + server + " was not compared");
-      insertRow(Path.of(deployment.getProcess(server).dataDirectory()), tableId, "extra");
+      var schema = new TableSchema(List.of(new Column("id", ColumnType.TEXT)), "id", List.of());
+      RowStoreEdits.insertRow(
+          Path.of(deployment.getProcess(server).dataDirectory()),
+          PARTITION_COUNT,
+          new Table(tableId, "", schema),
+          Map.of("id", "extra"));
     } finally {
       deployment.start(server);
     }
@@ -306,30 +305,6 @@ final class PairCommandsTest {
                 () -> commands.run(commandLine).exitStatus() == expectedStatus))
         .as("'%s' exits with status=%d", commandLine, expectedStatus)
         .isTrue();
-  }
-
-  /** Writes a row to a stopped server's row store, past its log. */
-  private static void insertRow(Path dataDirectory, int tableId, String id) throws Exception {
-    var codec =
-        new RowCodec(new TableSchema(List.of(new Column("id", ColumnType.TEXT)), "id", List.of()));
-    byte[] key = codec.encodeKey(Map.of("id", id));
-    var rows = new RowBlock.Builder();
-    rows.add(key, codec.encodeValue(Map.of("id", id)), RowBlock.NO_VERSION);
-    var saved = new CompletableFuture<Boolean>();
-    try (ExecutorService owner = Executors.newSingleThreadExecutor();
-        var store =
-            RocksRowStore.open(
-                dataDirectory.resolve("rows"), owner, saved::completeExceptionally)) {
-      owner
-          .submit(() -> {
-            store.write(
-                RowKeys.getPartition(key, 0, PARTITION_COUNT),
-                List.of(new RowBatch(tableId, 1, 1, rows.build())));
-            store.saveStates(Map.of(), () -> saved.complete(true));
-          })
-          .get();
-      saved.get();
-    }
   }
 
   private Path getActiveConfigFile() {

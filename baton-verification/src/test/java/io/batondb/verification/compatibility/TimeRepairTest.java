@@ -2,13 +2,18 @@ package io.batondb.verification.compatibility;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.batondb.cli.ClientConfig;
 import io.batondb.cli.ExitStatus;
+import io.batondb.cli.PairSession;
 import io.batondb.cli.Polling;
+import io.batondb.protocol.schema.Table;
+import io.batondb.verification.commands.RowStoreEdits;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -51,6 +56,41 @@ class TimeRepairTest {
           .contains(formatNewRow(1), formatNewRow(2), formatNewRow(5), formatNewRow(6));
       pair.runCommand("switchover --to west --max-pause 1m");
       pair.runCommand("verify");
+    }
+  }
+
+  @Test
+  void repairRestoresRowsThatOnlyOneReplicaHasKept(@TempDir Path directory) throws Exception {
+    FixtureArchive.unpack(FIXTURE, directory.resolve("data"));
+    try (var pair = new FixturePair(directory)) {
+      pair.open();
+      Table table;
+      try (var session =
+          new PairSession(ClientConfig.read(pair.getClientFile("client")), FixturePair.TIMEOUT)) {
+        table = session.getView().catalog().getTable("recent");
+      }
+      Instant time = Instant.now().truncatedTo(ChronoUnit.SECONDS);
+      for (String cluster : FixturePair.CLUSTERS) {
+        pair.stopServer(cluster);
+        RowStoreEdits.insertRow(
+            directory.resolve("data", cluster + "-1"),
+            2,
+            table,
+            Map.of("id", 10 + FixturePair.CLUSTERS.indexOf(cluster), "at", time));
+        pair.startServer(cluster);
+      }
+      pair.waitUntilHealthy();
+
+      assertThat(pair.runCommand(REPAIR).out()).contains("Restored 2 rows");
+
+      pair.runCommand("verify");
+      for (String cluster : FixturePair.CLUSTERS) {
+        assertThat(pair.runCommand("export recent --cluster=" + cluster).out().lines())
+            .containsExactlyInAnyOrder(
+                "{\"id\":10,\"at\":\"%s\"}".formatted(time),
+                "{\"id\":11,\"at\":\"%s\"}".formatted(time));
+      }
+      assertThat(pair.runCommand(REPAIR).out()).contains("Restored 0 rows");
     }
   }
 

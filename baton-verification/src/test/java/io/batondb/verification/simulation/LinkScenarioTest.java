@@ -153,19 +153,11 @@ final class LinkScenarioTest {
   void versionInTheFutureStallsTheLinkUntilTheTargetsClockIsNear(long seed) {
     LinkFixture fixture = startLink(seed);
     Map<String, String> valuesBefore = fixture.readTargetValues();
-    fixture
-        .source
-        .pair()
-        .getServers()
-        .forEach(server -> server.getMachine().setClockOffset(Duration.ofMinutes(11)));
+    setSourceTime(fixture, Duration.ofSeconds(65));
     fixture.putRows(20, 10);
-    fixture
-        .source
-        .pair()
-        .getServers()
-        .forEach(server -> server.getMachine().setClockOffset(Duration.ZERO));
+    setSourceTime(fixture, Duration.ZERO);
 
-    fixture.waitForError("minutes ahead of the server's clock");
+    fixture.waitForError("ahead of the agreed time");
     for (int count = 0; count < 20; count++) {
       fixture.events.runFor(Duration.ofMillis(700));
       assertThat(fixture.getStatus().errors()).isNotEmpty();
@@ -173,6 +165,19 @@ final class LinkScenarioTest {
 
     assertThat(fixture.readTargetValues()).isEqualTo(valuesBefore);
     fixture.verifyTarget();
+  }
+
+  /** The source follows a step of its clocks only if the operator accepts it. */
+  private static void setSourceTime(LinkFixture fixture, Duration offset) {
+    var source = fixture.source.pair();
+    source.getServers().forEach(server -> server.getMachine().setClockOffset(offset));
+    fixture.events.runFor(Duration.ofSeconds(3));
+    fixture.call(
+        fixture.source,
+        Destination.ANY_SERVER,
+        new AdminRequest.AcceptTime(source.getClusters().getFirst(), true),
+        AdminRequest.TimeStep.class);
+    fixture.events.runFor(Duration.ofSeconds(1));
   }
 
   @SeededTest

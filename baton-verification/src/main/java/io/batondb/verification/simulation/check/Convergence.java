@@ -4,6 +4,7 @@ import io.batondb.core.clock.AgreedClock;
 import io.batondb.core.loss.LostRow;
 import io.batondb.protocol.message.ProducerId;
 import io.batondb.verification.simulation.cluster.SimulatedPair;
+import io.batondb.verification.simulation.runtime.Machine;
 import io.batondb.verification.simulation.storage.StoredRow;
 import io.batondb.verification.simulation.workload.RowKey;
 import java.nio.ByteBuffer;
@@ -73,9 +74,13 @@ public final class Convergence {
 
   /**
    * Returns how long {@code target} must refuse the last row of {@code source}, whose version is
-   * ahead of its agreed time. That takes wrong clocks in a majority of the witnesses of either.
+   * ahead of its agreed time. That takes wrong clocks in a majority of the witnesses of either. The
+   * result is at most what the offsets that were injected into {@code machines} explain.
    */
-  public static Duration computeInboundDelay(CommittedRows source, SimulatedPair target) {
+  public static Duration computeInboundDelay(
+      CommittedRows source, SimulatedPair target, List<Machine> machines) {
+    long maxSkewMicros =
+        2 * machines.stream().mapToLong(Machine::getMaxClockOffsetMicros).max().orElseThrow();
     long maxVersion =
         source.getSurvivingRows().stream().mapToLong(row -> row.row().version()).max().orElse(0);
     long minTimeMicros =
@@ -85,7 +90,8 @@ public final class Convergence {
             .min()
             .orElseThrow();
     return Duration.of(
-        Math.max(0, maxVersion - minTimeMicros - AgreedClock.MAX_SKEW_MICROS), ChronoUnit.MICROS);
+        Math.clamp(maxVersion - minTimeMicros - AgreedClock.MAX_SKEW_MICROS, 0, maxSkewMicros),
+        ChronoUnit.MICROS);
   }
 
   /** Returns the value of each live row on the preferred leaders of {@code cluster}. */
