@@ -13,11 +13,35 @@ import io.batondb.verification.simulation.cluster.SimulatedServer;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Objects;
 
 /** Servers that start with wrong wall clocks, and so have no agreed time to keep. */
 final class ClockStartScenarioTest extends ClockFixture {
   private static Duration selectStep(long seed) {
     return seed % 2 == 0 ? LARGE_STEP.negated() : LARGE_STEP;
+  }
+
+  @SeededTest
+  void healthyServersAgreeWithoutWaitingForATimeout(long seed) {
+    startWithRows(seed);
+    List<SimulatedServer> all = simulation.getPair().getServers();
+    for (List<SimulatedServer> servers :
+        List.of(
+            all.subList(0, 1),
+            getServers(EAST),
+            all,
+            simulation.getDeployment().getThirdCluster().getServers())) {
+      servers.forEach(SimulatedServer::kill);
+      servers.forEach(SimulatedServer::start);
+      simulation.runUntil(
+          "the replicas had started",
+          () ->
+              servers.stream()
+                  .allMatch(
+                      server -> Objects.requireNonNull(server.findNode()).findClock() != null));
+      simulation.runFor(Duration.ofMillis(500));
+      assertThat(servers).allMatch(server -> getClock(server).isConfirmed());
+    }
   }
 
   @SeededTest
