@@ -14,8 +14,8 @@ record WindowLayout(int shard, long windowMicros, long ttlMicros) {
 
   private static final int MIN_SHARED_WINDOWS_PER_TTL = 6;
 
-  /** About 10 s. Its doublings include a day, so that common times to live have 7 or 8 windows. */
-  private static final long MIN_SHARED_WINDOW_MICROS = TimeUnit.DAYS.toMicros(1) >> 13;
+  /** About 0.7 s. Its doublings include a day, so that common times to live have 7 or 8 windows. */
+  private static final long MIN_SHARED_WINDOW_MICROS = TimeUnit.DAYS.toMicros(1) >> 17;
 
   /** Returns sharded windows whose length is specific to the time to live of {@code rule}. */
   static WindowLayout createDedicated(long segmentId, ExpiryRule rule) {
