@@ -259,7 +259,7 @@ final class GroupMembers {
   /** Returns the first caught-up voter on one of {@code serverIds} that accepts the leadership. */
   Optional<Long> findSuccessor(List<Integer> serverIds) {
     return serverIds.stream()
-        .filter(this::isEligibleSuccessor)
+        .filter(serverId -> isEligibleSuccessor(serverId) || isFallbackSuccessor(serverId))
         .flatMap(this::getVoters)
         .filter(this::isCaughtUp)
         .findFirst();
@@ -279,6 +279,15 @@ final class GroupMembers {
 
   private boolean isEligibleSuccessor(int serverId) {
     return serverId != context.self().id() && context.peers().acceptsLeadership(serverId);
+  }
+
+  /**
+   * A leader that has lost its lease with the heartbeats answers nothing, so any voter is better.
+   */
+  private boolean isFallbackSuccessor(int serverId) {
+    return serverId != context.self().id()
+        && !context.lease().isValid()
+        && !context.peers().isAlive(serverId);
   }
 
   void reportUnreachable(int serverId) {

@@ -24,6 +24,8 @@ import io.batondb.protocol.message.LookupRequest;
 import io.batondb.protocol.message.Message;
 import io.batondb.protocol.message.ProducerId;
 import io.batondb.protocol.message.ReadRequest;
+import io.batondb.protocol.message.ReplayCheckRequest;
+import io.batondb.protocol.message.ReplayRequest;
 import io.batondb.protocol.message.WriteRequest;
 import io.batondb.protocol.net.NettyRuntime;
 import io.batondb.protocol.net.TransportSecurity;
@@ -73,6 +75,10 @@ abstract class TlsPermissionCases {
     requests.put(createWrite(ProducerId.Kind.NAMED, missingTable), Permission.WRITE);
     requests.put(createWrite(ProducerId.Kind.LOAD, missingTable), Permission.LOAD);
     requests.put(createWrite(ProducerId.Kind.INBOUND, missingTable), Permission.LOAD);
+    requests.put(new ReplayCheckRequest(0, missingTable, 0, List.of()), Permission.READ);
+    requests.put(
+        new ReplayRequest(createWrite(ProducerId.Kind.INBOUND, missingTable), 0, List.of()),
+        Permission.LOAD);
     requests.put(new AdminRequest.OpenLoad(missingTable, "load", 1), Permission.LOAD);
     requests.put(new AdminRequest.DropTable(missingTable), Permission.ADMIN);
     requests.put(new AdminRequest.AbortTransition("missing"), Permission.ADMIN);

@@ -4,6 +4,7 @@ import java.util.List;
 
 /** A family of faults in which a clock, a disk or an operator errs, and does not merely stop. */
 public enum Accident {
+  CATALOG(CatalogAccidents.ALL),
   CLOCK(ClockFaults.ALL),
   DISK(DiskAccidents.ALL),
   ROLLBACK(ClusterBackup.FAULTS),
