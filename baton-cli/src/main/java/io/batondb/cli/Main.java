@@ -7,6 +7,7 @@ import io.batondb.cli.admin.InboundCommand;
 import io.batondb.cli.admin.LossReportCommand;
 import io.batondb.cli.admin.NodeCommand;
 import io.batondb.cli.admin.OfflineCommand;
+import io.batondb.cli.admin.RecoverCommand;
 import io.batondb.cli.admin.RejoinCommand;
 import io.batondb.cli.admin.RepairTimeCommand;
 import io.batondb.cli.admin.StatusCommand;
@@ -55,6 +56,7 @@ public final class Main {
           LossReportCommand.class,
           OfflineCommand.class,
           RejoinCommand.class,
+          RecoverCommand.class,
           HistoryCommand.class,
           VerifyCommand.class,
           AcceptTimeCommand.class,

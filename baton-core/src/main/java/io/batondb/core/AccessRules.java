@@ -61,6 +61,8 @@ final class AccessRules {
           AdminRequest.StartTransition _,
           AdminRequest.AbortTransition _,
           AdminRequest.ResolveFork _,
+          AdminRequest.RecoverPartitions _,
+          AdminRequest.PromoteCluster _,
           AdminRequest.SetFailoverPolicy _,
           AdminRequest.AcceptTime _,
           AdminRequest.AddServer _,

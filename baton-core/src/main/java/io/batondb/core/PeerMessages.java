@@ -3,6 +3,7 @@ package io.batondb.core;
 import io.batondb.core.clock.ClockStamp;
 import io.batondb.core.clock.TimeQuality;
 import io.batondb.core.metadata.LoadChangeLog;
+import io.batondb.core.metadata.Recoveries;
 import io.batondb.core.peer.DefinitionExchange;
 import io.batondb.core.peer.PeerMessage;
 import io.batondb.core.peer.PeerMessage.DiskAnswer;
@@ -44,6 +45,9 @@ public final class PeerMessages {
           .addJson(131, PeerMessage.ClockResponse.class)
           .addJson(145, PeerMessage.StreamQuery.class)
           .addJson(146, PeerMessage.StreamSummary.class)
+          .addJson(170, PeerMessage.CopyListRequest.class)
+          .addJson(171, PeerMessage.CopyList.class)
+          .addJson(172, Recoveries.class)
           .addJson(105, DrainNotice.class)
           .addJson(106, ReportRequest.class)
           .addJson(107, Report.class)

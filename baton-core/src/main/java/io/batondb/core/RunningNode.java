@@ -33,6 +33,7 @@ import io.batondb.core.placement.Balancer;
 import io.batondb.core.port.NodeEnvironment;
 import io.batondb.core.port.ServerLog;
 import io.batondb.core.problem.ProblemSource;
+import io.batondb.core.recovery.RecoveryService;
 import io.batondb.core.status.ProblemLog;
 import io.batondb.core.status.WriteHealth;
 import io.batondb.protocol.BatonException;
@@ -81,6 +82,7 @@ final class RunningNode implements ReplicaSet.Listener {
   private final DiskWitness witness = new DiskWitness();
   private final ChangeBarrier changeBarrier;
   private final AdminService adminService;
+  private final RecoveryService recovery;
   private final RequestTracker requests;
   private final LogGrowth logGrowth = new LogGrowth();
   private final HealthLog healthLog;
@@ -129,10 +131,15 @@ final class RunningNode implements ReplicaSet.Listener {
     observer = new ServerObserver(context, replicas);
     leaderPolicy = new LeaderPolicy(context, replicas, observer::sampleServingPartitions);
     statusCollector = new StatusCollector(context, this::createReport);
-    controller = new Controller(context, statusCollector, drainTracker);
+    controller = new Controller(context, statusCollector::collectStatus, drainTracker);
     var transitions = new TransitionRequests(context, controller, statusCollector);
     changeBarrier = new ChangeBarrier(context);
-    adminService = new AdminService(context, statusCollector, transitions, changeBarrier);
+    recovery =
+        new RecoveryService(
+            context,
+            transitions,
+            () -> replicas.getReplicas().stream().map(Replica::describeCopy).toList());
+    adminService = new AdminService(context, statusCollector, transitions, changeBarrier, recovery);
     lossReporter = new LossReporter(context, statusCollector);
     suspensionReporter =
         new SuspensionReporter(
@@ -183,6 +190,7 @@ final class RunningNode implements ReplicaSet.Listener {
   private void runMaintenance() {
     leaderPolicy.sendHeartbeats();
     lossReporter.advance();
+    recovery.advance();
     suspensionReporter.advance();
     replicas.runMaintenance();
   }
@@ -310,6 +318,8 @@ final class RunningNode implements ReplicaSet.Listener {
       case PeerMessage.DefinitionRequest request -> changeBarrier.answerRequest(serverId, request);
       case PeerMessage.DefinitionResponse response ->
           changeBarrier.receiveResponse(serverId, response);
+      case PeerMessage.CopyListRequest request -> recovery.answerRequest(serverId, request);
+      case PeerMessage.CopyList copies -> recovery.receiveCopies(serverId, copies);
       case PeerMessage.DrainNotice notice -> recordDrain(notice);
       case PeerMessage.ReportRequest request -> statusCollector.answerRequest(serverId, request);
       case PeerMessage.Report report -> statusCollector.receiveReport(serverId, report);

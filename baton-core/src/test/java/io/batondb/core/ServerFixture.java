@@ -184,6 +184,7 @@ public final class ServerFixture {
         null,
         null,
         List.of(),
-        roles.grantors());
+        roles.grantors(),
+        0);
   }
 }

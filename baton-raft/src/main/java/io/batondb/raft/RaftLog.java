@@ -130,7 +130,7 @@ final class RaftLog {
     }
   }
 
-  private void discardAfter(long index) {
+  void discardAfter(long index) {
     if (index < commitIndex) {
       throw new IllegalStateException(
           "groupId=%d has a conflict at index=%d, at or below commitIndex=%d"

@@ -3,6 +3,7 @@ package io.batondb.raft;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One member of one Raft group, without I/O or threads. All methods are called on one thread.
@@ -58,6 +59,40 @@ public final class RaftNode {
    */
   public boolean isDiverged() {
     return roles.isDiverged();
+  }
+
+  /** Leaves the role, and ignores all messages and timeouts until {@link #enterIncarnation}. */
+  public void leaveGroup() {
+    roles.leaveGroup();
+  }
+
+  public boolean hasLeftGroup() {
+    return roles.hasLeftGroup();
+  }
+
+  /** Continues in the first term of a later {@code incarnation}. The log must be empty. */
+  public void enterIncarnation(long incarnation) {
+    if (getLastIndex() > 0) {
+      throw new IllegalStateException(
+          "a log with lastIndex=%d cannot join incarnation=%d"
+              .formatted(getLastIndex(), incarnation));
+    }
+    roles.enterIncarnation(incarnation);
+  }
+
+  /**
+   * Becomes the only member of a later {@code incarnation}, without a quorum of the present group,
+   * which may have committed more. The log keeps its committed entries and those up to {@code
+   * lastIndex}. The new membership and {@code command}, if any, follow them in one write.
+   */
+  public void foundGroup(long incarnation, long lastIndex, byte @Nullable [] command) {
+    roles.enterIncarnation(incarnation);
+    log.discardAfter(Math.clamp(lastIndex, getCommitIndex(), getLastIndex()));
+    log.appendEntry(LogEntry.Type.MEMBERSHIP, Membership.EMPTY.withVoter(getSelfId()).encode());
+    if (command != null) {
+      log.appendEntry(LogEntry.Type.COMMAND, command);
+    }
+    campaign();
   }
 
   /** Checks the timeouts. The host calls it twice per heartbeat interval. */

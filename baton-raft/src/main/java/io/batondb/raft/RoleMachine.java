@@ -38,6 +38,7 @@ final class RoleMachine {
   private @Nullable Uncertainty uncertainty;
   private boolean candidacy = true;
   private boolean diverged;
+  private boolean left;
   private boolean voteResponseDue;
   private boolean withdrewInTerm;
   private long announcedCompactableIndex;
@@ -67,6 +68,25 @@ final class RoleMachine {
     }
   }
 
+  /** See {@link RaftNode#leaveGroup}. */
+  void leaveGroup() {
+    left = true;
+    voteResponseDue = false;
+    becomeIdle();
+  }
+
+  /** A member has promised nothing to a new group, so it is not uncertain there. */
+  void enterIncarnation(long incarnation) {
+    adoptTerm(Incarnations.getFirstTerm(incarnation));
+    left = false;
+    uncertainty = null;
+    state.setUncertain(false);
+  }
+
+  boolean hasLeftGroup() {
+    return left;
+  }
+
   boolean isDiverged() {
     return diverged;
   }
@@ -87,7 +107,7 @@ final class RoleMachine {
   }
 
   void tick() {
-    long eraStartTerm = uncertainty == null ? 0 : uncertainty.tick();
+    long eraStartTerm = uncertainty == null || left ? 0 : uncertainty.tick();
     if (eraStartTerm > 0) {
       adoptTerm(eraStartTerm);
     }
@@ -106,6 +126,11 @@ final class RoleMachine {
   }
 
   void receive(long fromMemberId, RaftMessage message) {
+    if (left
+        || Incarnations.getIncarnation(message.term())
+            != Incarnations.getIncarnation(state.getTerm())) {
+      return;
+    }
     if (message.term() > state.getTerm() && shouldAdoptTerm(message)) {
       adoptTerm(message.term());
     }
@@ -253,7 +278,7 @@ final class RoleMachine {
 
   /** Starts an election, unless this node leads or may not be elected. */
   void startElection(VoteKind kind) {
-    if (leader != null || !candidacy || diverged || uncertainty != null || !isElectable()) {
+    if (leader != null || left || !candidacy || diverged || uncertainty != null || !isElectable()) {
       return;
     }
     long term = state.getTerm() + 1;

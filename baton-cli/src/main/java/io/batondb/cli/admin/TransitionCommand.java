@@ -62,10 +62,7 @@ abstract class TransitionCommand implements Subcommand {
       RoleRecord roles = session.getView().roles();
       output.printHeading("Pair " + roles.pairName());
       if (target != null) {
-        output.requireUsage(
-            roles.roles().containsKey(target),
-            "%s is not one of the clusters %s"
-                .formatted(Diagnostics.describeValue(target), roles.roles().keySet()));
+        requireCluster(output, roles, target);
       }
       return runCommand(session, new TransitionRunner(session, output::printProgress));
     }
@@ -96,6 +93,13 @@ abstract class TransitionCommand implements Subcommand {
     return result.outcome() == RoleChange.Outcome.COMPLETED
         ? ExitStatus.OK
         : ExitStatus.ROLES_UNCHANGED;
+  }
+
+  static void requireCluster(OutputOptions output, RoleRecord roles, String cluster) {
+    output.requireUsage(
+        roles.roles().containsKey(cluster),
+        "%s is not one of the clusters %s"
+            .formatted(Diagnostics.describeValue(cluster), roles.roles().keySet()));
   }
 
   static String formatResult(RoleChange result) {

@@ -11,6 +11,7 @@ import io.batondb.core.peer.NodeContext;
 import io.batondb.core.peer.Responder;
 import io.batondb.core.placement.ServerChanges;
 import io.batondb.core.port.RoleStore;
+import io.batondb.core.recovery.RecoveryService;
 import io.batondb.protocol.BatonException;
 import io.batondb.protocol.ErrorCode;
 import io.batondb.protocol.cluster.FailoverPolicy;
@@ -35,13 +36,16 @@ public final class AdminService {
   private final TransitionRequests transitions;
   private final ChangeBarrier barrier;
   private final LoadRequests loads;
+  private final RecoveryService recovery;
   private int pendingCount;
 
   public AdminService(
       NodeContext context,
       StatusCollector statusCollector,
       TransitionRequests transitions,
-      ChangeBarrier barrier) {
+      ChangeBarrier barrier,
+      RecoveryService recovery) {
+    this.recovery = recovery;
     this.context = context;
     this.statusCollector = statusCollector;
     this.transitions = transitions;
@@ -95,6 +99,8 @@ public final class AdminService {
           transitions.awaitResult(abort.transitionId(), true, responder);
       case AdminRequest.ResolveFork resolve ->
           new ForkResolution(context, statusCollector).resolveForks(resolve, responder);
+      case AdminRequest.RecoverPartitions recover -> recovery.recoverPartitions(recover, responder);
+      case AdminRequest.PromoteCluster promote -> recovery.promoteCluster(promote, responder);
       case AdminRequest.GetLossReport get -> respondWithLossReport(get, responder);
       case AdminRequest.SetFailoverPolicy set -> setFailoverPolicy(set.policy(), responder);
       case AdminRequest.AddServer add ->

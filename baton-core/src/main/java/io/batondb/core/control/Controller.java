@@ -29,7 +29,7 @@ public final class Controller {
   private static final long DRAIN_BROADCAST_DELAY_MILLIS = 500;
 
   private final NodeContext context;
-  private final StatusCollector statusCollector;
+  private final Consumer<Consumer<PairStatus>> collectStatus;
   private final DrainTracker drainTracker;
   private @Nullable Progress progress;
   private boolean committing;
@@ -51,10 +51,13 @@ public final class Controller {
     }
   }
 
+  /** See {@link StatusCollector#collectStatus} for {@code collectStatus}. */
   public Controller(
-      NodeContext context, StatusCollector statusCollector, DrainTracker drainTracker) {
+      NodeContext context,
+      Consumer<Consumer<PairStatus>> collectStatus,
+      DrainTracker drainTracker) {
     this.context = context;
-    this.statusCollector = statusCollector;
+    this.collectStatus = collectStatus;
     this.drainTracker = drainTracker;
   }
 
@@ -118,7 +121,7 @@ public final class Controller {
       return;
     }
     collecting = true;
-    statusCollector.collectStatus(status -> {
+    collectStatus.accept(status -> {
       collecting = false;
       if (roles.equals(context.metadata().getRoles())) {
         onStatus.accept(status);
@@ -131,6 +134,12 @@ public final class Controller {
    * it is too late.
    */
   void abort(RoleRecord roles, String reason) {
+    if (Objects.requireNonNull(roles.transition())
+        .id()
+        .equals(context.metadata().getRecoveries().promotionId())) {
+      // The target was Offline, so it is no valid Standby to roll back to.
+      return;
+    }
     if (roles.getActive() == null) {
       RoleRecord next = RoleTransitions.activate(roles, roles.getOwner());
       commitResult(

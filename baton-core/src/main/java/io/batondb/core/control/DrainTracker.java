@@ -2,6 +2,7 @@ package io.batondb.core.control;
 
 import io.batondb.core.peer.PeerMessage;
 import io.batondb.protocol.cluster.RoleChange;
+import io.batondb.protocol.cluster.RoleRecord;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -10,20 +11,31 @@ import java.util.TreeMap;
 public final class DrainTracker {
   private final SortedMap<Integer, RoleChange.Watermark> watermarks = new TreeMap<>();
   private long epoch;
+  private long recoveryVersion;
 
-  /** A drained partition stays drained, so a late or repeated notice is still valid. */
+  /**
+   * A drained partition stays drained until a recovery replaces its group, so a late or repeated
+   * notice is still valid.
+   */
   public void recordDrain(PeerMessage.DrainNotice notice) {
-    if (notice.epoch() > epoch) {
+    if (notice.epoch() > epoch
+        || (notice.epoch() == epoch && notice.recoveryVersion() > recoveryVersion)) {
+      recoveryVersion = notice.recoveryVersion();
       epoch = notice.epoch();
       watermarks.clear();
     }
-    if (notice.epoch() == epoch) {
+    if (notice.epoch() == epoch && notice.recoveryVersion() == recoveryVersion) {
       notice.partitions().forEach(watermark -> watermarks.put(watermark.partition(), watermark));
     }
   }
 
-  /** Returns the watermarks of the partitions that are drained in exactly {@code fenceEpoch}. */
-  List<RoleChange.Watermark> getWatermarks(long fenceEpoch) {
-    return fenceEpoch == epoch ? List.copyOf(watermarks.values()) : List.of();
+  /**
+   * Returns the watermarks of the partitions that are drained in the epoch and the groups of {@code
+   * roles}.
+   */
+  List<RoleChange.Watermark> getWatermarks(RoleRecord roles) {
+    return roles.epoch() == epoch && roles.recoveryVersion() == recoveryVersion
+        ? List.copyOf(watermarks.values())
+        : List.of();
   }
 }

@@ -1,12 +1,14 @@
 package io.batondb.core.control;
 
 import io.batondb.core.metadata.Documents;
+import io.batondb.core.metadata.PartitionRecovery;
 import io.batondb.core.peer.NodeContext;
 import io.batondb.protocol.cluster.LossReport;
 import io.batondb.protocol.cluster.PairStatus;
 import io.batondb.protocol.cluster.Role;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,7 +39,7 @@ public final class LossReporter {
     statusCollector.collectStatus(status -> {
       List<LossReport.Tail> tails =
           status.getCluster(report.cluster()).partitions().stream()
-              .map(partition -> findTail(report, partition))
+              .map(partition -> findVerifiedTail(report, partition))
               .filter(Objects::nonNull)
               .toList();
       if (tails.size() == report.partitions().size()) {
@@ -53,6 +55,28 @@ public final class LossReporter {
         running = false;
       }
     });
+  }
+
+  /**
+   * A group that was recovered may lack the end of the tail, unless an earlier report has covered
+   * that.
+   */
+  private LossReport.@Nullable Tail findVerifiedTail(
+      LossReport report, PairStatus.PartitionStatus partition) {
+    LossReport.Tail tail = findTail(report, partition);
+    PartitionRecovery recovery =
+        context.metadata().findRecovery(report.cluster(), partition.partition());
+    if (tail == null || recovery == null) {
+      return tail;
+    }
+    boolean complete =
+        recovery.owner()
+            ? LongStream.range(recovery.epoch() + 1, report.epoch())
+                .mapToObj(epoch -> context.metadata().findLossReport(epoch))
+                .anyMatch(earlier ->
+                    earlier != null && earlier.partitions().get(partition.partition()).isAffected())
+            : recovery.epoch() < report.epoch();
+    return complete ? tail : new LossReport.Tail(null, false, tail.counts(), tail.forkPosition());
   }
 
   /**

@@ -142,6 +142,7 @@ final class RoleTransitions {
         lastTransitionId,
         abandonment,
         List.copyOf(lossEpochs),
-        current.grantors());
+        current.grantors(),
+        current.recoveryVersion());
   }
 }

@@ -92,7 +92,7 @@ final class SwitchoverSteps implements TransitionSteps {
   }
 
   private void advanceDrain(RoleRecord roles) {
-    List<RoleChange.Watermark> watermarks = drainTracker.getWatermarks(roles.epoch());
+    List<RoleChange.Watermark> watermarks = drainTracker.getWatermarks(roles);
     if (request.target().equals(context.getCluster())
         && watermarks.size() == context.metadata().getTopology().partitionCount()) {
       controller.complete(

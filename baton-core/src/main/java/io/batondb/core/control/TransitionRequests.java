@@ -1,6 +1,7 @@
 package io.batondb.core.control;
 
 import io.batondb.core.metadata.Documents;
+import io.batondb.core.metadata.Recoveries;
 import io.batondb.core.peer.DocumentUpdate;
 import io.batondb.core.peer.NodeContext;
 import io.batondb.core.peer.Responder;
@@ -9,7 +10,6 @@ import io.batondb.protocol.ErrorCode;
 import io.batondb.protocol.Json;
 import io.batondb.protocol.Names;
 import io.batondb.protocol.cluster.LossReport;
-import io.batondb.protocol.cluster.PairStatus;
 import io.batondb.protocol.cluster.RoleChange;
 import io.batondb.protocol.cluster.RoleRecord;
 import io.batondb.protocol.cluster.Topology;
@@ -18,7 +18,7 @@ import io.batondb.protocol.message.AdminRequest;
 import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
+import java.util.function.BiFunction;
 
 /** Answers the operator's requests to start, await and abort a role change. */
 public final class TransitionRequests {
@@ -44,22 +44,66 @@ public final class TransitionRequests {
   public void startTransition(AdminRequest.StartTransition request, Responder responder) {
     TransitionRules.validate(request.transition(), context.metadata().getRoles().roles().keySet());
     if (request.transition().kind() == Transition.Kind.FAILOVER) {
-      statusCollector.collectStatus(status -> recordTransition(request, status, responder));
+      statusCollector.collectStatus(status ->
+          recordTransition(
+              request.transition(),
+              responder,
+              (_, roles) -> {
+                TransitionRules.requireStartable(
+                    roles, request.transition(), request.expectedEpoch());
+                TransitionRules.requireFailoverPossible(
+                    request.transition(), status, roles.epoch());
+                return roles;
+              }));
     } else {
-      recordTransition(request, null, responder);
+      recordTransition(
+          request.transition(),
+          responder,
+          (_, roles) -> {
+            TransitionRules.requireStartable(roles, request.transition(), request.expectedEpoch());
+            return roles;
+          });
     }
+  }
+
+  /** Starts a failover to an Offline cluster, if the role record is still {@code plannedRoles}. */
+  public void startPromotion(Transition transition, RoleRecord plannedRoles, Responder responder) {
+    recordTransition(
+        transition,
+        responder,
+        (update, roles) -> {
+          TransitionRules.validate(transition, roles.roles().keySet());
+          if (transition.kind() != Transition.Kind.FAILOVER) {
+            throw BatonException.invalid(
+                "kind=%s of a promotion must be failover", transition.kind());
+          }
+          if (!roles.equals(plannedRoles)) {
+            throw new BatonException(
+                ErrorCode.UNAVAILABLE, "the plan is not of role version=" + roles.version());
+          }
+          Recoveries recoveries =
+              context.metadata().getRecoveries().withPromotion(roles, transition.id());
+          update.put(Documents.RECOVERIES, recoveries);
+          giveUpExport(update, roles);
+          return roles.withVersions(roles.version(), recoveries.version());
+        },
+        Documents.RECOVERIES);
   }
 
   /**
    * The history document is created with the role record, so a late retry cannot start the change
-   * again.
+   * again. {@code prepare} checks the stored role record, may change {@code otherPaths}, and
+   * returns the record to start from.
    */
   private void recordTransition(
-      AdminRequest.StartTransition request, @Nullable PairStatus status, Responder responder) {
-    Transition transition = request.transition();
+      Transition transition,
+      Responder responder,
+      BiFunction<DocumentUpdate, RoleRecord, RoleRecord> prepare,
+      String... otherPaths) {
     String historyPath = Documents.getHistoryPath(transition.id());
     RoleRecord known = context.metadata().getRoles();
     var paths = new LinkedHashSet<>(List.of(Documents.ROLES, Documents.TOPOLOGY, historyPath));
+    paths.addAll(List.of(otherPaths));
     if (known.transition() != null) {
       paths.add(Documents.getHistoryPath(known.transition().id()));
     }
@@ -86,11 +130,7 @@ public final class TransitionRequests {
                 ErrorCode.UNAVAILABLE,
                 "the read of the loss report of epoch=" + reportEpoch + " was stale");
           }
-          TransitionRules.requireStartable(roles, transition, request.expectedEpoch());
-          if (status != null) {
-            TransitionRules.requireFailoverPossible(transition, status, roles.epoch());
-          }
-          putFirstStep(update, roles, transition);
+          putFirstStep(update, prepare.apply(update, roles), transition);
           return () -> responder.respond(new AdminRequest.TransitionResponse(null));
         });
   }
@@ -112,13 +152,18 @@ public final class TransitionRequests {
     }
     if (transition.kind() == Transition.Kind.REJOIN && transition.forced()) {
       update.put(Documents.TOPOLOGY, topology.withNewGeneration(transition.target()));
-      Long reportEpoch = roles.findAbandonmentReportEpoch();
-      if (reportEpoch != null) {
-        String lossPath = Documents.getLossPath(reportEpoch);
-        LossReport report = update.get(lossPath, LossReport.class);
-        if (!report.isFinal()) {
-          update.put(lossPath, report.withoutExport());
-        }
+      giveUpExport(update, roles);
+    }
+  }
+
+  /** Makes the report of the Offline cluster's lost tail final, without its rows. */
+  private static void giveUpExport(DocumentUpdate update, RoleRecord roles) {
+    Long reportEpoch = roles.findAbandonmentReportEpoch();
+    if (reportEpoch != null) {
+      String lossPath = Documents.getLossPath(reportEpoch);
+      LossReport report = update.get(lossPath, LossReport.class);
+      if (!report.isFinal()) {
+        update.put(lossPath, report.withoutExport());
       }
     }
   }

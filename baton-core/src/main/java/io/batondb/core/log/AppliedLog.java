@@ -189,6 +189,10 @@ public final class AppliedLog {
     return appliedIndex;
   }
 
+  public LogPoint getAppliedPoint() {
+    return new LogPoint(appliedIndex, appliedTerm);
+  }
+
   long getSavedIndex() {
     return savedIndex;
   }

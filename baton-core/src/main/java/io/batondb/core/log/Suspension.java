@@ -19,7 +19,13 @@ public record Suspension(Kind kind, long epoch, long sharedPosition, long remote
     /** The log may lack committed records. It takes what the other cluster has. */
     POSSIBLE_LOSS,
     /** The clusters have different records at one position. An operator chooses between them. */
-    FORK
+    FORK,
+    /**
+     * A possible loss, in which the records after {@code sharedPosition} may stand in the positions
+     * of the lost ones. They are kept, but the report's cut is before them, and they are not
+     * replicated until it exists.
+     */
+    UNVERIFIED_TAIL
   }
 
   /** Returns the suspension of a log that may lack records of {@code epoch} or earlier. */
@@ -37,6 +43,11 @@ public record Suspension(Kind kind, long epoch, long sharedPosition, long remote
     LossReport.Range range = report.partitions().get(partition);
     return report.epoch() > epoch
         && (isFork() ? range.cutPosition() <= sharedPosition : range.isAffected());
+  }
+
+  /** Returns the position up to which a stream that ends at {@code position} has lost no write. */
+  public long limitCut(long position) {
+    return kind == Kind.POSSIBLE_LOSS ? position : Math.min(position, sharedPosition);
   }
 
   void writeTo(ByteBuf output) {

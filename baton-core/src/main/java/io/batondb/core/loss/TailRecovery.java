@@ -3,6 +3,7 @@ package io.batondb.core.loss;
 import io.batondb.core.link.RouterPool;
 import io.batondb.core.log.AppliedLog;
 import io.batondb.core.log.StreamTail;
+import io.batondb.core.metadata.PartitionRecovery;
 import io.batondb.core.peer.NodeContext;
 import io.batondb.core.replication.StreamComparison;
 import io.batondb.core.stream.RoleEntry;
@@ -101,6 +102,9 @@ public final class TailRecovery {
         : !report.partitions().get(log.getPartition()).isAffected()) {
       return;
     }
+    if (isCatchingUp(report)) {
+      return;
+    }
     // The seal is a fence, after which no leader can append to the epoch, whatever role record it
     // has.
     tail.appendControl(StreamRecord.Type.FENCE, abandonment.epoch());
@@ -144,6 +148,16 @@ public final class TailRecovery {
       }
       rewind.advance();
     }
+  }
+
+  /** A recovered group may be behind the cut, where a seal would fork the stream. */
+  private boolean isCatchingUp(@Nullable LossReport report) {
+    PartitionRecovery recovery =
+        context.metadata().findRecovery(context.getCluster(), log.getPartition());
+    return recovery != null
+        && recovery.epoch() >= tail.getRole().epoch()
+        && (report == null
+            || tail.getPosition() < report.partitions().get(log.getPartition()).cutPosition());
   }
 
   private Router getActiveRouter(RoleRecord roles) {

@@ -25,6 +25,7 @@ public final class Documents {
   public static final String LINKS = "links";
   public static final String HISTORY = "history";
   public static final String LOSSES = "losses";
+  public static final String RECOVERIES = "recoveries";
   public static final String FAILOVER_POLICY = "failover-policy";
 
   private Documents() {}
@@ -67,7 +68,8 @@ public final class Documents {
                 List.of(),
                 roles.keySet().stream()
                     .map(name -> new RoleRecord.Grantors(name, topology.getReplicas(name, 0)))
-                    .toList())),
+                    .toList(),
+                0)),
         put(TOPOLOGY, 0, topology),
         put(CATALOG, 0, new Catalog(pairId, 1, 1, List.of())),
         put(LINKS, 0, new InboundLinks(pairId, 1, List.of(), List.of())),

@@ -43,6 +43,10 @@ public final class MetadataCache {
   private final ViewTracker viewTracker = new ViewTracker();
   private final Map<Long, LossReport> lossReportsByEpoch = new HashMap<>();
   private FailoverPolicy failoverPolicy = FailoverPolicy.MANUAL;
+  private Recoveries recoveries = Recoveries.NONE;
+
+  /** The latest role record that has arrived before its {@link Recoveries}. */
+  private @Nullable RoleRecord deferredRoles;
 
   public void watch(RoleStore store) {
     watchDocuments(
@@ -58,6 +62,8 @@ public final class MetadataCache {
         Documents.FAILOVER_POLICY,
         FailoverPolicy.class,
         (path, policy) -> failoverPolicy = policy);
+    watchDocuments(
+        store, Documents.RECOVERIES, Recoveries.class, (path, document) -> offer(document));
     watchDocuments(store, Documents.ROLES, RoleRecord.class, (path, document) -> offer(document));
     watchDocuments(store, Documents.TOPOLOGY, Topology.class, (path, document) -> offer(document));
     watchDocuments(store, Documents.CATALOG, Catalog.class, (path, document) -> offer(document));
@@ -109,6 +115,13 @@ public final class MetadataCache {
       if (viewTracker.findMismatch(next) == null) {
         loads.offerChangeLog(next);
       }
+    } else if (document instanceof Recoveries next) {
+      offerRecoveries(next);
+    } else if (document instanceof RoleRecord next
+        && next.recoveryVersion() > recoveries.version()) {
+      if (deferredRoles == null || next.version() > deferredRoles.version()) {
+        deferredRoles = next;
+      }
     } else if (viewTracker.mergeDocument(document)) {
       PairView view = getView();
       if (previous == null || document instanceof RoleRecord) {
@@ -122,6 +135,25 @@ public final class MetadataCache {
       }
       listeners.forEach(listener -> listener.accept(view));
     }
+  }
+
+  private void offerRecoveries(Recoveries next) {
+    if (viewTracker.findMismatch(next) == null && next.version() > recoveries.version()) {
+      recoveries = next;
+      if (deferredRoles != null) {
+        offer(deferredRoles);
+      }
+    }
+  }
+
+  /** Returns the recoveries that the role record requires, or later ones. */
+  public Recoveries getRecoveries() {
+    return recoveries;
+  }
+
+  /** Returns the latest recovery of {@code partition} in the current data of {@code cluster}. */
+  public @Nullable PartitionRecovery findRecovery(String cluster, int partition) {
+    return recoveries.findRecovery(cluster, partition, getTopology().getGeneration(cluster));
   }
 
   private static void logRoles(RoleRecord roles) {
@@ -193,6 +225,9 @@ public final class MetadataCache {
       long topologyVersion,
       DefinitionVersions definitions,
       Consumer<Message> receiver) {
+    if (recoveries.roleVersion() > Math.max(0, roleVersion)) {
+      receiver.accept(recoveries);
+    }
     if (links != null && links.version() > definitions.links()) {
       receiver.accept(links);
     }

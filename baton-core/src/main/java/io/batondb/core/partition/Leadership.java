@@ -121,6 +121,8 @@ final class Leadership {
         // Under a lease, the activation's version is above that of every load that has opened.
         if (tail.getRole().epoch() < epoch && context.lease().isValid()) {
           tail.appendControl(StreamRecord.Type.ACTIVATE, epoch);
+          // A suspension of this very epoch outlasts a failover's activation.
+          witness.updateState();
         }
       }
       case ACTIVE_TO_STANDBY -> tail.appendControl(StreamRecord.Type.FENCE, epoch);

@@ -6,6 +6,7 @@ import io.batondb.core.log.Keyspaces;
 import io.batondb.core.log.LogTrimmer;
 import io.batondb.core.peer.NodeContext;
 import io.batondb.core.peer.PeerMessage;
+import io.batondb.core.peer.ReplicaCopy;
 import io.batondb.core.peer.Responder;
 import io.batondb.core.problem.ProblemSource;
 import io.batondb.core.problem.WriteObstacle;
@@ -55,6 +56,7 @@ public final class Replica implements PendingSave.Source {
   private final int groupId;
   private final GroupMembers members;
   private final DamageRepair damageRepair;
+  private final GroupIncarnation incarnation;
   private final SnapshotSender snapshotSender;
   private final SnapshotFetcher snapshotFetcher;
   private final List<ProblemSource> problemSources = new ArrayList<>();
@@ -92,6 +94,8 @@ public final class Replica implements PendingSave.Source {
     snapshotSender =
         new SnapshotSender(context, raft, log, host.getSnapshotSlots(), members.getDamaged());
     snapshotFetcher = SnapshotFetcher.forFollower(context, raft, log, host::requestSave);
+    incarnation =
+        new GroupIncarnation(context, raft, log, members, snapshotFetcher, host::requestSave);
     problemSources.add(problems -> {
       if (leadership != null) {
         leadership.getWitness().collectProblems(problems);
@@ -102,6 +106,7 @@ public final class Replica implements PendingSave.Source {
 
   /** Starts an election at once if this is the preferred leader. */
   public void start() {
+    incarnation.reconcile();
     if (members.getPlacement().getFirst() == context.self().id()) {
       raft.campaign();
     }
@@ -199,6 +204,7 @@ public final class Replica implements PendingSave.Source {
   }
 
   private void reconcileRole() {
+    incarnation.reconcile();
     updateLeadership();
     if (leadership != null) {
       leadership.reconcileRole();
@@ -341,6 +347,11 @@ public final class Replica implements PendingSave.Source {
   /** Returns whether every voter of the group is damaged. */
   public boolean isBeyondRepair() {
     return isDamaged() && !damageRepair.hasIntactPeer();
+  }
+
+  public ReplicaCopy describeCopy() {
+    return incarnation.describeCopy(
+        raft.hasRecentQuorum() && log.hasAppliedCurrentTerm(), isDamaged());
   }
 
   DamageRepair getDamageRepair() {

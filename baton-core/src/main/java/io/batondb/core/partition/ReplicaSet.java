@@ -245,7 +245,9 @@ public final class ReplicaSet implements ReplicaHost {
       var drains = new TreeMap<>(drainsByEpoch);
       drainsByEpoch.clear();
       drains.forEach((epoch, watermarks) ->
-          listener.onDrained(new PeerMessage.DrainNotice(epoch, watermarks)));
+          listener.onDrained(
+              new PeerMessage.DrainNotice(
+                  epoch, context.metadata().getRoles().recoveryVersion(), watermarks)));
     }
   }
 

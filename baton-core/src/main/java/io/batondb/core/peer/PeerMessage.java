@@ -181,7 +181,18 @@ public sealed interface PeerMessage extends Message {
   /**
    * Says that the Standby has committed and applied the fence of {@code epoch} in these partitions.
    */
-  record DrainNotice(long epoch, List<RoleChange.Watermark> partitions) implements PeerMessage {}
+  record DrainNotice(long epoch, long recoveryVersion, List<RoleChange.Watermark> partitions)
+      implements PeerMessage {}
+
+  /** Asks for a {@link CopyList}. */
+  record CopyListRequest(long requestId) implements PeerMessage {}
+
+  /**
+   * The sender's replicas. Those that the recoveries of {@code recoveryVersion} replace have
+   * stopped.
+   */
+  record CopyList(long requestId, long recoveryVersion, List<ReplicaCopy> copies)
+      implements PeerMessage {}
 
   /** Asks for a {@link DefinitionResponse}. */
   record DefinitionRequest(long requestId) implements PeerMessage {}

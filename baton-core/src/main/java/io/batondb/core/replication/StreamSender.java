@@ -3,6 +3,7 @@ package io.batondb.core.replication;
 import io.batondb.core.log.AppliedLog;
 import io.batondb.core.log.StreamReader;
 import io.batondb.core.log.StreamTail;
+import io.batondb.core.log.Suspension;
 import io.batondb.core.peer.NodeContext;
 import io.batondb.core.peer.PeerMessage;
 import io.batondb.core.stream.StreamPoint;
@@ -197,7 +198,9 @@ public final class StreamSender {
 
   /** Returns whether records of this log may continue the other cluster's stream. */
   private boolean canContinue(PeerMessage.StreamProgress progress) {
+    Suspension suspension = tail.findSuspension();
     return isSource()
+        && (suspension == null || suspension.kind() != Suspension.Kind.UNVERIFIED_TAIL)
         && progress.tailPosition() <= getSharedLimit(progress)
         && !progress.needsSnapshot()
         && !progress.forked()

@@ -216,15 +216,16 @@ public final class StreamWitness {
       return null;
     }
     Suspension applied = log.findSuspension();
+    Suspension suspension = tail.findSuspension();
     boolean settled =
         applied != null
-            && applied.equals(tail.findSuspension())
+            && applied.equals(suspension)
             && coverage.hasAllReportsAfter(applied.epoch());
     StreamHead head = log.getHead();
     var range =
         new LossReport.Range(
             log.getPartition(),
-            Math.min(head.position(), getRetainedPosition()),
+            suspension == null ? head.position() : suspension.limitCut(head.position()),
             head.timeMillis(),
             Math.max(head.position(), remote.getKnownPosition()),
             log.getState().getMinActivationVersion(),

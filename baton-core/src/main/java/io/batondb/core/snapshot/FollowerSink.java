@@ -3,6 +3,7 @@ package io.batondb.core.snapshot;
 import io.batondb.core.log.AppliedLog;
 import io.batondb.core.peer.NodeContext;
 import io.batondb.protocol.schema.RowBlock;
+import io.batondb.raft.Incarnations;
 import io.batondb.raft.Membership;
 import io.batondb.raft.RaftNode;
 import java.nio.ByteBuffer;
@@ -18,6 +19,7 @@ final class FollowerSink implements SnapshotFetcher.Sink {
   private final AppliedLog log;
   private final Consumer<Runnable> requestSave;
   private long index;
+  private long incarnation;
   private int liveKeyspace;
   private boolean saving;
 
@@ -31,10 +33,14 @@ final class FollowerSink implements SnapshotFetcher.Sink {
   @Override
   public boolean begin(SnapshotHeader header) {
     index = header.point().index();
+    incarnation = Incarnations.getIncarnation(header.point().term());
     liveKeyspace = log.getKeyspaces().getLive();
     if (isValid()) {
       log.getKeyspaces().beginRestore();
-    } else if (index < log.getAppliedIndex() && raft.isMissing(header.point()) && !saving) {
+    } else if (isOwnIncarnation()
+        && index < log.getAppliedIndex()
+        && raft.isMissing(header.point())
+        && !saving) {
       // The rows were saved ahead of the log before a crash. The leader may need this replica to
       // commit, and so to reach a later snapshot.
       log.discardPositions();
@@ -52,7 +58,12 @@ final class FollowerSink implements SnapshotFetcher.Sink {
     return !saving
         && !raft.isLeader()
         && index >= log.getAppliedIndex()
+        && isOwnIncarnation()
         && liveKeyspace == log.getKeyspaces().getLive();
+  }
+
+  private boolean isOwnIncarnation() {
+    return !raft.hasLeftGroup() && incarnation == Incarnations.getIncarnation(raft.getTerm());
   }
 
   @Override

@@ -19,6 +19,8 @@ import org.jspecify.annotations.Nullable;
  *     afterwards
  * @param lossEpochs the epochs of all {@link LossReport}s, ascending
  * @param grantors the last list of a cluster is its current one; earlier ones are being retired
+ * @param recoveryVersion the version of the operator's recoveries that a server must have before it
+ *     takes this record
  */
 public record RoleRecord(
     String pairId,
@@ -30,7 +32,8 @@ public record RoleRecord(
     @Nullable String lastTransitionId,
     @Nullable Abandonment abandonment,
     List<Long> lossEpochs,
-    List<Grantors> grantors)
+    List<Grantors> grantors,
+    long recoveryVersion)
     implements PairDocument {
 
   /** Creates a record with no history and no grantors. */
@@ -41,7 +44,7 @@ public record RoleRecord(
       long epoch,
       SortedMap<String, Role> roles,
       @Nullable Transition transition) {
-    this(pairId, pairName, version, epoch, roles, transition, null, null, List.of(), List.of());
+    this(pairId, pairName, version, epoch, roles, transition, null, null, List.of(), List.of(), 0);
   }
 
   /**
@@ -118,16 +121,26 @@ public record RoleRecord(
 
   /** Returns the next version, with other grantors. */
   public RoleRecord withGrantors(List<Grantors> next) {
+    return copyWith(version + 1, List.copyOf(next), recoveryVersion);
+  }
+
+  public RoleRecord withVersions(long nextVersion, long nextRecoveryVersion) {
+    return copyWith(nextVersion, grantors, nextRecoveryVersion);
+  }
+
+  private RoleRecord copyWith(
+      long nextVersion, List<Grantors> nextGrantors, long nextRecoveryVersion) {
     return new RoleRecord(
         pairId,
         pairName,
-        version + 1,
+        nextVersion,
         epoch,
         roles,
         transition,
         lastTransitionId,
         abandonment,
         lossEpochs,
-        List.copyOf(next));
+        nextGrantors,
+        nextRecoveryVersion);
   }
 }

@@ -6,6 +6,7 @@ import io.batondb.protocol.cluster.InboundLinks;
 import io.batondb.protocol.cluster.LoadRecord;
 import io.batondb.protocol.cluster.LossReport;
 import io.batondb.protocol.cluster.PairStatus;
+import io.batondb.protocol.cluster.RecoveryPlan;
 import io.batondb.protocol.cluster.RoleChange;
 import io.batondb.protocol.cluster.RoleRecord;
 import io.batondb.protocol.cluster.ServerInfo;
@@ -117,6 +118,28 @@ public sealed interface AdminRequest extends Message {
    * takes the other cluster Offline with a loss report. Returns the {@link RoleRecord}.
    */
   record ResolveFork(String keptCluster, long expectedEpoch) implements AdminRequest {}
+
+  /**
+   * Returns the {@link RecoveryPlan} for the partitions of {@code cluster} that have no quorum, and
+   * starts it if {@code confirmed}. Only a server of that cluster answers.
+   *
+   * @param partitions empty for all
+   * @param source a server of {@code cluster} or the other cluster; null for the latest copy
+   * @param poweredOff the operator's assurance that the servers that do not respond do not run
+   * @param allowEmpty whether a partition without any copy continues without its rows
+   */
+  record RecoverPartitions(
+      String cluster,
+      List<Integer> partitions,
+      @Nullable String source,
+      boolean confirmed,
+      boolean poweredOff,
+      boolean allowEmpty)
+      implements AdminRequest {}
+
+  /** Like {@link RecoverPartitions}, for a failover whose target is Offline. */
+  record PromoteCluster(Transition transition, boolean confirmed, boolean poweredOff)
+      implements AdminRequest {}
 
   /** Stores and returns {@code policy}. */
   record SetFailoverPolicy(FailoverPolicy policy) implements AdminRequest {}

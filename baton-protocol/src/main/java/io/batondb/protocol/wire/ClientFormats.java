@@ -3,6 +3,7 @@ package io.batondb.protocol.wire;
 import io.batondb.protocol.cluster.FailoverPolicy;
 import io.batondb.protocol.cluster.InboundLinks;
 import io.batondb.protocol.cluster.LossReport;
+import io.batondb.protocol.cluster.RecoveryPlan;
 import io.batondb.protocol.cluster.RoleRecord;
 import io.batondb.protocol.cluster.Topology;
 import io.batondb.protocol.message.AdminRequest;
@@ -138,6 +139,9 @@ final class ClientFormats {
         .addJson(63, AdminRequest.ResolveFork.class)
         .addJson(92, AdminRequest.RepairLoads.class)
         .addJson(93, AdminRequest.LoadRepairStep.class)
+        .addJson(94, AdminRequest.RecoverPartitions.class)
+        .addJson(95, AdminRequest.PromoteCluster.class)
+        .addJson(96, RecoveryPlan.class)
         .addJson(70, AdminRequest.GetLinks.class)
         .addJson(71, AdminRequest.CreateLink.class)
         .addJson(72, AdminRequest.UpdateLink.class)

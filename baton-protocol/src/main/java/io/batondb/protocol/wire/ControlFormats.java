@@ -89,6 +89,7 @@ final class ControlFormats {
           writeString(grantors.cluster(), out);
           writeList(grantors.serverIds(), out, (id, ids) -> ids.writeInt(id));
         });
+    buffer.writeLong(record.recoveryVersion());
   }
 
   static RoleRecord readRoleRecord(ByteBuf buffer) {
@@ -112,7 +113,8 @@ final class ControlFormats {
             buffer, in -> new RoleRecord.Abandonment(readString(in), in.readLong(), in.readLong())),
         readList(buffer, ByteBuf::readLong),
         readList(
-            buffer, in -> new RoleRecord.Grantors(readString(in), readList(in, ByteBuf::readInt))));
+            buffer, in -> new RoleRecord.Grantors(readString(in), readList(in, ByteBuf::readInt))),
+        buffer.readLong());
   }
 
   private static void writeTransition(Transition transition, ByteBuf buffer) {

@@ -13,6 +13,7 @@ import io.batondb.verification.simulation.fault.Fault;
 import io.batondb.verification.simulation.fault.FaultInjector;
 import io.batondb.verification.simulation.operator.ForkResolver;
 import io.batondb.verification.simulation.operator.RandomOperator;
+import io.batondb.verification.simulation.operator.RecoveryOperator;
 import io.batondb.verification.simulation.runtime.EventQueue;
 import io.batondb.verification.simulation.workload.LoadWorkload;
 import java.time.Duration;
@@ -27,6 +28,7 @@ import java.util.concurrent.Future;
  */
 public final class RandomScenario {
   private static final Duration FAULT_PHASE = Duration.ofSeconds(25);
+  private static final Duration RECOVERY_PHASE = Duration.ofSeconds(15);
   private static final Duration SWITCHOVER_LIMIT = Duration.ofSeconds(10);
   private static final Duration SWITCHOVER_RETRY_DELAY = Duration.ofMillis(500);
 
@@ -97,6 +99,10 @@ public final class RandomScenario {
 
     operator.stop();
     faults.stop();
+    if (simulation.getDeployment().areLastResortsPermitted()) {
+      new RecoveryOperator(simulation.getOperator(), simulation.getPair(), events).start();
+      simulation.runFor(RECOVERY_PHASE);
+    }
     simulation.runUntil("every command had ended", operator::isIdle);
     simulation.awaitResult(simulation.getOperator().setFailoverPolicy(FailoverPolicy.MANUAL));
     requireSwitchover(simulation, events);

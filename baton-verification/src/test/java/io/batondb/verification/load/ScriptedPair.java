@@ -175,7 +175,8 @@ final class ScriptedPair {
             null,
             abandonment,
             List.of(),
-            List.of());
+            List.of(),
+            0);
     pushRoles();
   }
 

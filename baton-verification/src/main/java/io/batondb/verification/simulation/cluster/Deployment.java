@@ -25,6 +25,7 @@ public final class Deployment {
   private final SimulatedPair thirdCluster;
   private final List<SideWorkload> sideWorkloads = new ArrayList<>();
   private int clientMachineCount;
+  private boolean lastResortsPermitted;
   private long maxRequestedVersion;
 
   /** Creates the deployment with {@link #EAST} as the Active. Its servers are not started. */
@@ -79,6 +80,15 @@ public final class Deployment {
   public PathFilter selectReplicationLink() {
     Predicate<Machine> isServer = machine -> pair.findServer(machine) != null;
     return PathFilter.between(selectSite(EAST).and(isServer), selectSite(WEST).and(isServer));
+  }
+
+  /** Declares that a fault may have left a state that the pair cannot leave by itself. */
+  public void permitLastResorts() {
+    lastResortsPermitted = true;
+  }
+
+  public boolean areLastResortsPermitted() {
+    return lastResortsPermitted;
   }
 
   public EventQueue getEvents() {

@@ -3,6 +3,7 @@ package io.batondb.verification.simulation.cluster;
 import io.batondb.core.NodeSettings;
 import io.batondb.core.log.AppliedLog;
 import io.batondb.core.metadata.Documents;
+import io.batondb.core.metadata.Recoveries;
 import io.batondb.core.placement.ServerChanges;
 import io.batondb.core.port.RoleStore;
 import io.batondb.protocol.Json;
@@ -67,6 +68,7 @@ public final class SimulatedPair {
   private final List<BiConsumer<RoleRecord, RoleRecord>> roleObservers = new ArrayList<>();
   private final List<Consumer<LossReport>> lossObservers = new ArrayList<>();
   private final SortedMap<Long, LossReport> lossReports = new TreeMap<>();
+  private final List<Recoveries> recoveries = new ArrayList<>();
   private Topology topology;
   private RoleRecord roles;
 
@@ -147,6 +149,9 @@ public final class SimulatedPair {
       if (topology.lastServerId() > previousServerId) {
         startAddedServer(Objects.requireNonNull(topology.findServer(topology.lastServerId())));
       }
+    } else if (document.path().equals(Documents.RECOVERIES)) {
+      recoveries.add(Json.decode(document.data(), Recoveries.class));
+      network.getEvents().logEvent(recoveries.getLast().toString());
     } else if (document.path().equals(Documents.CATALOG)) {
       Catalog catalog = Json.decode(document.data(), Catalog.class);
       IntStream.range(1, catalog.nextTableId())
@@ -222,8 +227,19 @@ public final class SimulatedPair {
     return List.copyOf(lossReports.values());
   }
 
+  /** Returns the report of {@code epoch} as clients get it. */
+  public LossReport getStoredLossReport(long epoch) {
+    return Json.decode(
+        roleStore.getDocument(Documents.getLossPath(epoch)).data(), LossReport.class);
+  }
+
   public boolean isDropped(int tableId) {
     return droppedTableIds.contains(tableId);
+  }
+
+  /** Returns every version of the operator's recoveries. */
+  public List<Recoveries> getRecoveries() {
+    return List.copyOf(recoveries);
   }
 
   public Topology getTopology() {

@@ -183,7 +183,7 @@ public final class DiskAccidents {
     return deployment.getEvents().drawElement(deployment.getPair().getClusters());
   }
 
-  private static List<SimulatedServer> shuffleServers(Deployment deployment, String cluster) {
+  static List<SimulatedServer> shuffleServers(Deployment deployment, String cluster) {
     var servers = new ArrayList<>(deployment.getPair().getServers(cluster));
     Collections.shuffle(servers, deployment.getEvents().getRandom());
     return servers;

@@ -6,6 +6,7 @@ import io.batondb.protocol.BatonException;
 import io.batondb.protocol.cluster.FailoverPolicy;
 import io.batondb.protocol.cluster.LossReport;
 import io.batondb.protocol.cluster.PairStatus;
+import io.batondb.protocol.cluster.RecoveryPlan;
 import io.batondb.protocol.cluster.RoleChange;
 import io.batondb.protocol.cluster.RoleRecord;
 import io.batondb.protocol.cluster.Topology;
@@ -25,6 +26,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sends the requests of the operator's commands to a pair. A role change's result is its outcome.
@@ -37,10 +39,17 @@ public final class Operator {
   private final SimulatedProcess process;
   private final Router router;
   private final History history;
+  private final String idPrefix;
   private int transitionCount;
   private int addedServerCount;
 
   public Operator(SimulatedPair pair, Machine machine, History history) {
+    this(pair, machine, history, "transition");
+  }
+
+  /** The ids of the operator's role changes start with {@code idPrefix}. */
+  public Operator(SimulatedPair pair, Machine machine, History history, String idPrefix) {
+    this.idPrefix = idPrefix;
     this.pair = pair;
     this.history = history;
     process = machine.startProcess();
@@ -109,6 +118,36 @@ public final class Operator {
             getLastTransitionId(), kind, getPeerCluster(), forced, NAME, process.getWallMillis()));
   }
 
+  /** Confirms the recovery of every partition of {@code cluster} that has no quorum. */
+  public CompletableFuture<RecoveryPlan> recoverPartitions(
+      String cluster, @Nullable String source, boolean poweredOff) {
+    return recoverPartitions(
+        new AdminRequest.RecoverPartitions(cluster, List.of(), source, true, poweredOff, false));
+  }
+
+  public CompletableFuture<RecoveryPlan> recoverPartitions(AdminRequest.RecoverPartitions request) {
+    return requestPlan(request.cluster(), request);
+  }
+
+  public CompletableFuture<RecoveryPlan> promoteCluster(String cluster, boolean poweredOff) {
+    transitionCount++;
+    var transition =
+        new Transition(
+            getLastTransitionId(),
+            Transition.Kind.FAILOVER,
+            cluster,
+            true,
+            NAME,
+            process.getWallMillis());
+    return requestPlan(cluster, new AdminRequest.PromoteCluster(transition, true, poweredOff));
+  }
+
+  private CompletableFuture<RecoveryPlan> requestPlan(String cluster, AdminRequest request) {
+    return callServer(new Destination.AnyServer(cluster), request, RecoveryPlan.class)
+        .whenComplete((plan, failure) ->
+            process.getEvents().logEvent("operator: " + (plan != null ? plan : failure)));
+  }
+
   private String getPeerCluster() {
     return Objects.requireNonNull(pair.getRoles().getPeer(pair.getRoles().getOwner()));
   }
@@ -124,7 +163,7 @@ public final class Operator {
   }
 
   public String getLastTransitionId() {
-    return "transition-" + transitionCount;
+    return idPrefix + "-" + transitionCount;
   }
 
   public CompletableFuture<RoleChange> abortTransition(String id) {
