@@ -46,3 +46,6 @@ With the mutation `trust-wall-clock`, 17 of the first 30 seeds of the `CLOCK` ac
   noticed, because a source now keeps its target's time. The unit test of `Admission` does. The limit applies only to a version
   that would raise the partition's clock, so a loss replay is not refused after the time has stepped back.
 - The test of a stalled link stepped the source's clocks, which no longer has an effect. It now needs `accept-time`.
+- The first 600 seeds of the `CLOCK` accident found two defects. A server that had just started with a slow clock refused a load
+  for good, before it had an agreed time. And servers with empty disks and no majority each had a vote against the role store's
+  one, and took a time 9 hours ahead; a site now has one vote.

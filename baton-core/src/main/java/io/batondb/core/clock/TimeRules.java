@@ -157,7 +157,13 @@ final class TimeRules {
         new ArrayList<>(
             listPresent(evidence.localSite(), evidence.remoteSite(), evidence.roleStore()));
     if (evidence.localSite() == null) {
-      witnesses.addAll(evidence.localClocks());
+      List<ClockReading> clocks =
+          evidence.localClocks().stream()
+              .sorted(Comparator.comparingLong(ClockReading::offsetMicros))
+              .toList();
+      // Without a stream the median decides, in which one site must have only one vote.
+      witnesses.addAll(
+          lastStreamOffsetMicros == null ? List.of(clocks.get((clocks.size() - 1) / 2)) : clocks);
     }
     witnesses.sort(Comparator.comparingLong(ClockReading::offsetMicros));
     long offsetMicros =

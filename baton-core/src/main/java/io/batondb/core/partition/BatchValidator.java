@@ -61,7 +61,7 @@ public final class BatchValidator {
 
   /** Refuses a producer's {@code version} that lies in the future. */
   public static void validateVersion(long version, NodeContext context) {
-    if (version != 0 && version > context.getTimeMicros() + MAX_CLOCK_SKEW_MICROS) {
+    if (version != 0 && version > context.clock().requireTimeMicros() + MAX_CLOCK_SKEW_MICROS) {
       throw BatonException.invalid(
           "version=%d is more than 10 minutes ahead of the server's clock=%d",
           version, context.getTimeMicros());

@@ -13,6 +13,7 @@ import io.batondb.core.peer.Lease;
 import io.batondb.core.peer.NodeContext;
 import io.batondb.core.peer.Responder;
 import io.batondb.core.stream.StreamRecord;
+import io.batondb.protocol.BatonException;
 import io.batondb.protocol.ErrorCode;
 import io.batondb.protocol.cluster.Problem;
 import io.batondb.protocol.cluster.Role;
@@ -240,6 +241,15 @@ class AdmissionTest {
     long version = server.scheduler.getTrueMicros() + 60_000_000;
     tail.appendBatch(createClientBatch(1).withVersion(version));
     assertThat(admitBatch(createLinkBatch(1, Duration.ofSeconds(59)))).isTrue();
+  }
+
+  @Test
+  void serverWithoutAnAgreedTimeJudgesNoVersion() {
+    NodeContext starting = new ServerFixture().context;
+    assertThatThrownBy(() -> BatchValidator.validateVersion(Long.MAX_VALUE, starting))
+        .isInstanceOfSatisfying(
+            BatonException.class,
+            exception -> assertThat(exception.getCode()).isEqualTo(ErrorCode.UNAVAILABLE));
   }
 
   @Test
