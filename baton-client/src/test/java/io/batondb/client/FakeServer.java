@@ -146,7 +146,8 @@ final class FakeServer {
                   List.of(),
                   List.of(),
                   List.of(),
-                  List.of()));
+                  List.of(),
+                  0));
     } else {
       response = pair.changeCatalog((AdminRequest) request);
     }

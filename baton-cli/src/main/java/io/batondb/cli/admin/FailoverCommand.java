@@ -168,7 +168,7 @@ public final class FailoverCommand extends TransitionCommand {
             status.epoch(),
             view.roles().getOwner(),
             isKnown ? Instant.ofEpochMilli(timeMillis).toString() : null,
-            isKnown ? Math.max(0, System.currentTimeMillis() - timeMillis) : null,
+            isKnown ? Math.max(0, status.timeMillis() - timeMillis) : null,
             partitions.stream()
                 .mapToLong(partition ->
                     Math.max(

@@ -116,7 +116,8 @@ final class NodeCommandTest {
         List.of(),
         List.of(),
         List.of(),
-        List.of());
+        List.of(),
+        0);
   }
 
   private final class StubServer implements ConnectionListener {

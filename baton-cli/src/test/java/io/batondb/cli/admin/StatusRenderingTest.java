@@ -45,7 +45,8 @@ final class StatusRenderingTest {
         List.of(),
         List.of(),
         Stream.of(kinds).map(kind -> new Problem(kind, "west", null, null, "cause")).toList(),
-        List.of());
+        List.of(),
+        0);
   }
 
   private static String describeRejoin(Problem.Kind... kinds) {

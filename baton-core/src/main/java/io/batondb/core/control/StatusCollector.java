@@ -111,7 +111,8 @@ public final class StatusCollector {
     finished.reports().put(context.self().id(), createReport.apply(id));
     PairStatus status =
         PairEvaluation.evaluateStatus(
-            PairObservation.fromMetadata(context.metadata(), finished.reports()));
+            PairObservation.fromMetadata(
+                context.metadata(), context.getTimeMillis(), finished.reports()));
     finished.waiters().forEach(waiter -> waiter.accept(status));
     startRound();
   }

@@ -60,7 +60,7 @@ public final class Replica implements PendingSave.Source {
   private final SnapshotSender snapshotSender;
   private final SnapshotFetcher snapshotFetcher;
   private final List<ProblemSource> problemSources = new ArrayList<>();
-  private final StallDetector stallDetector = new StallDetector();
+  private final ApplyMonitor applyMonitor = new ApplyMonitor();
   private @Nullable Leadership leadership;
   private boolean flushRequested;
   private boolean closed;
@@ -279,7 +279,8 @@ public final class Replica implements PendingSave.Source {
   /** Runs every 50 ms. */
   public void tick() {
     raft.tick();
-    stallDetector.recordTick(log.getAppliedIndex(), raft.isLeader() && hasPendingEntries());
+    applyMonitor.recordTick(
+        raft, log.getAppliedIndex(), leadership == null ? null : leadership.getTail());
     reconcileRole();
     writePath.retryHeldWritesIfDue();
     requestFlush();
@@ -302,7 +303,7 @@ public final class Replica implements PendingSave.Source {
     }
     members.reconcile();
     damageRepair.advance(budgetIndex);
-    if (raft.canPropose() && isDamaged()) {
+    if (raft.canPropose() && (isDamaged() || (applyMonitor.isTransferDue() && hasSuccessor()))) {
       transferToIntactReplica();
     }
     if (raft.isLeader()) {
@@ -333,7 +334,10 @@ public final class Replica implements PendingSave.Source {
   /** A leader that applies nothing takes any successor; another one still serves writes. */
   private void transferToIntactReplica() {
     if (leadership == null) {
-      members.findIntactVoter().ifPresent(raft::transferLeadership);
+      members
+          .findSuccessor(members.getPlacement())
+          .or(members::findIntactVoter)
+          .ifPresent(raft::transferLeadership);
     } else {
       leadership.transferIfDue(true);
     }
@@ -460,7 +464,8 @@ public final class Replica implements PendingSave.Source {
    * to be committed.
    */
   public boolean isCaughtUp() {
-    return !members.isPlaced() || (hasLeader() && isReadable() && !members.hasPredecessor());
+    return !members.isPlaced()
+        || (hasLeader() && isReadable() && !applyMonitor.isStalled() && !members.hasPredecessor());
   }
 
   public boolean isPlaced() {
@@ -484,11 +489,6 @@ public final class Replica implements PendingSave.Source {
     return leadership != null && leadership.getWitness().isAwaitingReport();
   }
 
-  private boolean hasPendingEntries() {
-    return log.getAppliedIndex() < raft.getLastIndex()
-        || (leadership != null && leadership.getTail().getPendingBytes() > 0);
-  }
-
   public boolean leadsWithQuorum() {
     return leadership != null && leadership.getTail().isCurrent() && raft.hasRecentQuorum();
   }
@@ -498,7 +498,7 @@ public final class Replica implements PendingSave.Source {
     if (!raft.hasRecentQuorum()) {
       return null;
     }
-    return stallDetector.isStalled() ? WriteObstacle.APPLY_STALLED : writePath.findWriteObstacle();
+    return applyMonitor.isStalled() ? WriteObstacle.APPLY_STALLED : writePath.findWriteObstacle();
   }
 
   private boolean isReadable() {

@@ -81,7 +81,8 @@ public final class PairEvaluation {
         combineLinks(),
         observation.loads(),
         problems,
-        roleStore.getMembers());
+        roleStore.getMembers(),
+        observation.timeMillis());
   }
 
   private Readiness evaluateReadiness(

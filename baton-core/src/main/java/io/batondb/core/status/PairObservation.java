@@ -25,10 +25,11 @@ public record PairObservation(
     List<Long> openLossEpochs,
     List<InboundLink> links,
     List<LoadRecord> loads,
+    long timeMillis,
     Map<Integer, PeerMessage.Report> reports) {
 
   public static PairObservation fromMetadata(
-      MetadataCache metadata, Map<Integer, PeerMessage.Report> reports) {
+      MetadataCache metadata, long timeMillis, Map<Integer, PeerMessage.Report> reports) {
     return new PairObservation(
         metadata.getRoles(),
         metadata.getTopology(),
@@ -41,6 +42,7 @@ public record PairObservation(
             .toList(),
         metadata.getLinks(),
         metadata.getOpenLoads(),
+        timeMillis,
         reports);
   }
 

@@ -119,7 +119,7 @@ final class PairEvaluationTest {
         .forEach(server -> reports.put(server.id(), createReport(server)));
     return PairEvaluation.evaluateStatus(
         new PairObservation(
-            ROLES, TOPOLOGY, FailoverPolicy.MANUAL, List.of(), List.of(), List.of(), reports));
+            ROLES, TOPOLOGY, FailoverPolicy.MANUAL, List.of(), List.of(), List.of(), 0, reports));
   }
 
   private PairStatus assertVerdicts(

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param openLossEpochs the epochs of the loss reports that are not final
  * @param links the inbound links that this cluster pushes to another pair
  * @param problems what needs an operator, from all servers that responded
+ * @param timeMillis the agreed time of the server that gathered the status
  */
 public record PairStatus(
     String pairId,
@@ -37,7 +38,8 @@ public record PairStatus(
     List<LinkStatus> links,
     List<LoadRecord> loads,
     List<Problem> problems,
-    List<RoleStoreMemberStatus> roleStoreMembers) {
+    List<RoleStoreMemberStatus> roleStoreMembers,
+    long timeMillis) {
 
   /** Returns whether every partition is known to save writes. */
   public boolean writable() {

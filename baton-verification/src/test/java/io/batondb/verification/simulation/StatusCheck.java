@@ -38,6 +38,21 @@ final class StatusCheck {
     return getNode(server).getWriteHealth().writablePartitionCount();
   }
 
+  /**
+   * Writes once to each partition from the site "office", and returns how many writes were
+   * acknowledged.
+   */
+  static int countSavedWrites(Simulation simulation, Duration timeout) {
+    ClientWorkload client = simulation.getWorkloads().addClient("office", timeout);
+    List<Write> writes =
+        RowKey.listKeysByPartition(simulation.getPair().getPartitionCount()).stream()
+            .map(client::put)
+            .toList();
+    simulation.runUntil("the writes had outcomes", client::isIdle);
+    return (int)
+        writes.stream().filter(write -> write.getOutcome() == Write.Outcome.ACKNOWLEDGED).count();
+  }
+
   static Node getNode(SimulatedServer server) {
     return Objects.requireNonNull(server.findNode());
   }
@@ -48,15 +63,7 @@ final class StatusCheck {
   static List<PairStatus> verifyStatuses(Simulation simulation) {
     simulation.runFor(SETTLE_TIME);
     int partitionCount = simulation.getPair().getPartitionCount();
-    ClientWorkload client = simulation.getWorkloads().addClient("office", WRITE_TIMEOUT);
-    List<Write> writes =
-        RowKey.listKeysByPartition(partitionCount).stream().map(client::put).toList();
-    simulation.runUntil("the writes had outcomes", client::isIdle);
-    int savedCount =
-        (int)
-            writes.stream()
-                .filter(write -> write.getOutcome() == Write.Outcome.ACKNOWLEDGED)
-                .count();
+    int savedCount = countSavedWrites(simulation, WRITE_TIMEOUT);
     var statuses = new ArrayList<PairStatus>();
     for (SimulatedServer server : simulation.getPair().getServers()) {
       if (server.findNode() == null) {

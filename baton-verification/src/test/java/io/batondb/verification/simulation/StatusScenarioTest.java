@@ -93,6 +93,14 @@ final class StatusScenarioTest {
   }
 
   @SeededTest
+  void singleStalledServerPassesItsPartitionsOn(long seed) {
+    startSimulation(seed);
+    east.getFirst().stallCodecPool(Duration.ofHours(1));
+    assertThat(StatusCheck.verifyStatuses(simulation)).allMatch(PairStatus::writable);
+    assertThat(east.getFirst().isReady()).isFalse();
+  }
+
+  @SeededTest
   void neitherSideOfACutLinkInvitesAFailover(long seed) {
     startSimulation(seed);
     simulation.getNetwork().block(simulation.getDeployment().selectReplicationLink());
@@ -173,26 +181,42 @@ final class StatusScenarioTest {
     for (int count = events.getRandom().nextInt(1, 4); count > 0; count--) {
       injectLastingFault(events);
     }
+    try {
+      verifyVerdicts(events);
+    } catch (AssertionError e) {
+      throw new AssertionError(String.join("\n", events.getLog()), e);
+    }
+  }
+
+  private void verifyVerdicts(EventQueue events) {
     List<Readiness> answers =
         StatusCheck.verifyStatuses(simulation).stream().map(PairStatus::readiness).toList();
     if (events.drawChance(0.5)
         && answers.stream().anyMatch(answer -> answer.switchover() == Verdict.READY)) {
       Scenario.completeSwitchover(simulation);
-      Scenario.writeToEveryPartition(simulation);
+      assertEveryPartitionSavesWrites();
     } else if (answers.stream().anyMatch(answer -> answer.failover() == Verdict.READY)) {
       Scenario.completeFailover(simulation);
-      Scenario.writeToEveryPartition(simulation);
+      assertEveryPartitionSavesWrites();
     }
+  }
+
+  private void assertEveryPartitionSavesWrites() {
+    assertThat(StatusCheck.countSavedWrites(simulation, Simulation.PROGRESS_TIMEOUT))
+        .isEqualTo(simulation.getPair().getPartitionCount());
   }
 
   /** The clients in the site "office" still reach every server. */
   private void injectLastingFault(EventQueue events) {
     SimulatedServer server = events.drawElement(simulation.getPair().getServers());
     Predicate<Machine> site = machine -> machine.getSite().equals(server.getInfo().cluster());
-    Predicate<Machine> group = events.drawChance(0.5) ? site : server.getMachine()::equals;
+    boolean wholeSite = events.drawChance(0.5);
+    Predicate<Machine> group = wholeSite ? site : server.getMachine()::equals;
     Predicate<Machine> others = group.negate().and(machine -> !machine.getSite().equals("office"));
     Machine store = simulation.getPair().getRoleStore().getMachine();
-    switch (events.getRandom().nextInt(7)) {
+    int kind = events.getRandom().nextInt(7);
+    events.logEvent("fault kind=%d, server=%s, wholeSite=%s".formatted(kind, server, wholeSite));
+    switch (kind) {
       case 0 -> server.getDisk().limitUsableBytes(0);
       case 1 -> server.stallCodecPool(Duration.ofHours(1));
       case 2 -> simulation.getNetwork().block(simulation.getDeployment().selectReplicationLink());
