@@ -1,6 +1,8 @@
 package io.batondb.core.partition;
 
 import io.batondb.core.disk.MemberIds;
+import io.batondb.core.log.LocalCommand;
+import io.batondb.core.log.Suspension;
 import io.batondb.core.peer.NodeContext;
 import io.batondb.core.peer.PeerMessage;
 import io.batondb.protocol.runtime.Lane;
@@ -48,5 +50,12 @@ record PeerRaftHost(
   @Override
   public void requestFlush() {
     onFlushRequested.run();
+  }
+
+  @Override
+  public byte[] createPossibleLossCommand() {
+    return new LocalCommand.Suspend(
+            Suspension.forPossibleLoss(context.metadata().getRoles().epoch()))
+        .encode();
   }
 }

@@ -141,6 +141,11 @@ public final class StreamSender {
   /** Reacts to the progress that {@link RemoteLeader} has just recorded. */
   public void onProgress(PeerMessage.StreamProgress progress) {
     rejectedReceived |= progress.rejectedSession() == session && session != 0;
+    if (progress.fetching() && progress.tailPosition() < getReceivedPosition()) {
+      // The session begins after the received records, so it has no push that could be rejected.
+      rejectedReceived = true;
+      reader = null;
+    }
     if (isSource()) {
       checkPoint(progress.applied());
     }

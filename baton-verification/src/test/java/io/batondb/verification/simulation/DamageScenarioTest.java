@@ -73,6 +73,22 @@ class DamageScenarioTest {
   }
 
   @SeededTest
+  void rowsThatAreDamagedRightAfterTheirRepairAreRepairedAgain(long seed) {
+    Simulation simulation = createSimulation(seed);
+    Scenario.writeToEveryPartition(simulation);
+    simulation.runFor(Duration.ofSeconds(3));
+    SimulatedServer follower = simulation.getPair().getReplicas(EAST, 0).getLast();
+
+    for (int count = 0; count < 5; count++) {
+      follower.damageRows(0);
+      assertThat(follower.findRows(0)).isEmpty();
+      waitUntilRepaired(simulation);
+    }
+
+    simulation.finishAndVerify();
+  }
+
+  @SeededTest
   void serverWithoutRowsStillCompletesTheQuorum(long seed) {
     Simulation simulation = createSimulation(seed);
     Scenario.startLoad(simulation);
@@ -148,6 +164,33 @@ class DamageScenarioTest {
   @SeededTest
   void damagedLastBatchWaitsForTheReplicaThatHasIt(long seed) {
     var simulation = new Simulation(seed);
+    List<SimulatedServer> servers = damageAcknowledgedBatch(simulation);
+    requireNoAcknowledgement(simulation, Duration.ofSeconds(10));
+    // The uncertainty is durable, although the log no longer ends with the damaged batch.
+    servers.get(1).kill();
+    servers.get(1).start();
+    requireNoAcknowledgement(simulation, Duration.ofSeconds(10));
+
+    servers.getFirst().start();
+    simulation.finishAndVerify();
+    assertThat(simulation.getPair().getLossReports()).isEmpty();
+  }
+
+  @SeededTest
+  void damagedLastBatchComesFromTheStandbyIfItsOtherReplicaStaysDown(long seed) {
+    var simulation = new Simulation(seed);
+    List<SimulatedServer> servers = damageAcknowledgedBatch(simulation);
+    requireNoAcknowledgement(simulation, Duration.ofSeconds(25));
+    Scenario.readEveryKey(simulation);
+    Scenario.writeToEveryPartition(simulation);
+    assertThat(listProblems(simulation, Problem.Kind.POSSIBLE_LOSS)).hasSize(1);
+
+    servers.getFirst().start();
+    simulation.finishAndVerify();
+  }
+
+  /** Returns the servers of east. Only the first, which is down, still has the batch. */
+  private static List<SimulatedServer> damageAcknowledgedBatch(Simulation simulation) {
     List<SimulatedServer> servers = simulation.getPair().getServers(EAST);
     SimulatedServer damaged = servers.get(1);
     servers.get(2).kill();
@@ -167,15 +210,7 @@ class DamageScenarioTest {
 
     damaged.start();
     servers.get(2).start();
-    requireNoAcknowledgement(simulation, Duration.ofSeconds(10));
-    // The uncertainty is durable, although the log no longer ends with the damaged batch.
-    damaged.kill();
-    damaged.start();
-    requireNoAcknowledgement(simulation, Duration.ofSeconds(10));
-    servers.getFirst().start();
-
-    simulation.finishAndVerify();
-    assertThat(simulation.getPair().getLossReports()).isEmpty();
+    return servers;
   }
 
   @SeededTest
@@ -229,6 +264,8 @@ class DamageScenarioTest {
     servers.subList(1, 3).forEach(SimulatedServer::start);
     requireNoAcknowledgement(simulation, Duration.ofSeconds(25));
     Scenario.writeToEveryPartition(simulation);
+    assertThat(listProblems(simulation, Problem.Kind.POSSIBLE_LOSS)).hasSize(1);
+    assertThat(simulation.getPair().getLossReports()).isNotEmpty();
 
     servers.getFirst().start();
     simulation.finishAndVerify();
