@@ -14,11 +14,14 @@ import org.rocksdb.RocksIterator;
  * acquired.
  */
 final class FileView implements AutoCloseable {
+  /** The deleted entries that one step of a look-up may pass, which takes about a millisecond. */
+  static final int MAX_SKIPPED_ENTRIES = 4096;
+
   private final RocksDB database;
   private final List<Family> families;
   private final Map<Long, List<Family>> familiesBySegment = new ConcurrentHashMap<>();
   private final org.rocksdb.Snapshot snapshot;
-  private final ReadOptions lookupOptions = new ReadOptions();
+  private final ReadOptions lookupOptions;
   private final ReadOptions scanOptions = new ReadOptions();
 
   /** At most one per family and reader thread. Creating an iterator costs more than a look-up. */
@@ -28,7 +31,7 @@ final class FileView implements AutoCloseable {
     this.database = database;
     this.families = families;
     snapshot = database.getSnapshot();
-    lookupOptions.setSnapshot(snapshot).setPrefixSameAsStart(true);
+    lookupOptions = createLookupOptions(true);
     scanOptions.setSnapshot(snapshot).setTotalOrderSeek(true).setFillCache(false);
   }
 
@@ -39,12 +42,25 @@ final class FileView implements AutoCloseable {
         id -> families.stream().filter(family -> family.getSegmentIds().contains(id)).toList());
   }
 
+  /** With {@code limited}, an iterator fails beyond {@link #MAX_SKIPPED_ENTRIES}. */
+  ReadOptions createLookupOptions(boolean limited) {
+    return new ReadOptions()
+        .setSnapshot(snapshot)
+        .setPrefixSameAsStart(true)
+        .setMaxSkippableInternalKeys(limited ? MAX_SKIPPED_ENTRIES : 0);
+  }
+
+  /** Returns an iterator that the caller closes. */
+  RocksIterator createIterator(Family family, ReadOptions options) {
+    return database.newIterator(family.getHandle(), options);
+  }
+
   RocksIterator acquireIterator(Family family, KeyInterval interval) {
     if (!interval.singlePartitionKey()) {
-      return database.newIterator(family.getHandle(), scanOptions);
+      return createIterator(family, scanOptions);
     }
     RocksIterator iterator = getIdleIterators(family).pollFirst();
-    return iterator != null ? iterator : database.newIterator(family.getHandle(), lookupOptions);
+    return iterator != null ? iterator : createIterator(family, lookupOptions);
   }
 
   private Deque<RocksIterator> getIdleIterators(Family family) {

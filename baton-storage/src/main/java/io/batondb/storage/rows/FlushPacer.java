@@ -27,10 +27,19 @@ final class FlushPacer {
    */
   private static final long MAX_SLEEP_NANOS = Duration.ofSeconds(1).toNanos();
 
+  private static final long SLICE_NANOS = Duration.ofMillis(50).toNanos();
+
   private final Workers workers;
   private final LongSupplier nanoClock;
   private final ExecutorService threads;
   private volatile Speed speed = Speed.HALF;
+
+  /**
+   * Whether the flush thread runs a task itself. It does not change while other threads run one.
+   */
+  private boolean sequential;
+
+  private long sliceStartNanos;
 
   private enum Speed {
     HALF,
@@ -60,13 +69,30 @@ final class FlushPacer {
   void runTasks(List<Workers.Task> tasks) throws InterruptedException {
     Deque<Runnable> remaining =
         tasks.stream().map(workers::guardTask).collect(Collectors.toCollection(ArrayDeque::new));
+    sequential = true;
     while (!remaining.isEmpty() && speed != Speed.PARALLEL) {
-      long startNanos = nanoClock.getAsLong();
+      sliceStartNanos = nanoClock.getAsLong();
       remaining.removeFirst().run();
-      if (speed == Speed.HALF && !remaining.isEmpty()) {
-        TimeUnit.NANOSECONDS.sleep(Math.min(nanoClock.getAsLong() - startNanos, MAX_SLEEP_NANOS));
+      if (!remaining.isEmpty()) {
+        endSlice();
       }
     }
+    sequential = false;
     threads.invokeAll(remaining.stream().map(Executors::callable).toList());
+  }
+
+  /** A task calls this regularly, so that a long one is paced too. */
+  void pauseIfDue() throws InterruptedException {
+    if (sequential && nanoClock.getAsLong() - sliceStartNanos >= SLICE_NANOS) {
+      endSlice();
+    }
+  }
+
+  private void endSlice() throws InterruptedException {
+    if (speed == Speed.HALF) {
+      TimeUnit.NANOSECONDS.sleep(
+          Math.min(nanoClock.getAsLong() - sliceStartNanos, MAX_SLEEP_NANOS));
+    }
+    sliceStartNanos = nanoClock.getAsLong();
   }
 }

@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDBException;
@@ -33,6 +34,12 @@ final class FlushPipeline {
   private static final long URGENT_RECLAIM_DELAY_MILLIS = 10;
   private static final long SPACE_CHECK_DELAY_MILLIS = 100;
 
+  /**
+   * The replicas of a partition get the same rows, and would otherwise all flush at the same
+   * moment.
+   */
+  private static final double SAVE_JITTER = 0.125;
+
   private final RowFiles files;
   private final Workers workers;
   private final ScheduledExecutorService flushThread;
@@ -54,6 +61,7 @@ final class FlushPipeline {
   private long openBytes;
   private long pendingBytes;
   private long unsavedBytes;
+  private long saveDueBytes;
   private Shared<FileView> view;
 
   private static final class Flush {
@@ -68,6 +76,7 @@ final class FlushPipeline {
     this.files = files;
     this.workers = workers;
     this.bufferBytes = bufferBytes;
+    saveDueBytes = chooseSaveDueBytes();
     largeTables = new LargeTables(files, bufferBytes);
     chunkPool = new ChunkPool(OVERLOAD_BUFFER_COUNT * bufferBytes);
     flushThread = workers.createBackgroundPool("rows-flush", 1);
@@ -135,7 +144,7 @@ final class FlushPipeline {
     pendingBytes += addedBytes;
     unsavedBytes += addedBytes;
     pacer.setBacklog((double) pendingBytes / bufferBytes);
-    // The margin lets the save that is due at bufferBytes share its flush with the rows.
+    // The margin lets the save that is due near bufferBytes share its flush with the rows.
     if (openBytes >= bufferBytes + bufferBytes / 4
         || getEndNumber() - firstOpenNumber > MAX_OPEN_FLUSHES) {
       startOpenFlushes();
@@ -187,6 +196,7 @@ final class FlushPipeline {
     flush.metadata = metadata;
     flush.callbacks.add(onDurable);
     unsavedBytes = 0;
+    saveDueBytes = chooseSaveDueBytes();
     startOpenFlushes();
   }
 
@@ -220,7 +230,7 @@ final class FlushPipeline {
       Thread.sleep(COMPACTION_POLL_INTERVAL);
     }
     largeTables.updateTables(inputs);
-    pacer.runTasks(FlushWriter.createTasks(files, largeTables, inputs));
+    pacer.runTasks(FlushWriter.createTasks(files, pacer, largeTables, inputs));
     if (workers.isStopped()) {
       return; // A task has failed or was skipped, so the metadata must not be saved.
     }
@@ -278,8 +288,13 @@ final class FlushPipeline {
     flushThread.execute(() -> reclaimer.setRetention(segment.getId(), retention));
   }
 
+  private long chooseSaveDueBytes() {
+    return Math.round(
+        bufferBytes * ThreadLocalRandom.current().nextDouble(1 - SAVE_JITTER, 1 + SAVE_JITTER));
+  }
+
   boolean isSaveDue() {
-    return unsavedBytes >= bufferBytes;
+    return unsavedBytes >= saveDueBytes;
   }
 
   boolean isBacklogged() {

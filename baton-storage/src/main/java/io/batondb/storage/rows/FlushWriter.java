@@ -82,7 +82,7 @@ final class FlushWriter implements AutoCloseable {
    * see none of it before the next view.
    */
   static List<Workers.Task> createTasks(
-      RowFiles files, LargeTables largeTables, List<Input> inputs) {
+      RowFiles files, FlushPacer pacer, LargeTables largeTables, List<Input> inputs) {
     return inputs.stream()
         .sorted(Comparator.comparingLong(Input::segmentId))
         .collect(
@@ -92,15 +92,17 @@ final class FlushWriter implements AutoCloseable {
             }))
         .values()
         .stream()
-        .<Workers.Task>map(shardInputs -> () -> writeShard(files, largeTables, shardInputs))
+        .<Workers.Task>map(shardInputs -> () -> writeShard(files, pacer, largeTables, shardInputs))
         .toList();
   }
 
-  private static void writeShard(RowFiles files, LargeTables largeTables, List<Input> inputs)
-      throws IOException, RocksDBException {
+  private static void writeShard(
+      RowFiles files, FlushPacer pacer, LargeTables largeTables, List<Input> inputs)
+      throws InterruptedException, IOException, RocksDBException {
     for (int attempt = 1; attempt <= MAX_ATTEMPTS; attempt++) {
       try (var writer = new FlushWriter(files, largeTables)) {
         for (Input input : inputs) {
+          pacer.pauseIfDue();
           writer.writeSegment(input);
         }
         if (writer.ingestFiles()) {

@@ -3,7 +3,11 @@ package io.batondb.storage.rows;
 import io.batondb.protocol.schema.RowKeys;
 import io.batondb.protocol.schema.RowRange;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -67,6 +71,65 @@ record KeyInterval(
     byte[] successor = Arrays.copyOf(prefix, length);
     successor[length - 1]++;
     return successor;
+  }
+
+  /** This and the following methods on intervals need {@code singlePartitionKey}. */
+  byte[] getUpper() {
+    return Objects.requireNonNull(upper);
+  }
+
+  /** Returns whether all keys are below those of {@code other}. */
+  boolean precedes(KeyInterval other) {
+    return Arrays.compareUnsigned(getUpper(), other.lower) <= 0;
+  }
+
+  boolean overlaps(KeyInterval other) {
+    return !precedes(other) && !other.precedes(this);
+  }
+
+  /** Returns whether the intervals overlap or are adjacent. */
+  boolean touches(KeyInterval other) {
+    return overlaps(other)
+        || Arrays.equals(upper, other.lower)
+        || Arrays.equals(lower, other.upper);
+  }
+
+  /** Returns the smallest interval that also encloses {@code other}. */
+  KeyInterval extendTo(KeyInterval other) {
+    return withBounds(chooseLower(lower, other.lower), chooseHigher(getUpper(), other.getUpper()));
+  }
+
+  /** Returns the non-empty parts outside all of {@code others}, in this interval's direction. */
+  List<KeyInterval> subtractAll(List<KeyInterval> others) {
+    List<KeyInterval> parts = new ArrayList<>();
+    byte[] start = lower;
+    for (KeyInterval other :
+        others.stream()
+            .filter(other -> !other.isEmpty())
+            .sorted(Comparator.comparing(KeyInterval::lower, Arrays::compareUnsigned))
+            .toList()) {
+      parts.add(withBounds(start, chooseLower(getUpper(), other.lower)));
+      start = chooseHigher(start, other.getUpper());
+    }
+    parts.add(withBounds(start, getUpper()));
+    parts.removeIf(KeyInterval::isEmpty);
+    return reverse ? parts.reversed() : parts;
+  }
+
+  private boolean isEmpty() {
+    return Arrays.compareUnsigned(lower, getUpper()) >= 0;
+  }
+
+  private KeyInterval withBounds(byte[] lowerKey, byte[] upperKey) {
+    return new KeyInterval(lowerKey, upperKey, true, reverse);
+  }
+
+  private static byte[] chooseLower(byte[] left, byte[] right) {
+    return Arrays.compareUnsigned(left, right) < 0 ? left : right;
+  }
+
+  private static byte[] chooseHigher(byte[] left, byte[] right) {
+    return Arrays.compareUnsigned(left, right) < 0 ? right : left;
   }
 
   long getHash() {

@@ -5,16 +5,23 @@ import io.batondb.core.port.RowQuery;
 import io.batondb.protocol.Limits;
 import io.batondb.protocol.schema.RowBlock;
 import io.batondb.protocol.schema.RowPage;
+import io.batondb.protocol.schema.RowRange;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDBException;
-import org.rocksdb.RocksIterator;
 
 /** Merges a segment's files and buffers into one page. It runs on a reader thread. */
 final class PageReader {
   /** Bounds the work for a page of a range that is mostly tombstones or expired rows. */
   private static final int MAX_SKIPPED_ROWS = Limits.MAX_PAGE_ROWS;
+
+  /** A run of this many skipped rows is reported in {@link Result#slowRange}. */
+  static final int LONG_RUN_ROWS = 256;
+
+  private static final int SHORT_PAGE_SKIPPED_ROWS = 4 * LONG_RUN_ROWS;
 
   /** The cursors that have a current row, the oldest source first. */
   private final List<RowCursor> cursors = new ArrayList<>();
@@ -24,60 +31,85 @@ final class PageReader {
 
   private final boolean reverse;
 
-  private PageReader(List<RowCursor> sources, boolean reverse) throws RocksDBException {
-    this.reverse = reverse;
-    for (RowCursor source : sources) {
-      if (source.advance()) {
-        cursors.add(source);
-      }
-    }
+  private final RowQuery query;
+  private final RowSources sources;
+  private final RowSources.Mode mode;
+  private final Iterator<KeyInterval> intervals;
+  private byte @Nullable [] lastReturnedKey;
+
+  /**
+   * @param emptyRanges intervals of the partition key that have no visible row
+   * @param shortPage whether the page ends after few skipped rows, because a search is passing them
+   * @param deferrable whether the read gives up at a long run of keys that a sweep has deleted
+   */
+  record Plan(List<KeyInterval> emptyRanges, boolean shortPage, boolean deferrable) {
+    static final Plan DEFAULT = new Plan(List.of(), false, false);
   }
 
   /**
-   * Reads from {@code files} and from {@code buffers}, which hold the later mutations, the oldest
-   * first.
+   * @param page null if the read has given up; {@code slowRange} is then set
+   * @param slowRange the rest of the query's range, if that starts with a long run without a row
    */
-  static RowPage readPage(
-      Segment segment, FileView files, List<Shared<WriteBuffer>> buffers, RowQuery query)
-      throws RocksDBException {
-    long segmentId = segment.getId();
+  record Result(@Nullable RowPage page, @Nullable RowRange slowRange) {
+    /** Returns the page of a read that was not deferrable. */
+    RowPage getPage() {
+      return Objects.requireNonNull(page);
+    }
+  }
+
+  private PageReader(ReadQueue.Read read, RowSources sources, RowSources.Mode mode) {
+    this.sources = sources;
+    this.mode = mode;
+    query = read.query();
+    reverse = query.range().reverse();
     KeyInterval interval = KeyInterval.from(query.range());
-    List<Family> families = new ArrayList<>(files.getFamilies(segmentId));
-    families.removeIf(family -> query.retention().isForgotten(family.getName().endMicros()));
-    List<RocksIterator> iterators = new ArrayList<>();
-    try {
-      List<RowCursor> sources = new ArrayList<>();
-      for (Family family : families) {
-        iterators.add(files.acquireIterator(family, interval));
-        sources.add(new FileCursor(iterators.getLast(), segmentId, interval));
-      }
-      for (Shared<WriteBuffer> buffer : buffers) {
-        buffer.get().addCursors(segment.getTag(), interval, sources);
-      }
-      return new PageReader(sources, interval.reverse()).collectRows(query);
-    } catch (RocksDBException failure) {
-      for (int index = 0; index < iterators.size(); index++) {
-        try {
-          iterators.get(index).status();
-        } catch (RocksDBException familyFailure) {
-          families.get(index).markDamaged(familyFailure);
+    List<KeyInterval> emptyRanges = read.plan().emptyRanges();
+    intervals =
+        (emptyRanges.isEmpty() && mode == RowSources.Mode.POOLED
+                ? List.of(interval)
+                : interval.subtractAll(emptyRanges))
+            .iterator();
+  }
+
+  static Result readPage(ReadQueue.Read read) throws RocksDBException {
+    return readPage(
+        read,
+        read.plan().emptyRanges().isEmpty() ? RowSources.Mode.POOLED : RowSources.Mode.BOUNDED);
+  }
+
+  private static Result readPage(ReadQueue.Read read, RowSources.Mode mode)
+      throws RocksDBException {
+    try (var sources = new RowSources(read)) {
+      var reader = new PageReader(read, sources, mode);
+      try {
+        return reader.collectRows(
+            read.plan().shortPage() ? SHORT_PAGE_SKIPPED_ROWS : MAX_SKIPPED_ROWS);
+      } catch (RocksDBException failure) {
+        if (mode == RowSources.Mode.UNLIMITED || !ScanCursor.isSkipLimit(failure)) {
+          sources.checkIterators();
+          throw failure;
+        }
+        if (read.plan().deferrable()) {
+          return new Result(null, reader.getRemainingRange());
         }
       }
-      throw failure;
-    } finally {
-      for (int index = 0; index < iterators.size(); index++) {
-        files.releaseIterator(families.get(index), interval, iterators.get(index));
-      }
     }
+    return readPage(read, RowSources.Mode.UNLIMITED);
+  }
+
+  private RowRange getRemainingRange() {
+    return lastReturnedKey == null ? query.range() : query.range().resumeAfter(lastReturnedKey);
   }
 
   /**
    * With tombstones, absent rows never end a page: how many are still stored differs between
    * replicas.
    */
-  private RowPage collectRows(RowQuery query) throws RocksDBException {
+  private Result collectRows(int maxSkippedRows) throws RocksDBException {
     var page = new RowBlock.Builder();
     int skippedCount = 0;
+    int runLength = 0;
+    RowRange slowRange = null;
     byte[] lastKey = null;
     for (StoredRow row = findNextRow(); row != null; row = findNextRow()) {
       Retention.Visibility visibility = row.getVisibility(query.retention());
@@ -85,20 +117,24 @@ final class PageReader {
         continue;
       }
       if (lastKey != null) {
-        return new RowPage(page.build(), lastKey);
+        return new Result(new RowPage(page.build(), lastKey), slowRange);
       }
       if (visibility == Retention.Visibility.ROW || query.includeTombstones()) {
-        row.appendTo(page, visibility == Retention.Visibility.TOMBSTONE);
+        lastReturnedKey = row.appendTo(page, visibility == Retention.Visibility.TOMBSTONE);
+        runLength = 0;
       } else {
         skippedCount++;
+        if (++runLength == LONG_RUN_ROWS && slowRange == null) {
+          slowRange = getRemainingRange();
+        }
       }
       if (page.getRowCount() >= query.limit()
           || page.getByteCount() >= Limits.MAX_PAGE_BYTES
-          || skippedCount >= MAX_SKIPPED_ROWS) {
+          || skippedCount >= maxSkippedRows) {
         lastKey = row.copyRowKey();
       }
     }
-    return new RowPage(page.build(), null);
+    return new Result(new RowPage(page.build(), null), slowRange);
   }
 
   /** Returns the winning mutation of the next key that has one. It is valid until the next call. */
@@ -124,6 +160,13 @@ final class PageReader {
       }
     }
     currentCursors.clear();
+    while (cursors.isEmpty() && intervals.hasNext()) {
+      for (RowCursor cursor : sources.openCursors(intervals.next(), mode)) {
+        if (cursor.advance()) {
+          cursors.add(cursor);
+        }
+      }
+    }
     for (RowCursor cursor : cursors) {
       int order =
           currentCursors.isEmpty()

@@ -3,7 +3,6 @@ package io.batondb.storage.rows;
 import io.batondb.core.port.RowQuery;
 import io.batondb.protocol.Limits;
 import io.batondb.protocol.runtime.Batcher;
-import io.batondb.protocol.schema.RowBlock;
 import io.batondb.protocol.schema.RowPage;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -24,8 +23,6 @@ final class ReadQueue {
 
   private static final long STOP_POLL_MILLIS = 100;
 
-  static final RowPage EMPTY_PAGE = new RowPage(RowBlock.EMPTY, null);
-
   private final Semaphore deliverableBytes = new Semaphore(MAX_UNDELIVERED_BYTES);
   private final Workers workers;
   private final DamagedSegments damagedSegments;
@@ -40,8 +37,26 @@ final class ReadQueue {
       Shared<FileView> files,
       List<Shared<WriteBuffer>> buffers,
       RowQuery query,
-      Consumer<RowPage> onRead,
-      Runnable onDamaged) {}
+      PageReader.Plan plan,
+      Consumer<PageReader.Result> onRead,
+      Runnable onDamaged) {
+    Read(
+        Shared<Segment> segment,
+        Shared<FileView> files,
+        List<Shared<WriteBuffer>> buffers,
+        RowQuery query,
+        Consumer<RowPage> onRead,
+        Runnable onDamaged) {
+      this(
+          segment,
+          files,
+          buffers,
+          query,
+          PageReader.Plan.DEFAULT,
+          result -> onRead.accept(result.getPage()),
+          onDamaged);
+    }
+  }
 
   ReadQueue(Workers workers, DamagedSegments damagedSegments, Executor pool, int maxBatchSize) {
     this.damagedSegments = damagedSegments;
@@ -66,11 +81,12 @@ final class ReadQueue {
 
   private void readPages(List<Read> reads)
       throws IOException, RocksDBException, InterruptedException {
-    List<RowPage> pages = new ArrayList<>(reads.size());
+    List<PageReader.Result> pages = new ArrayList<>(reads.size());
     int byteCount = 0;
     for (int end = 1; end <= reads.size(); end++) {
       pages.add(readPage(reads.get(end - 1)));
-      byteCount += pages.getLast().rows().length();
+      RowPage page = pages.getLast().page();
+      byteCount += page == null ? 0 : page.rows().length();
       if (byteCount >= Limits.MAX_PAGE_BYTES || end == reads.size()) {
         deliverPages(reads.subList(end - pages.size(), end), pages, byteCount);
         pages = new ArrayList<>(reads.size() - end);
@@ -80,21 +96,20 @@ final class ReadQueue {
   }
 
   /** The page of a damaged segment is never delivered. */
-  private RowPage readPage(Read read) throws IOException, RocksDBException {
+  private PageReader.Result readPage(Read read) throws IOException, RocksDBException {
     long segmentId = read.segment().get().getId();
     try {
-      return PageReader.readPage(
-          read.segment().get(), read.files().get(), read.buffers(), read.query());
+      return PageReader.readPage(read);
     } catch (RocksDBException failure) {
       if (!StoreDirectory.isDamage(failure)) {
         throw failure;
       }
       damagedSegments.addSegment(segmentId, failure);
-      return EMPTY_PAGE;
+      return new PageReader.Result(null, null);
     }
   }
 
-  private void deliverPages(List<Read> reads, List<RowPage> pages, int byteCount)
+  private void deliverPages(List<Read> reads, List<PageReader.Result> pages, int byteCount)
       throws InterruptedException {
     while (!deliverableBytes.tryAcquire(byteCount, STOP_POLL_MILLIS, TimeUnit.MILLISECONDS)) {
       if (workers.isStopped()) {

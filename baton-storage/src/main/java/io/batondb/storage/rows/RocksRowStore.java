@@ -27,6 +27,12 @@ import org.rocksdb.RocksDBException;
  */
 public final class RocksRowStore implements RowStore, AutoCloseable {
   private static final int LOOKUP_BATCH_SIZE = 32;
+  private static final RowPage EMPTY_PAGE = new RowPage(RowBlock.EMPTY, null);
+
+  /**
+   * With the longest keys, a tracked key takes about this much heap. All take at most one buffer.
+   */
+  private static final int MAX_TRACKED_KEY_BYTES = 20 << 10;
 
   private final RowFiles files;
   private final Workers workers;
@@ -35,6 +41,7 @@ public final class RocksRowStore implements RowStore, AutoCloseable {
   private final SegmentCatalog catalog;
   private final ReadQueue lookups;
   private final ReadQueue scans;
+  private final LookupPlanner planner;
   private final AtomicBoolean closed = new AtomicBoolean();
   private boolean saveInProgress;
 
@@ -57,6 +64,12 @@ public final class RocksRowStore implements RowStore, AutoCloseable {
             files.getDamagedSegments(),
             workers.createPool("rows-scan", Math.ceilDiv(settings.readerThreadCount(), 2)),
             1);
+    planner =
+        new LookupPlanner(
+            lookups,
+            scans,
+            pipeline::getView,
+            Math.ceilDiv(settings.bufferBytes(), MAX_TRACKED_KEY_BYTES));
   }
 
   /** Opens the store with the settings for this process's maximum heap size. */
@@ -129,7 +142,9 @@ public final class RocksRowStore implements RowStore, AutoCloseable {
 
   private void appendBatch(int keyspace, RowBatch batch, boolean removal) {
     if (batch.rows().length() > 0) {
-      pipeline.appendBatch(catalog.getOrCreateSegment(keyspace, batch.tableId()), batch, removal);
+      Segment segment = catalog.getOrCreateSegment(keyspace, batch.tableId());
+      planner.recordWrites(segment, batch.rows());
+      pipeline.appendBatch(segment, batch, removal);
     }
   }
 
@@ -161,6 +176,8 @@ public final class RocksRowStore implements RowStore, AutoCloseable {
     Shared<Segment> segment = catalog.getSegments(keyspace).get(query.tableId());
     if (segment == null) {
       returnEmptyPage(onRead);
+    } else if (query.range().prefix() != null && !query.includeTombstones()) {
+      planner.submitLookup(new LookupPlanner.Lookup(segment, query, onRead, onDamaged));
     } else {
       submitRead(
           new ReadQueue.Read(
@@ -182,7 +199,7 @@ public final class RocksRowStore implements RowStore, AutoCloseable {
   }
 
   private void returnEmptyPage(Consumer<RowPage> onRead) {
-    workers.runOnOwner(() -> onRead.accept(ReadQueue.EMPTY_PAGE));
+    workers.runOnOwner(() -> onRead.accept(EMPTY_PAGE));
   }
 
   @Override

@@ -1,7 +1,9 @@
 package io.batondb.storage.rows;
 
 import io.batondb.core.port.Retention;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -17,6 +19,9 @@ final class Segment {
   private Retention retention;
   private List<Shared<WriteBuffer>> buffers = List.of();
   private @Nullable WriteBuffer writableBuffer;
+
+  /** By hash; null in place of an empty map. */
+  private @Nullable Map<Long, LookupPlanner.TrackedKey> trackedKeys;
 
   Segment(long id, int tag, int keyspace, int tableId, Retention retention) {
     this.tag = tag;
@@ -79,6 +84,27 @@ final class Segment {
           default -> Stream.concat(buffers.stream(), Stream.of(buffer)).toList();
         };
     writableBuffer = buffer.get();
+  }
+
+  boolean hasTrackedKeys() {
+    return trackedKeys != null;
+  }
+
+  LookupPlanner.@Nullable TrackedKey findTrackedKey(long hash) {
+    return trackedKeys == null ? null : trackedKeys.get(hash);
+  }
+
+  void addTrackedKey(long hash, LookupPlanner.TrackedKey key) {
+    if (trackedKeys == null) {
+      trackedKeys = new HashMap<>();
+    }
+    trackedKeys.put(hash, key);
+  }
+
+  void removeTrackedKey(long hash) {
+    if (trackedKeys != null && trackedKeys.remove(hash) != null && trackedKeys.isEmpty()) {
+      trackedKeys = null;
+    }
   }
 
   /** Makes the next write start a new buffer, in a later flush. */

@@ -2,12 +2,13 @@ package io.batondb.storage.rows;
 
 import io.batondb.core.port.Retention;
 import io.batondb.protocol.schema.ExpiryRule;
+import io.netty.util.collection.LongObjectHashMap;
+import io.netty.util.collection.LongObjectMap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +20,12 @@ import org.jspecify.annotations.Nullable;
  */
 final class SegmentCatalog {
   private final Map<Integer, Map<Integer, Shared<Segment>>> segmentsByKeyspace = new HashMap<>();
+
+  /**
+   * The same segments by {@link #createIndexKey}. With many tables, a write has fewer cache misses
+   * here.
+   */
+  private final LongObjectMap<Segment> segmentIndex = new LongObjectHashMap<>();
 
   /**
    * Lets a new segment, such as a snapshot's, use expiry windows before it has a retention of its
@@ -54,6 +61,7 @@ final class SegmentCatalog {
                 new Retention(rulesByTable.get(tableId), 0, 0)),
             deleter);
     segmentsByKeyspace.computeIfAbsent(keyspace, _ -> new HashMap<>()).put(tableId, segment);
+    segmentIndex.put(createIndexKey(keyspace, tableId), segment.get());
     return segment;
   }
 
@@ -63,18 +71,27 @@ final class SegmentCatalog {
   }
 
   Segment getOrCreateSegment(int keyspace, int tableId) {
-    Shared<Segment> segment = getSegments(keyspace).get(tableId);
-    return (segment != null ? segment : addSegment(keyspace, tableId, createSegmentId(tableId)))
-        .get();
+    Segment segment = segmentIndex.get(createIndexKey(keyspace, tableId));
+    return segment != null
+        ? segment
+        : addSegment(keyspace, tableId, createSegmentId(tableId)).get();
+  }
+
+  /** The odd factor keeps the keys distinct, and mixes their bits, which the map does not do. */
+  private static long createIndexKey(int keyspace, int tableId) {
+    return (((long) keyspace << Integer.SIZE) | Integer.toUnsignedLong(tableId))
+        * 0x9e3779b97f4a7c15L;
   }
 
   /** Returns an unused id in the shard that has the fewest segments of {@code tableId}. */
   private long createSegmentId(int tableId) {
     int[] segmentCounts = new int[FamilyName.SHARD_COUNT];
-    segmentsByKeyspace.values().stream()
-        .map(tables -> tables.get(tableId))
-        .filter(Objects::nonNull)
-        .forEach(segment -> segmentCounts[FamilyName.getShard(segment.get().getId())]++);
+    for (int keyspace : segmentsByKeyspace.keySet()) {
+      Segment segment = segmentIndex.get(createIndexKey(keyspace, tableId));
+      if (segment != null) {
+        segmentCounts[FamilyName.getShard(segment.getId())]++;
+      }
+    }
     int minCount = Arrays.stream(segmentCounts).min().orElseThrow();
     while (segmentCounts[FamilyName.getShard(nextSegmentId)] > minCount) {
       nextSegmentId++;
@@ -94,6 +111,9 @@ final class SegmentCatalog {
   }
 
   void dropKeyspace(int keyspace) {
+    getSegments(keyspace)
+        .keySet()
+        .forEach(tableId -> segmentIndex.remove(createIndexKey(keyspace, tableId)));
     droppedSegments.addAll(getSegments(keyspace).values());
     segmentsByKeyspace.remove(keyspace);
   }
@@ -102,6 +122,7 @@ final class SegmentCatalog {
     if (getSegments(keyspace).containsKey(tableId)) {
       droppedSegments.add(getSegments(keyspace).remove(tableId));
       rulesByTable.remove(tableId);
+      segmentIndex.remove(createIndexKey(keyspace, tableId));
     }
   }
 

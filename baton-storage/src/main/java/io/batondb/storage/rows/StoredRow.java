@@ -77,12 +77,15 @@ final class StoredRow {
         .finishEntry(operation, valueData, valueOffset, valueEnd - valueOffset);
   }
 
-  void appendTo(RowBlock.Builder page, boolean tombstone) {
+  /** Returns the row key. */
+  byte[] appendTo(RowBlock.Builder page, boolean tombstone) {
     byte[] value =
         tombstone
             ? null
             : Arrays.copyOfRange(valueData, valueOffset + RowFormat.VALUE_HEADER_BYTES, valueEnd);
-    page.add(copyRowKey(), value, getVersion());
+    byte[] key = copyRowKey();
+    page.add(key, value, getVersion());
+    return key;
   }
 
   long getExpiryMicros(@Nullable ExpiryRule rule) {
