@@ -2,6 +2,7 @@ package io.batondb.client;
 
 import io.batondb.protocol.BatonException;
 import io.batondb.protocol.ErrorCode;
+import io.batondb.protocol.Limits;
 import io.batondb.protocol.cluster.RoleChange;
 import io.batondb.protocol.cluster.RoleRecord;
 import io.batondb.protocol.message.AdminRequest;
@@ -26,7 +27,7 @@ public final class RoleHistory {
 
   private RoleHistory(Router router, int limit, LongSupplier deadlines) {
     this.router = router;
-    this.limit = limit;
+    this.limit = Math.min(limit, Limits.RETAINED_ROLE_CHANGE_COUNT);
     this.deadlines = deadlines;
   }
 

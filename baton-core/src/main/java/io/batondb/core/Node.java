@@ -204,7 +204,10 @@ public final class Node implements ConnectionListener {
                 // The cause may be a role change that the client has not heard of.
                 subscriptions.sendDeferredRoles(connection);
               }
-              send.accept(response);
+              send.accept(
+                  subscriptions
+                      .getCatalogFeed()
+                      .prepareResponse(connection, request.body(), response));
             },
             metadata);
     return request.body() instanceof ReadRequest || request.body() instanceof LookupRequest

@@ -15,6 +15,7 @@ import io.batondb.core.disk.DiskRegistration;
 import io.batondb.core.disk.DiskWitness;
 import io.batondb.core.link.TargetClockProbe;
 import io.batondb.core.log.AppliedLog;
+import io.batondb.core.metadata.DocumentPruner;
 import io.batondb.core.metadata.MetadataCache;
 import io.batondb.core.metrics.HealthLog;
 import io.batondb.core.metrics.LogGrowth;
@@ -77,6 +78,7 @@ final class RunningNode implements ReplicaSet.Listener {
   private final LossReporter lossReporter;
   private final SuspensionReporter suspensionReporter;
   private final Balancer balancer;
+  private final DocumentPruner documentPruner;
   private final AutomaticFailover automaticFailover;
   private final DiskGuard diskGuard;
   private final DiskWitness witness = new DiskWitness();
@@ -147,6 +149,7 @@ final class RunningNode implements ReplicaSet.Listener {
             statusCollector,
             () -> replicas.getReplicas().stream().anyMatch(Replica::isAwaitingLossReport));
     problemSources.add(suspensionReporter);
+    documentPruner = new DocumentPruner(environment.roleStore(), metadata, peers::isController);
     balancer = new Balancer(context, statusCollector);
     healthLog = new HealthLog(context);
     problemLog =
@@ -177,6 +180,7 @@ final class RunningNode implements ReplicaSet.Listener {
     changeBarrier.advance();
     replicas.tick();
     subscriptions.publishDeferredRoles(context.metadata().getRoles());
+    subscriptions.getCatalogFeed().sendPendingChanges();
     controller.advance();
     if (tickCount % MAINTENANCE_TICKS == 0) {
       runMaintenance();
@@ -205,6 +209,7 @@ final class RunningNode implements ReplicaSet.Listener {
     automaticFailover.advance();
     TargetClockProbe.probeTargets(context, replicas.getRouterPool());
     balancer.advance();
+    documentPruner.pruneDocuments();
     deleteSetAsideIfDue();
     leaderPolicy.balanceLeaders();
   }

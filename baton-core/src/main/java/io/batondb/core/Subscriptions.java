@@ -25,7 +25,12 @@ final class Subscriptions {
   private final Map<Connection, Subscribe> unanswered = new LinkedHashMap<>();
   private final Map<Connection, Subscribe> subscribers = new LinkedHashMap<>();
   private final SequencedSet<Connection> deferredSubscribers = new LinkedHashSet<>();
+  private final CatalogFeed catalogFeed = new CatalogFeed();
   private @Nullable PairView publishedView;
+
+  CatalogFeed getCatalogFeed() {
+    return catalogFeed;
+  }
 
   /** The subscription waits for {@link #answerSubscriptions}. */
   void addSubscription(Connection connection, Subscribe subscription) {
@@ -34,6 +39,7 @@ final class Subscriptions {
 
   void removeSubscription(Connection connection) {
     unanswered.remove(connection);
+    catalogFeed.removeSubscriber(connection);
     subscribers.remove(connection);
     deferredSubscribers.remove(connection);
   }
@@ -43,10 +49,12 @@ final class Subscriptions {
     unanswered.forEach((connection, subscription) -> {
       String pairId = view.roles().pairId();
       if (subscription.pairId() == null || subscription.pairId().equals(pairId)) {
+        catalogFeed.publishCatalog(view.catalog());
+        catalogFeed.addSubscriber(connection, subscription);
         view.forEachNewerDocument(
             subscription.roleVersion(),
             subscription.topologyVersion(),
-            subscription.catalogVersion(),
+            view.catalog().version(),
             connection::send);
         connection.send(leaderships);
         subscribers.put(connection, subscription);
@@ -65,11 +73,12 @@ final class Subscriptions {
   void publishView(PairView view) {
     PairView previous = publishedView;
     publishedView = view;
+    catalogFeed.publishCatalog(view.catalog());
     if (previous != null) {
       view.forEachNewerDocument(
           previous.roles().version(),
           previous.topology().version(),
-          previous.catalog().version(),
+          view.catalog().version(),
           document -> publishDocument(document, previous.roles()));
     }
   }

@@ -16,5 +16,12 @@ public final class Limits {
   public static final int MAX_PARTITION_COUNT = 4096;
   public static final int MAX_CHUNK_COUNT = 1_000_000;
 
+  public static final int MAX_OPEN_LOAD_COUNT = 10_000;
+
+  /** Older loads are retired: only their ids are remembered, and refused. */
+  public static final int RETAINED_ENDED_LOAD_COUNT = 10_000;
+
+  public static final int RETAINED_ROLE_CHANGE_COUNT = 500;
+
   private Limits() {}
 }

@@ -28,7 +28,8 @@ import tools.jackson.databind.node.ObjectNode;
 /** {@code baton history}. */
 @Command(
     name = "history",
-    description = "Lists every role change, the oldest first, with who, when, outcome and report.")
+    description =
+        "Lists the latest 500 role changes, the oldest first, with who, when, outcome and report.")
 public final class HistoryCommand implements Subcommand {
   @Mixin SessionOptions connection = new SessionOptions();
   @Mixin OutputOptions output = new OutputOptions();

@@ -12,8 +12,9 @@ record JvmSizing(int coreCount, long memoryBytes) {
   /** The rest is for native memory, the page cache and the application under test. */
   private static final double SERVER_HEAP_FRACTION = 0.35;
 
-  private static final int MIN_SERVER_HEAP_MEBIBYTES = 256;
-  private static final int MAX_SERVER_HEAP_MEBIBYTES = 4096;
+  private static final int ROLE_STORE_MEMORY_DIVISOR = 16;
+  private static final int MIN_HEAP_MEBIBYTES = 256;
+  private static final int MAX_HEAP_MEBIBYTES = 4096;
 
   /**
    * With fewer cores, the optimizing compilers and concurrent collectors of all JVMs would starve
@@ -47,7 +48,12 @@ record JvmSizing(int coreCount, long memoryBytes) {
     options.addAll(
         switch (kind) {
           case SERVER -> createServerOptions(settings);
-          case ROLE_STORE -> List.of("-Xms32m", "-Xmx256m", "-XX:+UseSerialGC", limitCores(2));
+          case ROLE_STORE ->
+              List.of(
+                  "-Xms32m",
+                  "-Xmx" + computeRoleStoreHeapMebibytes() + "m",
+                  "-XX:+UseSerialGC",
+                  limitCores(2));
           case LINK ->
               List.of(
                   "-Xms32m",
@@ -64,8 +70,8 @@ record JvmSizing(int coreCount, long memoryBytes) {
     int heapMebibytes =
         Math.clamp(
             (long) (memoryBytes * SERVER_HEAP_FRACTION / totalCount) >> 20,
-            MIN_SERVER_HEAP_MEBIBYTES,
-            MAX_SERVER_HEAP_MEBIBYTES);
+            MIN_HEAP_MEBIBYTES,
+            MAX_HEAP_MEBIBYTES);
     // A server sizes its threads from this count. One cluster may use every core, because the
     // Active does most of the work.
     var options =
@@ -88,6 +94,12 @@ record JvmSizing(int coreCount, long memoryBytes) {
     }
     options.addAll(settings.jvmOptions());
     return options;
+  }
+
+  /** A member may share its machine with a server. Its heap grows only as far as it needs. */
+  private int computeRoleStoreHeapMebibytes() {
+    return Math.clamp(
+        (memoryBytes / ROLE_STORE_MEMORY_DIVISOR) >> 20, MIN_HEAP_MEBIBYTES, MAX_HEAP_MEBIBYTES);
   }
 
   private String limitCores(int limit) {

@@ -53,6 +53,17 @@ final class LayoutTest {
   }
 
   @Test
+  void roleStoreMembersAreSizedFromTheMachine() {
+    assertThat(
+            new JvmSizing(2, 2L << 30).createOptions(ProcessKind.ROLE_STORE, LocalSettings.DEFAULT))
+        .contains("-Xmx256m");
+    assertThat(
+            new JvmSizing(2, 16L << 30)
+                .createOptions(ProcessKind.ROLE_STORE, LocalSettings.DEFAULT))
+        .contains("-Xmx1024m");
+  }
+
+  @Test
   void serversAreSizedFromTheMachine() {
     assertThat(new JvmSizing(2, 4L << 30).createOptions(ProcessKind.SERVER, LocalSettings.DEFAULT))
         .contains("-Xmx256m", "-XX:+UseSerialGC", "-XX:ActiveProcessorCount=2");

@@ -5,6 +5,8 @@ import io.batondb.core.metadata.LoadChangeLog;
 import io.batondb.core.peer.DocumentUpdate;
 import io.batondb.core.peer.NodeContext;
 import io.batondb.core.peer.Responder;
+import io.batondb.protocol.BatonException;
+import io.batondb.protocol.ErrorCode;
 import io.batondb.protocol.cluster.LoadRecord;
 import io.batondb.protocol.message.AdminRequest;
 import io.batondb.protocol.message.Failure;
@@ -90,6 +92,10 @@ final class LoadAnnouncer {
 
   /** The records are read again, so that the log never shows a load open after its end. */
   private LoadChangeLog appendRecords(DocumentUpdate update, List<String> paths) {
+    if (paths.stream().anyMatch(path -> update.getVersion(path) == 0)) {
+      throw new BatonException(
+          ErrorCode.UNAVAILABLE, "a load's record was retired meanwhile; send the request again");
+    }
     LoadChangeLog stored = getStoredLog(update);
     LoadChangeLog next =
         stored.append(paths.stream().map(path -> update.get(path, LoadRecord.class)).toList());

@@ -2,6 +2,7 @@ package io.batondb.core.admin;
 
 import io.batondb.core.metadata.Documents;
 import io.batondb.core.metadata.LoadChangeLog;
+import io.batondb.core.metadata.RetiredLoads;
 import io.batondb.core.partition.BatchValidator;
 import io.batondb.core.peer.DocumentUpdate;
 import io.batondb.core.peer.NodeContext;
@@ -12,6 +13,7 @@ import io.batondb.protocol.Limits;
 import io.batondb.protocol.Names;
 import io.batondb.protocol.cluster.LoadRecord;
 import io.batondb.protocol.message.AdminRequest;
+import io.batondb.protocol.message.ProducerId;
 import io.batondb.protocol.schema.Catalog;
 import java.util.List;
 import java.util.function.Function;
@@ -41,6 +43,7 @@ final class LoadRequests {
         responder,
         load -> {
           if (load == null) {
+            requireOpenLoadCapacity();
             return new LoadRecord(
                 request.tableId(), request.loadId(), request.rowVersion(), context.getTimeMillis());
           }
@@ -48,6 +51,15 @@ final class LoadRequests {
           BatchValidator.validateVersion(load.hasEnded() ? 0 : load.rowVersion(), context);
           return load;
         });
+  }
+
+  private void requireOpenLoadCapacity() {
+    int openCount = context.metadata().getLoadStates().countOpenLoads();
+    if (openCount >= Limits.MAX_OPEN_LOAD_COUNT) {
+      throw BatonException.conflict(
+          "the pair has %d open loads, and the limit is %d; complete some, or cancel them with 'baton loads cancel'",
+          openCount, Limits.MAX_OPEN_LOAD_COUNT);
+    }
   }
 
   void getLoad(AdminRequest.GetLoad request, Responder responder) {
@@ -156,19 +168,40 @@ final class LoadRequests {
       Function<@Nullable LoadRecord, LoadRecord> change) {
     Names.validate("load", loadId);
     String path = Documents.getLoadPath(tableId, loadId);
+    ProducerId producer = ProducerId.forLoad(tableId, loadId);
+    String shardPath = RetiredLoads.getPath(producer);
     DocumentUpdate.run(
         context,
         responder,
-        List.of(Documents.CATALOG, path),
+        List.of(Documents.CATALOG, path, shardPath),
         update -> {
           var _ = update.get(Documents.CATALOG, Catalog.class).getTable(tableId);
           LoadRecord stored =
               update.getVersion(path) == 0 ? null : update.get(path, LoadRecord.class);
-          LoadRecord next = change.apply(stored);
+          boolean hasShard = update.getVersion(shardPath) > 0;
+          if (stored == null
+              && hasShard
+              && update.get(shardPath, RetiredLoads.class).mayContain(producer)) {
+            throw BatonException.conflict(
+                "loadId=%s has ended, and its record was retired after %d later loads; to load the rows again, over newer ones too, use another id",
+                loadId, Limits.RETAINED_ENDED_LOAD_COUNT);
+          }
+          LoadRecord next = recordEndTime(stored, change.apply(stored));
           if (!next.equals(stored)) {
             update.put(path, next);
           }
+          if (!hasShard) {
+            // The transaction can check only a document that exists.
+            update.put(shardPath, RetiredLoads.EMPTY);
+          }
           return () -> responder.respond(new AdminRequest.LoadResponse(next));
         });
+  }
+
+  private LoadRecord recordEndTime(@Nullable LoadRecord stored, LoadRecord next) {
+    if (stored != null && stored.hasEnded()) {
+      return stored;
+    }
+    return next.hasEnded() ? next.withEndTime(context.getTimeMillis()) : next;
   }
 }

@@ -15,6 +15,11 @@ final class LoadRecordCache {
 
   private final SequencedMap<LoadTarget, LoadRecord> records = new LinkedHashMap<>();
 
+  /** Makes the next chunk ask the role store, which alone knows that a load was retired. */
+  void invalidateRecord(LoadTarget target) {
+    records.remove(target);
+  }
+
   /** Like {@link LoadCalls#openLoad} of {@code calls}, but the load may have ended since. */
   void openLoad(
       LoadTarget target, LoadCalls calls, LoadCursors cursors, Consumer<LoadRecord> onLoad) {

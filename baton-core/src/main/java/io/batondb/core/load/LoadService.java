@@ -1,6 +1,7 @@
 package io.batondb.core.load;
 
 import io.batondb.protocol.BatonException;
+import io.batondb.protocol.ErrorCode;
 import io.batondb.protocol.Limits;
 import io.batondb.protocol.routing.Destination;
 import io.batondb.protocol.routing.PartitionWrite;
@@ -79,6 +80,9 @@ public final class LoadService {
 
                           @Override
                           public void onFailure(BatonException exception) {
+                            if (exception.getCode() == ErrorCode.UNAVAILABLE) {
+                              records.invalidateRecord(target);
+                            }
                             onFailure.accept(exception);
                           }
                         });

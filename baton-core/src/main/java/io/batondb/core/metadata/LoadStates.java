@@ -4,16 +4,22 @@ import io.batondb.core.port.RoleStore;
 import io.batondb.protocol.BatonException;
 import io.batondb.protocol.ErrorCode;
 import io.batondb.protocol.Json;
+import io.batondb.protocol.Limits;
 import io.batondb.protocol.cluster.LoadRecord;
 import io.batondb.protocol.message.Batch;
 import io.batondb.protocol.message.ProducerId;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.IntPredicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,11 +33,18 @@ public final class LoadStates {
   private static final long OPEN_RECORD_VERSION = 1;
 
   private final Map<ProducerId, LoadRecord> records = new HashMap<>();
-  private final Map<String, LoadRecord> openLoadsByPath = new TreeMap<>();
+  private final NavigableMap<String, LoadRecord> openLoadsByPath = new TreeMap<>();
+  private final Set<LoadRecord> endedLoads =
+      new TreeSet<>(
+          Comparator.<LoadRecord>comparingLong(
+                  load -> Math.max(load.openedAtMillis(), load.endedAtMillis()))
+              .thenComparingInt(LoadRecord::tableId)
+              .thenComparing(LoadRecord::loadId));
   private final Set<ProducerId> confirmedOpenLoads = new HashSet<>();
   private final Set<ProducerId> pendingConfirmations = new HashSet<>();
   private LoadChangeLog changeLog = LoadChangeLog.createEmpty("");
   private long gapCount;
+  private String recheckedPath = "";
 
   void offerRecord(LoadRecord load) {
     ProducerId producer = getProducer(load);
@@ -41,11 +54,57 @@ public final class LoadStates {
     }
     records.put(producer, load);
     if (load.hasEnded()) {
+      endedLoads.add(load);
       openLoadsByPath.remove(getPath(load));
       confirmedOpenLoads.remove(producer);
     } else {
       openLoadsByPath.put(getPath(load), load);
     }
+  }
+
+  /** Drops a load whose record the role store has deleted. */
+  void forgetLoad(LoadRecord load) {
+    LoadRecord known = records.remove(getProducer(load));
+    if (known != null) {
+      endedLoads.remove(known);
+      openLoadsByPath.remove(getPath(known));
+      confirmedOpenLoads.remove(getProducer(known));
+    }
+  }
+
+  /** Returns the ended loads beyond the retained ones, and the open loads of dropped tables. */
+  List<LoadRecord> listRetirable(IntPredicate isDropped, int limit) {
+    return Stream.concat(
+            endedLoads.stream()
+                .limit(Math.max(0, endedLoads.size() - Limits.RETAINED_ENDED_LOAD_COUNT)),
+            getOpenLoads().stream().filter(load -> isDropped.test(load.tableId())))
+        .limit(limit)
+        .toList();
+  }
+
+  /**
+   * Checks the open loads in turn. One may have ended and been retired while this server was cut
+   * off, and no notification tells it so.
+   */
+  void recheckOpenLoad(RoleStore store) {
+    if (gapCount == 0) {
+      return;
+    }
+    Map.Entry<String, LoadRecord> next = openLoadsByPath.higherEntry(recheckedPath);
+    recheckedPath = next == null ? "" : next.getKey();
+    if (next != null
+        && !confirmedOpenLoads.contains(getProducer(next.getValue()))
+        && pendingConfirmations.add(getProducer(next.getValue()))) {
+      requestConfirmation(next.getValue(), store);
+    }
+  }
+
+  public int countOpenLoads() {
+    return openLoadsByPath.size();
+  }
+
+  public int countEndedLoads() {
+    return endedLoads.size();
   }
 
   void offerChangeLog(LoadChangeLog next) {
@@ -121,22 +180,24 @@ public final class LoadStates {
           if (outcome == RoleStore.Outcome.COMMITTED && gapCount == initialGapCount) {
             confirmRecord(load);
           } else if (outcome == RoleStore.Outcome.CONFLICT) {
-            store.read(getPath(load), this::offerDocument);
+            store.read(getPath(load), document -> offerDocument(load, document));
           }
         });
   }
 
-  private void offerDocument(RoleStore.@Nullable Document document) {
-    if (document != null && document.version() > 0) {
+  private void offerDocument(LoadRecord load, RoleStore.@Nullable Document document) {
+    if (document != null && document.version() == 0) {
+      forgetLoad(load);
+    } else if (document != null) {
       offerRecord(Json.decode(document.data(), LoadRecord.class));
     }
   }
 
-  private static ProducerId getProducer(LoadRecord load) {
+  static ProducerId getProducer(LoadRecord load) {
     return ProducerId.forLoad(load.tableId(), load.loadId());
   }
 
-  private static String getPath(LoadRecord load) {
+  static String getPath(LoadRecord load) {
     return Documents.getLoadPath(load.tableId(), load.loadId());
   }
 }

@@ -17,6 +17,7 @@ import io.batondb.protocol.routing.ViewTracker;
 import io.batondb.protocol.schema.Catalog;
 import io.batondb.protocol.schema.ExpiryRule;
 import io.batondb.protocol.schema.RowCodec;
+import io.batondb.protocol.schema.Table;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -68,14 +69,17 @@ public final class MetadataCache {
     watchDocuments(store, Documents.TOPOLOGY, Topology.class, (path, document) -> offer(document));
     watchDocuments(store, Documents.CATALOG, Catalog.class, (path, document) -> offer(document));
     watchDocuments(store, Documents.LOAD_CHANGES, LoadChangeLog.class, (path, log) -> offer(log));
-    watchDocuments(
-        store, Documents.LOADS, LoadRecord.class, (path, load) -> updateLoad(store, path, load));
+    store.watch(Documents.LOADS, document -> updateLoad(store, document));
   }
 
-  private void updateLoad(RoleStore store, String path, LoadRecord load) {
+  private void updateLoad(RoleStore store, RoleStore.Document document) {
+    if (document.version() == 0) {
+      return;
+    }
+    LoadRecord load = Json.decode(document.data(), LoadRecord.class);
     loads.offerRecord(load);
     if (load.hasEnded()) {
-      store.markFinal(path);
+      store.markFinal(document.path());
     }
   }
 
@@ -128,10 +132,7 @@ public final class MetadataCache {
         logRoles(view.roles());
       }
       if (previous == null || document instanceof Catalog) {
-        codecsByTable.clear();
-        view.catalog()
-            .tables()
-            .forEach(table -> codecsByTable.put(table.id(), new RowCodec(table.schema())));
+        updateCodecs(view.catalog());
       }
       listeners.forEach(listener -> listener.accept(view));
     }
@@ -154,6 +155,21 @@ public final class MetadataCache {
   /** Returns the latest recovery of {@code partition} in the current data of {@code cluster}. */
   public @Nullable PartitionRecovery findRecovery(String cluster, int partition) {
     return recoveries.findRecovery(cluster, partition, getTopology().getGeneration(cluster));
+  }
+
+  /** Runs on the owner thread while writes wait, so it keeps the codecs of unchanged tables. */
+  private void updateCodecs(Catalog catalog) {
+    Map<Integer, RowCodec> previousCodecs = Map.copyOf(codecsByTable);
+    codecsByTable.clear();
+    for (Table table : catalog.tables()) {
+      RowCodec codec = previousCodecs.get(table.id());
+      codecsByTable.put(
+          table.id(),
+          codec != null && codec.getSchema().equals(table.schema())
+              ? codec
+              : new RowCodec(table.schema()));
+    }
+    versionsByPath.merge(Documents.CATALOG, catalog.version(), Math::max);
   }
 
   private static void logRoles(RoleRecord roles) {

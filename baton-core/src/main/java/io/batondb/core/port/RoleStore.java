@@ -75,6 +75,9 @@ public interface RoleStore {
   /** Replaces the document that has {@code expectedVersion}, or creates it if that is 0. */
   record Put(String path, long expectedVersion, byte[] data) implements Operation {}
 
+  /** Deletes the document that has {@code expectedVersion}. Its path must not be used again. */
+  record Delete(String path, long expectedVersion) implements Operation {}
+
   /** The result of a transaction. */
   enum Outcome {
     COMMITTED,

@@ -1,5 +1,6 @@
 package io.batondb.protocol.cluster;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.batondb.protocol.BatonException;
 import org.jspecify.annotations.Nullable;
 
@@ -9,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param rowVersion the version of every row of the load
  * @param chunkCount the number of the last chunk once the load is complete, else null
  * @param cancelled whether servers refuse the load's chunks; a complete load is never cancelled
+ * @param endedAtMillis when the load was completed or cancelled, or 0 if that is not recorded
  */
 public record LoadRecord(
     int tableId,
@@ -16,7 +18,20 @@ public record LoadRecord(
     long rowVersion,
     long openedAtMillis,
     @Nullable Long chunkCount,
-    boolean cancelled) {
+    boolean cancelled,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) long endedAtMillis) {
+
+  /** Creates a record without an end time. */
+  public LoadRecord(
+      int tableId,
+      String loadId,
+      long rowVersion,
+      long openedAtMillis,
+      @Nullable Long chunkCount,
+      boolean cancelled) {
+    this(tableId, loadId, rowVersion, openedAtMillis, chunkCount, cancelled, 0);
+  }
+
   /** Creates the record of an open load. */
   public LoadRecord(int tableId, String loadId, long rowVersion, long openedAtMillis) {
     this(tableId, loadId, rowVersion, openedAtMillis, null, false);
@@ -40,6 +55,11 @@ public record LoadRecord(
           "loadId=%s is already complete with chunkCount=%d", loadId, chunkCount);
     }
     return new LoadRecord(tableId, loadId, rowVersion, openedAtMillis, null, true);
+  }
+
+  public LoadRecord withEndTime(long timeMillis) {
+    return new LoadRecord(
+        tableId, loadId, rowVersion, openedAtMillis, chunkCount, cancelled, timeMillis);
   }
 
   /** Returns whether the load is complete or cancelled, after which its record never changes. */

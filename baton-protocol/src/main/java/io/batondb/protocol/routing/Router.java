@@ -7,6 +7,7 @@ import io.batondb.protocol.cluster.RoleRecord;
 import io.batondb.protocol.cluster.ServerInfo;
 import io.batondb.protocol.cluster.Topology;
 import io.batondb.protocol.message.AdminRequest;
+import io.batondb.protocol.message.CatalogNotice;
 import io.batondb.protocol.message.Failure;
 import io.batondb.protocol.message.LeaderUpdate;
 import io.batondb.protocol.message.Message;
@@ -295,8 +296,19 @@ public final class Router {
                     route.connection(),
                     (int) failure.detail());
               }
-              onResponse.accept(response);
+              onResponse.accept(
+                  response instanceof CatalogNotice notice ? resolveCatalog(notice) : response);
             });
+  }
+
+  /** The changes up to {@code notice} have preceded it on the connection. */
+  private Message resolveCatalog(CatalogNotice notice) {
+    Catalog catalog = Objects.requireNonNull(getView()).catalog();
+    return catalog.version() >= notice.version()
+        ? catalog
+        : new Failure(
+            ErrorCode.UNAVAILABLE,
+            "the client has not received catalogVersion=" + notice.version());
   }
 
   /** Returns the error for a request that had no effect by its deadline. */
@@ -320,7 +332,7 @@ public final class Router {
               }
               PairView view = getView();
               if (view != null) {
-                routingTable.fetchNewerTopology(view.topology());
+                routingTable.fetchNewerDocuments(view);
               }
             });
   }

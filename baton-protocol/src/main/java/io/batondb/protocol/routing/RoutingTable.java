@@ -89,11 +89,11 @@ final class RoutingTable {
     }
   }
 
-  /** Asks a random server that has announced a newer topology than {@code current} for it. */
-  void fetchNewerTopology(Topology current) {
+  /** Asks a random server that has announced a document that {@code current} lacks for it. */
+  void fetchNewerDocuments(PairView current) {
     List<ServerConnection> sources =
         connectionsByAddress.values().stream()
-            .filter(connection -> connection.hasTopologyAfter(current.version()))
+            .filter(connection -> connection.hasDocumentAfter(current))
             .toList();
     if (!sources.isEmpty()) {
       sources.get(scheduler.getRandom().nextInt(sources.size())).subscribe();

@@ -1,6 +1,8 @@
 package io.batondb.protocol.routing;
 
 import io.batondb.protocol.ErrorCode;
+import io.batondb.protocol.cluster.PairView;
+import io.batondb.protocol.message.CatalogNotice;
 import io.batondb.protocol.message.Envelope;
 import io.batondb.protocol.message.Failure;
 import io.batondb.protocol.message.LeaderUpdate;
@@ -15,6 +17,7 @@ import io.batondb.protocol.runtime.Scheduler;
 import io.batondb.protocol.runtime.StallDetector;
 import io.batondb.protocol.runtime.Transport;
 import io.batondb.protocol.schema.Catalog;
+import io.batondb.protocol.schema.CatalogDelta;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -79,6 +82,7 @@ final class ServerConnection implements ConnectionListener {
   private int pingSilentTicks;
   private int timeoutDoublingCount;
   private long noticedTopologyVersion;
+  private long noticedCatalogVersion;
   private boolean deferRoles;
   private String problem = "has not answered";
 
@@ -122,6 +126,7 @@ final class ServerConnection implements ConnectionListener {
     stallDetector.restartTimeout();
     connection = transport.connect(address, Lane.CLIENT, this);
     noticedTopologyVersion = 0;
+    noticedCatalogVersion = 0;
     subscribe();
   }
 
@@ -141,10 +146,12 @@ final class ServerConnection implements ConnectionListener {
   }
 
   /**
-   * Returns whether the server is responsive, and has announced a topology after {@code version}.
+   * Returns whether the server is responsive, and has announced a document that {@code view} lacks.
    */
-  boolean hasTopologyAfter(long version) {
-    return noticedTopologyVersion > version && isResponsive();
+  boolean hasDocumentAfter(PairView view) {
+    return (noticedTopologyVersion > view.topology().version()
+            || noticedCatalogVersion > view.catalog().version())
+        && isResponsive();
   }
 
   /** Skips the reconnect backoff, because there is evidence that the server is up. */
@@ -213,6 +220,11 @@ final class ServerConnection implements ConnectionListener {
       disconnect("refused the connection: " + failure.message());
     } else if (message instanceof TopologyNotice notice) {
       noticedTopologyVersion = notice.version();
+    } else if (message instanceof CatalogNotice notice) {
+      noticedCatalogVersion = notice.version();
+    } else if (message instanceof CatalogDelta delta) {
+      noticedCatalogVersion = delta.version();
+      receivePush(delta);
     } else {
       receivePush(message);
     }

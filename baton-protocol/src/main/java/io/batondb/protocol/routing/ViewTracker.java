@@ -7,6 +7,7 @@ import io.batondb.protocol.cluster.Topology;
 import io.batondb.protocol.message.Message;
 import io.batondb.protocol.message.Subscribe;
 import io.batondb.protocol.schema.Catalog;
+import io.batondb.protocol.schema.CatalogDelta;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps the newest role record, topology and catalog of the first pair that it hears of. */
@@ -52,6 +53,10 @@ public final class ViewTracker {
       topology = next;
     } else if (document instanceof Catalog next && next.version() > getVersion(catalog)) {
       catalog = next;
+    } else if (document instanceof CatalogDelta delta
+        && catalog != null
+        && delta.appliesTo(catalog.version())) {
+      catalog = delta.applyTo(catalog);
     } else {
       return false;
     }

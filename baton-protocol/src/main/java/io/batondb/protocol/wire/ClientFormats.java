@@ -7,6 +7,7 @@ import io.batondb.protocol.cluster.RecoveryPlan;
 import io.batondb.protocol.cluster.RoleRecord;
 import io.batondb.protocol.cluster.Topology;
 import io.batondb.protocol.message.AdminRequest;
+import io.batondb.protocol.message.CatalogNotice;
 import io.batondb.protocol.message.CheckpointPage;
 import io.batondb.protocol.message.CheckpointRead;
 import io.batondb.protocol.message.CheckpointRequest;
@@ -29,6 +30,7 @@ import io.batondb.protocol.message.TopologyNotice;
 import io.batondb.protocol.message.WriteRequest;
 import io.batondb.protocol.message.WriteResponse;
 import io.batondb.protocol.schema.Catalog;
+import io.batondb.protocol.schema.CatalogDelta;
 
 /** The type ids of the client messages. */
 final class ClientFormats {
@@ -54,6 +56,12 @@ final class ClientFormats {
             TopologyNotice.class,
             (notice, buffer) -> buffer.writeLong(notice.version()),
             buffer -> new TopologyNotice(buffer.readLong()))
+        .addBinary(
+            10,
+            CatalogNotice.class,
+            (notice, buffer) -> buffer.writeLong(notice.version()),
+            buffer -> new CatalogNotice(buffer.readLong()))
+        .addJson(11, CatalogDelta.class)
         .addBinary(
             20,
             WriteRequest.class,

@@ -15,8 +15,8 @@ final class JsonFormat<T extends Message> {
 
   /** Loaded by servers only. Each token of a request may become an object. */
   private static final class RequestMapper {
-    /** Twice that of the largest request, which restores 1,024 rows. */
-    private static final int MAX_TOKEN_COUNT = 16_384;
+    /** Twice that of the largest request, which checks 1,024 lost batches. */
+    private static final int MAX_TOKEN_COUNT = 32_768;
 
     static final JsonMapper INSTANCE =
         Json.createMapper(StreamReadConstraints.builder().maxTokenCount(MAX_TOKEN_COUNT).build());

@@ -201,7 +201,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   /** Unlike a receipt, the result of a read can be dropped if slow readers fill the budget. */
   private Response reserveResponse(Request request, Response response) {
     if (request.method().equals(HttpMethod.GET)) {
-      reservation.ensureBytes(response.countBodyBytes());
+      services.budget().admitResponse(response.countBodyBytes());
     }
     return response;
   }

@@ -68,12 +68,26 @@ final class MemoryBudget {
             : usedBytes - previousBytes + nextBytes
                 <= capacityBytes + Math.max(0, largeBytes - largeLimitBytes);
     if (!fits) {
-      throw new BatonException(
-          ErrorCode.OVERLOADED,
-          "the server's HTTP buffer has no room for %d bytes: usedBytes=%d, capacityBytes=%d; retry later"
-              .formatted(nextBytes, usedBytes, capacityBytes));
+      throw createOverloadError(nextBytes);
     }
     resizeReservation(previousBytes, nextBytes);
+  }
+
+  /**
+   * Throws OVERLOADED if a finished response must be dropped. Responses have a margin above all
+   * requests, so that the status and the metrics are served during uploads.
+   */
+  synchronized void admitResponse(long byteCount) {
+    if (byteCount > MAX_SMALL_BYTES && usedBytes > requestLimitBytes + capacityBytes / 4) {
+      throw createOverloadError(byteCount);
+    }
+  }
+
+  private BatonException createOverloadError(long byteCount) {
+    return new BatonException(
+        ErrorCode.OVERLOADED,
+        "the server's HTTP buffer has no room for %d bytes: usedBytes=%d, capacityBytes=%d; retry later"
+            .formatted(byteCount, usedBytes, capacityBytes));
   }
 
   private synchronized void resizeReservation(long previousBytes, long nextBytes) {

@@ -50,6 +50,8 @@ record DocumentNodes(String rootPath, RoleStoreLogin login) {
     return switch (operation) {
       case RoleStore.Check check ->
           Op.check(getNodePath(check.path()), convertVersion(check.expectedVersion()));
+      case RoleStore.Delete delete ->
+          Op.delete(getNodePath(delete.path()), convertVersion(delete.expectedVersion()));
       case RoleStore.Put put when put.expectedVersion() == 0 ->
           Op.create(
               getNodePath(put.path()), put.data(), login.getDocumentAcl(), CreateMode.PERSISTENT);

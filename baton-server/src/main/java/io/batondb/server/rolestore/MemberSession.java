@@ -49,6 +49,7 @@ final class MemberSession {
   private final ZooKeeper client;
   private boolean connected;
   private boolean closed;
+  private long responseCount;
 
   MemberSession(
       String member, Address address, DocumentNodes nodes, Executor owner, Listener listener) {
@@ -83,6 +84,10 @@ final class MemberSession {
     return connected;
   }
 
+  long getResponseCount() {
+    return responseCount;
+  }
+
   private void handleEvent(WatchedEvent event) {
     if (closed) {
       return;
@@ -105,6 +110,7 @@ final class MemberSession {
    */
   private void handleResult(int resultCode, Set<Code> toleratedCodes, Runnable onSuccess) {
     owner.execute(() -> {
+      responseCount++;
       Code code = Code.get(resultCode);
       if (closed) {
         return;

@@ -15,9 +15,8 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
-import org.apache.zookeeper.server.DatadirCleanupManager;
 import org.apache.zookeeper.server.ServerCnxnFactory;
-import org.apache.zookeeper.server.ZKDatabase;
+import org.apache.zookeeper.server.persistence.FileTxnLog;
 import org.apache.zookeeper.server.quorum.QuorumPeer;
 import org.apache.zookeeper.server.quorum.QuorumPeerConfig;
 import org.slf4j.Logger;
@@ -38,30 +37,37 @@ public final class RoleStoreMember implements AutoCloseable {
   private static final int INIT_LIMIT_TICKS = 20;
   private static final int UNLIMITED_CONNECTIONS = 0;
   private static final int DEFAULT_BACKLOG = -1;
-  private static final int RETAINED_SNAPSHOT_COUNT = 3;
-  private static final int PURGE_INTERVAL_HOURS = 1;
+  private static final int LOG_PREALLOCATION_BYTES = 4 << 20;
+
   private static final Duration FIRST_ELECTION_DELAY = Duration.ofMillis(500);
   private static final Duration STOP_TIMEOUT = Duration.ofSeconds(10);
 
   /** ZooKeeper reads these settings only from system properties. */
   private static final Map<String, String> DEFAULT_PROPERTIES =
       Map.of(
-          "zookeeper.admin.enableServer", "false",
-          "zookeeper.tcpKeepAlive", "true",
-          "zookeeper.fastleader.maxNotificationInterval", "1000",
-          "zookeeper.leader.maxTimeToWaitForEpoch", "4000",
-          "zookeeper.preAllocSize", "4096",
-          "zookeeper.snapCount", "20000",
-          "zookeeper.nio.numSelectorThreads", "1",
-          "zookeeper.nio.numWorkerThreads", "2",
-          "zookeeper.commitProcessor.numWorkerThreads", "2");
+          "zookeeper.admin.enableServer",
+          "false",
+          "zookeeper.tcpKeepAlive",
+          "true",
+          "zookeeper.fastleader.maxNotificationInterval",
+          "1000",
+          "zookeeper.leader.maxTimeToWaitForEpoch",
+          "4000",
+          "zookeeper.snapCount",
+          "20000",
+          "zookeeper.snapSizeLimitInKb",
+          "32768",
+          "zookeeper.nio.numSelectorThreads",
+          "1",
+          "zookeeper.nio.numWorkerThreads",
+          "2",
+          "zookeeper.commitProcessor.numWorkerThreads",
+          "2");
 
   private final QuorumPeer peer;
-  private final DatadirCleanupManager purger;
 
-  private RoleStoreMember(QuorumPeer peer, DatadirCleanupManager purger) {
+  private RoleStoreMember(QuorumPeer peer) {
     this.peer = peer;
-    this.purger = purger;
   }
 
   /**
@@ -95,17 +101,15 @@ public final class RoleStoreMember implements AutoCloseable {
     DEFAULT_PROPERTIES.forEach(System.getProperties()::putIfAbsent);
     System.setProperty("zookeeper.db.autocreate", "false");
     QuorumPeerConfig.setStandaloneEnabled(false);
+    FileTxnLog.setPreallocSize(LOG_PREALLOCATION_BYTES);
     File directory = config.dataDirectory().toFile();
     try {
       prepareFirstElection(config);
       QuorumPeer peer = createPeer(config);
       peer.start();
-      var purger =
-          new DatadirCleanupManager(
-              directory, directory, RETAINED_SNAPSHOT_COUNT, PURGE_INTERVAL_HOURS);
-      purger.start();
+
       LOGGER.info("member id={} listens on clientAddress={}", config.id(), self.clientAddress());
-      return new RoleStoreMember(peer, purger);
+      return new RoleStoreMember(peer);
     } catch (BindException e) {
       throw new UncheckedIOException(
           "cannot listen on clientAddress=%s: %s".formatted(self.clientAddress(), e.getMessage()),
@@ -175,7 +179,7 @@ public final class RoleStoreMember implements AutoCloseable {
 
   private static QuorumPeer createPeer(RoleStoreConfig config) throws IOException {
     var peer = new MappedQuorumPeer(config);
-    peer.setZKDatabase(new ZKDatabase(peer.getTxnFactory()));
+    peer.setZKDatabase(new BoundedDatabase(peer.getTxnFactory()));
     peer.initConfigInZKDatabase();
     peer.setElectionType(FAST_LEADER_ELECTION);
     peer.setInitLimit(INIT_LIMIT_TICKS);
@@ -193,6 +197,10 @@ public final class RoleStoreMember implements AutoCloseable {
     return peer;
   }
 
+  int countCachedTransactions() {
+    return peer.getActiveServer().getZKDatabase().getCommittedLog().size();
+  }
+
   /** Returns whether this member leads a quorum. */
   public boolean isLeader() {
     return peer.getPeerState() == QuorumPeer.ServerState.LEADING
@@ -201,7 +209,7 @@ public final class RoleStoreMember implements AutoCloseable {
 
   @Override
   public void close() {
-    purger.shutdown();
+
     peer.shutdown();
     try {
       if (!peer.join(STOP_TIMEOUT)) {

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.ConcurrentHashMap;
 import org.apache.zookeeper.server.DataTree;
+import org.apache.zookeeper.server.PurgeTxnLog;
 import org.apache.zookeeper.server.Request;
 import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
 
@@ -18,6 +19,8 @@ final class SyncedSnapshotLog extends FileTxnSnapLog {
   interface DirectorySync {
     void syncDirectory(Path directory) throws IOException;
   }
+
+  private static final int RETAINED_SNAPSHOT_COUNT = 3;
 
   private final DirectorySync directorySync;
   private boolean logFileOpen;
@@ -44,6 +47,9 @@ final class SyncedSnapshotLog extends FileTxnSnapLog {
       throws IOException {
     File snapshot = super.save(tree, sessionTimeouts, true);
     syncDirectories();
+    // ZooKeeper's own purge is hourly, which does not bound the disk.
+    File directory = getSnapDir().getParentFile();
+    PurgeTxnLog.purge(directory, directory, RETAINED_SNAPSHOT_COUNT);
     return snapshot;
   }
 

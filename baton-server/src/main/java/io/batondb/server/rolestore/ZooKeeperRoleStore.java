@@ -3,6 +3,7 @@ package io.batondb.server.rolestore;
 import io.batondb.core.port.RoleStore;
 import io.batondb.protocol.net.Address;
 import io.batondb.protocol.runtime.Scheduler;
+import io.batondb.protocol.runtime.StallDetector;
 import io.batondb.server.config.RoleStoreAccess;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -36,6 +37,9 @@ public final class ZooKeeperRoleStore implements RoleStore, AutoCloseable {
   /** Counted in ticks, so that a pause of this process is not mistaken for silence. */
   private static final int REQUEST_TIMEOUT_TICKS = 24;
 
+  /** Below the timeout of a request, which may also pass in the queue of a working session. */
+  private static final Duration STALL_TIMEOUT = Duration.ofMillis(5_500);
+
   private static final int OUTAGE_WARNING_TICKS = 40;
   private static final int MAX_REQUEST_COUNT = 10_000;
 
@@ -61,8 +65,9 @@ public final class ZooKeeperRoleStore implements RoleStore, AutoCloseable {
       sender.accept(
           session,
           result -> {
-            requests.remove(this);
-            callback.accept(result);
+            if (requests.remove(this)) {
+              callback.accept(result);
+            }
           });
     }
 
@@ -74,6 +79,7 @@ public final class ZooKeeperRoleStore implements RoleStore, AutoCloseable {
 
   private final Scheduler scheduler;
   private final DocumentNodes nodes;
+  private final StallDetector stallDetector;
   private final Map<String, String> addressMap;
   private final List<String> members;
   private final List<String> preferredMembers;
@@ -119,6 +125,7 @@ public final class ZooKeeperRoleStore implements RoleStore, AutoCloseable {
       Scheduler scheduler) {
     this.scheduler = scheduler;
     this.addressMap = addressMap;
+    stallDetector = new StallDetector(scheduler, STALL_TIMEOUT);
     nodes = new DocumentNodes(access.rootPath(), login);
     preferredMembers =
         access.nearMembers().isEmpty() ? access.members().subList(0, 1) : access.nearMembers();
@@ -228,12 +235,13 @@ public final class ZooKeeperRoleStore implements RoleStore, AutoCloseable {
       return;
     }
     scheduler.schedule(TICK_INTERVAL, this::tick);
+    if (active == null || requests.isEmpty()) {
+      stallDetector.restartTimeout();
+    } else if (stallDetector.detectStall(active.getResponseCount())) {
+      abandonSession(active, "it has stopped answering");
+    }
     while (!requests.isEmpty() && requests.getFirst().deadlineTick <= tickCount) {
-      if (active == null) {
-        requests.getFirst().fail();
-      } else {
-        abandonSession(active, "a request timed out");
-      }
+      requests.getFirst().fail();
     }
     if (active == null && tickCount - outageStartTick == OUTAGE_WARNING_TICKS) {
       LOGGER.warn("no quorum of the role store answers at members={}", members);
@@ -283,6 +291,7 @@ public final class ZooKeeperRoleStore implements RoleStore, AutoCloseable {
           @Override
           public void onDocumentChanged(String path) {
             MemberSession session = active;
+            finalPaths.remove(path);
             // A change that precedes the listing is covered by the reads that follow the listing.
             if (session != null && listed) {
               watches.stream()
@@ -306,6 +315,7 @@ public final class ZooKeeperRoleStore implements RoleStore, AutoCloseable {
     requests.forEach(request -> request.send(session));
     session.listDocuments(paths -> {
       listed = true;
+      finalPaths.retainAll(new HashSet<>(paths));
       List<String> changeablePaths =
           paths.stream().filter(path -> !finalPaths.contains(path)).toList();
       watches.forEach(watch -> readWatchedDocuments(session, watch, changeablePaths));

@@ -56,6 +56,8 @@ final class ScratchRoleStore implements RoleStore {
                 switch (operation) {
                   case Check check ->
                       getDocument(check.path()).version() == check.expectedVersion();
+                  case Delete delete ->
+                      getDocument(delete.path()).version() == delete.expectedVersion();
                   case Put put -> getDocument(put.path()).version() == put.expectedVersion();
                 });
     for (Operation operation : operations) {
@@ -63,6 +65,8 @@ final class ScratchRoleStore implements RoleStore {
         var document = new Document(put.path(), put.expectedVersion() + 1, put.data());
         documents.put(put.path(), document);
         watchers.forEach(watcher -> watcher.accept(document));
+      } else if (matches && operation instanceof Delete delete) {
+        documents.remove(delete.path());
       }
     }
     owner.execute(() -> onOutcome.accept(matches ? Outcome.COMMITTED : Outcome.CONFLICT));

@@ -70,6 +70,10 @@ public final class TestEnsemble implements AutoCloseable {
     running.put(id, RoleStoreMember.start(getConfig(id), false));
   }
 
+  RoleStoreMember getMember(int id) {
+    return running.get(id);
+  }
+
   void stopMember(int id) {
     running.remove(id).close();
   }

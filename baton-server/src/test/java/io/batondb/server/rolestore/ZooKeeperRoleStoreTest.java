@@ -305,6 +305,40 @@ class ZooKeeperRoleStoreTest {
   }
 
   @Test
+  void deletionRequiresTheVersion() {
+    startEnsemble(1);
+    var store = openStore(Map.of(), 1);
+    commit(store, put("loads/1-a", 0));
+    assertThat(commit(store, new RoleStore.Delete("loads/1-a", 2))).isEqualTo(Outcome.CONFLICT);
+    assertThat(commit(store, new RoleStore.Delete("loads/1-a", 1))).isEqualTo(Outcome.COMMITTED);
+    assertThat(read(store, "loads/1-a").version()).isZero();
+  }
+
+  @Test
+  void largeChangesLeaveMemoryAndDiskLevelAndAnAbsentMemberCatchesUp() throws Exception {
+    startEnsemble(3);
+    var store = openStore(Map.of(), 3);
+    assertThat(commit(openStore(Map.of(), 1), put("roles", 0))).isEqualTo(Outcome.COMMITTED);
+    assertThat(commit(openStore(Map.of(), 2), put("roles", 1))).isEqualTo(Outcome.COMMITTED);
+    int absentId = ensemble.waitForLeader() == 1 ? 2 : 1;
+    ensemble.stopMember(absentId);
+    var data = new byte[512 << 10];
+    int changeCount = 400;
+    for (int version = 0; version < changeCount; version++) {
+      assertThat(commit(store, new Put("catalog", version, data))).isEqualTo(Outcome.COMMITTED);
+    }
+
+    assertThat(ensemble.getMember(3).countCachedTransactions() * data.length)
+        .isLessThanOrEqualTo(BoundedDatabase.MAX_RECENT_BYTES * 2);
+    try (Stream<Path> files =
+        Files.list(ensemble.getConfig(3).dataDirectory().resolve("version-2"))) {
+      assertThat(files.mapToLong(file -> file.toFile().length()).sum()).isLessThan(170L << 20);
+    }
+    ensemble.startMember(absentId);
+    assertThat(read(openStore(Map.of(), absentId), "catalog").version()).isEqualTo(changeCount);
+  }
+
+  @Test
   void oversizedTransactionFailsWithoutEndingTheSession() {
     startEnsemble(1);
     var store = openStore(Map.of(), 1);

@@ -83,10 +83,14 @@ public final class SimulatedRoleStore {
     for (RoleStore.Operation operation : operations) {
       if (operation instanceof RoleStore.Put put) {
         documents.add(new RoleStore.Document(put.path(), put.expectedVersion() + 1, put.data()));
-        revisionsByPath
-            .computeIfAbsent(put.path(), _ -> new ArrayList<>())
-            .add(new Revision(network.getEvents().getNanoTime(), documents.getLast()));
+      } else if (operation instanceof RoleStore.Delete delete) {
+        documents.add(new RoleStore.Document(delete.path(), 0, new byte[0]));
       }
+    }
+    for (RoleStore.Document document : documents) {
+      revisionsByPath
+          .computeIfAbsent(document.path(), _ -> new ArrayList<>())
+          .add(new Revision(network.getEvents().getNanoTime(), document));
     }
     documents.forEach(document -> observers.forEach(observer -> observer.accept(document)));
     return RoleStore.Outcome.COMMITTED;
@@ -97,6 +101,8 @@ public final class SimulatedRoleStore {
       case RoleStore.Check check ->
           check.expectedVersion() > 0
               && getDocument(check.path()).version() == check.expectedVersion();
+      case RoleStore.Delete delete ->
+          hasExpectedVersion(new RoleStore.Check(delete.path(), delete.expectedVersion()));
       case RoleStore.Put put -> getDocument(put.path()).version() == put.expectedVersion();
     };
   }

@@ -1,0 +1,93 @@
+package io.batondb.protocol.schema;
+
+import io.batondb.protocol.cluster.PairDocument;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+
+/** Takes a catalog of any version from {@code baseVersion} on to {@code version}. */
+public record CatalogDelta(
+    String pairId,
+    long baseVersion,
+    long version,
+    int nextTableId,
+    List<Table> createdTables,
+    List<AddedColumns> addedColumns,
+    List<Integer> droppedTableIds)
+    implements PairDocument {
+
+  /** The columns of a table from {@code firstIndex} on. */
+  public record AddedColumns(int tableId, int firstIndex, List<Column> columns) {
+    private Table applyTo(Table table) {
+      TableSchema schema = table.schema();
+      var allColumns = new ArrayList<>(schema.columns().subList(0, firstIndex));
+      allColumns.addAll(columns);
+      return new Table(
+          tableId,
+          table.name(),
+          new TableSchema(
+              List.copyOf(allColumns),
+              schema.partitionKey(),
+              schema.sortKey(),
+              schema.ttl(),
+              schema.ttlColumn()));
+    }
+  }
+
+  public static CatalogDelta between(Catalog base, Catalog next) {
+    Map<Integer, Table> baseTables = indexTables(base);
+    Map<Integer, Table> nextTables = indexTables(next);
+    var createdTables = new ArrayList<Table>();
+    var addedColumns = new ArrayList<AddedColumns>();
+    for (Table table : next.tables()) {
+      Table previous = baseTables.get(table.id());
+      List<Column> columns = table.schema().columns();
+      if (previous == null) {
+        createdTables.add(table);
+      } else if (previous.schema().columns().size() < columns.size()) {
+        int firstIndex = previous.schema().columns().size();
+        addedColumns.add(
+            new AddedColumns(
+                table.id(), firstIndex, List.copyOf(columns.subList(firstIndex, columns.size()))));
+      }
+    }
+    // A version in between may have a table that neither end has.
+    List<Integer> droppedTableIds =
+        IntStream.concat(
+                base.tables().stream().mapToInt(Table::id),
+                IntStream.range(base.nextTableId(), next.nextTableId()))
+            .filter(id -> !nextTables.containsKey(id))
+            .boxed()
+            .toList();
+    return new CatalogDelta(
+        next.pairId(),
+        base.version(),
+        next.version(),
+        next.nextTableId(),
+        createdTables,
+        addedColumns,
+        droppedTableIds);
+  }
+
+  public boolean appliesTo(long catalogVersion) {
+    return baseVersion <= catalogVersion && catalogVersion < version;
+  }
+
+  /** Requires {@link #appliesTo}. */
+  public Catalog applyTo(Catalog catalog) {
+    Map<Integer, Table> tables = indexTables(catalog);
+    droppedTableIds.forEach(tables::remove);
+    createdTables.forEach(table -> tables.put(table.id(), table));
+    addedColumns.forEach(
+        added -> tables.computeIfPresent(added.tableId(), (id, table) -> added.applyTo(table)));
+    return new Catalog(pairId, version, nextTableId, List.copyOf(tables.values()));
+  }
+
+  private static Map<Integer, Table> indexTables(Catalog catalog) {
+    var tables = new LinkedHashMap<Integer, Table>();
+    catalog.tables().forEach(table -> tables.put(table.id(), table));
+    return tables;
+  }
+}
