@@ -58,6 +58,10 @@ final class ConsoleTest extends ProcessTestBase {
     waitForText(
         "#history", "switchover to west \\(forced\\) " + Pattern.quote(MARKUP) + " completed 2");
 
+    faults.setLink(Site.EAST, Site.WEST, link -> link.withCut(true));
+    waitForText("#summary", "Writes unknown .* Failover unknown");
+    waitForText("#blockers", "cluster=west may still accept writes");
+    faults.healLinks();
     deployment.waitUntilHealthy();
     commands.run("failover --to east --accept-data-loss --force").requireStatus(ExitStatus.OK);
     waitForText("#loss-reports", "3 west final");
