@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -24,6 +25,12 @@ public record Disk(ProcessDeployment deployment, String server) {
   private static final int DAMAGE_BYTES = 256;
   private static final int BLOCK_BYTES = 4096;
   private static final int TORN_BYTES = 20;
+  private static final int KIND_OFFSET = 6;
+  private static final short BATCH_KIND = 1;
+
+  /** The magic, version, kind and salt, which all batches of a segment share. */
+  private static final int FRAME_PREFIX_BYTES = 16;
+
   private static final int LARGE_FILE_BYTES = 256 << 10;
 
   public Path getPath() throws IOException {
@@ -84,6 +91,21 @@ public record Disk(ProcessDeployment deployment, String server) {
           ByteBuffer.wrap(bytes, 0, TORN_BYTES),
           Math.ceilDiv(end, BLOCK_BYTES) * (long) BLOCK_BYTES);
     }
+  }
+
+  /** Flips one bit in the body of the log's last batch. */
+  public void flipBitInLastBatch() throws IOException {
+    Path segment = listLogSegments().getLast();
+    byte[] bytes = Files.readAllBytes(segment);
+    byte[] prefix =
+        ByteBuffer.wrap(Arrays.copyOf(bytes, FRAME_PREFIX_BYTES))
+            .putShort(KIND_OFFSET, BATCH_KIND)
+            .array();
+    int offset = bytes.length - BLOCK_BYTES;
+    while (!Arrays.equals(bytes, offset, offset + prefix.length, prefix, 0, prefix.length)) {
+      offset -= BLOCK_BYTES;
+    }
+    flipBit(segment, (long) offset + DAMAGE_OFFSET);
   }
 
   /** Returns the row files that consist mostly of rows, sorted by name. */

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.batondb.cli.ExitStatus;
 import io.batondb.cli.local.Site;
+import io.batondb.protocol.cluster.Problem;
 import io.batondb.verification.process.workload.RecordingClient;
 import io.batondb.verification.simulation.workload.RowKey;
 import java.nio.file.Files;
@@ -19,6 +20,32 @@ class DamageProcessTest extends ProcessTestBase {
     lag.fillLog(Site.EAST, 1);
     flipRowBitsOnTwoServersAndVerify();
     loseTheRowsOfTheOnlyServerThatHasTheLog();
+    finishAndAudit();
+  }
+
+  @Test
+  void damagedLastBatchIsRepairedFromAPeerOrReported() throws Exception {
+    workloads.startAllPaths();
+    faults.kill("east-1", "east-2");
+    new Disk(deployment, "east-1").flipBitInLastBatch();
+    new Disk(deployment, "east-2").flipBitInLastBatch();
+    faults.start("east-1", "east-2");
+    assertThat(deployment.waitUntilHealthy().epoch()).isEqualTo(1);
+    assertThat(readLog("east-2")).contains("dropping the last batch");
+
+    faults.kill("east-1");
+    workloads.waitForProgress();
+    faults.kill("east-2");
+    new Disk(deployment, "east-2").flipBitInLastBatch();
+    faults.start("east-2");
+    deployment.waitForStatus(
+        "a possible loss was reported",
+        status ->
+            status.problems().stream()
+                .anyMatch(problem -> problem.kind() == Problem.Kind.POSSIBLE_LOSS));
+    workloads.waitForProgress();
+
+    faults.start("east-1");
     finishAndAudit();
   }
 
