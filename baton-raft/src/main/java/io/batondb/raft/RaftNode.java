@@ -95,6 +95,14 @@ public final class RaftNode {
     campaign();
   }
 
+  /**
+   * Makes a leader that has learned of lost entries campaign in a new era. A member that returns
+   * with those entries can then never win, and finds itself diverged.
+   */
+  public void beginEra() {
+    roles.beginEra();
+  }
+
   /** Checks the timeouts. The host calls it twice per heartbeat interval. */
   public void tick() {
     roles.tick();

@@ -87,6 +87,12 @@ final class RoleMachine {
     return left;
   }
 
+  /** See {@link RaftNode#beginEra}. */
+  void beginEra() {
+    adoptTerm(Eras.getNextEraStart(state.getTerm()));
+    startElection(VoteKind.TRANSFER);
+  }
+
   boolean isDiverged() {
     return diverged;
   }

@@ -55,8 +55,8 @@ record LossReportView(LossReport report, Catalog catalog) {
         "A write is lost if its epoch is below %d and its position is above its partition's cut.\n\n"
             .formatted(report.epoch()));
     var ranges = new TextTable("PARTITION", "CUT", "CUT TIME", "KNOWN END", "END");
-    report
-        .partitions()
+    report.partitions().stream()
+        .filter(LossReport.Range::isAffected)
         .forEach(range ->
             ranges.addRow(
                 range.partition(),
@@ -65,6 +65,9 @@ record LossReportView(LossReport report, Catalog catalog) {
                 range.knownPosition(),
                 range.lastPosition()));
     text.append(ranges);
+    if (!report.partitions().stream().allMatch(LossReport.Range::isAffected)) {
+      text.append("The other partitions have lost nothing.\n");
+    }
     if (!report.counts().isEmpty()) {
       var counts = new TextTable("TABLE", "PATH", "LOST ROWS");
       report

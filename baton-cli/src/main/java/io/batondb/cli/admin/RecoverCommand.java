@@ -31,6 +31,7 @@ import tools.jackson.databind.node.ObjectNode;
 /** {@code baton recover}. */
 @Command(
     name = "recover",
+    subcommands = RecoverForkCommand.class,
     description =
         "Last resorts: brings back the partitions that have no quorum, or promotes an Offline cluster.")
 public final class RecoverCommand implements Subcommand {

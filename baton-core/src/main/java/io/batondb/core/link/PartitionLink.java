@@ -5,6 +5,7 @@ import io.batondb.core.peer.NodeContext;
 import io.batondb.protocol.cluster.InboundLink;
 import io.batondb.protocol.cluster.PairStatus;
 import io.batondb.protocol.cluster.PairView;
+import io.batondb.protocol.cluster.TableBinding;
 import io.batondb.protocol.schema.Catalog;
 import io.batondb.protocol.schema.Table;
 import java.util.ArrayList;
@@ -23,7 +24,8 @@ final class PartitionLink {
   private final AppliedLog log;
   private final LinkTarget target;
   private final List<String> missingTableErrors = new ArrayList<>();
-  private Map<TableIds, TableLink> tables = new LinkedHashMap<>();
+  private final RollbackDetector rollbackDetector;
+  private Map<TableBinding, TableLink> tables = new LinkedHashMap<>();
   private InboundLink link;
   private long linksVersion;
   private long sourceCatalogVersion;
@@ -31,9 +33,13 @@ final class PartitionLink {
   /** 0 until the target has answered. */
   private long targetCatalogVersion;
 
-  private record TableIds(int sourceId, int targetId) {}
-
-  PartitionLink(NodeContext context, AppliedLog log, LinkTarget target, InboundLink link) {
+  PartitionLink(
+      NodeContext context,
+      AppliedLog log,
+      RollbackDetector rollbackDetector,
+      LinkTarget target,
+      InboundLink link) {
+    this.rollbackDetector = rollbackDetector;
     this.context = context;
     this.log = log;
     this.target = target;
@@ -61,19 +67,20 @@ final class PartitionLink {
   }
 
   private void matchTables(Catalog sourceCatalog, Catalog targetCatalog) {
-    Map<TableIds, TableLink> previous = tables;
+    Map<TableBinding, TableLink> previous = tables;
     tables = new LinkedHashMap<>();
     for (Table source : sourceCatalog.tables()) {
       Table targetTable =
           link.includesTable(source.name()) ? targetCatalog.findTable(source.name()) : null;
       if (targetTable != null) {
-        var ids = new TableIds(source.id(), targetTable.id());
+        TableBinding binding =
+            target.getBinder().createBinding(link.targetPairId(), source, targetTable.id());
         TableLink table =
             Objects.requireNonNullElseGet(
-                previous.remove(ids),
-                () -> new TableLink(context, log, target, source, targetTable.id()));
+                previous.remove(binding),
+                () -> new TableLink(context, log, rollbackDetector, target, source, binding));
         table.configure(link, source, targetTable);
-        tables.put(ids, table);
+        tables.put(binding, table);
       }
     }
     previous.values().forEach(TableLink::close);

@@ -4,6 +4,7 @@ import io.batondb.core.log.AppliedLog;
 import io.batondb.core.peer.NodeContext;
 import io.batondb.protocol.cluster.InboundLink;
 import io.batondb.protocol.cluster.PairStatus;
+import io.batondb.raft.RaftNode;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -15,9 +16,11 @@ public final class PartitionLinks {
   private final NodeContext context;
   private final AppliedLog log;
   private final RouterPool routers;
+  private final RollbackDetector rollbackDetector;
   private Map<String, PartitionLink> linksByName = new TreeMap<>();
 
-  public PartitionLinks(NodeContext context, AppliedLog log, RouterPool routers) {
+  public PartitionLinks(NodeContext context, RaftNode raft, AppliedLog log, RouterPool routers) {
+    rollbackDetector = new RollbackDetector(raft, log);
     this.context = context;
     this.log = log;
     this.routers = routers;
@@ -47,7 +50,7 @@ public final class PartitionLinks {
       if (current != null && current.hasTarget(target)) {
         previous.remove(link.name());
       } else {
-        current = new PartitionLink(context, log, target, link);
+        current = new PartitionLink(context, log, rollbackDetector, target, link);
       }
       current.update(link);
       linksByName.put(link.name(), current);

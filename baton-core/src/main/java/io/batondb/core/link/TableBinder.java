@@ -7,6 +7,7 @@ import io.batondb.protocol.BatonException;
 import io.batondb.protocol.cluster.InboundLinks;
 import io.batondb.protocol.cluster.TableBinding;
 import io.batondb.protocol.schema.Catalog;
+import io.batondb.protocol.schema.Table;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -53,7 +54,22 @@ final class TableBinder {
           "the source table was dropped and created again (tableId=%d, was %d), but the target still has the dropped table's rows; drop the table in the target and create it again, or keep those rows with 'baton inbound resume %s --accept-stale-rows %s'",
           binding.sourceTableId(), stored.sourceTableId(), linkName, binding.table());
     }
+    if (stored.rolledBack()) {
+      throw BatonException.conflict(
+          "the source has lost rows that the target has received, as after a restore from a backup; drop the table in the target and create it again, or keep those rows and send the table again with 'baton inbound resume %s --accept-stale-rows %s'",
+          linkName, binding.table());
+    }
     return stored.equals(binding);
+  }
+
+  /** Returns the binding under which {@code source} is sent, in its stored generation. */
+  TableBinding createBinding(String targetPairId, Table source, int targetTableId) {
+    var first = new TableBinding(targetPairId, source.name(), source.id(), targetTableId, false, 0);
+    TableBinding stored = findBinding(context.metadata().getLinksDocument().bindings(), first);
+    return stored == null || stored.targetTableId() != targetTableId
+        ? first
+        : new TableBinding(
+            targetPairId, source.name(), source.id(), targetTableId, false, stored.generation());
   }
 
   private static @Nullable TableBinding findBinding(List<TableBinding> bindings, TableBinding key) {
@@ -91,7 +107,9 @@ final class TableBinder {
     bindings.removeIf(binding ->
         binding.targetPairId().equals(targetPairId) && isDropped(binding, targetCatalog));
     for (TableBinding binding : requested.values()) {
-      if (findBinding(bindings, binding) == null
+      if (binding.rolledBack()) {
+        bindings.replaceAll(other -> other.markRolledBack().equals(binding) ? binding : other);
+      } else if (findBinding(bindings, binding) == null
           && !isDropped(binding, targetCatalog)
           && bindings.size() < MAX_BINDING_COUNT) {
         bindings.add(binding);

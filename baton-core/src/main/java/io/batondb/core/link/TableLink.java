@@ -43,6 +43,8 @@ final class TableLink implements RowSender.Listener {
   private final AppliedLog log;
   private final LinkTarget target;
   private final Table source;
+  private final TableBinding binding;
+  private final RollbackDetector rollbackDetector;
   private final TargetRange range;
   private final ProducerId producer;
   private final CursorScan activeScan;
@@ -76,7 +78,14 @@ final class TableLink implements RowSender.Listener {
   private long errorPosition;
 
   TableLink(
-      NodeContext context, AppliedLog log, LinkTarget target, Table source, int targetTableId) {
+      NodeContext context,
+      AppliedLog log,
+      RollbackDetector rollbackDetector,
+      LinkTarget target,
+      Table source,
+      TableBinding binding) {
+    this.binding = binding;
+    this.rollbackDetector = rollbackDetector;
     this.context = context;
     this.log = log;
     this.target = target;
@@ -86,9 +95,12 @@ final class TableLink implements RowSender.Listener {
             log.getPartition(),
             context.metadata().getTopology().partitionCount(),
             getTargetView().topology().partitionCount());
+    String sourceId =
+        context.metadata().getRoles().pairId()
+            + (binding.generation() == 0 ? "" : "#" + binding.generation());
     producer =
         ProducerId.forInboundLink(
-            context.metadata().getRoles().pairId(), log.getPartition(), source.id(), targetTableId);
+            sourceId, log.getPartition(), source.id(), binding.targetTableId());
     activeScan = new CursorScan(target.getRouter(), producer, range);
     standbyScan = new CursorScan(target.getRouter(), producer, range);
     activeScanDueNanos = context.getNanoTime();
@@ -115,8 +127,7 @@ final class TableLink implements RowSender.Listener {
               targetTable,
               getTargetView().catalog().version(),
               link.skipBeforeMicros());
-      var binding =
-          new TableBinding(link.targetPairId(), source.name(), source.id(), targetTable.id());
+
       missingBinding = target.getBinder().isBound(binding, link.name()) ? null : binding;
       if (mapping == null || mapping.minVersion() != next.minVersion()) {
         error = null;
@@ -205,12 +216,14 @@ final class TableLink implements RowSender.Listener {
   private void resumeAt(long[] cursors) {
     respondedAtNanos = context.getNanoTime();
     long highestCursor = Arrays.stream(cursors).max().orElseThrow();
-    if (highestCursor
-        > LinkSequence.forAnnouncement(LinkSequence.forPosition(log.getHead().position()))) {
+    long sentPosition = rollbackDetector.getMaxSentPosition(producer);
+    if (highestCursor > LinkSequence.forAnnouncement(LinkSequence.forPosition(sentPosition))) {
+      rollbackDetector.confirmLeadership(
+          () -> target.getBinder().requestBinding(binding.markRolledBack()));
       onFailure(
           BatonException.invalid(
-              "the target has position=%d, but the source's stream ends at position=%d",
-              LinkSequence.getPosition(highestCursor), log.getHead().position()));
+              "the target has position=%d, but the source has sent at most position=%d",
+              LinkSequence.getPosition(highestCursor), sentPosition));
       return;
     }
     long position = Math.max(CursorScan.getMinimumPosition(cursors), getPositionBeforeFirstRow());
@@ -232,6 +245,7 @@ final class TableLink implements RowSender.Listener {
       activeScanDueNanos = computeDueNanos(SCAN_INTERVAL_MILLIS);
       return;
     }
+    rollbackDetector.recordTransfer(producer);
     var sender = new RowSender(target.getRouter(), producer, range, cursors, mapping, this);
     transfer =
         reader == null

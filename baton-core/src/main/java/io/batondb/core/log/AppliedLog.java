@@ -326,7 +326,7 @@ public final class AppliedLog {
       case LocalCommand.StageRows(int tableId, RowBlock rows) -> keyspaces.stageRows(tableId, rows);
       case LocalCommand.ReplaceRows(int tableId, RowBlock keys, RowBlock rows) ->
           keyspaces.replaceRows(tableId, keys, rows);
-      case LocalCommand.Suspend(Suspension next) -> suspension = next;
+      case LocalCommand.Suspend(Suspension next) -> suspension = next.mergeWith(findSuspension());
       case LocalCommand.InstallState(boolean staged, byte[] encodedState) -> {
         if (staged) {
           keyspaces.installStaged();

@@ -32,7 +32,7 @@ public sealed interface LocalCommand {
   /** Replaces the partition's state, and if {@code staged}, its rows with the staged ones. */
   record InstallState(boolean staged, byte[] state) implements LocalCommand {}
 
-  /** Stops the partition's stream in this cluster, and replaces any earlier suspension. */
+  /** Stops the partition's stream in this cluster. */
   record Suspend(Suspension suspension) implements LocalCommand {}
 
   default byte[] encode() {

@@ -9,6 +9,7 @@ import io.batondb.core.stream.RoleEntry;
 import io.batondb.core.stream.StreamHead;
 import io.batondb.core.stream.StreamRecord;
 import io.batondb.core.stream.TableHorizon;
+import io.batondb.protocol.cluster.Role;
 import io.batondb.protocol.message.Batch;
 import io.batondb.protocol.message.ProducerId;
 import io.batondb.raft.RaftNode;
@@ -275,7 +276,12 @@ public final class StreamTail {
           StreamRecord.encodeActivation(head, epoch, advanceTime(), context.getCluster(), minClock);
       clock = PartitionState.raiseClock(getClock(), record);
     } else {
-      record = StreamRecord.encodeControl(type, head, epoch, advanceTime(), context.getCluster());
+      // A former Standby seals its side of a fork in an epoch that names the other cluster.
+      String owner =
+          epoch == head.role().epoch() && context.getRole() == Role.OFFLINE
+              ? head.role().cluster()
+              : context.getCluster();
+      record = StreamRecord.encodeControl(type, head, epoch, advanceTime(), owner);
     }
     proposeRecords(List.of(record));
     return true;

@@ -3,6 +3,7 @@ package io.batondb.core.log;
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import io.batondb.protocol.cluster.LossReport;
 import io.netty.buffer.ByteBuf;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The replicated decision of one cluster that a partition must not continue its stream. It is in
@@ -36,6 +37,19 @@ public record Suspension(Kind kind, long epoch, long sharedPosition, long remote
   @JsonIgnore
   public boolean isFork() {
     return kind == Kind.FORK;
+  }
+
+  /** Returns the suspension that keeps what {@code current}, the one in force, has established. */
+  public Suspension mergeWith(@Nullable Suspension current) {
+    if (current == null) {
+      return this;
+    }
+    Suspension stricter = kind == Kind.POSSIBLE_LOSS || current.isFork() ? current : this;
+    return new Suspension(
+        stricter.kind,
+        Math.max(epoch, current.epoch),
+        stricter.sharedPosition,
+        Math.max(remotePosition, current.remotePosition));
   }
 
   /** Returns whether {@code report} has told the clients of everything that may be lost. */

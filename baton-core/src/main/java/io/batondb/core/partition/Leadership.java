@@ -71,7 +71,7 @@ final class Leadership {
     recovery = new TailRecovery(context, log, tail, comparison, host.getRouterPool());
     receiver = new StreamReceiver(context, log, tail, remote, witness, this::needsSnapshot);
     snapshotFetcher = SnapshotFetcher.forStandby(context, log, tail, this::needsSnapshot);
-    links = new PartitionLinks(context, log, host.getRouterPool());
+    links = new PartitionLinks(context, raft, log, host.getRouterPool());
     witness.updateState();
   }
 
@@ -96,6 +96,10 @@ final class Leadership {
   }
 
   void tick() {
+    if (witness.isEraDue()) {
+      raft.beginEra();
+      return;
+    }
     links.forwardRows();
     recovery.advance();
     snapshotFetcher.advance();

@@ -40,6 +40,9 @@ public final class StreamWitness {
   private final long startNanos;
   private @Nullable State state;
 
+  /** Whether this leader has appended a suspension, after which its group must leave its terms. */
+  private boolean eraDue;
+
   public StreamWitness(
       NodeContext context,
       AppliedLog log,
@@ -99,8 +102,11 @@ public final class StreamWitness {
   private void suspend(Suspension.Kind kind, long sharedPosition, long remotePosition) {
     if (tail.canAppend()) {
       long epoch = context.metadata().getRoles().epoch();
+      eraDue = context.getRole().isOwner();
       tail.appendLocal(
-          new LocalCommand.Suspend(new Suspension(kind, epoch, sharedPosition, remotePosition)));
+          new LocalCommand.Suspend(
+              new Suspension(kind, epoch, sharedPosition, remotePosition)
+                  .mergeWith(tail.findSuspension())));
     }
   }
 
@@ -152,6 +158,14 @@ public final class StreamWitness {
         && log.getHead().timeMillis() < context.getTimeMillis() - remote.getMillisSinceStart();
   }
 
+  /**
+   * Returns whether a rollback is committed, so that an absent member may have used this term too.
+   */
+  public boolean isEraDue() {
+    Suspension applied = log.findSuspension();
+    return eraDue && applied != null && applied.equals(tail.findSuspension()) && tail.canAppend();
+  }
+
   /** Compares the two streams if {@code unconfirmed}, or if either cluster is suspended. */
   public void checkForFork(boolean unconfirmed) {
     PeerMessage.StreamProgress progress = remote.findProgress();
@@ -193,7 +207,7 @@ public final class StreamWitness {
 
   /** Returns whether the other cluster must send its records to this one, the owner. */
   public boolean isFetching() {
-    return state == State.FETCHING;
+    return state == State.FETCHING && !eraDue;
   }
 
   public boolean isAwaitingReport() {

@@ -10,6 +10,7 @@ import io.batondb.verification.simulation.cluster.SimulatedServer;
 import io.batondb.verification.simulation.operator.ForkResolver;
 import io.batondb.verification.simulation.runtime.PathFilter;
 import io.batondb.verification.simulation.storage.DiskImage;
+import java.time.Duration;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
@@ -24,17 +25,27 @@ import java.util.stream.IntStream;
 public final class ClusterBackup {
   static final List<Fault> FAULTS = List.of(ClusterBackup::rollBackActive);
 
+  /** A transaction that a server sends before it notices the outage may still commit. */
+  public static final Duration COPY_DELAY = Duration.ofMillis(500);
+
   private record Copy(SimulatedServer server, DiskImage original, DiskImage image) {}
 
   private final SimulatedPair pair;
-  private final List<Copy> copies;
+  private List<Copy> copies = List.of();
   private final Scheduler.Cancellable outage;
 
-  /** Cuts off the role store of {@code pair}, and copies the disks of {@code servers}. */
+  /**
+   * Cuts off the role store of {@code pair}, and copies the disks of {@code servers} after {@link
+   * #COPY_DELAY}.
+   */
   public ClusterBackup(Deployment deployment, SimulatedPair pair, List<SimulatedServer> servers) {
     this.pair = pair;
     outage =
         deployment.getNetwork().block(PathFilter.around(pair.getRoleStore().getMachine()::equals));
+    deployment.getEvents().schedule(COPY_DELAY, () -> copyDisks(servers));
+  }
+
+  private void copyDisks(List<SimulatedServer> servers) {
     copies =
         servers.stream()
             .map(server ->
@@ -84,14 +95,15 @@ public final class ClusterBackup {
   }
 
   private boolean isWitnessedOnlyByStandby() {
-    return copies.stream()
-        .allMatch(copy ->
-            copy.original().equals(copy.server().getDisk().getImage())
-                && copy.image().findIdentity() != null
-                && Objects.equals(copy.image().findIdentity(), copy.original().findIdentity())
-                && !DiskFaults.isBehindRecord(pair, copy.server(), copy.image())
-                && IntStream.range(0, pair.getPartitionCount())
-                    .allMatch(partition -> isStandbyAhead(copy.image(), partition)));
+    return !copies.isEmpty()
+        && copies.stream()
+            .allMatch(copy ->
+                copy.original().equals(copy.server().getDisk().getImage())
+                    && copy.image().findIdentity() != null
+                    && Objects.equals(copy.image().findIdentity(), copy.original().findIdentity())
+                    && !DiskFaults.isBehindRecord(pair, copy.server(), copy.image())
+                    && IntStream.range(0, pair.getPartitionCount())
+                        .allMatch(partition -> isStandbyAhead(copy.image(), partition)));
   }
 
   private boolean isStandbyAhead(DiskImage image, int partition) {

@@ -1,0 +1,294 @@
+package io.batondb.verification.simulation;
+
+import static io.batondb.verification.simulation.Scenario.LONG_TIMEOUT;
+import static io.batondb.verification.simulation.cluster.Deployment.EAST;
+import static io.batondb.verification.simulation.cluster.Deployment.WEST;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.batondb.client.ReadOptions;
+import io.batondb.protocol.cluster.LossReport;
+import io.batondb.protocol.cluster.PairStatus;
+import io.batondb.protocol.cluster.Problem;
+import io.batondb.protocol.cluster.RoleChange;
+import io.batondb.protocol.message.AdminRequest;
+import io.batondb.protocol.runtime.Scheduler;
+import io.batondb.verification.history.Write;
+import io.batondb.verification.simulation.Scenario.SeededTest;
+import io.batondb.verification.simulation.check.Convergence;
+import io.batondb.verification.simulation.cluster.SimulatedPair;
+import io.batondb.verification.simulation.cluster.SimulatedServer;
+import io.batondb.verification.simulation.fault.ClusterBackup;
+import io.batondb.verification.simulation.workload.ClientWorkload;
+import io.batondb.verification.simulation.workload.RowKey;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+
+/** Restored disks that pass the start-up check, so that only the streams show what is missing. */
+class ForkScenarioTest {
+  /** The acknowledged writes that only west has, and those that only east has. */
+  private record Fork(List<Write> westWrites, List<Write> eastWrites) {}
+
+  @SeededTest
+  void restoredDiskThatFormsAMajorityWithALaggingOneLosesNothing(long seed) {
+    var simulation = new Simulation(seed);
+    Scenario.writeToEveryPartition(simulation);
+    SimulatedPair pair = simulation.getPair();
+    List<SimulatedServer> east = pair.getServers(EAST);
+    simulation.runFor(Duration.ofSeconds(1));
+    east.get(2).kill();
+    var backup = new ClusterBackup(simulation.getDeployment(), pair, List.of(east.get(1)));
+    simulation.runFor(ClusterBackup.COPY_DELAY);
+    List<Write> writes = writeHop(simulation, 1);
+    simulation.runFor(Duration.ofSeconds(20));
+
+    backup.restoreCopies();
+    pair.getServers(WEST).forEach(SimulatedServer::start);
+    east.subList(1, 3).forEach(SimulatedServer::start);
+
+    Scenario.readEveryKey(simulation);
+    writeHop(simulation, 2);
+    assertThat(pair.getLossReports()).isNotEmpty();
+    assertThat(writes).noneMatch(write -> isLost(simulation, write));
+    east.getFirst().start();
+    simulation.runFor(Duration.ofSeconds(10));
+    Scenario.completeSwitchover(simulation);
+    simulation.finishAndVerify();
+  }
+
+  @SeededTest
+  void restoredActiveFetchesItsRecordsBeforeItServes(long seed) {
+    requireRepair(seed, Duration.ofSeconds(3));
+  }
+
+  @SeededTest
+  void restoredActiveBehindTheStandbysLogFetchesASnapshot(long seed) {
+    requireRepair(seed, Duration.ofSeconds(150));
+  }
+
+  private static void requireRepair(long seed, Duration backupAge) {
+    var simulation = new Simulation(seed);
+    ClusterBackup backup = createBackup(simulation, EAST);
+    List<Write> writes = writeHop(simulation, 1);
+    simulation.runFor(backupAge);
+
+    restartOnBackup(simulation, backup);
+
+    Scenario.readEveryKey(simulation);
+    assertThat(writeHop(simulation, 2)).allMatch(write -> write.getReceipt().epoch() > 1);
+    assertThat(writes).noneMatch(write -> isLost(simulation, write));
+    simulation.finishAndVerify();
+  }
+
+  @SeededTest
+  void writesThatNeitherClusterHasAreReported(long seed) {
+    var simulation = new Simulation(seed);
+    ClusterBackup backup = createBackup(simulation, EAST);
+    List<Write> replicated = writeHop(simulation, 1);
+    simulation.runFor(Duration.ofSeconds(1));
+    Scheduler.Cancellable lag = Scenario.blockStream(simulation);
+    List<Write> unreplicated = writeHop(simulation, 2);
+
+    restartOnBackup(simulation, backup);
+    lag.cancel();
+
+    Scenario.readEveryKey(simulation);
+    assertThat(replicated).noneMatch(write -> isLost(simulation, write));
+    assertThat(unreplicated).allMatch(write -> isLost(simulation, write));
+    simulation.finishAndVerify();
+  }
+
+  @SeededTest
+  void restoredStandbyCatchesUpWithoutAReport(long seed) {
+    var simulation = new Simulation(seed);
+    ClusterBackup backup = createBackup(simulation, WEST);
+    Scenario.startLoad(simulation);
+
+    restartOnBackup(simulation, backup);
+
+    simulation.runFor(Duration.ofSeconds(5));
+    Scenario.completeSwitchover(simulation);
+    simulation.finishAndVerify();
+    assertThat(simulation.getPair().getLossReports()).isEmpty();
+  }
+
+  @SeededTest
+  void forkStopsThePartitionsEvenAfterARestartWithoutTheStandby(long seed) {
+    var simulation = new Simulation(seed);
+    createFork(simulation);
+
+    PairStatus status = Scenario.getStatus(simulation);
+    assertThat(status.problems()).extracting(Problem::kind).contains(Problem.Kind.STREAM_FORK);
+    assertThat(status.writable()).isFalse();
+    assertThat(status.switchoverBlockers()).isNotEmpty();
+    assertThat(status.getCluster(EAST).partitions())
+        .allMatch(partition -> partition.lagMillis() == null);
+    assertThat(Scenario.runSwitchover(simulation, true, Duration.ofSeconds(3)).outcome())
+        .isNotEqualTo(RoleChange.Outcome.COMPLETED);
+
+    simulation.getPair().getServers().forEach(SimulatedServer::kill);
+    simulation.getPair().getServers(EAST).forEach(SimulatedServer::start);
+    ClientWorkload client = simulation.getWorkloads().addClient(EAST, LONG_TIMEOUT);
+    client.readParcel(new RowKey("p0", 0), ReadOptions.STRONG);
+    Write write = client.put(new RowKey("p0", 0));
+    simulation.runFor(Duration.ofSeconds(20));
+    assertThat(simulation.getHistory().getReadCount()).isZero();
+    assertThat(write.getOutcome()).isEqualTo(Write.Outcome.UNKNOWN);
+  }
+
+  @SeededTest
+  void resolutionKeepsTheActivesStreamAndExportsTheStandbys(long seed) {
+    var simulation = new Simulation(seed);
+    Fork fork = createFork(simulation);
+
+    assertThatThrownBy(() -> simulation.awaitResult(simulation.getOperator().resolveFork(WEST)))
+        .hasMessageContaining("is not the Active");
+    simulation.awaitResult(simulation.getOperator().resolveFork(EAST));
+
+    requireRejoinWithout(simulation, fork.westWrites(), fork.eastWrites());
+  }
+
+  @SeededTest
+  void failoverAfterAForkReportsTheWritesBelowItsCut(long seed) {
+    var simulation = new Simulation(seed);
+    Fork fork = createFork(simulation);
+
+    LossReport report = Scenario.completeFailover(simulation);
+
+    assertThat(fork.eastWrites()).allMatch(write -> report.isLost(write.getReceipt()));
+    requireRejoinWithout(simulation, fork.eastWrites(), fork.westWrites());
+  }
+
+  @SeededTest
+  void failoverBeforeAForkIsDetectedReportsItToo(long seed) {
+    var simulation = new Simulation(seed);
+    ClusterBackup backup = createBackup(simulation, EAST);
+    Fork fork = divergeWithoutWest(simulation, backup);
+    simulation.getPair().getServers(EAST).forEach(SimulatedServer::kill);
+    simulation.getPair().getServers(WEST).forEach(SimulatedServer::start);
+
+    LossReport report = Scenario.completeFailover(simulation);
+
+    assertThat(fork.eastWrites()).allMatch(write -> report.isLost(write.getReceipt()));
+    simulation.getPair().getServers(EAST).forEach(SimulatedServer::start);
+    requireRejoinWithout(simulation, fork.eastWrites(), fork.westWrites());
+  }
+
+  @SeededTest
+  void resolutionWithoutAForkIsRefused(long seed) {
+    var simulation = new Simulation(seed);
+    Scenario.writeToEveryPartition(simulation);
+
+    assertThatThrownBy(() -> simulation.awaitResult(simulation.getOperator().resolveFork(EAST)))
+        .hasMessageContaining("no partition of cluster=east has forked");
+    assertThat(simulation.getPair().getRoles().epoch()).isEqualTo(1);
+  }
+
+  @SeededTest
+  void restoredSourceStallsItsLinkUntilTheOperatorSendsTheTableAgain(long seed) {
+    var fixture = new LinkFixture(seed);
+    SimulatedPair source = fixture.source.pair();
+    fixture.createTargetTable();
+    fixture.createLink();
+    fixture.putRows(20, 10);
+    fixture.verifyTarget();
+    var backup = new ClusterBackup(fixture.deployment, source, source.getServers());
+    fixture.events.runFor(ClusterBackup.COPY_DELAY);
+    fixture.putRows(40, 10);
+    fixture.verifyTarget();
+
+    // The stream passes the target's cursors before the source can read them.
+    Scheduler.Cancellable cut = fixture.deployment.getNetwork().block(fixture.selectLinkTraffic());
+    backup.restoreCopies();
+    source.getServers().forEach(SimulatedServer::start);
+    fixture.putRows(200, 10);
+    cut.cancel();
+
+    fixture.waitForError("--accept-stale-rows");
+    source.getServers().forEach(SimulatedServer::kill);
+    source.getServers().forEach(SimulatedServer::start);
+    fixture.events.runFor(Duration.ofSeconds(15));
+    fixture.waitForError("the source has lost rows");
+    fixture.changeLinks(
+        new AdminRequest.UpdateLink(LinkFixture.LINK, false, null, List.of(RowKey.TABLE)));
+    fixture.verifyTarget();
+  }
+
+  private static void requireRejoinWithout(
+      Simulation simulation, List<Write> lost, List<Write> kept) {
+    LossReport report = Scenario.awaitFinalReport(simulation);
+    assertThat(lost).allMatch(write -> report.isLost(write.getReceipt()));
+    assertThat(report.counts().stream().mapToLong(LossReport.Count::rowCount).sum())
+        .isEqualTo(lost.size());
+    Scenario.writeToEveryPartition(simulation);
+    Scenario.completeRejoin(simulation, false);
+    simulation.runFor(Duration.ofSeconds(3));
+    for (String cluster : List.of(EAST, WEST)) {
+      assertThat(Convergence.exportValues(simulation.getPair(), cluster))
+          .containsAllEntriesOf(indexValues(kept))
+          .doesNotContainKeys(lost.stream().map(Write::getKey).toArray(String[]::new));
+    }
+
+    assertThat(simulation.replayLoss(report)).hasSameSizeAs(lost);
+    Scenario.completeSwitchover(simulation);
+    simulation.runFor(Duration.ofSeconds(1));
+    assertThat(Convergence.exportValues(simulation.getPair(), EAST))
+        .containsAllEntriesOf(indexValues(lost))
+        .isEqualTo(Convergence.exportValues(simulation.getPair(), WEST));
+  }
+
+  private static Map<String, String> indexValues(List<Write> writes) {
+    return writes.stream().collect(Collectors.toMap(Write::getKey, Write::getValue));
+  }
+
+  private static Fork createFork(Simulation simulation) {
+    Fork fork = divergeWithoutWest(simulation, createBackup(simulation, EAST));
+    simulation.getPair().getServers(WEST).forEach(SimulatedServer::start);
+    simulation.runFor(Duration.ofSeconds(6));
+    return fork;
+  }
+
+  private static Fork divergeWithoutWest(Simulation simulation, ClusterBackup backup) {
+    List<Write> westWrites = writeHop(simulation, 1);
+    simulation.expectFork();
+    // Either stream may end up as the longer one.
+    simulation.runFor(simulation.getDeployment().getEvents().drawDuration(1000, 30_000));
+    backup.restoreCopies();
+    simulation.getPair().getServers(EAST).forEach(SimulatedServer::start);
+    return new Fork(westWrites, writeHop(simulation, 2));
+  }
+
+  private static ClusterBackup createBackup(Simulation simulation, String cluster) {
+    Scenario.writeToEveryPartition(simulation);
+    simulation.runFor(Duration.ofSeconds(1));
+    var backup =
+        new ClusterBackup(
+            simulation.getDeployment(),
+            simulation.getPair(),
+            simulation.getPair().getServers(cluster));
+    simulation.runFor(ClusterBackup.COPY_DELAY);
+    return backup;
+  }
+
+  private static void restartOnBackup(Simulation simulation, ClusterBackup backup) {
+    backup.restoreCopies();
+    simulation.getPair().getServers().forEach(SimulatedServer::start);
+  }
+
+  /** Writes one key with {@code hop} to each partition. */
+  private static List<Write> writeHop(Simulation simulation, int hop) {
+    return Scenario.writeKeys(
+        simulation,
+        RowKey.listKeysByPartition(simulation.getPair().getPartitionCount()).stream()
+            .map(key -> new RowKey(key.parcel(), hop))
+            .toList(),
+        ClientWorkload::put);
+  }
+
+  private static boolean isLost(Simulation simulation, Write write) {
+    return simulation.getPair().getLossReports().stream()
+        .anyMatch(report -> report.isLost(write.getReceipt()));
+  }
+}

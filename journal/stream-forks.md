@@ -1,0 +1,49 @@
+# The Standby as a witness of the stream
+
+## The problem
+
+With east-3 down and the role store without a quorum, east-2's directory was copied, and later restored while east-1 was
+down. East-2 and east-3 formed a majority without 738 acknowledged writes that west had. East then used the same positions
+again. West skipped them as duplicates and confirmed them by position, so `status` showed no lag, and after a failover
+`isLost` was false for 20 more lost writes.
+
+The start-up check of a disk cannot close this gap: its witnesses are the role store, which had no quorum, and the memory of
+running servers.
+
+## The rules
+
+1. Nothing is confirmed by position alone. A progress report has the running checksum, and the sender compares it with that
+   of its push.
+2. An Active that learns of a committed position beyond its log commits a `Suspension`, fetches what the Standby has, and
+   continues in a new epoch with a loss report. The report is needed even if the Standby had everything, because nobody can
+   know that it had.
+3. A partition with different records at one position stops in both clusters until an operator chooses.
+4. The target of an inbound link is the witness of its source in the same way.
+
+## Options
+
+| Question | Option | Result |
+|---|---|---|
+| When does a leader wait for the Standby? | After every election | Adds a round trip between the sites to each leader change, and a timeout while the Standby is down. |
+| | Without a timeout after a restart | No fork, but a restart of the Active needs the Standby, so two ordinary faults stop writes. |
+| | Up to 2 s, only if the replica has had no report and no new record since its start | Chosen. Followers get reports too, so a leader change and a switchover never wait. The price is that an Active which is restored while the Standby is unreachable serves old rows until the Standby returns. |
+| Where did the streams part? | Search both logs | One of them may be truncated by then. |
+| | `BranchHistory`: the last 128 role records and records after a gap of 2 s | Chosen. The wait above guarantees the gap. It takes 4 KB per partition at most. |
+| Where is a suspension stored? | In the stream | It would itself fork the stream that is about to be fetched. |
+| | As a local Raft command | Chosen. It survives restarts and leader changes. |
+| How is a fork resolved? | A separate protocol | Rejected: the cluster that gives way is in the state of an old Active, so it seals, exports and rejoins with the same code. |
+| Which receipts has a resolution lost? | Tell the branches apart by version | Rejected: an inbound row can raise the clock of the lost branch above that of the kept one, and `isLost` would be false for a lost write. |
+| | Every receipt above the shared position | Chosen. It includes surviving writes; the export lists only lost rows. |
+
+## What failed
+
+- The first version repaired the stream and forgot the Raft log below it. When east-1 returned with the lost entries, the
+  restored majority had used its terms again, the logs matched by index and term, and east-1 halted on a record that could
+  not follow its head. A leader that commits a suspension now begins a new era of terms, in which the returning member finds
+  itself diverged and is rebuilt.
+- A former Standby sealed its branch with a fence in its own name, which the check "an epoch names one cluster" refused.
+- A link compared the target's cursor with the source's current position, so its error cleared once new writes had passed
+  the cursor, and those writes were skipped. It now compares with the position at the leader's election, and stores the stall.
+  The source must still read the cursors before both its position has passed them and its leader has changed.
+- The simulator's first backup was taken at the moment that the role store was cut off. A transaction in flight then
+  committed late and revealed the disk, so the stream's witness was never needed.
