@@ -7,7 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** Keeps what is sent, and reports a send queue of a chosen size. */
-final class RecordingConnection implements Connection {
+public final class RecordingConnection implements Connection {
   long queuedBytes;
   final List<Message> messages = new ArrayList<>();
 

@@ -96,7 +96,7 @@ final class GroupMembers {
   }
 
   private boolean isParticipating() {
-    return pendingRenewalCount == 0 && !retired;
+    return pendingRenewalCount == 0 && !retired && !raft.hasLeftGroup();
   }
 
   boolean isDismissed() {
@@ -107,6 +107,7 @@ final class GroupMembers {
     dismissed |=
         dismissal.memberId() == raft.getSelfId()
             && dismissal.term() >= raft.getTerm()
+            && !raft.hasLeftGroup()
             && !isPlaced();
   }
 

@@ -5,6 +5,7 @@ import static io.batondb.core.metadata.PartitionRecovery.UNLIMITED;
 import io.batondb.core.metadata.PartitionRecovery;
 import io.batondb.core.peer.ReplicaCopy;
 import io.batondb.protocol.cluster.RecoveryPlan;
+import io.batondb.protocol.cluster.Role;
 import io.batondb.protocol.cluster.RoleRecord;
 import io.batondb.protocol.cluster.ServerInfo;
 import io.batondb.protocol.cluster.Topology;
@@ -208,6 +209,17 @@ final class RecoveryPlanner {
           partition,
           "cluster=%s has a longer copy, but no leader; run 'baton recover --cluster %s' first"
               .formatted(otherCluster, otherCluster));
+    } else if (survivor == null
+        && !hasRemoteLeader
+        && !request.allowEmpty()
+        && owner
+        && otherCluster != null
+        && roles.getRole(otherCluster) == Role.OFFLINE
+        && survey.findSurvivor(otherCluster, partition).isPresent()) {
+      blockers.add(
+          partition,
+          "only cluster=%s has a copy, from before the failover; stop all servers of cluster=%s and run 'baton recover --promote', or add --allow-empty to give up that copy"
+              .formatted(otherCluster, cluster));
     } else if (survivor == null && !hasRemoteLeader && !request.allowEmpty()) {
       blockers.add(
           partition,
@@ -229,7 +241,9 @@ final class RecoveryPlanner {
             ? survivor
             : survey.getCopies(cluster, partition).stream()
                 .filter(ReplicaCopy::isBlank)
-                .findFirst()
+                .max(
+                    Comparator.comparing(
+                        blank -> blank.getServerId() == selectEmptyServer(partition)))
                 .orElse(null);
     return copy != null
         ? new PartitionRecovery.Seed(

@@ -52,7 +52,7 @@ final class PartitionFormats {
   }
 
   static ReplayRequest readReplayRequest(ByteBuf buffer) {
-    ReplayCheckRequest check = Json.decode(WireFields.readBytes(buffer), ReplayCheckRequest.class);
+    ReplayCheckRequest check = new JsonFormat<>(ReplayCheckRequest.class).readMessage(buffer);
     return new ReplayRequest(readWriteRequest(buffer), check.cutPosition(), check.batches());
   }
 

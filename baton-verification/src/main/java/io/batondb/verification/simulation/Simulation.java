@@ -202,6 +202,11 @@ public final class Simulation {
     return Convergence.hasReceivedInboundRows(thirdRows, pairRows);
   }
 
+  /** See {@link LossCheck#hasLostReleasedRows}. */
+  boolean hasLostReleasedRows() {
+    return lossCheck.hasLostReleasedRows();
+  }
+
   /** Stops the workloads, and runs until their pending requests have ended. */
   public void stopWorkloads() {
     workloads.getAll().forEach(Workload::stop);
@@ -227,7 +232,7 @@ public final class Simulation {
     events.runFor(Convergence.computeInboundDelay(thirdRows, pair, getNetwork().getMachines()));
     runUntil(
         "the inbound link had caught up",
-        this::hasInboundLinkCaughtUp,
+        () -> hasInboundLinkCaughtUp() || hasLostReleasedRows(),
         PROGRESS_TIMEOUT,
         CONVERGENCE_POLL_INTERVAL);
     runUntil(
@@ -238,6 +243,11 @@ public final class Simulation {
     pair.getClusters()
         .forEach(cluster ->
             history.recordFinalContents(cluster, Convergence.exportValues(pair, cluster)));
+    if (hasLostReleasedRows()) {
+      events.logEvent("a last resort has lost rows of a load, a link or an export");
+      lossCheck.verifyReceiptsAndReads();
+      return;
+    }
     history.verify();
     StreamCheck.verify(pairRows, thirdRows, history);
     lossCheck.verify(thirdRows);

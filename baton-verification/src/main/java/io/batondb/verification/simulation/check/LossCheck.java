@@ -4,6 +4,7 @@ import io.batondb.core.loss.LostRow;
 import io.batondb.core.stream.StreamRecord;
 import io.batondb.protocol.Receipt;
 import io.batondb.protocol.cluster.LossReport;
+import io.batondb.protocol.cluster.Role;
 import io.batondb.protocol.message.ProducerId;
 import io.batondb.protocol.schema.RowBlock;
 import io.batondb.verification.history.History;
@@ -39,6 +40,11 @@ public final class LossCheck {
   /** The epochs of the reports that follow a repair or a fork, and not a failover. */
   private final Set<Long> suspensionEpochs = new HashSet<>();
 
+  /** The epochs of the reports of a last resort, after a period without a Standby. */
+  private final Set<Long> lastCopyEpochs = new HashSet<>();
+
+  private boolean hadOfflineCluster;
+
   /**
    * The epochs of the reports whose rows were discarded, or may have left the log for a good
    * reason.
@@ -57,6 +63,16 @@ public final class LossCheck {
         lossTimes.put(next.epoch(), history.getTime());
         suspensionEpochs.add(next.epoch());
       }
+      hadOfflineCluster |= previous.roles().containsValue(Role.OFFLINE);
+      if (previous.getActive() != null
+          && previous.roles().containsValue(Role.OFFLINE)
+          && next.getActive() == null) {
+        lastCopyEpochs.add(next.epoch() + 1);
+      } else if (hadOfflineCluster
+          && suspensionEpochs.contains(next.epoch())
+          && next.epoch() > previous.epoch()) {
+        lastCopyEpochs.add(next.epoch());
+      }
     });
     pair.addLossObserver(this::recordReport);
   }
@@ -70,7 +86,8 @@ public final class LossCheck {
       report.partitions().forEach(range -> checkCut(report, range));
     } else if (pair.getTopology().getGeneration(report.cluster())
             != Objects.requireNonNull(pair.getRoles().abandonment()).generation()
-        || pair.hasDiscardedEntries(report.cluster())) {
+        || pair.hasDiscardedEntries(report.cluster())
+        || pair.hasRecovery(recovery -> recovery.cluster().equals(report.cluster()))) {
       truncatedEpochs.add(report.epoch());
     }
   }
@@ -117,6 +134,41 @@ public final class LossCheck {
     }
   }
 
+  /**
+   * Returns whether a last resort has lost rows that their load, link or export need not send
+   * again, because every cluster that was not Offline had them.
+   */
+  public boolean hasLostReleasedRows() {
+    return pair.getRoles().recoveryVersion() > 0
+        && pair.getLossReports().stream()
+            .anyMatch(report ->
+                rows.getLostRows(report).stream()
+                    .filter(row -> row.kind().isBulk())
+                    .anyMatch(row ->
+                        lastCopyEpochs.contains(report.epoch())
+                            || pair.getClusters().stream()
+                                .allMatch(cluster -> rows.hasApplied(cluster, row))));
+  }
+
+  /**
+   * Checks what holds even after {@link #hasLostReleasedRows}: each receipt has its row or is
+   * reported as lost, and strong reads were current.
+   */
+  public void verifyReceiptsAndReads() {
+    pair.getLossReports().forEach(report -> checkReceipts(report, rows.getLostRows(report)));
+    var rowsByReceipt = new HashMap<Receipt, StoredRow>();
+    rows.getSurvivingRows().forEach(row -> rowsByReceipt.put(row.getReceipt(), row.row()));
+    for (Write write : history.getWrites()) {
+      Receipt receipt = write.getReceipt();
+      if (receipt != null
+          && write.getWriter().getPath() != WritePath.INBOUND
+          && pair.getLossReports().stream().noneMatch(report -> report.isLost(receipt))) {
+        StreamCheck.requireRow(write, rowsByReceipt.get(receipt));
+      }
+    }
+    ReadCheck.verify(rows, lossTimes, history.getReads());
+  }
+
   /** Call it once every report is final and everything has caught up. */
   public void verify(CommittedRows thirdRows) {
     for (LossReport report : pair.getLossReports()) {
@@ -133,7 +185,13 @@ public final class LossCheck {
     String newActive = Objects.requireNonNull(pair.getRoles().getPeer(report.cluster()));
     var rowsByReceipt = new HashMap<Receipt, StoredRow>();
     for (StreamRow row : lostRows) {
-      if (!suspensionEpochs.contains(report.epoch()) && rows.hasApplied(newActive, row)) {
+      if (!suspensionEpochs.contains(report.epoch())
+          && rows.hasApplied(newActive, row)
+          && !pair.hasRecovery(recovery ->
+              recovery.cluster().equals(newActive)
+                  && recovery.partition() == row.partition()
+                  && recovery.epoch() >= row.epoch()
+                  && recovery.epoch() <= report.epoch())) {
         throw new AssertionError(
             "P7: cluster=%s has applied %s, which is reported as lost".formatted(newActive, row));
       }

@@ -21,6 +21,7 @@ public final class RoleTransitionCheck {
           "ActiveToStandby, Standby to Offline, StandbyToActive +0",
           "Offline, StandbyToActive to Offline, Active +1",
           "Offline, StandbyToActive to Active, Standby +1",
+          "Active, Offline to Offline, StandbyToActive +0",
           "Active, Standby to Active, Offline +0",
           "Active, Offline to Active, Standby +0");
 
@@ -50,7 +51,8 @@ public final class RoleTransitionCheck {
           && (next.roles().equals(previous.roles()) || next.roles().containsValue(Role.OFFLINE));
     }
     if (next.roles().equals(previous.roles())) {
-      return next.epoch() == previous.epoch() && next.getActive() != null;
+      return next.epoch() == previous.epoch()
+          && (next.getActive() != null || next.recoveryVersion() > previous.recoveryVersion());
     }
     String owner = previous.getOwner();
     String peer = Objects.requireNonNull(previous.getPeer(owner));

@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
@@ -195,12 +196,7 @@ public final class DurableLogs {
       return false;
     }
     Map<Long, Member> members = getMembers(group);
-    return members.values().stream()
-        .map(Member::log)
-        .max(
-            Comparator.comparing(
-                GroupLog::getLastPoint,
-                Comparator.comparingLong(LogPoint::term).thenComparingLong(LogPoint::index)))
+    return findLatestLog(group)
         .map(GroupLog::getLastMembership)
         .filter(latest ->
             !latest.voters().isEmpty()
@@ -212,6 +208,23 @@ public final class DurableLogs {
                             && !member.server().getDisk().getImage().hasDamage(group.partition())
                             && member.log().getLastMembership().equals(latest)))
         .isPresent();
+  }
+
+  /** Returns the end of the stream in the log of {@code group} that is latest in Raft's order. */
+  long getLastPosition(Group group) {
+    return findLatestLog(group)
+        .map(log -> DurableRange.findFloor(log, Long.MAX_VALUE))
+        .map(DurableRange::endPosition)
+        .orElse(0L);
+  }
+
+  private Optional<GroupLog> findLatestLog(Group group) {
+    return getMembers(group).values().stream()
+        .map(Member::log)
+        .max(
+            Comparator.comparing(
+                GroupLog::getLastPoint,
+                Comparator.comparingLong(LogPoint::term).thenComparingLong(LogPoint::index)));
   }
 
   /** Returns the highest epoch that a log of {@code group} has reached, or 0. */

@@ -8,13 +8,13 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /** Runs half of the work inside the call, and the rest after a random delay, whatever its size. */
-public final class SimulatedCodecPool implements CodecPool {
+final class SimulatedCodecPool implements CodecPool {
   private static final int MAX_DELAY_MICROS = 2000;
 
   private final Scheduler scheduler;
   private long stallEndNanos = Long.MIN_VALUE;
 
-  public SimulatedCodecPool(Scheduler scheduler) {
+  SimulatedCodecPool(Scheduler scheduler) {
     this.scheduler = scheduler;
   }
 

@@ -3,6 +3,7 @@ package io.batondb.verification.simulation.cluster;
 import io.batondb.core.NodeSettings;
 import io.batondb.core.log.AppliedLog;
 import io.batondb.core.metadata.Documents;
+import io.batondb.core.metadata.PartitionRecovery;
 import io.batondb.core.metadata.Recoveries;
 import io.batondb.core.placement.ServerChanges;
 import io.batondb.core.port.RoleStore;
@@ -36,6 +37,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -158,8 +160,9 @@ public final class SimulatedPair {
           .filter(tableId -> catalog.tables().stream().noneMatch(table -> table.id() == tableId))
           .forEach(droppedTableIds::add);
     } else if (document.path().startsWith(Documents.LOSSES)) {
-      LossReport report = Json.decode(document.data(), LossReport.class);
-      network.getEvents().logEvent(report.toString());
+      LossReport stored = Json.decode(document.data(), LossReport.class);
+      network.getEvents().logEvent(stored.toString());
+      LossReport report = UnverifiedTails.excludeFrom(stored, this);
       lossReports.put(report.epoch(), report);
       lossObservers.forEach(observer -> observer.accept(report));
     }
@@ -222,7 +225,7 @@ public final class SimulatedPair {
         || roles.lossEpochs().stream().anyMatch(lossEpoch -> lossEpoch > epoch);
   }
 
-  /** Returns the loss reports in the order of their epochs. */
+  /** Returns the loss reports in the order of their epochs. See {@link UnverifiedTails}. */
   public List<LossReport> getLossReports() {
     return List.copyOf(lossReports.values());
   }
@@ -237,9 +240,11 @@ public final class SimulatedPair {
     return droppedTableIds.contains(tableId);
   }
 
-  /** Returns every version of the operator's recoveries. */
-  public List<Recoveries> getRecoveries() {
-    return List.copyOf(recoveries);
+  /** Returns whether any stage of any recovery so far meets {@code condition}. */
+  public boolean hasRecovery(Predicate<PartitionRecovery> condition) {
+    return recoveries.stream()
+        .flatMap(version -> version.partitions().stream())
+        .anyMatch(condition);
   }
 
   public Topology getTopology() {

@@ -273,7 +273,7 @@ public final class SimulatedServer {
     return info.name();
   }
 
-  public Disk createDiskPort(SimulatedProcess process) {
+  private Disk createDiskPort(SimulatedProcess process) {
     return new Disk() {
       @Override
       public void setAsideAndRestart(String reason) {

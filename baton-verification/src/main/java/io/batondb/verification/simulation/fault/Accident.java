@@ -7,6 +7,8 @@ public enum Accident {
   CATALOG(CatalogAccidents.ALL),
   CLOCK(ClockFaults.ALL),
   DISK(DiskAccidents.ALL),
+  MAJORITY_LOSS(MajorityLosses.ALL),
+  OPERATOR(OperatorErrors.ALL),
   ROLLBACK(ClusterBackup.FAULTS),
   BIT_FLIP(DamageFaults.ALL);
 

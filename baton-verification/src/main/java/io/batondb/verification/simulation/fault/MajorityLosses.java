@@ -56,6 +56,7 @@ final class MajorityLosses {
                     machine ->
                         !machines.contains(machine)
                             && (pair.findServer(machine) != null
+                                || machine.getName().startsWith("operator")
                                 || machine.equals(pair.getRoleStore().getMachine())))));
   }
 
@@ -89,6 +90,10 @@ final class MajorityLosses {
     if (offlineCluster == null) {
       var _ = operator.startOffline();
       return new Fault.Injection("take the Standby Offline", () -> {});
+    }
+    if (pair.getRoles().isAbandoned(offlineCluster, 0)) {
+      return new Fault.Injection(
+          "nothing, as the checks cannot follow the return of a lost tail", () -> {});
     }
     List<SimulatedServer> servers = pair.getServers(pair.getRoles().getOwner());
     servers.forEach(SimulatedServer::cutPower);
