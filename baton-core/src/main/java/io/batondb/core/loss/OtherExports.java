@@ -72,7 +72,7 @@ final class OtherExports {
     if (other.version() != row.version()) {
       return other.version() > row.version();
     }
-    return other.producer() != null && other.producer().equals(row.producer())
+    return (other.producer() != null && other.producer().equals(row.producer()))
         ? other.sequence() > row.sequence()
         : otherEpoch > partition.epoch();
   }

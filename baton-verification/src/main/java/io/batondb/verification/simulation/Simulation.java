@@ -255,13 +255,16 @@ public final class Simulation {
 
   /**
    * Replays a final report, and requires that a second replay finds the same rows and none of them
-   * missing.
+   * missing, unless a resumed load has sent an earlier row of the key again meanwhile.
    */
   public List<MarkedRow> replayLoss(LossReport report) {
+    long startedAt = history.getTime();
     List<MarkedRow> first = awaitResult(operator.scanLoss(report, true));
     List<MarkedRow> second = awaitResult(operator.scanLoss(report, true));
     boolean complete = Boolean.TRUE.equals(report.exportComplete());
-    if (second.stream().anyMatch(MarkedRow::isReplayable)
+    if (second.stream()
+            .anyMatch(marked ->
+                marked.isReplayable() && !lossCheck.hasLoadOverwritten(marked.row(), startedAt))
         || (complete
             && !(first.size() == second.size()
                 && Objects.equals(report.lostRowCount(), (long) first.size())))) {

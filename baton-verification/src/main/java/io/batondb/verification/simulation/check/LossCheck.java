@@ -14,6 +14,7 @@ import io.batondb.verification.simulation.cluster.DurableRange;
 import io.batondb.verification.simulation.cluster.SimulatedPair;
 import io.batondb.verification.simulation.storage.StoredRow;
 import io.batondb.verification.simulation.workload.RowKey;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -120,6 +121,20 @@ public final class LossCheck {
         row.kind() == ProducerId.Kind.INBOUND
             && !row.isExported()
             && !linkedRows.contains(describeContent(row.row()));
+  }
+
+  /**
+   * Returns whether the load of {@code lost} has written another value to its key since {@code
+   * time}.
+   */
+  public boolean hasLoadOverwritten(LostRow lost, long time) {
+    return rows.getSurvivingRows().stream()
+        .filter(row -> row.kind() == ProducerId.Kind.LOAD && row.appliedAt() >= time)
+        .map(StreamRow::row)
+        .anyMatch(row ->
+            row.version() == lost.version()
+                && Arrays.equals(row.key(), lost.key())
+                && !Arrays.equals(row.value(), lost.value()));
   }
 
   private static List<Object> describeContent(StoredRow row) {

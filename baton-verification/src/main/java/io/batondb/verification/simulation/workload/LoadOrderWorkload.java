@@ -31,12 +31,16 @@ import java.util.stream.Stream;
  * that opened the load and then by its order in the load, and the highest acknowledged rank wins.
  */
 public final class LoadOrderWorkload implements SideWorkload {
-  private static final int KEY_COUNT = 12;
 
-  /** Only these keys get deletes. For the others, a value identifies the mutation. */
-  private static final int DELETED_KEY_COUNT = 4;
+  /** Only the multiples of this get deletes. For the others, a value identifies the mutation. */
+  private static final int DELETED_KEY_DIVISOR = 3;
 
   private static final int MAX_STEP_COUNT = 60;
+
+  /** The keys of a step come from a sliding window, so that later steps do not hide an error. */
+  private static final int WINDOW_KEY_COUNT = 5;
+
+  private static final int KEY_COUNT = MAX_STEP_COUNT / 2 + WINDOW_KEY_COUNT;
   private static final long MAX_CLOCK_OFFSET_MICROS = 15_000_000;
   private static final Comparator<Entry> RANK =
       Comparator.<Entry>comparingInt(entry -> entry.step).thenComparingInt(entry -> entry.index);
@@ -117,9 +121,9 @@ public final class LoadOrderWorkload implements SideWorkload {
   }
 
   private Entry addEntry(int step) {
-    int key = events.getRandom().nextInt(KEY_COUNT);
+    int key = stepCount / 2 + events.getRandom().nextInt(WINDOW_KEY_COUNT);
     String value =
-        key < DELETED_KEY_COUNT && events.drawChance(0.3)
+        key % DELETED_KEY_DIVISOR == 0 && events.drawChance(0.3)
             ? null
             : client.getName() + "-" + entries.size();
     entries.add(new Entry(new Mutation(key, value), step, entries.size()));
@@ -187,7 +191,7 @@ public final class LoadOrderWorkload implements SideWorkload {
       client
           .findValue(marked.row())
           .map(this::getEntry)
-          .filter(entry -> entry.mutation.key() >= DELETED_KEY_COUNT)
+          .filter(entry -> entry.mutation.key() % DELETED_KEY_DIVISOR != 0)
           .ifPresent(entry ->
               statesByKey
                   .computeIfAbsent(entry.mutation.key(), _ -> new TreeMap<>(RANK))
