@@ -407,6 +407,7 @@ final class RunningNode implements ReplicaSet.Listener {
         electionCount,
         replicas.getReplicas().size(),
         replicas.countLeaderless(),
+        context.environment().rowStore().getMetrics(),
         new NodeMetrics.Log(
             log.getSizeBytes(),
             budgetBytes,

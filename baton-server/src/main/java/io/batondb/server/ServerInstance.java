@@ -2,6 +2,7 @@ package io.batondb.server;
 
 import com.sun.management.OperatingSystemMXBean;
 import io.batondb.core.Node;
+import io.batondb.core.NodeSettings;
 import io.batondb.core.PeerMessages;
 import io.batondb.core.port.Disk;
 import io.batondb.core.port.NodeEnvironment;
@@ -19,6 +20,7 @@ import io.batondb.server.rolestore.ZooKeeperRoleStore;
 import io.batondb.server.warmup.WarmUpTrigger;
 import io.batondb.storage.log.WriteAheadLog;
 import io.batondb.storage.rows.RocksRowStore;
+import io.batondb.storage.rows.RowStoreSettings;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
@@ -92,7 +94,14 @@ final class ServerInstance implements Disk {
 
     var log = WriteAheadLog.open(directory.getLogDirectory(), scheduler, onFatal);
     closeActions.addFirst(log::close);
-    var rows = RocksRowStore.open(directory.getRowDirectory(), scheduler, onFatal);
+    long heapBytes = Runtime.getRuntime().maxMemory();
+    NodeSettings settings = config.createNodeSettings(heapBytes);
+    var rows =
+        RocksRowStore.open(
+            directory.getRowDirectory(),
+            RowStoreSettings.forHeap(heapBytes).withDiskReserve(settings.diskReserveBytes()),
+            scheduler,
+            onFatal);
     closeActions.addFirst(rows::close);
     var login = new RoleStoreLogin(runtime.getSecurity(), runtime.getSecurity().getServerPair());
     var roleStore =
@@ -110,11 +119,7 @@ final class ServerInstance implements Disk {
             this,
             codecPool,
             ServerInstance::getCpuMicros);
-    var created =
-        new Node(
-            config.name(),
-            config.createNodeSettings(Runtime.getRuntime().maxMemory()),
-            environment);
+    var created = new Node(config.name(), settings, environment);
     created.addViewListener(view -> requireSamePair(login.pair(), view.roles().pairName()));
     created.addViewListener(view -> directory.claimForPair(view.topology()));
     created.addViewListener(view -> prepareSwitchovers(view, log));

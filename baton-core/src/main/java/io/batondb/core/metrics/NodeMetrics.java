@@ -1,6 +1,7 @@
 package io.batondb.core.metrics;
 
 import io.batondb.core.peer.PeerMessage;
+import io.batondb.core.port.RowStoreMetrics;
 import io.batondb.protocol.cluster.PairStatus;
 import io.batondb.protocol.cluster.RoleRecord;
 import java.util.Map;
@@ -22,6 +23,7 @@ public record NodeMetrics(
     long electionCount,
     int replicaCount,
     long leaderlessCount,
+    RowStoreMetrics rows,
     Log log) {
   /** The write-ahead log and its disk. */
   public record Log(

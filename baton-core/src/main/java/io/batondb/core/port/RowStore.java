@@ -102,6 +102,9 @@ public interface RowStore {
    */
   boolean isBacklogged();
 
+  /** Returns the current sizes. Those of the files are as of the end of the last flush or later. */
+  RowStoreMetrics getMetrics();
+
   /** An unchanging view of one keyspace. */
   interface Snapshot {
     /** See {@link RowStore#read}. */

@@ -60,6 +60,7 @@ public final class MetricsRenderer {
     }
     if (node != null) {
       new NodeCollector(node, families).collectMetrics();
+      RowStoreCollector.collectMetrics(node.rows(), families);
     }
     List<MetricSnapshot> snapshots = families.buildSnapshots();
     JVM_REGISTRY.scrape().forEach(snapshots::add);

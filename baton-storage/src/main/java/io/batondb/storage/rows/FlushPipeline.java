@@ -2,6 +2,7 @@ package io.batondb.storage.rows;
 
 import io.batondb.core.port.Retention;
 import io.batondb.core.port.RowBatch;
+import io.batondb.core.port.RowStoreMetrics;
 import io.batondb.protocol.runtime.Batcher;
 import io.batondb.protocol.schema.RowBlock;
 import java.io.IOException;
@@ -63,6 +64,7 @@ final class FlushPipeline {
   private long unsavedBytes;
   private long saveDueBytes;
   private Shared<FileView> view;
+  private volatile RowStoreMetrics.Disk diskMetrics = RowStoreMetrics.Disk.NONE;
 
   private static final class Flush {
     final Map<Integer, Shared<WriteBuffer>> buffersByKeyspace = new HashMap<>();
@@ -104,6 +106,7 @@ final class FlushPipeline {
     flushThread.schedule(
         workers.guardTask(() -> {
           reclaimer.runStep();
+          diskMetrics = files.collectMetrics();
           scheduleReclaimStep();
         }),
         reclaimer.hasUrgentWork() ? URGENT_RECLAIM_DELAY_MILLIS : RECLAIM_DELAY_MILLIS,
@@ -291,6 +294,14 @@ final class FlushPipeline {
   private long chooseSaveDueBytes() {
     return Math.round(
         bufferBytes * ThreadLocalRandom.current().nextDouble(1 - SAVE_JITTER, 1 + SAVE_JITTER));
+  }
+
+  long getPendingBytes() {
+    return pendingBytes;
+  }
+
+  RowStoreMetrics.Disk getDiskMetrics() {
+    return diskMetrics;
   }
 
   boolean isSaveDue() {

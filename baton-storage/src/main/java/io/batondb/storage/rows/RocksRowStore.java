@@ -4,6 +4,7 @@ import io.batondb.core.port.Retention;
 import io.batondb.core.port.RowBatch;
 import io.batondb.core.port.RowQuery;
 import io.batondb.core.port.RowStore;
+import io.batondb.core.port.RowStoreMetrics;
 import io.batondb.protocol.schema.RowBlock;
 import io.batondb.protocol.schema.RowPage;
 import java.io.IOException;
@@ -238,6 +239,15 @@ public final class RocksRowStore implements RowStore, AutoCloseable {
   @Override
   public boolean isBacklogged() {
     return pipeline.isBacklogged();
+  }
+
+  @Override
+  public RowStoreMetrics getMetrics() {
+    return new RowStoreMetrics(
+        pipeline.getPendingBytes(),
+        catalog.getSegmentCount(),
+        planner.getTrackedKeyCount(),
+        pipeline.getDiskMetrics());
   }
 
   /**

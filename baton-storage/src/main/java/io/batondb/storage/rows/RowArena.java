@@ -45,6 +45,9 @@ final class RowArena {
   private long chunkBytes;
   private long maxVersion;
 
+  /** It is set before {@code rowCount} publishes the removal. */
+  private boolean hasRemovals;
+
   /** Keeps the compiler from eliminating the loads of {@link #prefetchRows}. Races are harmless. */
   @SuppressWarnings("UnusedVariable")
   private int prefetchedSum;
@@ -89,6 +92,9 @@ final class RowArena {
         valueOffset + RowFormat.VALUE_HEADER_BYTES,
         payloadLength);
     maxVersion = Math.max(maxVersion, version);
+    if (kind == RowFormat.KIND_REMOVAL) {
+      hasRemovals = true;
+    }
     publishRow(segmentTag, hash, address);
   }
 
@@ -181,6 +187,11 @@ final class RowArena {
       }
     }
     prefetchedSum = sum;
+  }
+
+  /** Avoids the cache miss of loading {@code row} into {@code scratch} if no row is a removal. */
+  boolean isRemoval(int row, StoredRow scratch) {
+    return hasRemovals && loadRow(row, scratch).getKind() == RowFormat.KIND_REMOVAL;
   }
 
   /** Points {@code target} at {@code row}, and returns it. */

@@ -1,5 +1,6 @@
 package io.batondb.storage.rows;
 
+import io.batondb.core.port.RowStoreMetrics;
 import io.batondb.storage.rows.table.TableWriter;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -379,6 +380,16 @@ final class RowFiles implements AutoCloseable {
               List.of(new Range(startSlice, endSlice)),
               SizeApproximationFlag.INCLUDE_FILES)[0];
     }
+  }
+
+  RowStoreMetrics.Disk collectMetrics() throws RocksDBException {
+    return new RowStoreMetrics.Disk(
+        getTotalBytes(),
+        getGarbageBytes(),
+        compactionSpace.getBudgetBytes(),
+        families.size(),
+        getMaxLevel0FileCount(),
+        actionsByView.size());
   }
 
   FileView openView() {

@@ -19,6 +19,12 @@ import org.jspecify.annotations.Nullable;
  * reference to a dropped segment until then.
  */
 final class SegmentCatalog {
+  /**
+   * A flush writes segments in the order of their ids. Adjacent ids keep their keyspace's buffer in
+   * the processor's cache.
+   */
+  private static final int ID_BLOCK_SIZE = 1024;
+
   private final Map<Integer, Map<Integer, Shared<Segment>>> segmentsByKeyspace = new HashMap<>();
 
   /**
@@ -35,7 +41,8 @@ final class SegmentCatalog {
 
   private final Consumer<Segment> deleter;
   private List<Shared<Segment>> droppedSegments = new ArrayList<>();
-  private long nextSegmentId;
+  private final Map<Integer, Long> nextIdsByKeyspace = new HashMap<>();
+  private long nextBlockStart;
   private int nextSegmentTag;
 
   /**
@@ -44,7 +51,7 @@ final class SegmentCatalog {
    */
   SegmentCatalog(StoreMetadata metadata, Consumer<Segment> deleter) {
     this.deleter = deleter;
-    nextSegmentId = metadata.getFirstSegmentId();
+    nextBlockStart = metadata.getFirstSegmentId();
     metadata
         .segments()
         .forEach(entry -> addSegment(entry.keyspace(), entry.tableId(), entry.segmentId()));
@@ -74,7 +81,7 @@ final class SegmentCatalog {
     Segment segment = segmentIndex.get(createIndexKey(keyspace, tableId));
     return segment != null
         ? segment
-        : addSegment(keyspace, tableId, createSegmentId(tableId)).get();
+        : addSegment(keyspace, tableId, createSegmentId(keyspace, tableId)).get();
   }
 
   /** The odd factor keeps the keys distinct, and mixes their bits, which the map does not do. */
@@ -84,19 +91,34 @@ final class SegmentCatalog {
   }
 
   /** Returns an unused id in the shard that has the fewest segments of {@code tableId}. */
-  private long createSegmentId(int tableId) {
+  private long createSegmentId(int keyspace, int tableId) {
     int[] segmentCounts = new int[FamilyName.SHARD_COUNT];
-    for (int keyspace : segmentsByKeyspace.keySet()) {
-      Segment segment = segmentIndex.get(createIndexKey(keyspace, tableId));
+    for (int otherKeyspace : segmentsByKeyspace.keySet()) {
+      Segment segment = segmentIndex.get(createIndexKey(otherKeyspace, tableId));
       if (segment != null) {
         segmentCounts[FamilyName.getShard(segment.getId())]++;
       }
     }
     int minCount = Arrays.stream(segmentCounts).min().orElseThrow();
-    while (segmentCounts[FamilyName.getShard(nextSegmentId)] > minCount) {
-      nextSegmentId++;
+    long segmentId;
+    do {
+      segmentId = takeNextId(keyspace);
+    } while (segmentCounts[FamilyName.getShard(segmentId)] > minCount);
+    return segmentId;
+  }
+
+  private long takeNextId(int keyspace) {
+    long segmentId = nextIdsByKeyspace.getOrDefault(keyspace, 0L);
+    if (segmentId % ID_BLOCK_SIZE == 0) {
+      segmentId = nextBlockStart;
+      nextBlockStart += ID_BLOCK_SIZE;
+      if ((int) nextBlockStart == 0) {
+        throw new IllegalStateException(
+            "this run has no segment id left for keyspace=" + keyspace + "; restart the server");
+      }
     }
-    return nextSegmentId++;
+    nextIdsByKeyspace.put(keyspace, segmentId + 1);
+    return segmentId;
   }
 
   /** Returns the segment if it exists and {@code retention} is new to it, else null. */
@@ -116,6 +138,7 @@ final class SegmentCatalog {
         .forEach(tableId -> segmentIndex.remove(createIndexKey(keyspace, tableId)));
     droppedSegments.addAll(getSegments(keyspace).values());
     segmentsByKeyspace.remove(keyspace);
+    nextIdsByKeyspace.remove(keyspace);
   }
 
   void dropTable(int keyspace, int tableId) {
@@ -124,6 +147,10 @@ final class SegmentCatalog {
       rulesByTable.remove(tableId);
       segmentIndex.remove(createIndexKey(keyspace, tableId));
     }
+  }
+
+  int getSegmentCount() {
+    return segmentIndex.size();
   }
 
   boolean hasUnsavedDrops() {

@@ -63,15 +63,16 @@ final class SortedRows {
     int count = entryCount;
     int prefetchedEnd = 0;
     for (int start = segmentStart, end; start < segmentEnd; start = end) {
-      if (start >= prefetchedEnd) {
+      end = start + 1;
+      while (end < segmentEnd && (sortKeys[end] & ~ROW_MASK) == (sortKeys[start] & ~ROW_MASK)) {
+        end++;
+      }
+      // Only the rows of a group of several are compared.
+      if (end - start > 1 && start >= prefetchedEnd) {
         prefetchedEnd = Math.min(start + PREFETCH_ROW_COUNT, segmentEnd);
         comparer
             .arena()
             .prefetchRows(index -> (int) (sortKeys[index] & ROW_MASK), start, prefetchedEnd);
-      }
-      end = start + 1;
-      while (end < segmentEnd && (sortKeys[end] & ~ROW_MASK) == (sortKeys[start] & ~ROW_MASK)) {
-        end++;
       }
       count = appendGroup(comparer, sortKeys, start, end, entries, count);
     }
@@ -228,8 +229,7 @@ final class SortedRows {
     }
 
     int createEntry(int row) {
-      return (row << 1)
-          | (arena.loadRow(row, first).getKind() == RowFormat.KIND_REMOVAL ? REMOVED_FLAG : 0);
+      return (row << 1) | (arena.isRemoval(row, first) ? REMOVED_FLAG : 0);
     }
 
     int compareKeys(int left, int right) {

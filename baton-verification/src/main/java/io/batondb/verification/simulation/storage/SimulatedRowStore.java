@@ -4,6 +4,7 @@ import io.batondb.core.port.Retention;
 import io.batondb.core.port.RowBatch;
 import io.batondb.core.port.RowQuery;
 import io.batondb.core.port.RowStore;
+import io.batondb.core.port.RowStoreMetrics;
 import io.batondb.protocol.Limits;
 import io.batondb.protocol.schema.RowBlock;
 import io.batondb.protocol.schema.RowPage;
@@ -199,6 +200,12 @@ public final class SimulatedRowStore implements RowStore {
   @Override
   public boolean isSaveDue() {
     return !saving && unsavedRows.size() >= SAVE_DUE_ROW_COUNT;
+  }
+
+  /** The simulation has no buffers, segments or files. */
+  @Override
+  public RowStoreMetrics getMetrics() {
+    return new RowStoreMetrics(0, 0, 0, RowStoreMetrics.Disk.NONE);
   }
 
   @Override

@@ -1,0 +1,29 @@
+package io.batondb.core.port;
+
+/**
+ * The sizes of everything in a {@link RowStore} that grows with tables, time or load.
+ *
+ * @param bufferedBytes the heap of the rows that are not in files yet
+ * @param segmentCount the number of tables, summed over all keyspaces
+ * @param trackedKeyCount the partition keys whose runs of tombstones are cached
+ */
+public record RowStoreMetrics(
+    long bufferedBytes, int segmentCount, int trackedKeyCount, Disk disk) {
+  /**
+   * The row files.
+   *
+   * @param garbageBytes an estimate of the overwritten and deleted part of {@code sizeBytes}
+   * @param compactionBudgetBytes the free space that compactions may use
+   * @param maxUnmergedFileCount the most files in level 0 of any column family
+   * @param viewCount the states of the files that reads and snapshots retain
+   */
+  public record Disk(
+      long sizeBytes,
+      long garbageBytes,
+      long compactionBudgetBytes,
+      int familyCount,
+      int maxUnmergedFileCount,
+      int viewCount) {
+    public static final Disk NONE = new Disk(0, 0, 0, 0, 0, 0);
+  }
+}
