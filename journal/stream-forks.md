@@ -45,5 +45,7 @@ running servers.
 - A link compared the target's cursor with the source's current position, so its error cleared once new writes had passed
   the cursor, and those writes were skipped. It now compares with the position at the leader's election, and stores the stall.
   The source must still read the cursors before both its position has passed them and its leader has changed.
+- A fork that appeared after a resolution needed a second one, which replaced the first in the role record. The partitions
+  of the first then forked again, without end (2 of 200 seeds). A tail with a final report is now replaced by a snapshot.
 - The simulator's first backup was taken at the moment that the role store was cut off. A transaction in flight then
   committed late and revealed the disk, so the stream's witness was never needed.

@@ -48,7 +48,7 @@ public record Suspension(Kind kind, long epoch, long sharedPosition, long remote
     return new Suspension(
         stricter.kind,
         Math.max(epoch, current.epoch),
-        stricter.sharedPosition,
+        limitCut(current.limitCut(stricter.sharedPosition)),
         Math.max(remotePosition, current.remotePosition));
   }
 

@@ -58,7 +58,10 @@ final class TailExport {
             ? forkPosition
             : report.partitions().get(log.getPartition()).cutPosition();
     // A stream that has gone back has lost rows that no log has any longer.
-    rolledBack = forkPosition != null || log.findSuspensionAt(log.getHead().position() - 1) != null;
+    rolledBack =
+        forkPosition != null
+            || !log.getHead().role().cluster().equals(context.getCluster())
+            || log.findSuspensionAt(log.getHead().position() - 1) != null;
     complete = log.getFirstPosition() <= cutPosition && cutPosition <= log.getHead().position();
     reader = Objects.requireNonNull(log.openReader(Math.max(cutPosition, log.getFirstPosition())));
     // The cursor of an export that began later than this one would hide the rows before its start.
@@ -128,7 +131,7 @@ final class TailExport {
             && target.getConfirmedSequence() == Long.MAX_VALUE;
     return finished
         ? new LossReport.Tail(
-            Math.max(cutPosition, log.getHead().position() - 1),
+            rolledBack ? null : Math.max(cutPosition, log.getHead().position() - 1),
             complete && !rolledBack,
             counts,
             complete && counts.isEmpty() ? null : forkPosition)

@@ -21,24 +21,35 @@ record LossCoverage(MetadataCache metadata, int partition) {
     if (point.epoch() > roles.epoch()) {
       return false;
     }
-    if (roles.getRole(cluster) == Role.OFFLINE && roles.isAbandoned(cluster, point.epoch())) {
-      LossReport report = metadata.findAbandonmentReport();
-      return report != null && !report.partitions().get(partition).isAffected();
+    if (roles.getRole(cluster) == Role.OFFLINE
+        && roles.isAbandoned(cluster, point.epoch())
+        && !isOutsideAbandonment()) {
+      return false;
     }
     return !hasDiscardedTail(cluster, point);
   }
 
   /**
-   * Returns whether {@code cluster} is the Standby, and has a tail that it reported and discarded
-   * earlier. Its disks have then been restored from a backup.
+   * Returns whether {@code cluster} has a tail that is reported, and that no rewind will remove: it
+   * is a Standby whose disks have been restored, or it is Offline, and a second fork has been
+   * resolved since.
    */
   boolean hasDiscardedTail(String cluster, StreamPoint point) {
-    return metadata.getRoles().getRole(cluster) == Role.STANDBY
+    Role role = metadata.getRoles().getRole(cluster);
+    return (role == Role.STANDBY
+            || (role == Role.OFFLINE
+                && metadata.getRoles().isAbandoned(cluster, point.epoch())
+                && isOutsideAbandonment()))
         && streamReportsAfter(point.epoch())
             .anyMatch(report ->
                 report.isFinal()
                     && report.cluster().equals(cluster)
                     && point.position() > report.partitions().get(partition).cutPosition());
+  }
+
+  private boolean isOutsideAbandonment() {
+    LossReport report = metadata.findAbandonmentReport();
+    return report != null && !report.partitions().get(partition).isAffected();
   }
 
   boolean isReported(Suspension suspension) {

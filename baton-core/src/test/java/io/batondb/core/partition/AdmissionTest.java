@@ -6,8 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.batondb.core.ServerFixture;
-import io.batondb.core.log.AppliedLog;
-import io.batondb.core.log.StreamTail;
 import io.batondb.core.partition.Admission.Verdict;
 import io.batondb.core.peer.Lease;
 import io.batondb.core.peer.NodeContext;
@@ -29,8 +27,6 @@ import io.batondb.protocol.schema.RowBlock;
 import io.batondb.protocol.schema.RowCodec;
 import io.batondb.protocol.schema.Table;
 import io.batondb.protocol.schema.TableSchema;
-import io.batondb.raft.Membership;
-import io.batondb.raft.RaftNode;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -39,7 +35,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** Admission in front of a real log with one Raft member. */
-class AdmissionTest {
+class AdmissionTest extends LeaderTestBase {
   private static final Table TABLE =
       new Table(
           1,
@@ -51,60 +47,14 @@ class AdmissionTest {
   private static final RowCodec CODEC = new RowCodec(TABLE.schema());
   private static final ProducerId LINK = new ProducerId(ProducerId.Kind.INBOUND, 1, 1);
 
-  private final ServerFixture server = new ServerFixture();
-  private final NodeContext context = server.context;
-  private final RaftNode raft =
-      new RaftNode(
-          0,
-          1,
-          new Membership(List.of(1L), List.of()),
-          context.settings().raft(),
-          context.environment().logStore(),
-          new PeerRaftHost(context, 0, () -> 1, () -> server.scheduler.execute(this::flushLog)));
-  private final AppliedLog log =
-      new AppliedLog(
-          0,
-          raft,
-          context,
-          new AppliedLog.Listener() {
-            @Override
-            public void onCheckpoint(long position) {}
-
-            @Override
-            public void onApplied() {}
-          });
   private final Admission admission = new Admission(context, log);
   private final ProducerId client = createClient(Duration.ZERO);
   private final List<Failure> failures = new ArrayList<>();
-  private StreamTail tail;
 
   @BeforeEach
-  void activatePartition() {
+  void createTable() {
     server.metadata.offer(new Catalog(server.metadata.getRoles().pairId(), 2, 2, List.of(TABLE)));
-    server.renewLease();
-    synchronizeClock();
-    raft.campaign();
-    server.scheduler.runTasks();
-    tail = new StreamTail(raft, log, context);
-    assertThat(tail.appendControl(StreamRecord.Type.ACTIVATE, 1)).isTrue();
-    applyTail();
     assertThat(admission.checkRole(1, tail)).isEqualTo(Verdict.OPEN);
-  }
-
-  private void flushLog() {
-    raft.flush();
-    log.applyCommitted();
-  }
-
-  private void applyTail() {
-    tail.seal();
-    server.scheduler.runTasks();
-    assertThat(log.getHead().position()).isEqualTo(tail.getPosition());
-  }
-
-  private void synchronizeClock() {
-    server.receiveHeartbeats(PEER_IDS);
-    context.clock().update(() -> 0);
   }
 
   private ProducerId createClient(Duration age) {

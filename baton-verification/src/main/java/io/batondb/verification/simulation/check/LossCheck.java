@@ -94,6 +94,15 @@ public final class LossCheck {
   }
 
   private void checkCut(LossReport report, LossReport.Range range) {
+    // After a fork, the cut is where the streams have parted.
+    if (pair.streamAppliedLogs(pair.getRoles().getOwner(), range.partition())
+        .map(log -> log.findSuspensionAt(range.cutPosition()))
+        .anyMatch(suspension ->
+            suspension != null
+                && suspension.isFork()
+                && suspension.sharedPosition() == range.cutPosition())) {
+      return;
+    }
     DurableRange activation =
         pair.getLogs()
             .findCommittedRange(

@@ -56,6 +56,7 @@ public final class ClusterBackup {
   /** Kills every server of the pair, restores the copies, and ends the role store's outage. */
   public void restoreCopies() {
     pair.getServers().forEach(SimulatedServer::cutPower);
+    pair.getRoleStore().discardLateTransactions();
     copies.forEach(copy -> copy.server().getDisk().restoreImage(copy.image()));
     outage.cancel();
   }

@@ -144,9 +144,7 @@ final class RoleStoreSession implements RoleStore {
             response.send(reportUnknown);
           }
           if (events.drawChance(0.5)) {
-            events.schedule(
-                events.drawDuration(1, MAX_LATE_COMMIT_MILLIS),
-                () -> store.applyTransaction(operations));
+            store.scheduleTransaction(events.drawDuration(1, MAX_LATE_COMMIT_MILLIS), operations);
           }
         });
   }

@@ -29,6 +29,7 @@ public final class SimulatedRoleStore {
   private final List<Consumer<RoleStore.Document>> observers = new ArrayList<>();
   private final List<ReadLag> readLags = new ArrayList<>();
   private int instabilityCount;
+  private int discardCount;
 
   public SimulatedRoleStore(Network network, Machine machine) {
     this.network = network;
@@ -72,6 +73,24 @@ public final class SimulatedRoleStore {
 
   boolean isUnstable() {
     return instabilityCount > 0;
+  }
+
+  void scheduleTransaction(Duration delay, List<RoleStore.Operation> operations) {
+    int expectedDiscardCount = discardCount;
+    network
+        .getEvents()
+        .schedule(
+            delay,
+            () -> {
+              if (discardCount == expectedDiscardCount) {
+                applyTransaction(operations);
+              }
+            });
+  }
+
+  /** Decides that no transaction whose outcome is still open commits. */
+  public void discardLateTransactions() {
+    discardCount++;
   }
 
   /** Applies a transaction at once. */
