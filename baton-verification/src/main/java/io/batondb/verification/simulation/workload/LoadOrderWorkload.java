@@ -154,7 +154,7 @@ public final class LoadOrderWorkload implements SideWorkload {
     if (load.nextChunk > load.chunks.size()) {
       load.chunks.add(
           Stream.generate(() -> addEntry(load.step))
-              .limit(events.getRandom().nextInt(1, 5))
+              .limit(events.getRandom().nextInt(1, 9))
               .toList());
     }
     List<Entry> chunk = load.chunks.get(load.nextChunk - 1);
@@ -166,6 +166,8 @@ public final class LoadOrderWorkload implements SideWorkload {
           if (failure == null) {
             chunk.forEach(entry -> entry.acknowledgedEpoch = epoch);
             load.nextChunk++;
+          } else if (events.drawChance(0.5)) {
+            loads.remove(load);
           } else if (failure instanceof ChunkGapException gap) {
             load.nextChunk = Math.toIntExact(Math.min(gap.getNextChunk(), load.nextChunk));
           }
