@@ -1,5 +1,6 @@
 package io.batondb.core.disk;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -12,6 +13,7 @@ import java.util.List;
 public record DiskHistory(long diskId, List<DiskRun> runs) {
   static final int MAX_RUN_COUNT = 8;
 
+  @JsonIgnore
   public DiskRun getCurrentRun() {
     return runs.getLast();
   }

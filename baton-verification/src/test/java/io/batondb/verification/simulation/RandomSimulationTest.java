@@ -2,10 +2,12 @@ package io.batondb.verification.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.batondb.verification.simulation.fault.Accident;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -15,7 +17,15 @@ class RandomSimulationTest {
 
   @Test
   void everySeedKeepsEveryGuaranteeAndMakesProgressAfterHealing() {
-    SeedRunner.Summary summary = SeedRunner.runSelectedSeeds();
+    assertPassed(SeedRunner.runSelectedSeeds());
+  }
+
+  @Test
+  void everySeedKeepsEveryGuaranteeAndRecoversFromUpToThreeAccidents() {
+    assertPassed(SeedRunner.runSelectedSeeds(List.of(Accident.values())));
+  }
+
+  private static void assertPassed(SeedRunner.Summary summary) {
 
     if (summary.firstFailure() != null) {
       throw new AssertionError(String.join("\n", summary.failures()), summary.firstFailure());
