@@ -63,6 +63,7 @@ final class AccessRules {
           AdminRequest.ResolveFork _,
           AdminRequest.RecoverPartitions _,
           AdminRequest.PromoteCluster _,
+          AdminRequest.RestoreRoleStore _,
           AdminRequest.SetFailoverPolicy _,
           AdminRequest.AcceptTime _,
           AdminRequest.AddServer _,

@@ -31,7 +31,7 @@ import tools.jackson.databind.node.ObjectNode;
 /** {@code baton recover}. */
 @Command(
     name = "recover",
-    subcommands = RecoverForkCommand.class,
+    subcommands = {RecoverForkCommand.class, RecoverRoleStoreCommand.class},
     description =
         "Last resorts: brings back the partitions that have no quorum, or promotes an Offline cluster.")
 public final class RecoverCommand implements Subcommand {
@@ -85,8 +85,8 @@ public final class RecoverCommand implements Subcommand {
   @Override
   public Integer call() throws IOException, InterruptedException {
     output.requireUsage(
-        !promotes || (partitions.isEmpty() && source == null && !allowsEmpty),
-        "--promote excludes --partition, --from and --allow-empty");
+        !promotes || (partitions.isEmpty() && source == null),
+        "--promote excludes --partition and --from");
     try (PairSession session = options.openSession()) {
       RoleRecord roles = new TransitionRunner(session, output::printProgress).fetchRoles();
       output.printHeading("Pair " + roles.pairName());
@@ -96,12 +96,13 @@ public final class RecoverCommand implements Subcommand {
               ? new AdminRequest.PromoteCluster(
                   TransitionRunner.createRequest(Transition.Kind.FAILOVER, target, true),
                   confirmed,
-                  poweredOff)
+                  poweredOff,
+                  allowsEmpty)
               : createRequest(target, confirmed);
       RecoveryPlan plan =
           session.call(new Destination.AnyServer(target), request, RecoveryPlan.class);
       if (!plan.blockers().isEmpty() || (!confirmed && !plan.steps().isEmpty())) {
-        output.printResult(plan, formatPlan(plan) + formatRefusal(plan));
+        output.printResult(plan, formatPlan(plan) + formatRefusal(plan.blockers()));
         return ExitStatus.ROLES_UNCHANGED;
       }
       if (plan.steps().isEmpty() && !plan.started()) {
@@ -218,11 +219,11 @@ public final class RecoverCommand implements Subcommand {
             : plan.cluster() + " is not the Active, so no write that the Active has is lost.\n");
   }
 
-  private static String formatRefusal(RecoveryPlan plan) {
-    return plan.blockers().stream()
+  static String formatRefusal(List<String> blockers) {
+    return blockers.stream()
             .map(blocker -> "The recovery cannot run: " + blocker + "\n")
             .collect(Collectors.joining())
         + "Nothing was changed."
-        + (plan.blockers().isEmpty() ? " To recover, add --accept-data-loss" : "");
+        + (blockers.isEmpty() ? " To recover, add --accept-data-loss" : "");
   }
 }

@@ -101,6 +101,7 @@ public final class AdminService {
           new ForkResolution(context, statusCollector).resolveForks(resolve, responder);
       case AdminRequest.RecoverPartitions recover -> recovery.recoverPartitions(recover, responder);
       case AdminRequest.PromoteCluster promote -> recovery.promoteCluster(promote, responder);
+      case AdminRequest.RestoreRoleStore restore -> recovery.restoreRoleStore(restore, responder);
       case AdminRequest.GetLossReport get -> respondWithLossReport(get, responder);
       case AdminRequest.SetFailoverPolicy set -> setFailoverPolicy(set.policy(), responder);
       case AdminRequest.AddServer add ->

@@ -141,7 +141,8 @@ public final class DiskRegistration {
     if (document.version() > 0) {
       ServerRecord record = Json.decode(document.data(), ServerRecord.class);
       DiskRun run = identity.runs().getLast();
-      if (record.runId() != run.id()) {
+      // The record that a restore of the role store creates has no disk.
+      if (record.diskId() != 0 && record.runId() != run.id()) {
         throw DuplicateServerException.forSupersededRun(run, record.startCount());
       }
     }

@@ -143,6 +143,13 @@ public final class LoadStates {
     return records.get(producer);
   }
 
+  /** A record has version 1 while its load is open, and 2 afterwards. */
+  List<RoleStore.Document> listDocuments() {
+    return records.values().stream()
+        .map(load -> Documents.createDocument(getPath(load), load.hasEnded() ? 2 : 1, load))
+        .toList();
+  }
+
   Collection<LoadRecord> getOpenLoads() {
     return openLoadsByPath.values();
   }

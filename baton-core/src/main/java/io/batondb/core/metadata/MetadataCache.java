@@ -9,7 +9,9 @@ import io.batondb.protocol.cluster.InboundLink;
 import io.batondb.protocol.cluster.InboundLinks;
 import io.batondb.protocol.cluster.LoadRecord;
 import io.batondb.protocol.cluster.LossReport;
+import io.batondb.protocol.cluster.PairDocument;
 import io.batondb.protocol.cluster.PairView;
+import io.batondb.protocol.cluster.Role;
 import io.batondb.protocol.cluster.RoleRecord;
 import io.batondb.protocol.cluster.Topology;
 import io.batondb.protocol.message.Message;
@@ -224,6 +226,32 @@ public final class MetadataCache {
     return codec == null ? null : codec.findExpiryRule();
   }
 
+  /** Returns this server's copies with the versions that they had in the role store. */
+  public List<RoleStore.Document> listDocumentsExceptRoles() {
+    var documents = new ArrayList<>(loads.listDocuments());
+    documents.add(Documents.createDocument(Documents.FORMAT, 1, DocumentFormat.CURRENT));
+    documents.add(
+        Documents.createDocument(
+            Documents.FAILOVER_POLICY,
+            versionsByPath.getOrDefault(Documents.FAILOVER_POLICY, 0L),
+            failoverPolicy));
+    lossReportsByEpoch.forEach((epoch, report) ->
+        documents.add(
+            Documents.createDocument(
+                Documents.getLossPath(epoch), report.isFinal() ? 2 : 1, report)));
+    BiConsumer<String, PairDocument> addDocument =
+        (path, document) ->
+            documents.add(Documents.createDocument(path, document.version(), document));
+    if (links != null) {
+      addDocument.accept(Documents.LINKS, links);
+    }
+    addDocument.accept(Documents.RECOVERIES, recoveries);
+    addDocument.accept(Documents.LOAD_CHANGES, loads.getChangeLog());
+    addDocument.accept(Documents.TOPOLOGY, getTopology());
+    addDocument.accept(Documents.CATALOG, getCatalog());
+    return documents;
+  }
+
   public LoadStates getLoadStates() {
     return loads;
   }
@@ -322,6 +350,19 @@ public final class MetadataCache {
 
   public @Nullable LossReport findLossReport(long epoch) {
     return lossReportsByEpoch.get(epoch);
+  }
+
+  /**
+   * Returns whether {@code cluster} has taken over without {@code position} of {@code epoch}, and
+   * has reported it as lost.
+   */
+  public boolean hasGivenUp(String cluster, int partition, long epoch, long position) {
+    LossReport report = findAbandonmentReport();
+    return report != null
+        && !report.cluster().equals(cluster)
+        && getRoles().getRole(report.cluster()) == Role.OFFLINE
+        && epoch < report.epoch()
+        && position > report.partitions().get(partition).cutPosition();
   }
 
   public FailoverPolicy getFailoverPolicy() {

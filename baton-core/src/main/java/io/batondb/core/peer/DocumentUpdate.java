@@ -62,6 +62,13 @@ public final class DocumentUpdate {
   }
 
   public <T> T get(String path, Class<T> type) {
+    if (getVersion(path) == 0) {
+      throw new BatonException(
+          ErrorCode.UNAVAILABLE,
+          "the role store has no document at path="
+              + path
+              + "; if it has lost its data, run 'baton recover role-store'");
+    }
     return Json.decode(Objects.requireNonNull(documents.get(path)).data(), type);
   }
 

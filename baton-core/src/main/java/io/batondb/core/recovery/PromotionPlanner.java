@@ -34,6 +34,10 @@ final class PromotionPlanner {
         blockers.add(
             partition,
             "no leader has a quorum; run 'baton recover --cluster " + cluster + "' first");
+      } else if (leader.position() == 0 && !request.allowEmpty()) {
+        blockers.add(
+            partition,
+            "cluster=" + cluster + " has no copy; add --allow-empty to continue without the rows");
       } else {
         String server = Objects.requireNonNull(topology.findServer(leader.getServerId())).name();
         steps.add(

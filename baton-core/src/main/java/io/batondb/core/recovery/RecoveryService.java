@@ -139,6 +139,53 @@ public final class RecoveryService {
         });
   }
 
+  /** Servers that are connected have the same documents, and one that has stopped has none. */
+  public void restoreRoleStore(AdminRequest.RestoreRoleStore request, Responder responder) {
+    RoleStore store = context.environment().roleStore();
+    collectSurvey(
+        responder,
+        (cutLimit, survey) ->
+            store.read(
+                Documents.ROLES,
+                stored -> {
+                  var blockers = new Blockers();
+                  List<ServerInfo> silentServers =
+                      cutLimit.roles().roles().keySet().stream()
+                          .flatMap(cluster -> survey.listSilentServers(cluster).stream())
+                          .toList();
+                  if (!silentServers.isEmpty() && !request.poweredOff()) {
+                    blockers.addUnfencedServers(silentServers);
+                  }
+                  if (stored == null) {
+                    responder.fail(
+                        ErrorCode.UNAVAILABLE,
+                        "the role store has no quorum; start its members, on empty directories if their data is lost");
+                  } else if (stored.version() > 0
+                      || !request.confirmed()
+                      || !blockers.describe().isEmpty()) {
+                    responder.respond(
+                        new AdminRequest.RoleStorePlan(
+                            stored.version() == 0, blockers.describe(), false));
+                  } else {
+                    LOGGER.warn(
+                        "the operator restores the role store at role version={}",
+                        cutLimit.roles().version());
+                    RoleStoreRestore.run(
+                        store,
+                        context.metadata(),
+                        restored -> {
+                          if (restored) {
+                            responder.respond(
+                                new AdminRequest.RoleStorePlan(true, List.of(), true));
+                          } else {
+                            responder.fail(
+                                ErrorCode.OUTCOME_UNKNOWN, "the role store did not answer");
+                          }
+                        });
+                  }
+                }));
+  }
+
   /** A server of the other cluster could mistake a cut link for a loss. */
   private void requireOwnCluster(String cluster) {
     if (!cluster.equals(context.getCluster())) {

@@ -60,6 +60,17 @@ public final class StreamReceiver {
     List<StreamRecord> records = StreamRecord.parseAll(push.records());
     // A skipped record confirms nothing: the sender checks the checksum of each progress report.
     records.removeIf(record -> record.getEndPosition() <= tail.getPosition());
+    if (tail.findSuspension() != null) {
+      // An old Active sends its lost tail to a stream that has fallen behind the cut.
+      records.removeIf(record ->
+          context
+              .metadata()
+              .hasGivenUp(
+                  context.getCluster(),
+                  log.getPartition(),
+                  record.getEpoch(),
+                  record.getEndPosition()));
+    }
     if (records.isEmpty()
         || context.isDiskFull(log.getPartition())
         || context.memory().isLogFull()) {

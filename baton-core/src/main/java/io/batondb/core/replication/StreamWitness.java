@@ -245,7 +245,10 @@ public final class StreamWitness {
             log.getState().getMinActivationVersion(),
             log.getState().getCursors().getCount(ProducerId.Kind.INBOUND) > 0,
             null,
-            null);
+            // A lost group may have activated the same epoch at a lower position.
+            !head.role().fence() && head.role().position() == head.position()
+                ? log.getState().getActivation().previousClock()
+                : null);
     return new SuspensionStatus(
         state == State.AWAITING_REPORT && !settled ? State.FETCHING : state,
         context.metadata().getRoles().epoch(),

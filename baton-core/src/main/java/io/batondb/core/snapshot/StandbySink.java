@@ -35,6 +35,13 @@ final class StandbySink implements SnapshotFetcher.Sink {
     startPosition = log.getHead().position();
     boolean accepted =
         isValid()
+            && !context
+                .metadata()
+                .hasGivenUp(
+                    context.getCluster(),
+                    log.getPartition(),
+                    state.getHead().role().epoch(),
+                    state.getHead().position())
             && (state.isContinuationOf(log.getState())
                 || (isTailDiscardable.getAsBoolean()
                     && state.getHead().role().epoch() > log.getHead().role().epoch()));

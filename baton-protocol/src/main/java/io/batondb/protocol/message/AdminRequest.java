@@ -138,8 +138,22 @@ public sealed interface AdminRequest extends Message {
       implements AdminRequest {}
 
   /** Like {@link RecoverPartitions}, for a failover whose target is Offline. */
-  record PromoteCluster(Transition transition, boolean confirmed, boolean poweredOff)
+  record PromoteCluster(
+      Transition transition, boolean confirmed, boolean poweredOff, boolean allowEmpty)
       implements AdminRequest {}
+
+  /**
+   * Returns the {@link RoleStorePlan}, and if {@code confirmed}, fills an empty role store from the
+   * server's copies.
+   */
+  record RestoreRoleStore(boolean confirmed, boolean poweredOff) implements AdminRequest {}
+
+  /**
+   * The response to {@link RestoreRoleStore}. {@code needed} is whether the store had no role
+   * record.
+   */
+  record RoleStorePlan(boolean needed, List<String> blockers, boolean restored)
+      implements Message {}
 
   /** Stores and returns {@code policy}. */
   record SetFailoverPolicy(FailoverPolicy policy) implements AdminRequest {}

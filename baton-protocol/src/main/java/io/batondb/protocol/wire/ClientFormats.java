@@ -150,6 +150,8 @@ final class ClientFormats {
         .addJson(94, AdminRequest.RecoverPartitions.class)
         .addJson(95, AdminRequest.PromoteCluster.class)
         .addJson(96, RecoveryPlan.class)
+        .addJson(97, AdminRequest.RestoreRoleStore.class)
+        .addJson(98, AdminRequest.RoleStorePlan.class)
         .addJson(70, AdminRequest.GetLinks.class)
         .addJson(71, AdminRequest.CreateLink.class)
         .addJson(72, AdminRequest.UpdateLink.class)

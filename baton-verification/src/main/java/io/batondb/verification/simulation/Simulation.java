@@ -224,6 +224,16 @@ public final class Simulation {
     stopWorkloads();
     finishSideWorkloads();
     requireWritablePartitions();
+    if (pair.getLogs().hasRevivedEntry()) {
+      events.logEvent(
+          "a recovery has kept records that were never committed, so no model has the stream");
+      runUntil(
+          "the pair's clusters were equal",
+          () ->
+              Convergence.exportValues(pair, Deployment.EAST)
+                  .equals(Convergence.exportValues(pair, Deployment.WEST)));
+      return;
+    }
     runUntil(
         "the third cluster's replicas were equal",
         () -> Convergence.hasEqualReplicas(deployment.getThirdCluster(), thirdRows),

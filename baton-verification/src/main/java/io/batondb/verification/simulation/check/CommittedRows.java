@@ -51,7 +51,7 @@ public final class CommittedRows {
             _ ->
                 new StreamRow(
                     partition, slot.epoch(), getKind(server, slot), row, history.getTime()));
-    if (!known.row().equals(row) && !forkExpected) {
+    if (!known.row().equals(row) && !forkExpected && !pair.getLogs().hasRevivedEntry()) {
       throw new AssertionError(
           "P9: partition=%d has applied both %s and %s".formatted(partition, known.row(), row));
     }

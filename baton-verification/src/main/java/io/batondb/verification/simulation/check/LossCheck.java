@@ -44,6 +44,9 @@ public final class LossCheck {
   /** The epochs of the reports of a last resort, after a period without a Standby. */
   private final Set<Long> lastCopyEpochs = new HashSet<>();
 
+  /** By the time of a promotion, the later time at which its cuts were decided. */
+  private final NavigableMap<Long, Long> lateCutTimes = new TreeMap<>();
+
   private boolean hadOfflineCluster;
 
   /**
@@ -80,7 +83,12 @@ public final class LossCheck {
 
   private void recordReport(LossReport report) {
     long promotedAt = Objects.requireNonNull(lossTimes.get(report.epoch()));
-    history.recordFailover(report, promotedAt, promotedAt);
+    // The cut of a group that was recovered before the report is not that of the promotion.
+    if (!report.isFinal()
+        && pair.hasRecovery(recovery -> recovery.owner() && recovery.epoch() == report.epoch())) {
+      lateCutTimes.put(promotedAt, history.getTime());
+    }
+    history.recordFailover(report, promotedAt, lateCutTimes.getOrDefault(promotedAt, promotedAt));
     if (suspensionEpochs.contains(report.epoch())) {
       truncatedEpochs.add(report.epoch());
     } else if (!report.isFinal()) {
@@ -190,7 +198,18 @@ public final class LossCheck {
         StreamCheck.requireRow(write, rowsByReceipt.get(receipt));
       }
     }
-    ReadCheck.verify(rows, lossTimes, history.getReads());
+    checkReads();
+  }
+
+  private void checkReads() {
+    ReadCheck.verify(
+        rows,
+        lossTimes,
+        history.getReads().stream()
+            .filter(read ->
+                lateCutTimes.headMap(read.returnedAt()).values().stream()
+                    .allMatch(cutAt -> cutAt < read.invokedAt()))
+            .toList());
   }
 
   /** Call it once every report is final and everything has caught up. */
@@ -201,7 +220,7 @@ public final class LossCheck {
       checkExport(report, lostRows);
     }
     checkReplayedRows(selectReplayedRows(thirdRows));
-    ReadCheck.verify(rows, lossTimes, history.getReads());
+    checkReads();
   }
 
   /** {@link StreamCheck} shows that every receipt that is not reported as lost has its row. */
@@ -210,6 +229,7 @@ public final class LossCheck {
     var rowsByReceipt = new HashMap<Receipt, StoredRow>();
     for (StreamRow row : lostRows) {
       if (!suspensionEpochs.contains(report.epoch())
+          && !lastCopyEpochs.contains(report.epoch())
           && rows.hasApplied(newActive, row)
           && !pair.hasRecovery(recovery ->
               recovery.cluster().equals(newActive)

@@ -45,6 +45,7 @@ public final class PromotionCheck {
       PairView view = server.findView();
       if (view != null
           && view.roles().version() < failover.version()
+          && !Objects.equals(view.roles().transition(), failover.transition())
           && server.getLeaseRemainingNanos() > 0) {
         throw new AssertionError(
             "P7: server=%s has a lease of remainingNanos=%d for role version=%d at the promotion"

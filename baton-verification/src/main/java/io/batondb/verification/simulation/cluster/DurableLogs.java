@@ -1,6 +1,7 @@
 package io.batondb.verification.simulation.cluster;
 
 import io.batondb.core.disk.DiskIdentity;
+import io.batondb.raft.Incarnations;
 import io.batondb.raft.LogEntry;
 import io.batondb.raft.LogPoint;
 import io.batondb.raft.LogWrite;
@@ -17,6 +18,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -216,6 +218,27 @@ public final class DurableLogs {
         .map(log -> DurableRange.findFloor(log, Long.MAX_VALUE))
         .map(DurableRange::endPosition)
         .orElse(0L);
+  }
+
+  /**
+   * Returns whether a recovery has founded a group on an entry that a later leader of the old group
+   * had replaced.
+   */
+  public boolean hasRevivedEntry() {
+    return membersByGroup.values().stream()
+        .anyMatch(members ->
+            members.values().stream()
+                .anyMatch(seed ->
+                    members.values().stream()
+                        .anyMatch(other -> hasRevivedEntry(seed.log(), other.log()))));
+  }
+
+  private static boolean hasRevivedEntry(GroupLog seed, GroupLog other) {
+    return Incarnations.getIncarnation(seed.getLastPoint().term())
+            > Incarnations.getIncarnation(other.getLastPoint().term())
+        && IntStream.range(0, Math.min(seed.getEntries().size(), other.getEntries().size()))
+            .anyMatch(index ->
+                seed.getEntries().get(index).term() < other.getEntries().get(index).term());
   }
 
   private Optional<GroupLog> findLatestLog(Group group) {

@@ -139,7 +139,8 @@ public final class Operator {
             true,
             NAME,
             process.getWallMillis());
-    return requestPlan(cluster, new AdminRequest.PromoteCluster(transition, true, poweredOff));
+    return requestPlan(
+        cluster, new AdminRequest.PromoteCluster(transition, true, poweredOff, true));
   }
 
   private CompletableFuture<RecoveryPlan> requestPlan(String cluster, AdminRequest request) {
