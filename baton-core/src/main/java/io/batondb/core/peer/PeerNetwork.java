@@ -211,7 +211,9 @@ public final class PeerNetwork {
 
   /** Returns the time since the last heartbeat of a peer, or since this server learned of it. */
   public long getSilenceMillis(int serverId) {
-    return TimeUnit.NANOSECONDS.toMillis(getPeer(serverId).getSilenceNanos());
+    // A server whose data has been discarded adds no peers until its restart.
+    Peer peer = peers.get(serverId);
+    return peer == null ? 0 : TimeUnit.NANOSECONDS.toMillis(peer.getSilenceNanos());
   }
 
   public boolean isAnyAlive(String cluster) {

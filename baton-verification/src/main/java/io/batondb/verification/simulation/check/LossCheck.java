@@ -18,6 +18,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
@@ -337,20 +338,18 @@ public final class LossCheck {
                       firstVersions.getOrDefault(row.partition(), Long.MAX_VALUE)),
                   Math::max));
     }
-    var storedRows = new HashMap<String, StreamRow>();
+    var bulkVersions = new HashSet<Map.Entry<String, Long>>();
     var sentPuts = new HashSet<RowKey.Entry>();
     for (StreamRow row : surviving.stream().filter(candidate -> !candidate.isExported()).toList()) {
       RowKey.Entry entry = RowKey.decodeEntry(row.row());
       long version = row.row().version();
-      StreamRow stored = storedRows.get(entry.key());
+      // A higher version may have followed the replay's look-up, and then stays.
       boolean replacesBulkRow =
-          stored != null
-              && stored.kind().isBulk()
-              && stored.row().version() == version
+          bulkVersions.contains(Map.entry(entry.key(), version))
               && version <= originalVersions.getOrDefault(entry, 0L)
               && !sentPuts.contains(entry);
-      if (stored == null || version >= stored.row().version()) {
-        storedRows.put(entry.key(), row);
+      if (row.kind().isBulk()) {
+        bulkVersions.add(Map.entry(entry.key(), version));
       }
       if (!isReplayed.test(row) && entry.value() != null) {
         sentPuts.add(entry);
