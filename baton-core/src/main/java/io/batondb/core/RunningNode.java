@@ -407,6 +407,8 @@ final class RunningNode implements ReplicaSet.Listener {
         electionCount,
         replicas.getReplicas().size(),
         replicas.countLeaderless(),
+        context.peers().countStalledConnections(),
+        context.metadata().listResourceUsage(),
         context.environment().rowStore().getMetrics(),
         new NodeMetrics.Log(
             log.getSizeBytes(),

@@ -16,6 +16,9 @@ public final class Limits {
   public static final int MAX_PARTITION_COUNT = 4096;
   public static final int MAX_CHUNK_COUNT = 1_000_000;
 
+  /** Half of ZooKeeper's limit for a node. */
+  public static final int MAX_CATALOG_BYTES = 512 << 10;
+
   public static final int MAX_OPEN_LOAD_COUNT = 10_000;
 
   /** Older loads are retired: only their ids are remembered, and refused. */

@@ -155,7 +155,11 @@ final class ServerInstance implements Disk {
             config,
             runtime.getSecurity(),
             new HttpApi.Health(
-                runtime.getScheduler(), node::getWriteHealth, node::isReady, node::collectMetrics));
+                runtime.getScheduler(),
+                node::getWriteHealth,
+                node::isReady,
+                node::collectMetrics,
+                runtime::getClientConnectionCount));
     runtime
         .getScheduler()
         .execute(() ->

@@ -3,6 +3,7 @@ package io.batondb.core.admin;
 import io.batondb.protocol.BatonException;
 import io.batondb.protocol.ErrorCode;
 import io.batondb.protocol.Json;
+import io.batondb.protocol.Limits;
 import io.batondb.protocol.Names;
 import io.batondb.protocol.schema.Catalog;
 import io.batondb.protocol.schema.Column;
@@ -13,8 +14,6 @@ import java.util.stream.Stream;
 
 /** The changes of a catalog. Each returns its argument if the change has been made already. */
 final class CatalogChanges {
-  /** Half of ZooKeeper's limit for a node. */
-  private static final int MAX_CATALOG_BYTES = 512 << 10;
 
   private CatalogChanges() {}
 
@@ -71,11 +70,11 @@ final class CatalogChanges {
   private static Catalog createNext(Catalog catalog, int nextTableId, Stream<Table> tables) {
     var next = new Catalog(catalog.pairId(), catalog.version() + 1, nextTableId, tables.toList());
     int byteCount = Json.encode(next).length;
-    if (byteCount > MAX_CATALOG_BYTES) {
+    if (byteCount > Limits.MAX_CATALOG_BYTES) {
       throw new BatonException(
           ErrorCode.TOO_LARGE,
           "the catalog would have %d bytes; the limit is %d"
-              .formatted(byteCount, MAX_CATALOG_BYTES));
+              .formatted(byteCount, Limits.MAX_CATALOG_BYTES));
     }
     return next;
   }

@@ -1,9 +1,11 @@
 package io.batondb.core.metadata;
 
+import io.batondb.core.metrics.ResourceUsage;
 import io.batondb.core.port.RoleStore;
 import io.batondb.protocol.BatonException;
 import io.batondb.protocol.ErrorCode;
 import io.batondb.protocol.Json;
+import io.batondb.protocol.Limits;
 import io.batondb.protocol.cluster.FailoverPolicy;
 import io.batondb.protocol.cluster.InboundLink;
 import io.batondb.protocol.cluster.InboundLinks;
@@ -46,6 +48,7 @@ public final class MetadataCache {
   private final ViewTracker viewTracker = new ViewTracker();
   private final Map<Long, LossReport> lossReportsByEpoch = new HashMap<>();
   private FailoverPolicy failoverPolicy = FailoverPolicy.MANUAL;
+  private int catalogBytes;
   private Recoveries recoveries = Recoveries.NONE;
 
   /** The latest role record that has arrived before its {@link Recoveries}. */
@@ -69,9 +72,26 @@ public final class MetadataCache {
         store, Documents.RECOVERIES, Recoveries.class, (path, document) -> offer(document));
     watchDocuments(store, Documents.ROLES, RoleRecord.class, (path, document) -> offer(document));
     watchDocuments(store, Documents.TOPOLOGY, Topology.class, (path, document) -> offer(document));
-    watchDocuments(store, Documents.CATALOG, Catalog.class, (path, document) -> offer(document));
+    store.watch(Documents.CATALOG, this::updateCatalog);
     watchDocuments(store, Documents.LOAD_CHANGES, LoadChangeLog.class, (path, log) -> offer(log));
     store.watch(Documents.LOADS, document -> updateLoad(store, document));
+  }
+
+  /** Usually another server has sent this version already, so it need not be decoded again. */
+  private void updateCatalog(RoleStore.Document document) {
+    catalogBytes = document.data().length;
+    PairView view = findView();
+    if (document.version() > (view == null ? 0 : view.catalog().version())) {
+      offer(Json.decode(document.data(), Catalog.class));
+    }
+  }
+
+  public List<ResourceUsage> listResourceUsage() {
+    return List.of(
+        new ResourceUsage("catalog_bytes", catalogBytes, Limits.MAX_CATALOG_BYTES),
+        new ResourceUsage("open_loads", loads.countOpenLoads(), Limits.MAX_OPEN_LOAD_COUNT),
+        new ResourceUsage(
+            "ended_loads", loads.countEndedLoads(), Limits.RETAINED_ENDED_LOAD_COUNT));
   }
 
   private void updateLoad(RoleStore store, RoleStore.Document document) {
@@ -171,7 +191,6 @@ public final class MetadataCache {
               ? codec
               : new RowCodec(table.schema()));
     }
-    versionsByPath.merge(Documents.CATALOG, catalog.version(), Math::max);
   }
 
   private static void logRoles(RoleRecord roles) {

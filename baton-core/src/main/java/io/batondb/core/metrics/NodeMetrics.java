@@ -4,6 +4,7 @@ import io.batondb.core.peer.PeerMessage;
 import io.batondb.core.port.RowStoreMetrics;
 import io.batondb.protocol.cluster.PairStatus;
 import io.batondb.protocol.cluster.RoleRecord;
+import java.util.List;
 import java.util.Map;
 
 /**
@@ -23,6 +24,8 @@ public record NodeMetrics(
     long electionCount,
     int replicaCount,
     long leaderlessCount,
+    long stalledConnectionCount,
+    List<ResourceUsage> resources,
     RowStoreMetrics rows,
     Log log) {
   /** The write-ahead log and its disk. */

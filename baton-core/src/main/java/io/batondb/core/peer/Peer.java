@@ -39,6 +39,7 @@ final class Peer {
   private long heardAtNanos;
 
   private long roundTripNanos;
+  private long stallCount;
   private long grantNanos = Long.MIN_VALUE;
   private PeerMessage.RemoteSilence silence = new PeerMessage.RemoteSilence(0, 0);
   private long silenceReportedAtNanos;
@@ -148,6 +149,10 @@ final class Peer {
     return scheduler.getNanoTime() - heardAtNanos;
   }
 
+  long getStallCount() {
+    return stallCount;
+  }
+
   long getRoundTripNanos() {
     return roundTripNanos;
   }
@@ -192,6 +197,7 @@ final class Peer {
     void closeIfStalled() {
       if (connection != null && stallDetector.detectStall(connection.getProgressCount())) {
         if (!isSilent()) {
+          stallCount++;
           LOGGER.warn(
               "replacing the {} connection to server={}: no progress for {} ms, although the server is alive",
               lane,

@@ -205,6 +205,11 @@ public final class PeerNetwork {
         .anyMatch(peer -> !peer.isSilent() && peer.findRecentHeartbeat() == null);
   }
 
+  /** Counts the connections to live servers that were replaced because they had stalled. */
+  public long countStalledConnections() {
+    return peers.values().stream().mapToLong(Peer::getStallCount).sum();
+  }
+
   public boolean isAlive(int serverId) {
     return findRecentHeartbeat(serverId) != null;
   }

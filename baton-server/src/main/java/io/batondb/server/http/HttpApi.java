@@ -2,6 +2,7 @@ package io.batondb.server.http;
 
 import io.batondb.client.ClientCore;
 import io.batondb.core.metrics.NodeMetrics;
+import io.batondb.core.metrics.ResourceUsage;
 import io.batondb.core.status.WriteHealth;
 import io.batondb.protocol.BatonException;
 import io.batondb.protocol.ErrorCode;
@@ -26,6 +27,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -45,7 +47,8 @@ public final class HttpApi implements AutoCloseable {
       Executor owner,
       Supplier<WriteHealth> getWriteHealth,
       BooleanSupplier isReady,
-      Consumer<Consumer<Optional<NodeMetrics>>> collectMetrics) {}
+      Consumer<Consumer<Optional<NodeMetrics>>> collectMetrics,
+      IntSupplier getClientConnectionCount) {}
 
   private final NettyRuntime runtime;
   private final ExecutorService parserPool;
@@ -80,7 +83,19 @@ public final class HttpApi implements AutoCloseable {
             new AccessPolicy(
                 security, Objects.requireNonNullElse(config.anonymousMonitoring(), false)),
             MemoryBudget.forHeap(Runtime.getRuntime().maxMemory()));
-    new MonitoringEndpoints(health, security, parserPool, runtime.getScheduler()).addRoutes(routes);
+    new MonitoringEndpoints(
+            health, security, parserPool, runtime.getScheduler(), this::listResourceUsage)
+        .addRoutes(routes);
+  }
+
+  private List<ResourceUsage> listResourceUsage() {
+    return List.of(
+        services.budget().getUsage(),
+        new ResourceUsage("http_connections", connectionCount, MAX_CONNECTION_COUNT),
+        new ResourceUsage(
+            "client_connections",
+            health.getClientConnectionCount().getAsInt(),
+            NettyRuntime.MAX_CLIENT_CONNECTION_COUNT));
   }
 
   /**

@@ -1,5 +1,6 @@
 package io.batondb.server.http;
 
+import io.batondb.core.metrics.ResourceUsage;
 import io.batondb.protocol.BatonException;
 import io.batondb.protocol.ErrorCode;
 
@@ -11,8 +12,11 @@ final class MemoryBudget {
   private static final long MIN_CAPACITY_BYTES = 64 << 20;
   private static final int HEAP_DIVISOR = 8;
 
-  /** Covers 16 MiB of JSON with 100,000 rows that encode to as much. */
-  private static final long MIN_REQUEST_LIMIT_BYTES = 104 << 20;
+  /**
+   * Is kept for admitted requests that grow as they are decoded, which new ones would otherwise
+   * starve. With it, the smallest budget fits 16 MiB of JSON with 100,000 rows.
+   */
+  private static final long GROWTH_BYTES = 48 << 20;
 
   /**
    * Larger reservations leave an eighth of the capacity free, so that uploads cannot starve single
@@ -29,7 +33,7 @@ final class MemoryBudget {
     this(capacityBytes, capacityBytes);
   }
 
-  /** A request may exceed the capacity, up to {@code requestLimitBytes}, if no other is large. */
+  /** Admitted requests may exceed the capacity, up to {@code requestLimitBytes} together. */
   private MemoryBudget(long capacityBytes, long requestLimitBytes) {
     this.capacityBytes = capacityBytes;
     this.requestLimitBytes = requestLimitBytes;
@@ -38,11 +42,11 @@ final class MemoryBudget {
   /** Returns a budget that has room for at least one request of the largest size. */
   static MemoryBudget forHeap(long heapBytes) {
     long capacityBytes = Math.max(MIN_CAPACITY_BYTES, heapBytes / HEAP_DIVISOR);
-    return new MemoryBudget(capacityBytes, Math.max(MIN_REQUEST_LIMIT_BYTES, capacityBytes));
+    return new MemoryBudget(capacityBytes, capacityBytes / 8 * 7 + GROWTH_BYTES);
   }
 
-  long getCapacityBytes() {
-    return capacityBytes;
+  ResourceUsage getUsage() {
+    return new ResourceUsage("http_memory_bytes", getUsedBytes(), capacityBytes);
   }
 
   synchronized long getUsedBytes() {
@@ -61,12 +65,15 @@ final class MemoryBudget {
               .formatted(requestLimitBytes));
     }
     long largeLimitBytes = capacityBytes / 8 * 7;
-    long otherLargeBytes = largeBytes - countLargeBytes(previousBytes);
-    boolean fits =
-        nextBytes > MAX_SMALL_BYTES
-            ? usedBytes - previousBytes + (otherLargeBytes == 0 ? 0 : nextBytes) <= largeLimitBytes
-            : usedBytes - previousBytes + nextBytes
-                <= capacityBytes + Math.max(0, largeBytes - largeLimitBytes);
+    long totalBytes = usedBytes - previousBytes + nextBytes;
+    boolean fits;
+    if (nextBytes <= MAX_SMALL_BYTES) {
+      fits = totalBytes <= capacityBytes + Math.max(0, largeBytes - largeLimitBytes);
+    } else if (previousBytes <= MAX_SMALL_BYTES && largeBytes > 0) {
+      fits = totalBytes <= largeLimitBytes;
+    } else {
+      fits = largeBytes - previousBytes + nextBytes <= requestLimitBytes;
+    }
     if (!fits) {
       throw createOverloadError(nextBytes);
     }

@@ -1,6 +1,7 @@
 package io.batondb.server.http;
 
 import io.batondb.core.metrics.NodeMetrics;
+import io.batondb.core.metrics.ResourceUsage;
 import io.batondb.protocol.BatonException;
 import io.batondb.protocol.ErrorCode;
 import io.batondb.protocol.net.TransportSecurity;
@@ -16,10 +17,15 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 
 /** The metrics and the console's files. They work before the server has read its pair. */
 record MonitoringEndpoints(
-    HttpApi.Health health, TransportSecurity security, Executor renderPool, Executor httpThread) {
+    HttpApi.Health health,
+    TransportSecurity security,
+    Executor renderPool,
+    Executor httpThread,
+    Supplier<List<ResourceUsage>> listResourceUsage) {
   /**
    * A scrape fails if the owner thread is blocked, and Prometheus then reports the server as down.
    */
@@ -40,6 +46,7 @@ record MonitoringEndpoints(
   }
 
   private CompletableFuture<Response> scrapeMetrics() {
+    List<ResourceUsage> resources = listResourceUsage.get();
     var metrics = new CompletableFuture<Optional<NodeMetrics>>();
     health.owner().execute(() -> health.collectMetrics().accept(metrics::complete));
     return metrics
@@ -50,7 +57,8 @@ record MonitoringEndpoints(
         })
         .thenApplyAsync(
             node ->
-                MetricsRenderer.renderMetrics(node.orElse(null), security.getCertificateExpiry()),
+                MetricsRenderer.renderMetrics(
+                    node.orElse(null), security.getCertificateExpiry(), resources),
             renderPool)
         .thenApply(body -> new Response(200, MetricsRenderer.CONTENT_TYPE, body, Map.of()))
         .whenCompleteAsync((_, _) -> {}, httpThread);

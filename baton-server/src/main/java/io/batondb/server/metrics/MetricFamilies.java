@@ -1,6 +1,7 @@
 package io.batondb.server.metrics;
 
 import io.batondb.core.metrics.RequestCounters;
+import io.batondb.core.metrics.ResourceUsage;
 import io.prometheus.metrics.model.snapshots.ClassicHistogramBuckets;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot;
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
@@ -30,6 +31,21 @@ final class MetricFamilies {
                 .value(value)
                 .labels(Labels.of(labels))
                 .build());
+  }
+
+  void addUsage(ResourceUsage usage) {
+    addGauge(
+        "resource_used",
+        "The use of a bounded resource.",
+        (double) usage.used(),
+        "resource",
+        usage.name());
+    addGauge(
+        "resource_limit",
+        "The bound of a resource.",
+        (double) usage.limit(),
+        "resource",
+        usage.name());
   }
 
   void addFlag(String name, String help, boolean value, String... labels) {

@@ -1,6 +1,7 @@
 package io.batondb.server.metrics;
 
 import io.batondb.core.metrics.NodeMetrics;
+import io.batondb.core.metrics.ResourceUsage;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import io.prometheus.metrics.instrumentation.jvm.JvmBufferPoolMetrics;
 import io.prometheus.metrics.instrumentation.jvm.JvmGarbageCollectorMetrics;
@@ -46,8 +47,11 @@ public final class MetricsRenderer {
    * @param certificateExpiry null without TLS
    */
   public static byte[] renderMetrics(
-      @Nullable NodeMetrics node, @Nullable Instant certificateExpiry) {
+      @Nullable NodeMetrics node,
+      @Nullable Instant certificateExpiry,
+      List<ResourceUsage> resources) {
     var families = new MetricFamilies();
+    resources.forEach(families::addUsage);
     families.addFlag(
         "ready",
         "1 if all replicas of this server have caught up.",

@@ -20,6 +20,11 @@ record NodeCollector(NodeMetrics node, MetricFamilies families) {
     collectEvaluation(node.status());
     collectServer();
     collectLog();
+    node.resources().forEach(families::addUsage);
+    families.addCounter(
+        "stalled_connections",
+        "The connections to live servers that were replaced because they had stalled.",
+        node.stalledConnectionCount());
     node.requests().forEach(this::collectRequests);
     node.report().partitions().forEach(this::collectPartition);
     collectReplication();

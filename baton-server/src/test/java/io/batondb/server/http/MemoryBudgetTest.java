@@ -31,6 +31,15 @@ class MemoryBudgetTest {
   }
 
   @Test
+  void admittedRequestGrowsAlthoughUploadsFillTheBudget() {
+    MemoryBudget.Reservation admitted = budget.createReservation();
+    admitted.ensureBytes(8 << 20);
+    budget.createReservation().ensureBytes(48 << 20);
+    assertRefused(ErrorCode.OVERLOADED, () -> budget.createReservation().ensureBytes(1 << 20));
+    admitted.ensureBytes(50 << 20);
+  }
+
+  @Test
   void responseIsRefusedBeforeItIsEncodedWhole() {
     budget.createReservation().ensureBytes(50 << 20);
     var body = Map.of("rows", Collections.nCopies(1 << 20, "\u0001".repeat(1 << 20)));

@@ -140,7 +140,8 @@ class OpenApiTest {
             Runnable::run,
             () -> WriteHealth.STARTING,
             () -> true,
-            onMetrics -> onMetrics.accept(Optional.empty()));
+            onMetrics -> onMetrics.accept(Optional.empty()),
+            () -> 0);
     try (var api = HttpApi.start(config, TransportSecurity.create(null, false), health)) {
       api.connectToCluster(new ServerInfo(1, "east-1", "east", "a", address, "http://unused"));
       return api.listRoutes().stream()

@@ -184,6 +184,13 @@ class MemoryBoundsTest {
     String sparseRows = formatSparseRows(100_000);
 
     http.send("POST", path, sparseRows).requireError(413, "TOO_LARGE", "send fewer rows");
+    http.send(
+            "PUT",
+            "/v1/tables/wide/loads/sparse/chunks/1?allowMissingColumns=true",
+            "c0,c1023\n" + "a,x\n".repeat(1_000_000))
+        .requireError(413, "TOO_LARGE", "encode to more than");
+    http.send("POST", path, "{\"c0\":\"" + "x".repeat(16_000_000) + "\"}")
+        .requireError(413, "TOO_LARGE", "a string has more than");
     http.send("POST", path, formatSparseRows(1000)).requireSuccess();
     pair.client.put("wide", Map.of("c0", "escaped", "c1", "\u0001".repeat(1_000_000)));
     LimitsTest.runConcurrently(
