@@ -44,7 +44,7 @@ public record Recoveries(
     var merged =
         new TreeSet<>(
             Comparator.comparing(PartitionRecovery::cluster)
-                .thenComparing(PartitionRecovery::partition));
+                .thenComparingInt(PartitionRecovery::partition));
     merged.addAll(changed);
     merged.addAll(partitions);
     return new Recoveries(

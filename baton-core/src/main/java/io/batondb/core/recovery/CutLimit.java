@@ -20,12 +20,17 @@ import org.jspecify.annotations.Nullable;
  * @param reports every report that {@code roles} lists
  */
 record CutLimit(RoleRecord roles, Recoveries recoveries, List<LossReport> reports) {
-  /** Returns null while a listed report has not reached this server. */
-  static @Nullable CutLimit find(MetadataCache metadata) {
+  /**
+   * Returns null while this server lacks a listed report or the role record of its recoveries, or
+   * has been removed.
+   */
+  static @Nullable CutLimit find(MetadataCache metadata, int serverId) {
     RoleRecord roles = metadata.getRoles();
     List<LossReport> reports =
         roles.lossEpochs().stream().map(metadata::findLossReport).filter(Objects::nonNull).toList();
     return reports.size() == roles.lossEpochs().size()
+            && roles.recoveryVersion() == metadata.getRecoveries().version()
+            && metadata.getTopology().findServer(serverId) != null
         ? new CutLimit(roles, metadata.getRecoveries(), reports)
         : null;
   }

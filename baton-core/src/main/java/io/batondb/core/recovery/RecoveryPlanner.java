@@ -82,6 +82,7 @@ final class RecoveryPlanner {
       var serverIds = new ArrayList<>(placement.get(decision.partition()));
       if (!serverIds.contains(decision.seed().serverId())) {
         serverIds.remove(
+            /* element */
             serverIds.stream().min(Comparator.comparing(survey::hasResponded)).orElseThrow());
         serverIds.addFirst(decision.seed().serverId());
         placement.set(decision.partition(), List.copyOf(serverIds));

@@ -200,7 +200,7 @@ public final class RecoveryService {
     RoleRecord roles = context.metadata().getRoles();
     long topologyVersion = context.metadata().getTopology().version();
     surveys.collectResult(survey -> {
-      CutLimit cutLimit = CutLimit.find(context.metadata());
+      CutLimit cutLimit = CutLimit.find(context.metadata(), context.self().id());
       if (cutLimit == null
           || !cutLimit.roles().equals(roles)
           || context.metadata().getTopology().version() != topologyVersion) {

@@ -52,7 +52,7 @@ final class RecoverySteps {
     running = true;
     surveys.collectResult(survey -> {
       running = false;
-      CutLimit cutLimit = CutLimit.find(context.metadata());
+      CutLimit cutLimit = CutLimit.find(context.metadata(), context.self().id());
       if (cutLimit != null && cutLimit.roles().equals(roles)) {
         commitProgress(pending, cutLimit, survey);
       }

@@ -63,7 +63,10 @@ public final class CommittedRows {
             .findCommittedRange(
                 server.getGroup(slot.partition()),
                 slot.position(),
-                candidate -> candidate.epoch() == slot.epoch());
+                candidate ->
+                    candidate.epoch() == slot.epoch()
+                        && (candidate.record() == null
+                            || !candidate.record().getBatches().isEmpty()));
     if (range == null || range.record() == null) {
       throw new AssertionError(
           "P3: server=%s applied %s before a majority had it on disk".formatted(server, slot));

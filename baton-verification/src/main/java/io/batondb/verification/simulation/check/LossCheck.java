@@ -48,6 +48,7 @@ public final class LossCheck {
   /** By the time of a promotion, the later time at which its cuts were decided. */
   private final NavigableMap<Long, Long> lateCutTimes = new TreeMap<>();
 
+  private final Map<Long, List<Long>> cutsByEpoch = new HashMap<>();
   private boolean hadOfflineCluster;
 
   /**
@@ -84,9 +85,10 @@ public final class LossCheck {
 
   private void recordReport(LossReport report) {
     long promotedAt = Objects.requireNonNull(lossTimes.get(report.epoch()));
-    // The cut of a group that was recovered before the report is not that of the promotion.
-    if (!report.isFinal()
-        && pair.hasRecovery(recovery -> recovery.owner() && recovery.epoch() == report.epoch())) {
+    // A cut that is set or lowered after a recovery of the new Active is not that of the promotion.
+    List<Long> cuts = report.partitions().stream().map(LossReport.Range::cutPosition).toList();
+    if (!cuts.equals(cutsByEpoch.put(report.epoch(), cuts))
+        && pair.hasRecovery(recovery -> recovery.owner() && recovery.epoch() >= report.epoch())) {
       lateCutTimes.put(promotedAt, history.getTime());
     }
     history.recordFailover(report, promotedAt, lateCutTimes.getOrDefault(promotedAt, promotedAt));
