@@ -29,12 +29,14 @@ final class CompactionScheduler {
 
   private static final int MAX_UNMERGED_RUN_COUNT = 2;
   private static final long RETRY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(10);
+  private static final long COLLECTING_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   private final RowFiles files;
   private final GarbageMonitor garbage;
   private final Consumer<Workers.Task> runNow;
   private final Consumer<Workers.Task> runAfterOpenViews;
   private @Nullable OverwriteSweep sweep;
+  private long collectedAtNanos = System.nanoTime() - COLLECTING_NANOS;
   private volatile boolean jobPending;
 
   /** Whether no garbage has been collected since the last estimate. */
@@ -55,8 +57,12 @@ final class CompactionScheduler {
     this.runAfterOpenViews = runAfterOpenViews;
   }
 
-  boolean isSweeping() {
-    return sweep != null;
+  /**
+   * Returns whether garbage was collected so recently that the next job may be due at any moment.
+   */
+  boolean isCollecting() {
+    return (sweep != null && !sweep.isComplete())
+        || System.nanoTime() - collectedAtNanos < COLLECTING_NANOS;
   }
 
   /** Does one bounded step of work. */
@@ -66,11 +72,6 @@ final class CompactionScheduler {
     }
     if (sweep != null) {
       sweep.runStep();
-      if (sweep.isComplete()) {
-        Family family = sweep.getFamily();
-        family.estimate = new GarbageSampler.Estimate(family.estimate.garbageBytes(), 0);
-        sweep = null;
-      }
     }
     if (!jobPending) {
       startNextJob();
@@ -97,6 +98,15 @@ final class CompactionScheduler {
   }
 
   private void startNextJob() throws RocksDBException {
+    if (sweep != null && sweep.isComplete()) {
+      Family family = sweep.getFamily();
+      family.estimate = new GarbageSampler.Estimate(family.estimate.garbageBytes(), 0);
+      sweep = null;
+      if (!family.dropped && canCompact(family)) {
+        compactFamily(family);
+        return;
+      }
+    }
     // A compaction precedes the next estimate, which continuous overwrites always make due.
     Family worst = sweep == null && garbage.hasExcessGarbage() ? findWorstFamily() : null;
     if (worst != null && (estimatesFresh || !garbage.isSamplingDue())) {
@@ -179,6 +189,9 @@ final class CompactionScheduler {
     long garbageBytes = family.getGarbageBytes();
     family.estimate = new GarbageSampler.Estimate(garbageBytes, family.estimate.crossFamilyBytes());
     family.deletedBytes = 0;
+    if (garbageBytes > 0) {
+      collectedAtNanos = System.nanoTime();
+    }
     startJob(
         runAfterOpenViews,
         () -> {

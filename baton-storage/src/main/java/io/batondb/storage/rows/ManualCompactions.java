@@ -10,9 +10,13 @@ import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.SstFileMetaData;
 import org.rocksdb.Status;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The compactions that RocksDB does not start by itself. They block, and run one at a time. */
 final class ManualCompactions implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ManualCompactions.class);
+
   private final RocksDB database;
   private final CompactionSpace space;
   private final int threadCount;
@@ -84,6 +88,10 @@ final class ManualCompactions implements AutoCloseable {
       if (!family.dropped && !isTransient(failure)) {
         family.markDamaged(failure);
       }
+      LOGGER.info(
+          "the compaction of family={} did not complete: {}",
+          family.getName(),
+          failure.getMessage());
     } catch (IllegalArgumentException _) {
       // RocksJava lacks the statuses "column family dropped" and "compaction too large".
     }

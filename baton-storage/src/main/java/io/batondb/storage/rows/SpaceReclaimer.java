@@ -82,7 +82,7 @@ final class SpaceReclaimer {
 
   /** Returns whether the steps must keep up with overwrites. */
   boolean hasUrgentWork() {
-    return compactions.isSweeping();
+    return compactions.isCollecting();
   }
 
   /** Does one bounded step of work. */
