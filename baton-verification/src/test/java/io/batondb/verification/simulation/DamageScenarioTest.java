@@ -189,6 +189,26 @@ class DamageScenarioTest {
     simulation.finishAndVerify();
   }
 
+  @SeededTest
+  void damagedLastBatchThatTheStandbyLacksIsReportedAsLost(long seed) {
+    var simulation = new Simulation(seed);
+    Scenario.writeToEveryPartition(simulation);
+    var lag = Scenario.blockStream(simulation);
+    List<SimulatedServer> servers = damageAcknowledgedBatch(simulation);
+    requireNoAcknowledgement(simulation, Duration.ofSeconds(25));
+    lag.cancel();
+
+    Scenario.readEveryKey(simulation);
+
+    assertThat(simulation.getHistory().getWrites())
+        .anyMatch(write ->
+            write.getReceipt() != null
+                && simulation.getPair().getLossReports().stream()
+                    .anyMatch(report -> report.isLost(write.getReceipt())));
+    servers.getFirst().start();
+    simulation.finishAndVerify();
+  }
+
   /** Returns the servers of east. Only the first, which is down, still has the batch. */
   private static List<SimulatedServer> damageAcknowledgedBatch(Simulation simulation) {
     List<SimulatedServer> servers = simulation.getPair().getServers(EAST);

@@ -80,11 +80,10 @@ public final class ClusterBackup {
               && isIntact(pair)
               && backup.isWitnessedOnlyByStandby()) {
             deployment.getEvents().logEvent("restore the disks of " + roles.getOwner());
-            List<SimulatedServer> running =
-                pair.getServers().stream().filter(server -> server.findNode() != null).toList();
+
             backup.restoreCopies();
             blockClientsUntilReported(deployment);
-            running.forEach(SimulatedServer::start);
+            pair.getServers().forEach(SimulatedServer::start);
           } else {
             backup.outage.cancel();
           }
@@ -96,7 +95,10 @@ public final class ClusterBackup {
   }
 
   private boolean isWitnessedOnlyByStandby() {
+    // A server that is down may still receive messages from before the restore, and then be a
+    // witness.
     return !copies.isEmpty()
+        && pair.getServers().stream().allMatch(server -> server.findNode() != null)
         && copies.stream()
             .allMatch(copy ->
                 copy.original().equals(copy.server().getDisk().getImage())
