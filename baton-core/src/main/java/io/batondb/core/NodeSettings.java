@@ -52,6 +52,11 @@ public record NodeSettings(
         64 << 20);
   }
 
+  /** Returns the most rows in a page of a snapshot, which is 4,096 by default. */
+  public int getSnapshotPageRows() {
+    return Math.max(4, maxPushBytes / 64);
+  }
+
   public NodeSettings withDiskLimits(long budgetBytes, long reserveBytes) {
     return new NodeSettings(
         raft,

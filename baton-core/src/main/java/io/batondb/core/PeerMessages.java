@@ -21,7 +21,9 @@ import io.batondb.core.peer.PeerMessage.SnapshotRequest;
 import io.batondb.core.peer.PeerMessage.Stamp;
 import io.batondb.core.peer.PeerMessage.StreamProgress;
 import io.batondb.core.peer.PeerMessage.StreamPush;
+import io.batondb.core.peer.SnapshotCursor;
 import io.batondb.core.stream.StreamPoint;
+import io.batondb.protocol.schema.RowPage;
 import io.batondb.protocol.wire.MessageCodec;
 import io.batondb.protocol.wire.WireFields;
 import io.batondb.raft.RaftMessage;
@@ -63,6 +65,7 @@ public final class PeerMessages {
           .addJson(135, PeerMessage.DiskObjection.class)
           .addJson(111, SnapshotOffer.class)
           .addJson(112, SnapshotRequest.class)
+          .addJson(190, PeerMessage.SnapshotProbe.class)
           .addBinary(
               113,
               SnapshotPage.class,
@@ -182,21 +185,20 @@ public final class PeerMessages {
   }
 
   private static void writeSnapshotPage(SnapshotPage page, ByteBuf output) {
-    WireFields.writeBytes(
-        page.header(),
-        output
-            .writeInt(page.partition())
-            .writeLong(page.snapshotId())
-            .writeLong(page.pageNumber()));
     WireFields.writePage(page.page(), output);
+    page.cursor().writeTo(output.writeInt(page.partition()).writeLong(page.attemptId()));
+    WireFields.writeBytes(page.header(), output);
+    WireFields.writeList(
+        page.page().positions(), output, (position, buffer) -> buffer.writeLong(position));
   }
 
   private static SnapshotPage readSnapshotPage(ByteBuf input) {
+    RowPage page = WireFields.readPage(input);
     return new SnapshotPage(
         input.readInt(),
         input.readLong(),
-        input.readLong(),
+        SnapshotCursor.readFrom(input),
         WireFields.readBytes(input),
-        WireFields.readPage(input));
+        new RowPage(page.rows(), page.lastKey(), WireFields.readList(input, ByteBuf::readLong)));
   }
 }

@@ -123,9 +123,15 @@ public final class AppliedLog {
 
   /** Returns whether rows are damaged or missing, so that only a snapshot makes them complete. */
   public boolean isDamaged() {
-    return hasGap()
-        || rowStore.isDamaged(keyspaces.getLive())
-        || rowStore.isDamaged(keyspaces.getStaged());
+    return hasGap() || keyspaces.isDamaged();
+  }
+
+  /**
+   * Returns whether the live rows are behind the state, until an incremental snapshot is merged.
+   * Nothing is applied or read meanwhile.
+   */
+  public boolean isMerging() {
+    return keyspaces.isMerging();
   }
 
   /** Returns whether the rows end before the log begins, so that nothing can be applied. */
@@ -206,11 +212,15 @@ public final class AppliedLog {
    * earlier terms.
    */
   public boolean hasAppliedCurrentTerm() {
-    return appliedIndex > 0 && appliedTerm == raft.getTerm();
+    return appliedIndex > 0 && appliedTerm == raft.getTerm() && !isMerging();
   }
 
   /** Applies the next batch of committed entries, unless the row store is full. */
   public void applyCommitted() {
+    if (isMerging()) {
+      mergeIncrement();
+      return;
+    }
     if (applyPending || paused || hasGap() || appliedIndex >= raft.getCommitIndex()) {
       return;
     }
@@ -224,6 +234,32 @@ public final class AppliedLog {
           raft.getCommitIndex(),
           APPLY_BATCH_BYTES,
           entries -> decodeAndApply(expectedInstallCount, entries));
+    }
+  }
+
+  /** The live rows change only once a restart would repeat the merge. */
+  private void mergeIncrement() {
+    if (applyPending
+        || keyspaces.isDamaged()
+        || (keyspaces.isMergingRestore() && savedInstallCount < installCount)) {
+      return;
+    }
+    applyPending = true;
+    if (rowStore.isBacklogged()) {
+      context.getScheduler().schedule(OVERLOAD_RETRY_DELAY, this::resumeApplying);
+    } else {
+      keyspaces.mergeNextPage(
+          context.settings().getSnapshotPageRows(),
+          () -> {
+            resumeApplying();
+            notifyListener();
+          });
+    }
+  }
+
+  private void notifyListener() {
+    if (!isMerging()) {
+      listener.onApplied();
     }
   }
 
@@ -268,7 +304,7 @@ public final class AppliedLog {
       awaitsDisk =
           entry.index() > raft.getDurableIndex()
               && records.stream().anyMatch(AppliedLog::isCheckpoint);
-      if (awaitsDisk) {
+      if (awaitsDisk || isMerging()) {
         break;
       }
       appliedIndex = entry.index();
@@ -293,13 +329,13 @@ public final class AppliedLog {
       positionIndex.addEntry(entry, getHead().position());
     }
     storeRows(rows);
-    if (appliedIndex < raft.getCommitIndex() && !awaitsDisk) {
+    if (isMerging() || (appliedIndex < raft.getCommitIndex() && !awaitsDisk)) {
       // A new task, so that other partitions can run before the next batch.
       context.getScheduler().execute(this::resumeApplying);
     } else {
       applyPending = false;
     }
-    listener.onApplied();
+    notifyListener();
   }
 
   /** A stored row may have a version from the future, so each row replaces it unconditionally. */
@@ -324,33 +360,40 @@ public final class AppliedLog {
     switch (command) {
       case LocalCommand.BeginStaging _ -> keyspaces.beginStaging();
       case LocalCommand.StageRows(int tableId, RowBlock rows) -> keyspaces.stageRows(tableId, rows);
-      case LocalCommand.ReplaceRows(int tableId, RowBlock keys, RowBlock rows) ->
-          keyspaces.replaceRows(tableId, keys, rows);
+      case LocalCommand.ReplaceRows(int tableId, RowBlock keys, RowBlock rows) -> {
+        keyspaces.replaceRows(tableId, keys, rows);
+        // Until the rewind ends, the rows are not those of any position.
+        keyspaces.setCopiedPosition(Long.MAX_VALUE);
+      }
+      case LocalCommand.InstallIncrement(byte[] encodedState) -> {
+        installState(encodedState);
+        keyspaces.installStagedIncrement(getHead().position());
+      }
       case LocalCommand.Suspend(Suspension next) -> suspension = next.mergeWith(findSuspension());
       case LocalCommand.InstallState(boolean staged, byte[] encodedState) -> {
         if (staged) {
           keyspaces.installStaged();
         }
         installState(encodedState);
+        keyspaces.setCopiedPosition(getHead().position());
       }
     }
   }
 
   /**
-   * Continues at {@code point} with the state of the group's leader, whose rows {@link
-   * Keyspaces#restoreRows} has received.
+   * Continues at {@code point} with the state of the group's leader, whose rows {@link Keyspaces}
+   * has just installed.
    */
   public void restore(
       LogPoint point,
       long senderRecoveredIndex,
       byte[] encodedState,
-      @Nullable List<Integer> stagedTables,
       @Nullable Suspension senderSuspension) {
     suspension = senderSuspension;
     recoveredIndex = Math.max(recoveredIndex, senderRecoveredIndex);
     appliedIndex = point.index();
     appliedTerm = point.term();
-    keyspaces.finishRestore(stagedTables);
+
     installState(encodedState);
   }
 
@@ -419,6 +462,7 @@ public final class AppliedLog {
       WireFields.writeBytes(state.encode(), output);
       output.writeLong(recoveredIndex);
       WireFields.writeNullable(suspension, output, Suspension::writeTo);
+      keyspaces.writeCopyState(output);
       states.put(groupId, ByteBufUtil.getBytes(output));
     }
     Runnable reclaim = reclaimer.prepareSave(keyspaces.getLive(), state);
@@ -458,5 +502,6 @@ public final class AppliedLog {
     recoveredIndex = Math.max(recoveredIndex, input.readLong());
     // Release 0.1.0 ends the state here.
     suspension = input.isReadable() ? WireFields.readNullable(input, Suspension::readFrom) : null;
+    keyspaces.readCopyState(input, getHead().position());
   }
 }

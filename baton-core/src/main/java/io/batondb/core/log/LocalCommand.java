@@ -17,6 +17,12 @@ public sealed interface LocalCommand {
   int REPLACE_ROWS = 0x42;
   int INSTALL_STATE = 0x43;
   int SUSPEND = 0x44;
+  int INSTALL_INCREMENT = 0x45;
+
+  /** A command that replaces the partition's state, and with it the stream. */
+  sealed interface Install extends LocalCommand {
+    byte[] state();
+  }
 
   /** Starts an empty keyspace beside the live one. Any stream record ends the staging. */
   record BeginStaging() implements LocalCommand {}
@@ -30,7 +36,11 @@ public sealed interface LocalCommand {
   record ReplaceRows(int tableId, RowBlock keys, RowBlock rows) implements LocalCommand {}
 
   /** Replaces the partition's state, and if {@code staged}, its rows with the staged ones. */
-  record InstallState(boolean staged, byte[] state) implements LocalCommand {}
+  record InstallState(boolean staged, byte[] state) implements Install {}
+
+  /** Replaces the partition's state, and merges the staged rows into the live ones. */
+  @SuppressWarnings("ArrayRecordComponent") // Never compared or hashed.
+  record InstallIncrement(byte[] state) implements Install {}
 
   /** Stops the partition's stream in this cluster. */
   record Suspend(Suspension suspension) implements LocalCommand {}
@@ -45,6 +55,8 @@ public sealed interface LocalCommand {
         WireFields.writeRows(keys, output.writeByte(REPLACE_ROWS).writeInt(tableId));
         WireFields.writeRows(rows, output);
       }
+      case InstallIncrement(byte[] state) ->
+          WireFields.writeBytes(state, output.writeByte(INSTALL_INCREMENT));
       case Suspend(Suspension suspension) -> suspension.writeTo(output.writeByte(SUSPEND));
       case InstallState(boolean staged, byte[] state) ->
           WireFields.writeBytes(state, output.writeByte(INSTALL_STATE).writeBoolean(staged));
@@ -63,6 +75,7 @@ public sealed interface LocalCommand {
       case STAGE_ROWS -> new StageRows(input.readInt(), WireFields.readRows(input));
       case REPLACE_ROWS ->
           new ReplaceRows(input.readInt(), WireFields.readRows(input), WireFields.readRows(input));
+      case INSTALL_INCREMENT -> new InstallIncrement(WireFields.readBytes(input));
       case SUSPEND -> new Suspend(Suspension.readFrom(input));
       case INSTALL_STATE -> new InstallState(input.readBoolean(), WireFields.readBytes(input));
       default -> throw new IllegalArgumentException("unknown local command type=" + payload[0]);

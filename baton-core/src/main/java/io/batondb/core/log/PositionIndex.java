@@ -15,7 +15,12 @@ final class PositionIndex {
   private static final int MAX_SAMPLES = 1024;
 
   /** The stream ends at {@code position} after the entry at {@code index}. */
-  record Sample(long index, long position) {}
+  record Sample(long index, long position) {
+    /** Returns the number of entries and rows up to {@code later}, as a measure of their size. */
+    long computeDistance(Sample later) {
+      return later.index - index + later.position - position;
+    }
+  }
 
   /** Ascending, and never empty. The log has every entry after the first sample. */
   private final List<Sample> samples = new ArrayList<>(List.of(new Sample(0, 0)));
@@ -53,10 +58,25 @@ final class PositionIndex {
     bytesSinceSample = 0;
     samples.add(new Sample(entry.index(), endPosition));
     if (samples.size() > MAX_SAMPLES) {
-      for (int index = MAX_SAMPLES / 2 - 1; index > 0; index -= 2) {
-        samples.remove(index);
+      thinSamples();
+    }
+  }
+
+  /**
+   * Spaces the older samples evenly, which frees about a quarter of the capacity. The log is
+   * truncated only at a sample, so the largest gap is the most that a truncation is off by.
+   */
+  private void thinSamples() {
+    List<Sample> older = samples.subList(0, MAX_SAMPLES / 4 * 3);
+    long maxDistance = older.getFirst().computeDistance(older.getLast()) / (MAX_SAMPLES / 4);
+    var kept = new ArrayList<>(List.of(older.getFirst()));
+    for (int index = 1; index < older.size(); index++) {
+      if (kept.getLast().computeDistance(samples.get(index + 1)) > maxDistance) {
+        kept.add(samples.get(index));
       }
     }
+    older.clear();
+    samples.addAll(0, kept);
   }
 
   /**

@@ -325,7 +325,7 @@ public final class StreamTail {
   /** Appends {@code command}, which needs {@link #canAppend}. */
   public void appendLocal(LocalCommand command) {
     seal();
-    replaced = command instanceof LocalCommand.InstallState;
+    replaced = command instanceof LocalCommand.Install;
     if (command instanceof LocalCommand.Suspend(Suspension suspension)) {
       appendedSuspension = suspension;
       stopReason = "the partition is being suspended";

@@ -1,5 +1,6 @@
 package io.batondb.core.partition;
 
+import io.batondb.core.log.AppliedLog;
 import io.batondb.core.log.StreamTail;
 import io.batondb.raft.RaftNode;
 import org.jspecify.annotations.Nullable;
@@ -15,20 +16,22 @@ final class ApplyMonitor {
   /** Lets the followers of a group that stalls as a whole refuse the leadership first. */
   private static final int TRANSFER_TICK_COUNT = 2 * STALL_TICK_COUNT;
 
-  private long lastAppliedIndex;
+  private long lastProgress;
   private long waitingTickCount;
 
   /**
    * {@code tail} is null unless the replica leads. A follower's entries are pending only once
    * committed.
    */
-  void recordTick(RaftNode raft, long appliedIndex, @Nullable StreamTail tail) {
+  void recordTick(RaftNode raft, AppliedLog log, @Nullable StreamTail tail) {
+    long appliedIndex = log.getAppliedIndex();
+    long progress = appliedIndex + log.getKeyspaces().getMergedPageCount();
     boolean hasPendingEntries =
         appliedIndex < (raft.isLeader() ? raft.getLastIndex() : raft.getCommitIndex())
             || (tail != null && tail.getPendingBytes() > 0);
-    boolean waiting = appliedIndex == lastAppliedIndex && hasPendingEntries;
+    boolean waiting = progress == lastProgress && hasPendingEntries;
     waitingTickCount = waiting ? waitingTickCount + 1 : 0;
-    lastAppliedIndex = appliedIndex;
+    lastProgress = progress;
   }
 
   boolean isTransferDue() {

@@ -1,5 +1,6 @@
 package io.batondb.core.partition;
 
+import io.batondb.core.log.AppliedLog;
 import io.batondb.core.port.Retention;
 import io.batondb.core.port.RowQuery;
 import io.batondb.core.port.RowStore;
@@ -14,30 +15,36 @@ import java.util.function.Consumer;
 
 /**
  * Answers one {@link LookupRequest}, with a few reads at a time so that the response stays bounded.
+ * It reads the live rows, because opening a snapshot seals the write buffers.
  */
 final class KeyLookup {
   private static final int CONCURRENT_READS = 8;
 
-  private final RowStore.Snapshot snapshot;
+  private final RowStore rowStore;
+  private final AppliedLog log;
+  private final long dropCount;
   private final LookupRequest request;
   private final Retention retention;
   private final Consumer<LookupResponse> onResponse;
   private final RowBlock.Builder rows = new RowBlock.Builder();
-  private final Runnable onDamaged;
-  private boolean damaged;
+  private final Runnable onFailure;
+  private boolean failed;
   private int keyCount;
   private int pendingCount;
 
-  /** Releases {@code snapshot} at the end. */
+  /** {@code onFailure} runs if the rows are damaged, or are replaced during the look-up. */
   KeyLookup(
-      RowStore.Snapshot snapshot,
+      RowStore rowStore,
+      AppliedLog log,
       LookupRequest request,
       Retention retention,
       Consumer<LookupResponse> onResponse,
-      Runnable onDamaged) {
-    this.onDamaged = onDamaged;
+      Runnable onFailure) {
+    this.onFailure = onFailure;
     this.retention = retention;
-    this.snapshot = snapshot;
+    this.rowStore = rowStore;
+    this.log = log;
+    dropCount = log.getKeyspaces().getDropCount();
     this.request = request;
     this.onResponse = onResponse;
   }
@@ -54,8 +61,11 @@ final class KeyLookup {
   }
 
   void readNextKeys() {
+    if (log.getKeyspaces().getDropCount() != dropCount || log.isMerging()) {
+      failOnce();
+      return;
+    }
     if (keyCount == request.keys().size() || rows.getByteCount() >= Limits.MAX_PAGE_BYTES) {
-      snapshot.release();
       onResponse.accept(new LookupResponse(keyCount, rows.build()));
       return;
     }
@@ -64,7 +74,8 @@ final class KeyLookup {
     for (int index = 0; index < pages.length; index++) {
       int pageIndex = index;
       RowRange range = RowRange.forKey(request.keys().get(keyCount + index));
-      snapshot.read(
+      rowStore.read(
+          log.getKeyspaces().getLive(),
           new RowQuery(request.tableId(), range, 1, true, retention),
           page -> {
             pages[pageIndex] = page;
@@ -77,10 +88,9 @@ final class KeyLookup {
   }
 
   private void failOnce() {
-    if (!damaged) {
-      damaged = true;
-      snapshot.release();
-      onDamaged.run();
+    if (!failed) {
+      failed = true;
+      onFailure.run();
     }
   }
 

@@ -143,6 +143,7 @@ final class Leadership {
   void onApplied() {
     receiver.onApplied();
     sender.onApplied();
+    snapshotFetcher.advance();
 
     requestShipping();
     if (log.getHead().role().epoch() > drainedEpoch) {
@@ -245,9 +246,16 @@ final class Leadership {
     raft.transferLeadership(memberId);
   }
 
-  /** Returns the position up to which neither the other cluster nor a link needs tombstones. */
+  /**
+   * Returns the position up to which no member, link or other cluster needs tombstones. A member
+   * that is behind needs them for an incremental snapshot.
+   */
   long getDeliveredPosition() {
-    return Math.min(getReplicatedPosition(), links.getDeliveredPosition());
+    boolean caughtUp =
+        Stream.concat(
+                raft.getMembership().voters().stream(), raft.getMembership().learners().stream())
+            .allMatch(memberId -> memberId == raft.getSelfId() || raft.isCaughtUp(memberId));
+    return caughtUp ? Math.min(getReplicatedPosition(), links.getDeliveredPosition()) : 0;
   }
 
   /** Returns the position up to which the other cluster, if there is one, has the stream. */

@@ -114,17 +114,19 @@ final class ReadPath {
             page -> {
               if (context.metadata().isDropped(query.tableId())) {
                 responder.fail(MetadataCache.createDroppedError(query.tableId()));
-              } else if (closed || keyspace != log.getKeyspaces().getLive()) {
-                responder.fail(
-                    ErrorCode.UNAVAILABLE,
-                    "the rows of partition="
-                        + log.getPartition()
-                        + " were replaced during the read");
+              } else if (closed || keyspace != log.getKeyspaces().getLive() || log.isMerging()) {
+                responder.fail(createReplacedException());
               } else {
                 responder.respond(new ReadResponse(page, stalenessMillis));
               }
             },
             () -> responder.fail(log.createDamageException()));
+  }
+
+  private BatonException createReplacedException() {
+    return new BatonException(
+        ErrorCode.UNAVAILABLE,
+        "the rows of partition=" + log.getPartition() + " were replaced during the read");
   }
 
   void handleLookup(LookupRequest request, Responder responder) {
@@ -134,13 +136,18 @@ final class ReadPath {
         responder,
         counted ->
             new KeyLookup(
-                    context.environment().rowStore().openSnapshot(log.getKeyspaces().getLive()),
+                    context.environment().rowStore(),
+                    log,
                     request,
                     log.getState()
                         .getHorizon(request.tableId())
                         .getReclaimable(context.metadata().findExpiryRule(request.tableId())),
                     counted::respond,
-                    () -> counted.fail(log.createDamageException()))
+                    () ->
+                        counted.fail(
+                            log.isDamaged()
+                                ? log.createDamageException()
+                                : createReplacedException()))
                 .readNextKeys());
   }
 
@@ -281,7 +288,9 @@ final class ReadPath {
     RoleEntry role = log.getHead().role();
     boolean owned = role.cluster().equals(context.getCluster());
     String stopReason = findStopReason.get();
-    if (stopReason != null) {
+    if (log.isMerging()) {
+      read.responder().fail(createReplacedException());
+    } else if (stopReason != null) {
       read.responder().fail(ErrorCode.UNAVAILABLE, stopReason);
     } else if (owned && !role.fence() && context.isAuthoritative(role.epoch())) {
       read.runAnswer();

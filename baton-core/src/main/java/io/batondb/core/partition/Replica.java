@@ -170,7 +170,13 @@ public final class Replica implements PendingSave.Source {
       case PeerMessage.DamageNotice notice -> members.getDamaged().recordNotice(notice);
       case PeerMessage.Dismissal dismissal -> members.handleDismissal(dismissal);
       case PeerMessage.SnapshotOffer offer -> receiveOffer(serverId, offer);
-      case PeerMessage.SnapshotRequest request -> snapshotSender.handleRequest(serverId, request);
+      case PeerMessage.SnapshotRequest request -> snapshotSender.handleRequest(request);
+      case PeerMessage.SnapshotProbe probe -> {
+        snapshotFetcher.receiveProbe(probe);
+        if (leadership != null) {
+          leadership.getSnapshotFetcher().receiveProbe(probe);
+        }
+      }
       case PeerMessage.SnapshotPage page -> {
         snapshotFetcher.receivePage(page);
         if (leadership != null) {
@@ -279,8 +285,7 @@ public final class Replica implements PendingSave.Source {
   /** Runs every 50 ms. */
   public void tick() {
     raft.tick();
-    applyMonitor.recordTick(
-        raft, log.getAppliedIndex(), leadership == null ? null : leadership.getTail());
+    applyMonitor.recordTick(raft, log, leadership == null ? null : leadership.getTail());
     reconcileRole();
     writePath.retryHeldWritesIfDue();
     requestFlush();

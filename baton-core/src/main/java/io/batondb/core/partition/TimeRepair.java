@@ -97,7 +97,8 @@ final class TimeRepair implements ProblemSource {
         request.tableId(),
         current ->
             new KeyLookup(
-                    context.environment().rowStore().openSnapshot(log.getKeyspaces().getLive()),
+                    context.environment().rowStore(),
+                    log,
                     lookup,
                     Retention.NONE,
                     stored -> {

@@ -115,15 +115,27 @@ public sealed interface PeerMessage extends Message {
   record SnapshotOffer(int partition, long snapshotId, long memberId) implements ForPartition {}
 
   /**
-   * Asks for the rows of {@code segment} after {@code lastKey}, or for the header if {@code
-   * segment} is -1.
+   * Confirms the pages before {@code cursor}, and allows those below {@code pageLimit}.
+   *
+   * @param attemptId changes whenever the sender must continue at {@code cursor}
+   * @param minPosition the receiver has the rows below this stream position
    */
   record SnapshotRequest(
-      int partition, long snapshotId, long pageNumber, int segment, byte @Nullable [] lastKey)
+      int partition,
+      long snapshotId,
+      long attemptId,
+      long minPosition,
+      SnapshotCursor cursor,
+      long pageLimit)
       implements ForPartition {}
 
-  /** The response to a {@link SnapshotRequest}. */
-  record SnapshotPage(int partition, long snapshotId, long pageNumber, byte[] header, RowPage page)
+  /** Says that the pages below {@code nextPageNumber} have been sent. */
+  record SnapshotProbe(int partition, long attemptId, long nextPageNumber)
+      implements ForPartition {}
+
+  /** One of the pages that a {@link SnapshotRequest} allows. It starts at {@code cursor}. */
+  record SnapshotPage(
+      int partition, long attemptId, SnapshotCursor cursor, byte[] header, RowPage page)
       implements ForPartition {}
 
   /**

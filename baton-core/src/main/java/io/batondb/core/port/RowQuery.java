@@ -9,15 +9,30 @@ import io.batondb.protocol.schema.RowRange;
  * @param includeTombstones whether tombstones are returned, as deletes. If so, the page boundaries
  *     depend only on the logical contents, so that replicas can be compared page by page.
  * @param retention hides what has ended, whether or not the store has reclaimed it
+ * @param minPosition {@link #NO_POSITIONS}, or the stream position below which keys are skipped.
+ *     The page then has the positions of its rows, and skipped keys can end it.
  */
 public record RowQuery(
-    int tableId, RowRange range, int limit, boolean includeTombstones, Retention retention) {
+    int tableId,
+    RowRange range,
+    int limit,
+    boolean includeTombstones,
+    Retention retention,
+    long minPosition) {
+  public static final long NO_POSITIONS = -1;
+
+  /** Creates a query that ignores positions. */
+  public RowQuery(
+      int tableId, RowRange range, int limit, boolean includeTombstones, Retention retention) {
+    this(tableId, range, limit, includeTombstones, retention, NO_POSITIONS);
+  }
+
   /** Creates a query that hides nothing. */
   public RowQuery(int tableId, RowRange range, int limit, boolean includeTombstones) {
     this(tableId, range, limit, includeTombstones, Retention.NONE);
   }
 
   public RowQuery withRetention(Retention nextRetention) {
-    return new RowQuery(tableId, range, limit, includeTombstones, nextRetention);
+    return new RowQuery(tableId, range, limit, includeTombstones, nextRetention, minPosition);
   }
 }

@@ -2,7 +2,8 @@ package io.batondb.core.snapshot;
 
 import io.batondb.core.log.AppliedLog;
 import io.batondb.core.peer.NodeContext;
-import io.batondb.protocol.schema.RowBlock;
+import io.batondb.core.stream.PartitionState;
+import io.batondb.protocol.schema.RowPage;
 import io.batondb.raft.Incarnations;
 import io.batondb.raft.Membership;
 import io.batondb.raft.RaftNode;
@@ -21,6 +22,7 @@ final class FollowerSink implements SnapshotFetcher.Sink {
   private long index;
   private long incarnation;
   private int liveKeyspace;
+  private long minPosition;
   private boolean saving;
 
   FollowerSink(NodeContext context, RaftNode raft, AppliedLog log, Consumer<Runnable> requestSave) {
@@ -35,6 +37,7 @@ final class FollowerSink implements SnapshotFetcher.Sink {
     index = header.point().index();
     incarnation = Incarnations.getIncarnation(header.point().term());
     liveKeyspace = log.getKeyspaces().getLive();
+    minPosition = computeMinPosition(header);
     if (isValid()) {
       log.getKeyspaces().beginRestore();
     } else if (isOwnIncarnation()
@@ -49,6 +52,20 @@ final class FollowerSink implements SnapshotFetcher.Sink {
     return isValid();
   }
 
+  /** Staged rows have no positions, and another incarnation has another log. */
+  private long computeMinPosition(SnapshotHeader header) {
+    return hasCompleteRows()
+            && header.stagedTables() == null
+            && incarnation == Incarnations.getIncarnation(log.getAppliedPoint().term())
+        ? IncrementRules.computeMinPosition(
+            PartitionState.decode(header.state()), header.copiedPosition(), log.getState())
+        : 0;
+  }
+
+  private boolean hasCompleteRows() {
+    return !log.isDamaged() && !log.isMerging();
+  }
+
   /**
    * An equal index is accepted, since a crash may have come between the saved state and the log's
    * new base.
@@ -59,7 +76,8 @@ final class FollowerSink implements SnapshotFetcher.Sink {
         && !raft.isLeader()
         && index >= log.getAppliedIndex()
         && isOwnIncarnation()
-        && liveKeyspace == log.getKeyspaces().getLive();
+        && liveKeyspace == log.getKeyspaces().getLive()
+        && (minPosition == 0 || hasCompleteRows());
   }
 
   private boolean isOwnIncarnation() {
@@ -68,7 +86,10 @@ final class FollowerSink implements SnapshotFetcher.Sink {
 
   @Override
   public boolean hasCapacity() {
-    return !saving && !context.environment().rowStore().isBacklogged();
+    // A snapshot that began during a merge could not be incremental.
+    return !saving
+        && (!log.isMerging() || log.isDamaged())
+        && !context.environment().rowStore().isBacklogged();
   }
 
   @Override
@@ -82,18 +103,29 @@ final class FollowerSink implements SnapshotFetcher.Sink {
   }
 
   @Override
-  public void addRows(boolean staged, int tableId, RowBlock rows) {
-    log.getKeyspaces().restoreRows(staged, tableId, rows);
+  public long getMinPosition() {
+    return minPosition;
+  }
+
+  @Override
+  public void addRows(boolean staged, int tableId, RowPage page) {
+    if (minPosition > 0) {
+      log.getKeyspaces().restoreIncrementRows(tableId, page);
+    } else {
+      log.getKeyspaces().restoreRows(staged, tableId, page);
+    }
   }
 
   @Override
   public void finish(SnapshotHeader header) {
-    log.restore(
-        header.point(),
-        header.recoveredIndex(),
-        header.state(),
-        header.stagedTables(),
-        header.suspension());
+    if (minPosition > 0) {
+      log.getKeyspaces()
+          .finishIncrementRestore(
+              PartitionState.decode(header.state()).getHead().position(), header.tables());
+    } else {
+      log.getKeyspaces().finishRestore(header.stagedTables(), header.copiedPosition());
+    }
+    log.restore(header.point(), header.recoveredIndex(), header.state(), header.suspension());
     saveAndSkipAhead(header);
   }
 

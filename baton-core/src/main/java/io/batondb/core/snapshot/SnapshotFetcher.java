@@ -4,18 +4,22 @@ import io.batondb.core.log.AppliedLog;
 import io.batondb.core.log.StreamTail;
 import io.batondb.core.peer.NodeContext;
 import io.batondb.core.peer.PeerMessage;
+import io.batondb.core.peer.SnapshotCursor;
 import io.batondb.protocol.Json;
+import io.batondb.protocol.Limits;
 import io.batondb.protocol.runtime.Lane;
-import io.batondb.protocol.schema.RowBlock;
+import io.batondb.protocol.schema.RowPage;
 import io.batondb.raft.RaftNode;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Pulls an offered snapshot page by page, at the pace of its {@link Sink}. */
+/** Receives an offered snapshot, and lets its sender run a window ahead of the {@link Sink}. */
 public final class SnapshotFetcher {
-  private static final long MIN_TIMEOUT_MILLIS = 2000;
-  private static final long MAX_TIMEOUT_MILLIS = 60_000;
+  /** Up to 8 MiB, which is 120 MB/s at a round trip of 70 ms. */
+  private static final int MAX_WINDOW_PAGES = 8;
+
+  private static final int MIN_WINDOW_PAGES = 2;
 
   /** The sender repeats its offer until it has seen that the snapshot is installed. */
   private static final long OFFER_TIMEOUT_MILLIS = 2000;
@@ -24,7 +28,7 @@ public final class SnapshotFetcher {
   private final int partition;
   private final Sink sink;
   private @Nullable Transfer transfer;
-  private long finishedId;
+  private @Nullable Transfer finished;
 
   /** Where a snapshot goes. */
   interface Sink {
@@ -48,7 +52,10 @@ public final class SnapshotFetcher {
       return false;
     }
 
-    void addRows(boolean staged, int tableId, RowBlock rows);
+    /** Returns the lowest position of the rows that are needed of the snapshot that has begun. */
+    long getMinPosition();
+
+    void addRows(boolean staged, int tableId, RowPage page);
 
     void finish(SnapshotHeader header);
   }
@@ -57,13 +64,10 @@ public final class SnapshotFetcher {
     final int serverId;
     final long id;
     @Nullable SnapshotHeader header;
-    int segment = -1;
-    byte @Nullable [] lastKey;
-    long pageNumber;
-    boolean requested;
-    long requestedAtNanos;
+    SnapshotCursor cursor = SnapshotCursor.HEADER;
+    long attemptId;
+    long pageLimit;
     long offeredAtNanos;
-    long timeoutMillis = MIN_TIMEOUT_MILLIS;
 
     Transfer(int serverId, long id) {
       this.serverId = serverId;
@@ -103,26 +107,33 @@ public final class SnapshotFetcher {
         && context.getElapsedMillis(transfer.offeredAtNanos) < OFFER_TIMEOUT_MILLIS;
   }
 
+  /** Each offer is answered, which repeats a lost request and keeps the sender's session open. */
   public void receiveOffer(int serverId, PeerMessage.SnapshotOffer offer) {
-    if (offer.snapshotId() == finishedId && !sink.isDamaged()) {
+    if (finished != null && finished.id == offer.snapshotId() && !sink.isDamaged()) {
+      sendRequest(finished);
       return;
     }
     if (transfer == null
         || (transfer.id != offer.snapshotId()
             && (transfer.serverId == serverId || !isFetching()))) {
       transfer = new Transfer(serverId, offer.snapshotId());
+      startAttempt(transfer);
     }
     if (transfer.id == offer.snapshotId()) {
       transfer.offeredAtNanos = context.getNanoTime();
-      advance();
+      tryExtendWindow(transfer);
+      sendRequest(transfer);
     }
   }
 
   public void receivePage(PeerMessage.SnapshotPage page) {
     Transfer current = transfer;
-    if (current == null
-        || current.id != page.snapshotId()
-        || current.pageNumber != page.pageNumber()) {
+    if (current == null || current.attemptId != page.attemptId()) {
+      return;
+    }
+    if (!current.cursor.isSameAs(page.cursor())) {
+      startAttempt(current);
+      sendRequest(current);
       return;
     }
     SnapshotHeader header =
@@ -131,51 +142,74 @@ public final class SnapshotFetcher {
       transfer = null;
       return;
     }
-    current.header = header;
-    if (page.page().rows().rowCount() > 0) {
-      sink.addRows(
-          header.isStaged(current.segment), header.getTableId(current.segment), page.page().rows());
+    if (current.header == null) {
+      current.header = header;
+      // An attempt has one minPosition, which is known only now.
+      startAttempt(current);
+    } else if (page.page().rows().rowCount() > 0) {
+      int segment = current.cursor.segment();
+      sink.addRows(header.isStaged(segment), header.getTableId(segment), page.page());
     }
-    current.lastKey = page.page().lastKey();
-    if (current.lastKey == null) {
-      current.segment++;
-    }
-    current.pageNumber++;
-    current.requested = false;
-    current.timeoutMillis =
-        Math.clamp(
-            2 * context.getElapsedMillis(current.requestedAtNanos),
-            Math.max(MIN_TIMEOUT_MILLIS, current.timeoutMillis / 2),
-            MAX_TIMEOUT_MILLIS);
-    if (current.segment == header.getSegmentCount()) {
+    current.cursor = current.cursor.skipPage(page.page());
+    if (header.isEnd(current.cursor)) {
       transfer = null;
-      finishedId = current.id;
+      finished = current;
+      current.header = null;
       sink.finish(header);
+      sendRequest(current);
     } else {
       advance();
     }
   }
 
-  /** Asks for the next page, or again for one that is overdue. */
+  /** Asks again for the pages that were sent before {@code probe} and have not arrived. */
+  public void receiveProbe(PeerMessage.SnapshotProbe probe) {
+    if (transfer != null
+        && transfer.attemptId == probe.attemptId()
+        && transfer.cursor.pageNumber() < probe.nextPageNumber()) {
+      startAttempt(transfer);
+      sendRequest(transfer);
+    }
+  }
+
+  /** Allows more pages if the sink has capacity. */
   public void advance() {
-    Transfer current = transfer;
-    if (current == null || !isFetching() || !sink.hasCapacity()) {
-      return;
+    if (transfer != null && isFetching() && tryExtendWindow(transfer)) {
+      sendRequest(transfer);
     }
-    if (current.requested) {
-      if (context.getElapsedMillis(current.requestedAtNanos) < current.timeoutMillis) {
-        return;
-      }
-      current.timeoutMillis = Math.min(2 * current.timeoutMillis, MAX_TIMEOUT_MILLIS);
+  }
+
+  private void startAttempt(Transfer current) {
+    current.attemptId = context.getScheduler().getRandom().nextLong();
+  }
+
+  private boolean tryExtendWindow(Transfer current) {
+    // A window takes at most an eighth of the memory for log entries.
+    int windowPages =
+        Math.clamp(
+            context.settings().cacheBytes() / 8 / Limits.MAX_PAGE_BYTES,
+            MIN_WINDOW_PAGES,
+            MAX_WINDOW_PAGES);
+    long pageLimit = current.cursor.pageNumber() + (current.header == null ? 1 : windowPages);
+    if (pageLimit <= current.pageLimit || !sink.hasCapacity()) {
+      return false;
     }
-    current.requested = true;
-    current.requestedAtNanos = context.getNanoTime();
+    current.pageLimit = pageLimit;
+    return true;
+  }
+
+  private void sendRequest(Transfer current) {
     context
         .peers()
         .send(
             current.serverId,
             Lane.CONTROL,
             new PeerMessage.SnapshotRequest(
-                partition, current.id, current.pageNumber, current.segment, current.lastKey));
+                partition,
+                current.id,
+                current.attemptId,
+                sink.getMinPosition(),
+                current.cursor,
+                current.pageLimit));
   }
 }

@@ -1,7 +1,9 @@
 package io.batondb.core.snapshot;
 
 import io.batondb.core.log.AppliedLog;
+import io.batondb.core.log.Keyspaces;
 import io.batondb.core.log.Suspension;
+import io.batondb.core.peer.SnapshotCursor;
 import io.batondb.core.stream.PartitionState;
 import io.batondb.raft.LogPoint;
 import java.util.List;
@@ -13,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param point the sender's last applied entry; of use only inside its cluster
  * @param recoveredIndex see {@link AppliedLog#getRecoveredIndex}
+ * @param copiedPosition see {@link Keyspaces#getCopiedPosition}
  * @param membership the encoded members at {@code point}
  * @param state the encoded {@link PartitionState}
  * @param stagedTables the tables of the sender's staged keyspace, or null if it has none
@@ -21,14 +24,15 @@ import org.jspecify.annotations.Nullable;
 record SnapshotHeader(
     LogPoint point,
     long recoveredIndex,
+    long copiedPosition,
     byte[] membership,
     byte[] state,
     List<Integer> tables,
     @Nullable List<Integer> stagedTables,
     @Nullable Suspension suspension) {
   /** A segment is one table of the live or of the staged keyspace. */
-  int getSegmentCount() {
-    return tables.size() + (stagedTables == null ? 0 : stagedTables.size());
+  boolean isEnd(SnapshotCursor cursor) {
+    return cursor.segment() >= tables.size() + (stagedTables == null ? 0 : stagedTables.size());
   }
 
   boolean isStaged(int segment) {

@@ -4,8 +4,8 @@ import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Limits the snapshots that a server sends at a time, and their bytes per second. Few and fast is
- * what converges: a snapshot is of use only if the log still reaches back to it when it ends.
+ * Limits the snapshots that a server sends at a time, and their bytes per second. A snapshot that
+ * is fast ends while the log still reaches back to it, and needs no successor.
  */
 public final class SnapshotSlots {
   private static final int SLOTS_PER_KIND = 2;

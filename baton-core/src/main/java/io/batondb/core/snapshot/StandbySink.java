@@ -5,7 +5,7 @@ import io.batondb.core.log.LocalCommand;
 import io.batondb.core.log.StreamTail;
 import io.batondb.core.peer.NodeContext;
 import io.batondb.core.stream.PartitionState;
-import io.batondb.protocol.schema.RowBlock;
+import io.batondb.protocol.schema.RowPage;
 import java.util.function.BooleanSupplier;
 
 /**
@@ -19,6 +19,7 @@ final class StandbySink implements SnapshotFetcher.Sink {
   private final StreamTail tail;
   private final BooleanSupplier isTailDiscardable;
   private long startPosition;
+  private long minPosition;
 
   StandbySink(
       NodeContext context, AppliedLog log, StreamTail tail, BooleanSupplier isTailDiscardable) {
@@ -46,6 +47,10 @@ final class StandbySink implements SnapshotFetcher.Sink {
                 || (isTailDiscardable.getAsBoolean()
                     && state.getHead().role().epoch() > log.getHead().role().epoch()));
     if (accepted) {
+      minPosition =
+          isTailDiscardable.getAsBoolean()
+              ? 0
+              : IncrementRules.computeMinPosition(state, header.copiedPosition(), log.getState());
       tail.appendLocal(new LocalCommand.BeginStaging());
     }
     return accepted;
@@ -62,12 +67,20 @@ final class StandbySink implements SnapshotFetcher.Sink {
   }
 
   @Override
-  public void addRows(boolean staged, int tableId, RowBlock rows) {
-    tail.appendLocal(new LocalCommand.StageRows(tableId, rows));
+  public long getMinPosition() {
+    return minPosition;
+  }
+
+  @Override
+  public void addRows(boolean staged, int tableId, RowPage page) {
+    tail.appendLocal(new LocalCommand.StageRows(tableId, page.rows()));
   }
 
   @Override
   public void finish(SnapshotHeader header) {
-    tail.appendLocal(new LocalCommand.InstallState(true, header.state()));
+    tail.appendLocal(
+        minPosition > 0
+            ? new LocalCommand.InstallIncrement(header.state())
+            : new LocalCommand.InstallState(true, header.state()));
   }
 }

@@ -3,6 +3,7 @@ package io.batondb.protocol.wire;
 import io.batondb.protocol.message.Envelope;
 import io.batondb.protocol.message.Message;
 import io.batondb.protocol.schema.RowBlock;
+import io.batondb.protocol.schema.RowPage;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.reflect.AnnotatedParameterizedType;
@@ -45,6 +46,11 @@ public final class RandomMessages {
     if (type == RowBlock.class) {
       byte[] data = createBytes();
       return new RowBlock(data, 0, data.length, data.length / 8);
+    }
+    if (type == RowPage.class) {
+      // Positions are sent only between servers.
+      return new RowPage(
+          (RowBlock) createRecord(RowBlock.class), random.nextInt(3) == 0 ? null : createBytes());
     }
     RecordComponent[] components =
         Objects.requireNonNull(type.getRecordComponents(), () -> type + " is not a record");

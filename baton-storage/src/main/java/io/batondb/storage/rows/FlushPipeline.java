@@ -130,15 +130,15 @@ final class FlushPipeline {
     }
     RowArena arena = buffer.getArena();
     long previousBytes = arena.getRowCount() == 0 ? 0 : arena.getMemoryBytes();
-    long position = batch.firstPosition();
-    for (RowBlock.Reader reader = batch.rows().createReader(); reader.advance(); position++) {
+    int rowIndex = 0;
+    for (RowBlock.Reader reader = batch.rows().createReader(); reader.advance(); rowIndex++) {
       byte kind = reader.isDelete() ? RowFormat.KIND_TOMBSTONE : RowFormat.KIND_PUT;
       arena.appendRow(
           segment.getTag(),
           batch.rows().data(),
           reader,
           reader.getVersion(batch.version()),
-          position,
+          batch.getPosition(rowIndex),
           removal ? RowFormat.KIND_REMOVAL : kind);
     }
     long addedBytes = arena.getMemoryBytes() - previousBytes;

@@ -23,6 +23,9 @@ final class PageReader {
 
   private static final int SHORT_PAGE_SKIPPED_ROWS = 4 * LONG_RUN_ROWS;
 
+  /** Bounds the work for a page of a range that is mostly below {@link RowQuery#minPosition}. */
+  private static final int MAX_UNCHANGED_ROWS = 1 << 16;
+
   /** The cursors that have a current row, the oldest source first. */
   private final List<RowCursor> cursors = new ArrayList<>();
 
@@ -107,6 +110,9 @@ final class PageReader {
    */
   private Result collectRows(int maxSkippedRows) throws RocksDBException {
     var page = new RowBlock.Builder();
+    List<Long> positions =
+        query.minPosition() == RowQuery.NO_POSITIONS ? List.of() : new ArrayList<>();
+    int unchangedCount = 0;
     int skippedCount = 0;
     int runLength = 0;
     RowRange slowRange = null;
@@ -117,9 +123,14 @@ final class PageReader {
         continue;
       }
       if (lastKey != null) {
-        return new Result(new RowPage(page.build(), lastKey), slowRange);
+        return new Result(new RowPage(page.build(), lastKey, positions), slowRange);
       }
-      if (visibility == Retention.Visibility.ROW || query.includeTombstones()) {
+      if (query.minPosition() > 0 && row.getPosition() < query.minPosition()) {
+        unchangedCount++;
+      } else if (visibility == Retention.Visibility.ROW || query.includeTombstones()) {
+        if (query.minPosition() != RowQuery.NO_POSITIONS) {
+          positions.add(row.getPosition());
+        }
         lastReturnedKey = row.appendTo(page, visibility == Retention.Visibility.TOMBSTONE);
         runLength = 0;
       } else {
@@ -130,11 +141,12 @@ final class PageReader {
       }
       if (page.getRowCount() >= query.limit()
           || page.getByteCount() >= Limits.MAX_PAGE_BYTES
-          || skippedCount >= maxSkippedRows) {
+          || skippedCount >= maxSkippedRows
+          || unchangedCount >= MAX_UNCHANGED_ROWS) {
         lastKey = row.copyRowKey();
       }
     }
-    return new Result(new RowPage(page.build(), null), slowRange);
+    return new Result(new RowPage(page.build(), null, positions), slowRange);
   }
 
   /** Returns the winning mutation of the next key that has one. It is valid until the next call. */

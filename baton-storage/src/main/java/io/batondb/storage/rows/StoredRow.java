@@ -111,6 +111,10 @@ final class StoredRow {
     return RowFormat.getVersion(valueData, valueOffset);
   }
 
+  long getPosition() {
+    return RowFormat.getLong(valueData, valueOffset + Long.BYTES);
+  }
+
   int getByteCount() {
     return keyEnd - keyOffset + valueEnd - valueOffset;
   }

@@ -73,6 +73,35 @@ final class RocksRowStoreTest {
   }
 
   @Test
+  void minPositionSkipsOlderRowsInBoundedPagesAndReturnsPositions() throws IOException {
+    RowBlock unchanged = createRows(1, 0, 70_000, 1).getFirst().rows();
+    RowBlock changed = createRows(1, 70_000, 3, -1).getFirst().rows();
+    store.write(
+        0,
+        List.of(
+            new RowBatch(TABLE_ID, 1, 5, unchanged),
+            new RowBatch(TABLE_ID, 0, 5, changed, List.of(90_000L, 7L, 80_000L))));
+    driver.saveStates(Map.of());
+    restartStore();
+    RowPage first =
+        driver.readPage(0, new RowQuery(TABLE_ID, RowRange.ALL, 10, true, Retention.NONE, 80_000));
+    assertThat(first.rows().rowCount()).isZero();
+    RowPage second =
+        driver.readPage(
+            0,
+            new RowQuery(
+                TABLE_ID,
+                RowRange.ALL.resumeAfter(first.lastKey()),
+                10,
+                true,
+                Retention.NONE,
+                80_000));
+    assertThat(second.positions()).containsExactly(90_000L, 80_000L);
+    assertThat(second.rows().rowCount()).isEqualTo(2);
+    assertThat(second.lastKey()).isNull();
+  }
+
+  @Test
   void backlogLeavesRoomForMoreWritesAndEndsWithoutASave() {
     int writtenCount = 0;
     for (; !store.isBacklogged(); writtenCount++) {

@@ -57,7 +57,7 @@ public record DurableRange(
               record);
         }
       }
-    } else if (LocalCommand.decode(entry.payload()) instanceof LocalCommand.InstallState install) {
+    } else if (LocalCommand.decode(entry.payload()) instanceof LocalCommand.Install install) {
       StreamHead head = PartitionState.decode(install.state()).getHead();
       return new DurableRange(
           point, head.position(), head.role().epoch(), head.role().fence(), head.checksum(), null);

@@ -60,21 +60,25 @@ final class PartitionRows {
 
   RowPage readPage(RowQuery query) {
     var page = new RowBlock.Builder();
+    var positions = new ArrayList<Long>();
     byte[] lastKey = null;
     for (StoredRow stored : selectRows(query.tableId(), query.range())) {
       StoredRow row = stored.applyRetention(query.retention());
-      if (row == null) {
+      if (row == null || row.position() < query.minPosition()) {
         continue;
       }
       if (page.getRowCount() >= query.limit() || page.getByteCount() >= Limits.MAX_PAGE_BYTES) {
-        return new RowPage(page.build(), lastKey);
+        return new RowPage(page.build(), lastKey, positions);
       }
       if (row.value() != null || query.includeTombstones()) {
         page.add(row.key(), row.value(), row.version());
         lastKey = row.key();
+        if (query.minPosition() != RowQuery.NO_POSITIONS) {
+          positions.add(row.position());
+        }
       }
     }
-    return new RowPage(page.build(), null);
+    return new RowPage(page.build(), null, positions);
   }
 
   private List<StoredRow> selectRows(int tableId, RowRange range) {

@@ -19,6 +19,7 @@ public final class SimulatedDisk {
   private DiskImage image = new DiskImage();
   private long extraLatencyNanos;
   private int flushBacklogCount;
+  private int openedSnapshotCount;
   private Duration readLatency = Duration.ZERO;
   private final List<Long> usableByteLimits = new ArrayList<>(List.of(1L << 40));
   private @Nullable DiskImage backup;
@@ -65,6 +66,15 @@ public final class SimulatedDisk {
   public Scheduler.Cancellable addFlushBacklog() {
     flushBacklogCount++;
     return () -> flushBacklogCount--;
+  }
+
+  void recordOpenedSnapshot() {
+    openedSnapshotCount++;
+  }
+
+  /** Returns how many views of rows were opened. Each seals the production store's buffers. */
+  public int getOpenedSnapshotCount() {
+    return openedSnapshotCount;
   }
 
   boolean hasFlushBacklog() {

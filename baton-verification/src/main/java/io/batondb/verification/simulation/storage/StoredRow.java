@@ -27,7 +27,7 @@ public record StoredRow(
               reader.copyKey(),
               reader.copyValue(),
               reader.getVersion(batch.version()),
-              batch.firstPosition() + rows.size()));
+              batch.getPosition(rows.size())));
     }
     return rows;
   }

@@ -1,0 +1,258 @@
+package io.batondb.verification.simulation;
+
+import static io.batondb.verification.simulation.Scenario.LONG_TIMEOUT;
+import static io.batondb.verification.simulation.cluster.Deployment.EAST;
+import static io.batondb.verification.simulation.cluster.Deployment.WEST;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.batondb.core.NodeSettings;
+import io.batondb.core.peer.PeerMessage;
+import io.batondb.protocol.cluster.RoleChange;
+import io.batondb.protocol.runtime.Scheduler;
+import io.batondb.protocol.schema.RowBlock;
+import io.batondb.verification.simulation.Scenario.SeededTest;
+import io.batondb.verification.simulation.cluster.DeploymentSettings;
+import io.batondb.verification.simulation.cluster.SimulatedServer;
+import io.batondb.verification.simulation.runtime.EventQueue;
+import io.batondb.verification.simulation.storage.DiskImage;
+import io.batondb.verification.simulation.workload.ClientWorkload;
+import io.batondb.verification.simulation.workload.RowKey;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+
+/** A cluster or a server returns after a long absence. {@link Simulation} compares all replicas. */
+class MaintenanceScenarioTest {
+  private static final long SMALL_BUDGET_BYTES = 16 << 10;
+  private static final int PAGE_ROWS = 16;
+
+  /** Keys that no workload writes. */
+  private static final List<RowKey> COLD_KEYS =
+      IntStream.range(0, 2000).mapToObj(index -> new RowKey("cold" + index, 0)).toList();
+
+  private final List<Page> pages = new ArrayList<>();
+  private final List<PeerMessage.SnapshotRequest> requests = new ArrayList<>();
+  private Simulation simulation;
+
+  private record Page(long timeNanos, int byteCount, long coldRowCount) {}
+
+  private void startSimulation(
+      long seed, int partitionCount, long budgetBytes, long snapshotBytesPerSecond) {
+    NodeSettings defaults = NodeSettings.DEFAULT;
+    var node =
+        new NodeSettings(
+            defaults.raft(),
+            Duration.ofSeconds(1),
+            defaults.cacheBytes(),
+            defaults.shipInterval(),
+            64 * PAGE_ROWS,
+            8 << 10,
+            budgetBytes,
+            1 << 20,
+            defaults.rebuildDelay(),
+            defaults.tombstoneGrace(),
+            snapshotBytesPerSecond);
+    var events = new EventQueue(seed);
+    simulation =
+        new Simulation(
+            events,
+            new DeploymentSettings(3, partitionCount, 1, 2, Duration.ofMillis(35), 4 << 20, node));
+    simulation
+        .getNetwork()
+        .addObserver((_, _, message) -> {
+          if (message instanceof PeerMessage.SnapshotPage page && !page.cursor().isHeader()) {
+            long coldRowCount = 0;
+            for (RowBlock.Reader row = page.page().rows().createReader(); row.advance(); ) {
+              coldRowCount +=
+                  new String(row.copyKey(), StandardCharsets.ISO_8859_1).contains("cold") ? 1 : 0;
+            }
+            pages.add(new Page(events.getNanoTime(), page.page().rows().length(), coldRowCount));
+          } else if (message instanceof PeerMessage.SnapshotRequest request) {
+            requests.add(request);
+          }
+        });
+    Scenario.writeKeys(simulation, COLD_KEYS, ClientWorkload::put);
+    simulation.runFor(Duration.ofSeconds(8));
+    pages.clear();
+    requests.clear();
+  }
+
+  private List<SimulatedServer> getServers(String cluster) {
+    return simulation.getPair().getServers(cluster);
+  }
+
+  private long getLogBytes() {
+    return getServers(EAST).getFirst().getDisk().getImage().getLogSizeBytes();
+  }
+
+  private long countCopiedColdRows() {
+    return pages.stream().mapToLong(Page::coldRowCount).sum();
+  }
+
+  private void takeWestOffline() {
+    Scenario.requireCompleted(simulation.awaitResult(simulation.getOperator().startOffline()));
+    getServers(WEST).forEach(SimulatedServer::kill);
+  }
+
+  private CompletableFuture<RoleChange> startRejoin() {
+    getServers(WEST).forEach(SimulatedServer::start);
+    return simulation.getOperator().startRejoin(false);
+  }
+
+  private void finishMaintenance(CompletableFuture<RoleChange> rejoin) {
+    Scenario.requireCompleted(simulation.awaitResult(rejoin, LONG_TIMEOUT));
+    Scenario.completeSwitchover(simulation);
+    simulation.finishAndVerify();
+  }
+
+  /** Overwrites 200 cold rows and deletes 100, and then runs the load beyond the budget. */
+  private void changeColdRowsAndExceedBudget() {
+    Scenario.writeKeys(simulation, COLD_KEYS.subList(0, 200), ClientWorkload::put);
+    Scenario.writeKeys(simulation, COLD_KEYS.subList(200, 300), ClientWorkload::delete);
+    Scenario.startLoad(simulation);
+    simulation.runFor(Duration.ofSeconds(10));
+  }
+
+  private void replaceDisk(SimulatedServer server) {
+    server.kill();
+    server.getDisk().restoreImage(new DiskImage());
+    server.start();
+    simulation.runUntil("the server was rebuilt", server::isReady);
+  }
+
+  @SeededTest
+  void rejoinAtNinetyPercentOfTheBudgetSendsOnlyTheStreamAndShrinksTheLog(long seed) {
+    long budgetBytes = 1 << 20;
+    startSimulation(seed, 4, budgetBytes, Long.MAX_VALUE);
+    Scenario.startLoad(simulation);
+    takeWestOffline();
+    while (getLogBytes() < 0.9 * budgetBytes) {
+      simulation.runFor(Duration.ofSeconds(1));
+    }
+    simulation.getNetwork().limitBandwidth(Scenario.selectStreamLane(simulation), 50_000);
+    CompletableFuture<RoleChange> rejoin = startRejoin();
+    simulation.runUntil("the log had shrunk", () -> getLogBytes() < budgetBytes / 2);
+    assertThat(rejoin).isNotDone();
+    finishMaintenance(rejoin);
+    assertThat(requests).isEmpty();
+    Scenario.assertNoApplicationErrors(simulation);
+  }
+
+  @SeededTest
+  void rejoinPastTheBudgetCopiesOnlyChangedRowsEvenFromARebuiltServer(long seed) {
+    startSimulation(seed, 4, 4 * SMALL_BUDGET_BYTES, Long.MAX_VALUE);
+    takeWestOffline();
+    changeColdRowsAndExceedBudget();
+    replaceDisk(getServers(EAST).getFirst());
+    simulation.runFor(Duration.ofSeconds(10));
+    pages.clear();
+    finishMaintenance(startRejoin());
+    assertThat(countCopiedColdRows()).isEqualTo(300);
+  }
+
+  @SeededTest
+  void serverPastTheBudgetCopiesOnlyChangedRows(long seed) {
+    startSimulation(seed, 4, 4 * SMALL_BUDGET_BYTES, Long.MAX_VALUE);
+    SimulatedServer server = getServers(EAST).getLast();
+    server.kill();
+    changeColdRowsAndExceedBudget();
+    server.start();
+    simulation.runFor(Duration.ofSeconds(5));
+    simulation.finishAndVerify();
+    // A partition whose log still reaches back to the server takes no snapshot.
+    List<Integer> partitions =
+        requests.stream().map(PeerMessage.SnapshotRequest::partition).toList();
+    assertThat(countCopiedColdRows())
+        .isPositive()
+        .isEqualTo(
+            COLD_KEYS.stream()
+                .limit(300)
+                .filter(key -> partitions.contains(key.getPartition(4)))
+                .count());
+  }
+
+  @SeededTest
+  void powerLossDuringAMergeLosesNoRow(long seed) {
+    startSimulation(seed, 1, 4 * SMALL_BUDGET_BYTES, Long.MAX_VALUE);
+    takeWestOffline();
+    var servers = new ArrayList<>(getServers(WEST));
+    servers.add(getServers(EAST).getLast());
+    servers.getLast().kill();
+    changeColdRowsAndExceedBudget();
+    // A merge of over 20 pages then takes over 20 s.
+    List<Scheduler.Cancellable> slowReads =
+        servers.stream()
+            .map(server -> server.getDisk().addReadLatency(Duration.ofSeconds(1)))
+            .toList();
+    servers.forEach(SimulatedServer::start);
+    simulation.runUntil("both increments were sent", () -> countCopiedColdRows() >= 600);
+    simulation.runFor(Duration.ofMillis(1500 * (seed % 4)));
+    servers.forEach(SimulatedServer::cutPower);
+    slowReads.forEach(Scheduler.Cancellable::cancel);
+    servers.getLast().start();
+    finishMaintenance(startRejoin());
+  }
+
+  @SeededTest
+  void failoverDuringAnIncrementalSnapshotKeepsNoneOfItsRows(long seed) {
+    startSimulation(seed, 1, 4 * SMALL_BUDGET_BYTES, Long.MAX_VALUE);
+    getServers(WEST).forEach(SimulatedServer::kill);
+    changeColdRowsAndExceedBudget();
+    getServers(WEST).forEach(SimulatedServer::start);
+    simulation.runUntil("half of the increment was sent", () -> countCopiedColdRows() > 100);
+    Scheduler.Cancellable outage = Scenario.blockStream(simulation);
+    Scenario.completeFailover(simulation);
+    outage.cancel();
+    finishMaintenance(simulation.getOperator().startRejoin(false));
+  }
+
+  @SeededTest
+  void oneSnapshotFillsALinkThatCarriesSeveralPagesPerRoundTrip(long seed) {
+    long bytesPerSecond = 50_000;
+    startSimulation(seed, 1, SMALL_BUDGET_BYTES, Long.MAX_VALUE);
+    takeWestOffline();
+    Scenario.writeKeys(simulation, COLD_KEYS, ClientWorkload::put);
+    changeColdRowsAndExceedBudget();
+    simulation.getNetwork().limitBandwidth(Scenario.selectStreamLane(simulation), bytesPerSecond);
+    CompletableFuture<RoleChange> rejoin = startRejoin();
+    simulation.runUntil("the rows were sent", () -> countCopiedColdRows() >= COLD_KEYS.size());
+    double elapsedSeconds = (pages.getLast().timeNanos() - pages.getFirst().timeNanos()) / 1e9;
+    assertThat(pages.stream().mapToLong(Page::byteCount).sum() / elapsedSeconds)
+        .isGreaterThan(0.8 * bytesPerSecond);
+    finishMaintenance(rejoin);
+    assertConvergedWithoutARepeatedRow();
+  }
+
+  @SeededTest
+  void rebuildThatOutlastsTheLogConverges(long seed) {
+    startSimulation(seed, 1, 2 * SMALL_BUDGET_BYTES, 15_000);
+    Scenario.startLoad(simulation);
+    simulation.runFor(Duration.ofSeconds(10));
+    pages.clear();
+    replaceDisk(getServers(EAST).getLast());
+    assertConvergedWithoutARepeatedRow();
+    simulation.finishAndVerify();
+  }
+
+  /** The log has passed the first snapshot, and its successors had only later rows. */
+  private void assertConvergedWithoutARepeatedRow() {
+    assertThat(requests.stream().map(PeerMessage.SnapshotRequest::snapshotId).distinct())
+        .hasSizeGreaterThan(1);
+    assertThat(countCopiedColdRows()).isEqualTo(COLD_KEYS.size());
+  }
+
+  @SeededTest
+  void rewindSealsNoWriteBufferOfTheActive(long seed) {
+    startSimulation(seed, 4, Long.MAX_VALUE, Long.MAX_VALUE);
+    Scheduler.Cancellable lag = Scenario.blockStream(simulation);
+    Scenario.writeKeys(simulation, COLD_KEYS.subList(0, 200), ClientWorkload::put);
+    Scenario.completeFailover(simulation);
+    lag.cancel();
+    Scenario.completeRejoin(simulation, false);
+    assertThat(getServers(WEST)).allMatch(server -> server.getDisk().getOpenedSnapshotCount() == 0);
+    simulation.finishAndVerify();
+  }
+}
