@@ -52,16 +52,16 @@ public final class ChildWorker implements Worker {
   }
 
   /**
-   * Skips lines without {@code answerPrefix}, because the JVM writes its own warnings to standard
+   * Skips lines without {@code responsePrefix}, because the JVM writes its own warnings to standard
    * output.
    */
-  private String exchangeLines(String request, String answerPrefix)
+  private String exchangeLines(String request, String responsePrefix)
       throws IOException, InterruptedException {
     process.outputWriter(StandardCharsets.UTF_8).append(request).append('\n').flush();
     BufferedReader answers = process.inputReader(StandardCharsets.UTF_8);
     for (String line = answers.readLine(); line != null; line = answers.readLine()) {
-      if (line.startsWith(answerPrefix)) {
-        return line.substring(answerPrefix.length());
+      if (line.startsWith(responsePrefix)) {
+        return line.substring(responsePrefix.length());
       }
     }
     throw new IOException(

@@ -10,7 +10,7 @@ import io.batondb.cli.Subcommand;
 import io.batondb.cli.local.LocalDeployment;
 import io.batondb.cli.local.LocalSettings;
 import io.batondb.cli.local.Site;
-import io.batondb.protocol.net.Address;
+import io.batondb.protocol.Address;
 import io.batondb.server.config.ListenAddresses;
 import io.batondb.storage.files.FileTrees;
 import java.io.IOException;

@@ -1,11 +1,11 @@
 package io.batondb.cli;
 
+import io.batondb.protocol.Address;
 import io.batondb.protocol.BatonException;
-import io.batondb.protocol.net.Address;
-import io.batondb.protocol.net.NettyRuntime;
-import io.batondb.protocol.net.TransportSecurity;
 import io.batondb.protocol.wire.MessageCodec;
 import io.batondb.server.config.ConfigFiles;
+import io.batondb.transport.NettyRuntime;
+import io.batondb.transport.TransportSecurity;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collections;

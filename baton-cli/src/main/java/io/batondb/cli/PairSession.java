@@ -2,14 +2,14 @@ package io.batondb.cli;
 
 import io.batondb.client.ClientCore;
 import io.batondb.client.TableHandle;
+import io.batondb.producer.Destination;
+import io.batondb.producer.Router;
 import io.batondb.protocol.BatonException;
+import io.batondb.protocol.Message;
 import io.batondb.protocol.cluster.PairStatus;
 import io.batondb.protocol.cluster.PairView;
 import io.batondb.protocol.message.AdminRequest;
-import io.batondb.protocol.message.Message;
-import io.batondb.protocol.net.NettyRuntime;
-import io.batondb.protocol.routing.Destination;
-import io.batondb.protocol.routing.Router;
+import io.batondb.transport.NettyRuntime;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;

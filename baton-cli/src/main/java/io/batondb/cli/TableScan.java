@@ -1,13 +1,13 @@
 package io.batondb.cli;
 
 import io.batondb.client.TableHandle;
+import io.batondb.producer.Destination;
 import io.batondb.protocol.Limits;
+import io.batondb.protocol.Message;
 import io.batondb.protocol.cluster.PairView;
 import io.batondb.protocol.message.Consistency;
-import io.batondb.protocol.message.Message;
 import io.batondb.protocol.message.ReadRequest;
 import io.batondb.protocol.message.ReadResponse;
-import io.batondb.protocol.routing.Destination;
 import io.batondb.protocol.schema.RowBlock;
 import io.batondb.protocol.schema.RowPage;
 import io.batondb.protocol.schema.RowRange;

@@ -1,21 +1,21 @@
 package io.batondb.client;
 
 import io.batondb.client.OperationDispatcher.Operation;
+import io.batondb.producer.Router;
 import io.batondb.protocol.BatonException;
 import io.batondb.protocol.OutcomeUnknownException;
 import io.batondb.protocol.Receipt;
 import io.batondb.protocol.cluster.LossReport;
 import io.batondb.protocol.cluster.PairStatus;
 import io.batondb.protocol.cluster.RoleRecord;
-import io.batondb.protocol.net.NettyRuntime;
-import io.batondb.protocol.net.TransportSecurity;
-import io.batondb.protocol.routing.Router;
 import io.batondb.protocol.runtime.Scheduler;
 import io.batondb.protocol.schema.Column;
 import io.batondb.protocol.schema.ColumnType;
 import io.batondb.protocol.schema.Table;
 import io.batondb.protocol.schema.TableSchema;
 import io.batondb.protocol.wire.MessageCodec;
+import io.batondb.transport.NettyRuntime;
+import io.batondb.transport.TransportSecurity;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;

@@ -1,9 +1,9 @@
 package io.batondb.client;
 
+import io.batondb.protocol.Address;
 import io.batondb.protocol.BatonException;
-import io.batondb.protocol.net.Address;
-import io.batondb.protocol.net.NettyRuntime;
 import io.batondb.protocol.runtime.Transport;
+import io.batondb.transport.NettyRuntime;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;

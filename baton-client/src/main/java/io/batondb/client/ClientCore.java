@@ -1,5 +1,6 @@
 package io.batondb.client;
 
+import io.batondb.producer.Router;
 import io.batondb.protocol.BatonException;
 import io.batondb.protocol.Receipt;
 import io.batondb.protocol.cluster.LossReport;
@@ -7,7 +8,6 @@ import io.batondb.protocol.cluster.PairStatus;
 import io.batondb.protocol.cluster.PairView;
 import io.batondb.protocol.cluster.RoleRecord;
 import io.batondb.protocol.message.AdminRequest;
-import io.batondb.protocol.routing.Router;
 import io.batondb.protocol.runtime.Scheduler;
 import io.batondb.protocol.schema.Catalog;
 import io.batondb.protocol.schema.Column;

@@ -1,11 +1,11 @@
 package io.batondb.client;
 
+import io.batondb.producer.Destination;
+import io.batondb.producer.Router;
 import io.batondb.protocol.BatonException;
+import io.batondb.protocol.Message;
 import io.batondb.protocol.Receipt;
 import io.batondb.protocol.message.AdminRequest;
-import io.batondb.protocol.message.Message;
-import io.batondb.protocol.routing.Destination;
-import io.batondb.protocol.routing.Router;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;

@@ -1,5 +1,7 @@
 package io.batondb.client;
 
+import io.batondb.producer.Destination;
+import io.batondb.producer.Router;
 import io.batondb.protocol.BatonException;
 import io.batondb.protocol.cluster.LossReport;
 import io.batondb.protocol.cluster.PairView;
@@ -10,8 +12,6 @@ import io.batondb.protocol.message.Consistency;
 import io.batondb.protocol.message.CursorRequest;
 import io.batondb.protocol.message.CursorResponse;
 import io.batondb.protocol.message.ProducerId;
-import io.batondb.protocol.routing.Destination;
-import io.batondb.protocol.routing.Router;
 import io.batondb.protocol.runtime.Scheduler;
 import java.util.ArrayList;
 import java.util.HashMap;

@@ -1,6 +1,6 @@
 package io.batondb.client;
 
-import io.batondb.protocol.routing.PartitionWrite;
+import io.batondb.producer.PartitionWrite;
 
 /** One valid, encoded put or delete. */
 public record Mutation(int partition, PartitionWrite write) {

@@ -1,12 +1,12 @@
 package io.batondb.client;
 
+import io.batondb.producer.Destination;
+import io.batondb.producer.Router;
 import io.batondb.protocol.BatonException;
 import io.batondb.protocol.Limits;
 import io.batondb.protocol.message.Consistency;
 import io.batondb.protocol.message.ReadRequest;
 import io.batondb.protocol.message.ReadResponse;
-import io.batondb.protocol.routing.Destination;
-import io.batondb.protocol.routing.Router;
 import io.batondb.protocol.schema.RowBlock;
 import io.batondb.protocol.schema.RowCodec;
 import io.batondb.protocol.schema.RowRange;

@@ -1,9 +1,9 @@
 package io.batondb.client;
 
+import io.batondb.producer.PartitionWrite;
+import io.batondb.producer.ProducerPipeline;
+import io.batondb.producer.Router;
 import io.batondb.protocol.Receipt;
-import io.batondb.protocol.routing.PartitionWrite;
-import io.batondb.protocol.routing.ProducerPipeline;
-import io.batondb.protocol.routing.Router;
 import io.batondb.protocol.schema.RowBlock;
 import java.time.Duration;
 import java.util.ArrayDeque;

@@ -1,13 +1,13 @@
 package io.batondb.client;
 
+import io.batondb.producer.Destination;
+import io.batondb.producer.Router;
 import io.batondb.protocol.BatonException;
 import io.batondb.protocol.ErrorCode;
 import io.batondb.protocol.Limits;
 import io.batondb.protocol.cluster.RoleChange;
 import io.batondb.protocol.cluster.RoleRecord;
 import io.batondb.protocol.message.AdminRequest;
-import io.batondb.protocol.routing.Destination;
-import io.batondb.protocol.routing.Router;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

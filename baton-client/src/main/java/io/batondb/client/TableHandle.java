@@ -1,7 +1,7 @@
 package io.batondb.client;
 
+import io.batondb.producer.PartitionWrite;
 import io.batondb.protocol.BatonException;
-import io.batondb.protocol.routing.PartitionWrite;
 import io.batondb.protocol.schema.RowBlock;
 import io.batondb.protocol.schema.RowCodec;
 import io.batondb.protocol.schema.RowKeys;

@@ -1,10 +1,10 @@
 package io.batondb.client;
 
+import io.batondb.producer.Destination;
+import io.batondb.producer.Router;
 import io.batondb.protocol.BatonException;
 import io.batondb.protocol.cluster.PairView;
 import io.batondb.protocol.message.AdminRequest;
-import io.batondb.protocol.routing.Destination;
-import io.batondb.protocol.routing.Router;
 import io.batondb.protocol.schema.Catalog;
 import io.batondb.protocol.schema.RowCodec;
 import io.batondb.protocol.schema.Table;

@@ -2,10 +2,10 @@ package io.batondb.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.batondb.producer.Router;
 import io.batondb.protocol.BatonException;
 import io.batondb.protocol.Receipt;
 import io.batondb.protocol.message.Batch;
-import io.batondb.protocol.routing.Router;
 import io.batondb.protocol.schema.RowBlock;
 import io.batondb.protocol.schema.RowCodec;
 import java.time.Duration;

@@ -1,12 +1,12 @@
 package io.batondb.client;
 
+import io.batondb.protocol.Caller;
+import io.batondb.protocol.Message;
 import io.batondb.protocol.message.Envelope;
-import io.batondb.protocol.message.Message;
 import io.batondb.protocol.message.WriteRequest;
 import io.batondb.protocol.runtime.Connection;
 import io.batondb.protocol.runtime.ConnectionListener;
 import io.batondb.protocol.runtime.Scheduler;
-import io.batondb.protocol.security.Caller;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;

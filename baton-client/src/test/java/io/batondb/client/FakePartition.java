@@ -2,11 +2,11 @@ package io.batondb.client;
 
 import io.batondb.protocol.ErrorCode;
 import io.batondb.protocol.Limits;
+import io.batondb.protocol.Message;
 import io.batondb.protocol.Receipt;
 import io.batondb.protocol.message.Batch;
 import io.batondb.protocol.message.Consistency;
 import io.batondb.protocol.message.Failure;
-import io.batondb.protocol.message.Message;
 import io.batondb.protocol.message.ProducerId;
 import io.batondb.protocol.message.ReadRequest;
 import io.batondb.protocol.message.ReadResponse;

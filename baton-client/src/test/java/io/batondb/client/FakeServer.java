@@ -1,6 +1,7 @@
 package io.batondb.client;
 
 import io.batondb.protocol.ErrorCode;
+import io.batondb.protocol.Message;
 import io.batondb.protocol.cluster.FailoverPolicy;
 import io.batondb.protocol.cluster.PairStatus;
 import io.batondb.protocol.cluster.Readiness;
@@ -10,7 +11,6 @@ import io.batondb.protocol.message.AdminRequest;
 import io.batondb.protocol.message.Consistency;
 import io.batondb.protocol.message.Envelope;
 import io.batondb.protocol.message.Failure;
-import io.batondb.protocol.message.Message;
 import io.batondb.protocol.message.Ping;
 import io.batondb.protocol.message.ReadRequest;
 import io.batondb.protocol.message.WriteRequest;
@@ -101,7 +101,7 @@ final class FakeServer {
       if (stopped) {
         connection.close();
       } else if (message instanceof Envelope envelope) {
-        var response = new Envelope(envelope.requestId(), answerRequest(envelope.body()));
+        var response = new Envelope(envelope.requestId(), respondToRequest(envelope.body()));
         pair.scheduler.schedule(pair.drawResponseDelay(), () -> connection.sendToClient(response));
       } else {
         subscribers.add(connection);
@@ -111,7 +111,7 @@ final class FakeServer {
     });
   }
 
-  private Message answerRequest(Message request) {
+  private Message respondToRequest(Message request) {
     if (request instanceof Ping) {
       return request;
     }
@@ -123,9 +123,9 @@ final class FakeServer {
     }
     Message response;
     if (request instanceof WriteRequest write) {
-      response = answerWrite(write);
+      response = respondToWrite(write);
     } else if (request instanceof ReadRequest read) {
-      response = answerRead(read);
+      response = respondToRead(read);
     } else if (request instanceof AdminRequest.GetStatus) {
       response =
           new AdminRequest.StatusResponse(
@@ -154,7 +154,7 @@ final class FakeServer {
     return error == null ? response : createFailure(error, 0);
   }
 
-  private Message answerWrite(WriteRequest write) {
+  private Message respondToWrite(WriteRequest write) {
     if (write.epoch() < roles.epoch()) {
       return createFailure(ErrorCode.STALE_EPOCH, 0);
     }
@@ -176,7 +176,7 @@ final class FakeServer {
             pair.scheduler.getWallMillis() + pair.clockOffset.toMillis());
   }
 
-  private Message answerRead(ReadRequest read) {
+  private Message respondToRead(ReadRequest read) {
     if (read.consistency() == Consistency.STRONG) {
       int leaderId = pair.getLeader(info.cluster(), read.partition()).info.id();
       if (!info.cluster().equals(pair.roles.getOwner())) {

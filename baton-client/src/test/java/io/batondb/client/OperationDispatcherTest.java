@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.batondb.client.OperationDispatcher.Operation;
 import io.batondb.protocol.OutcomeUnknownException;
-import io.batondb.protocol.net.NettyRuntime;
 import io.batondb.protocol.wire.MessageCodec;
+import io.batondb.transport.NettyRuntime;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;

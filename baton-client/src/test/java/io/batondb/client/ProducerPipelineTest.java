@@ -2,15 +2,15 @@ package io.batondb.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.batondb.producer.PartitionWrite;
+import io.batondb.producer.ProducerPipeline;
+import io.batondb.producer.Router;
 import io.batondb.protocol.ErrorCode;
 import io.batondb.protocol.Receipt;
 import io.batondb.protocol.message.Batch;
 import io.batondb.protocol.message.ProducerId;
 import io.batondb.protocol.message.WriteRequest;
 import io.batondb.protocol.message.WriteResponse;
-import io.batondb.protocol.routing.PartitionWrite;
-import io.batondb.protocol.routing.ProducerPipeline;
-import io.batondb.protocol.routing.Router;
 import io.batondb.protocol.schema.RowBlock;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -2,6 +2,8 @@ package io.batondb.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.batondb.producer.Destination;
+import io.batondb.producer.Router;
 import io.batondb.protocol.BatonException;
 import io.batondb.protocol.ErrorCode;
 import io.batondb.protocol.Receipt;
@@ -14,8 +16,6 @@ import io.batondb.protocol.message.LeaderUpdate;
 import io.batondb.protocol.message.Ping;
 import io.batondb.protocol.message.TopologyNotice;
 import io.batondb.protocol.message.WriteRequest;
-import io.batondb.protocol.routing.Destination;
-import io.batondb.protocol.routing.Router;
 import io.batondb.protocol.schema.Catalog;
 import io.batondb.protocol.schema.Table;
 import java.time.Duration;

@@ -23,18 +23,18 @@ final class RaftLog {
    * The writes that the store has not completed. The host bounds them with {@link
    * LogStore#getPendingBytes}.
    */
-  private final ArrayDeque<PendingWrite> pendingWrites = new ArrayDeque<>();
+  private final ArrayDeque<UnsyncedWrite> pendingWrites = new ArrayDeque<>();
 
   private int pendingStateCount;
   private long writtenIndex;
   private long durableIndex;
   private long commitIndex;
 
-  private static final class PendingWrite {
+  private static final class UnsyncedWrite {
     /** The index up to which this write makes the log in memory durable. A truncation lowers it. */
     long lastIndex;
 
-    PendingWrite(long lastIndex) {
+    UnsyncedWrite(long lastIndex) {
       this.lastIndex = lastIndex;
     }
   }
@@ -141,7 +141,7 @@ final class RaftLog {
     state.discardMembershipsAfter(index);
     writtenIndex = Math.min(writtenIndex, index);
     durableIndex = Math.min(durableIndex, index);
-    for (PendingWrite pending : pendingWrites) {
+    for (UnsyncedWrite pending : pendingWrites) {
       pending.lastIndex = Math.min(pending.lastIndex, index);
     }
   }
@@ -159,7 +159,7 @@ final class RaftLog {
     int stateCount = encodedState == null ? 0 : 1;
     writtenIndex = getLastIndex();
     pendingStateCount += stateCount;
-    pendingWrites.add(new PendingWrite(writtenIndex));
+    pendingWrites.add(new UnsyncedWrite(writtenIndex));
     store.write(
         new LogWrite(groupId, base, entries, encodedState),
         () -> {

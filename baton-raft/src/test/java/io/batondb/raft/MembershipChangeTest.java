@@ -97,19 +97,19 @@ final class MembershipChangeTest {
   void newMemberLearnsTheInitialMembershipAndNeverCampaigns() {
     var leader = new ScriptedNode(THREE_VOTERS.withVoter(4).withoutMember(3));
     leader.winElection();
-    var founders = new Membership(List.of(2L, 3L), List.of());
+    var initialVoters = new Membership(List.of(2L, 3L), List.of());
     var member = new ScriptedNode(Membership.EMPTY);
     member.raft.campaign();
     member.runTicks(100);
     assertThat(member.takeMessages()).isEmpty();
     assertThat(leader.takeOnlyAppendTo(2).entries().getFirst().payload())
         .isEqualTo(leader.raft.getMembership().encode());
-    member.receive(2, createMembershipAppend(LogPoint.ORIGIN, founders));
-    member.receive(2, createMembershipAppend(new LogPoint(1, 1), founders.withLearner(1)));
+    member.receive(2, createMembershipAppend(LogPoint.ORIGIN, initialVoters));
+    member.receive(2, createMembershipAppend(new LogPoint(1, 1), initialVoters.withLearner(1)));
     member.syncDisk();
     member.restart();
     member.runTicks(100);
-    assertThat(member.raft.getMembershipAt(1)).isEqualTo(founders);
+    assertThat(member.raft.getMembershipAt(1)).isEqualTo(initialVoters);
     assertThat(member.takeMessages()).isEmpty();
   }
 

@@ -15,9 +15,9 @@ import org.jspecify.annotations.Nullable;
  * contract throws.
  */
 final class MemoryLogStore implements LogStore {
-  private record PendingWrite(LogWrite write, Runnable onDurable) {}
+  private record DelayedWrite(LogWrite write, Runnable onDurable) {}
 
-  private final ArrayDeque<PendingWrite> pendingWrites = new ArrayDeque<>();
+  private final ArrayDeque<DelayedWrite> pendingWrites = new ArrayDeque<>();
   private final ArrayDeque<Runnable> pendingReads = new ArrayDeque<>();
   private final List<LogEntry> entries = new ArrayList<>();
   private final Set<LogPoint> damagedPoints = new HashSet<>();
@@ -38,7 +38,7 @@ final class MemoryLogStore implements LogStore {
 
   @Override
   public void write(LogWrite write, Runnable onDurable) {
-    pendingWrites.add(new PendingWrite(write, onDurable));
+    pendingWrites.add(new DelayedWrite(write, onDurable));
   }
 
   @Override
@@ -95,7 +95,7 @@ final class MemoryLogStore implements LogStore {
           };
     }
     for (int count = 0; count < writeCount; count++) {
-      PendingWrite pending = pendingWrites.remove();
+      DelayedWrite pending = pendingWrites.remove();
       applyWrite(pending.write());
       pending.onDurable().run();
     }

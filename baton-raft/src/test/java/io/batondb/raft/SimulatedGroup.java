@@ -51,14 +51,15 @@ final class SimulatedGroup {
   private long nowMillis;
   private long eventCount;
 
-  /** Members 1 to {@code founderCount} are the voters, and the others wait to be added. */
-  SimulatedGroup(long seed, int founderCount) {
+  /** Members 1 to {@code initialVoterCount} are the voters, and the others wait to be added. */
+  SimulatedGroup(long seed, int initialVoterCount) {
     random = new SplittableRandom(seed);
-    var founders =
-        new Membership(LongStream.rangeClosed(1, founderCount).boxed().toList(), List.of());
+    var initialVoters =
+        new Membership(LongStream.rangeClosed(1, initialVoterCount).boxed().toList(), List.of());
     for (long id = 1; id <= MEMBER_COUNT; id++) {
       members.add(
-          new SimulatedMember(this, id, founders.contains(id) ? founders : Membership.EMPTY));
+          new SimulatedMember(
+              this, id, initialVoters.contains(id) ? initialVoters : Membership.EMPTY));
     }
   }
 

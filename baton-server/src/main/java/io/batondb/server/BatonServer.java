@@ -1,12 +1,12 @@
 package io.batondb.server;
 
-import io.batondb.core.RemovedServerException;
+import io.batondb.core.node.RemovedServerException;
 import io.batondb.protocol.BatonException;
-import io.batondb.protocol.net.TransportSecurity;
 import io.batondb.server.config.ListenAddresses;
 import io.batondb.server.config.ServerConfig;
 import io.batondb.storage.log.CorruptLogException;
 import io.batondb.storage.rows.CorruptRowStoreException;
+import io.batondb.transport.TransportSecurity;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.function.Consumer;
@@ -73,10 +73,10 @@ public final class BatonServer implements AutoCloseable {
     try {
       instance = createInstance();
     } catch (CorruptLogException e) {
-      directory.setAside(e.toString());
+      directory.quarantineData(e.toString());
       instance = createInstance();
     } catch (CorruptRowStoreException e) {
-      directory.setRowsAside(e.toString());
+      directory.quarantineRows(e.toString());
       instance = createInstance();
     }
   }
@@ -111,7 +111,7 @@ public final class BatonServer implements AutoCloseable {
     instance = null;
     try {
       if (reason != null) {
-        directory.setAside(reason);
+        directory.quarantineData(reason);
       }
       startInstance();
     } catch (IOException e) {

@@ -27,7 +27,7 @@ import org.slf4j.LoggerFactory;
  */
 final class DataDirectory {
   private static final Logger LOGGER = LoggerFactory.getLogger(DataDirectory.class);
-  private static final String SET_ASIDE_DIRECTORY = "set-aside";
+  private static final String QUARANTINE_DIRECTORY = "set-aside";
   private static final String IDENTITY_FILE = "identity.json";
   private static final String TEMPORARY_FILE = IDENTITY_FILE + ".tmp";
   private static final Set<String> IGNORED_FILES = Set.of(TEMPORARY_FILE, "lost+found");
@@ -146,7 +146,7 @@ final class DataDirectory {
   }
 
   private void replaceDamagedIdentity(String cause) throws IOException {
-    setAside("file=%s is damaged: %s".formatted(IDENTITY_FILE, cause));
+    quarantineData("file=%s is damaged: %s".formatted(IDENTITY_FILE, cause));
     writeIdentity();
   }
 
@@ -154,20 +154,20 @@ final class DataDirectory {
    * Moves the log and the rows out of use. They are kept until the replicas have caught up, since
    * they may be the last copy.
    */
-  void setAside(String reason) throws IOException {
+  void quarantineData(String reason) throws IOException {
     // The rows go first: a log without rows is valid, and its replicas take snapshots.
-    setAside(reason, List.of(getRowDirectory(), getLogDirectory()));
+    quarantineData(reason, List.of(getRowDirectory(), getLogDirectory()));
   }
 
-  /** Like {@link #setAside(String)}, but keeps the log, and with it the replicas' votes. */
-  void setRowsAside(String reason) throws IOException {
-    setAside(reason, List.of(getRowDirectory()));
+  /** Like {@link #quarantineData(String)}, but keeps the log, and with it the replicas' votes. */
+  void quarantineRows(String reason) throws IOException {
+    quarantineData(reason, List.of(getRowDirectory()));
   }
 
-  private void setAside(String reason, List<Path> sources) throws IOException {
+  private void quarantineData(String reason, List<Path> sources) throws IOException {
     Path target =
         Files.createTempDirectory(
-            Files.createDirectories(path.resolve(SET_ASIDE_DIRECTORY)), "data-");
+            Files.createDirectories(path.resolve(QUARANTINE_DIRECTORY)), "data-");
     LOGGER.warn(
         "{}; moving the data to directory={} and catching up from the other replicas",
         reason,
@@ -185,8 +185,8 @@ final class DataDirectory {
     return path.resolve("warm-up");
   }
 
-  void deleteSetAside() {
-    tryDeleteTree(path.resolve(SET_ASIDE_DIRECTORY));
+  void deleteQuarantine() {
+    tryDeleteTree(path.resolve(QUARANTINE_DIRECTORY));
   }
 
   /** Logs a failure instead of throwing it, since the files only take space. */

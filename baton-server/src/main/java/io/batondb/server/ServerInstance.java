@@ -1,18 +1,17 @@
 package io.batondb.server;
 
 import com.sun.management.OperatingSystemMXBean;
-import io.batondb.core.Node;
-import io.batondb.core.NodeSettings;
-import io.batondb.core.PeerMessages;
-import io.batondb.core.port.Disk;
-import io.batondb.core.port.NodeEnvironment;
+import io.batondb.core.common.NodeSettings;
+import io.batondb.core.control.port.Disk;
+import io.batondb.core.message.PeerMessages;
+import io.batondb.core.node.Node;
+import io.batondb.core.node.NodeEnvironment;
 import io.batondb.core.port.ServerLog;
 import io.batondb.protocol.BatonException;
 import io.batondb.protocol.cluster.PairView;
 import io.batondb.protocol.cluster.ServerInfo;
-import io.batondb.protocol.net.NettyRuntime;
-import io.batondb.protocol.net.TransportSecurity;
 import io.batondb.protocol.runtime.Scheduler;
+import io.batondb.server.codec.ThreadedCodecPool;
 import io.batondb.server.config.ServerConfig;
 import io.batondb.server.http.HttpApi;
 import io.batondb.server.rolestore.RoleStoreLogin;
@@ -21,6 +20,8 @@ import io.batondb.server.warmup.WarmUpTrigger;
 import io.batondb.storage.log.WriteAheadLog;
 import io.batondb.storage.rows.RocksRowStore;
 import io.batondb.storage.rows.RowStoreSettings;
+import io.batondb.transport.NettyRuntime;
+import io.batondb.transport.TransportSecurity;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
@@ -192,15 +193,15 @@ final class ServerInstance implements Disk {
   }
 
   @Override
-  public void setAsideAndRestart(String reason) {
+  public void quarantineAndRestart(String reason) {
     if (!restartRequested.getAndSet(true)) {
       requestRestart.accept(reason);
     }
   }
 
   @Override
-  public void deleteSetAside() {
-    Thread.ofVirtual().start(directory::deleteSetAside);
+  public void deleteQuarantine() {
+    Thread.ofVirtual().start(directory::deleteQuarantine);
   }
 
   private void releaseResources() {

@@ -3,7 +3,7 @@ package io.batondb.server;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.batondb.core.placement.Placement;
+import io.batondb.core.control.topology.Placement;
 import io.batondb.protocol.cluster.ServerInfo;
 import io.batondb.protocol.cluster.Topology;
 import io.batondb.server.config.RoleStoreAccess;

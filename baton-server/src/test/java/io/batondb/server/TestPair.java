@@ -1,18 +1,18 @@
 package io.batondb.server;
 
 import io.batondb.client.ClientCore;
+import io.batondb.producer.Destination;
+import io.batondb.producer.Router;
 import io.batondb.protocol.cluster.RoleChange;
 import io.batondb.protocol.cluster.Transition;
 import io.batondb.protocol.message.AdminRequest;
-import io.batondb.protocol.net.NettyRuntime;
-import io.batondb.protocol.routing.Destination;
-import io.batondb.protocol.routing.Router;
 import io.batondb.protocol.wire.MessageCodec;
 import io.batondb.server.config.PairConfig;
 import io.batondb.server.config.RoleStoreAccess;
 import io.batondb.server.config.ServerConfig;
 import io.batondb.server.rolestore.RoleStoreAdmin;
 import io.batondb.server.rolestore.TestEnsemble;
+import io.batondb.transport.NettyRuntime;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;

@@ -8,61 +8,25 @@ import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
-import io.batondb.protocol.net.Address;
+import io.batondb.protocol.Address;
 import io.batondb.verification.simulation.runtime.EventQueue;
-import java.util.List;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 
 class ArchitectureTest {
-  /** Each module may depend only on those before it. */
-  private static final List<String> MODULES =
-      List.of(
-          "protocol",
-          "client",
-          "raft",
-          "core",
-          "format",
-          "storage",
-          "server",
-          "cli",
-          "bench",
-          "verification");
 
   /** The code that the simulator must be able to replay from a seed. */
   private static final String[] DETERMINISTIC_PACKAGES = {
     "io.batondb.raft..",
     "io.batondb.core..",
-    "io.batondb.protocol.routing..",
+    "io.batondb.producer..",
     "io.batondb.verification.simulation.*.."
   };
 
-  private static final JavaClasses CLASSES =
+  static final JavaClasses CLASSES =
       new ClassFileImporter()
           .withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS)
           .importPackages("io.batondb");
-
-  @Test
-  void modulesDependOnlyOnEarlierModules() {
-    for (int index = 0; index < MODULES.size() - 1; index++) {
-      String[] laterPackages =
-          MODULES.subList(index + 1, MODULES.size()).stream()
-              .map(ArchitectureTest::getPackagePattern)
-              .toArray(String[]::new);
-      noClasses()
-          .that()
-          .resideInAPackage(getPackagePattern(MODULES.get(index)))
-          .should()
-          .dependOnClassesThat()
-          .resideInAnyPackage(laterPackages)
-          .allowEmptyShould(true)
-          .check(CLASSES);
-    }
-  }
-
-  private static String getPackagePattern(String module) {
-    return "io.batondb." + module + "..";
-  }
 
   /** {@link Address} may be parsed, but not resolved. */
   @Test
@@ -80,7 +44,7 @@ class ArchitectureTest {
                         "java.nio.file..",
                         "java.nio.channels..",
                         "io.netty.channel..",
-                        "io.batondb.protocol.net..")))
+                        "io.batondb.transport..")))
         .orShould()
         .callMethod(Address.class, "resolve")
         .check(CLASSES);
@@ -138,7 +102,7 @@ class ArchitectureTest {
   void bulkLoaderDoesNotUseTheClientLibrary() {
     noClasses()
         .that()
-        .resideInAnyPackage("io.batondb.cli.load..", "io.batondb.core.load..")
+        .resideInAnyPackage("io.batondb.cli.load..", "io.batondb.producer..")
         .should()
         .dependOnClassesThat()
         .resideInAPackage("io.batondb.client..")

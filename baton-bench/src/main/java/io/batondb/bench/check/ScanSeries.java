@@ -63,13 +63,13 @@ public final class ScanSeries implements Series {
   }
 
   /**
-   * Records a load that has sent {@code sentCount} rows, of which the first {@code savedCount} are
-   * acknowledged.
+   * Records a load that has sent {@code sentCount} rows, of which the first {@code committedCount}
+   * are acknowledged.
    */
-  public void recordLoad(long sentCount, long savedCount) {
+  public void recordLoad(long sentCount, long committedCount) {
     while (ledger.getWriteCount() < sentCount) {
       int index = ledger.addWrite();
-      if (index < savedCount) {
+      if (index < committedCount) {
         ledger.markAcknowledged(index, null);
       }
     }
@@ -196,7 +196,7 @@ public final class ScanSeries implements Series {
     }
 
     @Override
-    public void checkAnswer(List<@Nullable Object[]> answer) {
+    public void checkResponse(List<@Nullable Object[]> answer) {
       var missingIndexes = new ArrayList<Integer>();
       int matchCount = 0;
       for (int scan = 0; scan < SCANS_PER_PARCEL; scan++) {

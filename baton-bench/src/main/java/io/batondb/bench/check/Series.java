@@ -38,7 +38,7 @@ public sealed interface Series permits ScanSeries, SharedKeys {
     /**
      * Adds a finding unless {@code rows}, whose values are in schema order, are a correct answer.
      */
-    void checkAnswer(List<@Nullable Object[]> rows);
+    void checkResponse(List<@Nullable Object[]> rows);
 
     default void markFailed() {}
   }

@@ -73,7 +73,7 @@ public final class SharedKeys implements Series {
   @Override
   public long checkWrites() {
     for (Key key : keys) {
-      if (!key.isPossibleAnswer(key.storedRows, key.latest)) {
+      if (!key.isPossibleResponse(key.storedRows, key.latest)) {
         findings.addUnlessLost(
             Findings.Kind.LOST_WRITE,
             List.of(key.latest),
@@ -105,10 +105,11 @@ public final class SharedKeys implements Series {
       this.rowId = rowId;
     }
 
-    boolean isPossibleAnswer(List<@Nullable Object[]> answer, Receipt oldestAllowed) {
+    boolean isPossibleResponse(List<@Nullable Object[]> answer, Receipt oldestAllowed) {
       return (answer.isEmpty() && oldestAllowed.equals(BEFORE_FIRST_WRITE))
           || candidates.stream()
-              .anyMatch(write -> !write.isOlderThan(oldestAllowed) && write.matchesAnswer(answer));
+              .anyMatch(
+                  write -> !write.isOlderThan(oldestAllowed) && write.matchesResponse(answer));
     }
 
     void removeSupersededWrites() {
@@ -177,7 +178,7 @@ public final class SharedKeys implements Series {
       return receipt != null && isOlder(receipt, other);
     }
 
-    boolean matchesAnswer(List<@Nullable Object[]> answer) {
+    boolean matchesResponse(List<@Nullable Object[]> answer) {
       return delete ? answer.isEmpty() : answer.size() == 1 && row.matchesValues(answer.getFirst());
     }
   }
@@ -200,8 +201,8 @@ public final class SharedKeys implements Series {
     }
 
     @Override
-    public void checkAnswer(List<@Nullable Object[]> answer) {
-      if (!key.isPossibleAnswer(answer, oldestAllowed)) {
+    public void checkResponse(List<@Nullable Object[]> answer) {
+      if (!key.isPossibleResponse(answer, oldestAllowed)) {
         findings.addUnlessLost(
             Findings.Kind.WRONG_READ,
             List.of(oldestAllowed),

@@ -7,9 +7,9 @@ import io.batondb.cli.PairSession;
 import io.batondb.cli.load.LoadTable;
 import io.batondb.cli.load.Loader;
 import io.batondb.cli.load.RunningLoad;
-import io.batondb.core.load.ChunkSource;
-import io.batondb.core.load.LoadChunk;
-import io.batondb.core.load.LoadSettings;
+import io.batondb.producer.load.ChunkSource;
+import io.batondb.producer.load.LoadChunk;
+import io.batondb.producer.load.LoadSettings;
 import io.batondb.protocol.BatonException;
 import io.batondb.protocol.schema.RowBlock;
 import io.batondb.protocol.schema.RowCodec;
@@ -87,27 +87,27 @@ final class BulkWriter implements AutoCloseable {
     long warmupRowCount = load.getState().rowCount();
     Timeline.sleepUntil(timeline.endNanos());
     long measuredRowCount = load.getState().rowCount() - warmupRowCount;
-    long savedCount = awaitSavedCount(load);
-    series.recordLoad(highestChunk * chunkRowCount, savedCount);
+    long committedCount = awaitCommittedCount(load);
+    series.recordLoad(highestChunk * chunkRowCount, committedCount);
     return Measurement.forCount(measuredRowCount);
   }
 
   /**
    * Returns how many rows the final check must find. A load that completes has acknowledged all.
    */
-  private long awaitSavedCount(RunningLoad load) throws InterruptedException {
+  private long awaitCommittedCount(RunningLoad load) throws InterruptedException {
     try {
       PairSession.await(load.getResult());
       return highestChunk * chunkRowCount;
     } catch (BatonException exception) {
-      long savedCount = load.getState().rowCount();
+      long committedCount = load.getState().rowCount();
       context
           .getFindings()
           .addFindings(
               Findings.Kind.FAILED_WRITE,
-              Math.max(1, highestChunk * chunkRowCount - savedCount),
+              Math.max(1, highestChunk * chunkRowCount - committedCount),
               () -> "the load failed: " + exception.getMessage());
-      return savedCount;
+      return committedCount;
     }
   }
 

@@ -10,9 +10,9 @@ import io.batondb.client.Page;
 import io.batondb.client.ReadOptions;
 import io.batondb.client.WriteResult;
 import io.batondb.protocol.Receipt;
-import io.batondb.protocol.net.NettyRuntime;
 import io.batondb.protocol.runtime.Transport;
 import io.batondb.protocol.schema.RowKeys;
+import io.batondb.transport.NettyRuntime;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -145,7 +145,7 @@ final class ClientGroup implements AutoCloseable {
         selectClient().queryAsync(table, read.getRange(), ReadOptions.STRONG),
         (page, failure) -> {
           if (failure == null) {
-            read.checkAnswer(
+            read.checkResponse(
                 page.rows().stream()
                     .<@Nullable Object[]>map(row -> row.values().toArray())
                     .toList());

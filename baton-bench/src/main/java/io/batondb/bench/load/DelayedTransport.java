@@ -1,13 +1,13 @@
 package io.batondb.bench.load;
 
-import io.batondb.protocol.message.Message;
-import io.batondb.protocol.net.NettyRuntime;
+import io.batondb.protocol.Caller;
+import io.batondb.protocol.Message;
 import io.batondb.protocol.runtime.Connection;
 import io.batondb.protocol.runtime.ConnectionListener;
 import io.batondb.protocol.runtime.Lane;
 import io.batondb.protocol.runtime.Scheduler;
 import io.batondb.protocol.runtime.Transport;
-import io.batondb.protocol.security.Caller;
+import io.batondb.transport.NettyRuntime;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;

@@ -7,7 +7,7 @@ import io.batondb.cli.Polling;
 import io.batondb.client.BatonClient;
 import io.batondb.protocol.BatonException;
 import io.batondb.protocol.ErrorCode;
-import io.batondb.protocol.net.NettyRuntime;
+import io.batondb.transport.NettyRuntime;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;

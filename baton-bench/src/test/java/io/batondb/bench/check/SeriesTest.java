@@ -221,7 +221,7 @@ class SeriesTest {
                           (Instant) range.fromInclusive().getFirst(),
                           (Instant) range.toExclusive().getFirst()))
                   .values());
-      pendingSteps.add(() -> read.checkAnswer(answer));
+      pendingSteps.add(() -> read.checkResponse(answer));
     }
   }
 }

@@ -3,8 +3,8 @@ package io.batondb.bench.load;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.batondb.bench.check.Findings;
-import io.batondb.protocol.net.NettyRuntime;
 import io.batondb.protocol.wire.MessageCodec;
+import io.batondb.transport.NettyRuntime;
 import java.time.Duration;
 import java.util.Map;
 import org.junit.jupiter.api.AfterEach;

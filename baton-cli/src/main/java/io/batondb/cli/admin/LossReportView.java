@@ -2,10 +2,10 @@ package io.batondb.cli.admin;
 
 import io.batondb.cli.PairSession;
 import io.batondb.cli.TextTable;
+import io.batondb.producer.Destination;
 import io.batondb.protocol.Json;
 import io.batondb.protocol.cluster.LossReport;
 import io.batondb.protocol.message.AdminRequest;
-import io.batondb.protocol.routing.Destination;
 import io.batondb.protocol.schema.Catalog;
 import io.batondb.protocol.schema.Table;
 import java.time.Instant;

@@ -1,11 +1,11 @@
 package io.batondb.cli.admin;
 
-import io.batondb.core.loss.LossScan;
-import io.batondb.core.loss.LostRow;
-import io.batondb.core.loss.MarkedRow;
 import io.batondb.format.RowJson;
+import io.batondb.producer.loss.LossScan;
+import io.batondb.producer.loss.MarkedRow;
 import io.batondb.protocol.BatonException;
 import io.batondb.protocol.Json;
+import io.batondb.protocol.message.LostRow;
 import io.batondb.protocol.schema.RowCodec;
 import io.batondb.protocol.schema.Table;
 import java.io.IOException;

@@ -5,9 +5,9 @@ import io.batondb.cli.OutputOptions;
 import io.batondb.cli.PairSession;
 import io.batondb.cli.SessionOptions;
 import io.batondb.cli.Subcommand;
+import io.batondb.producer.Destination;
 import io.batondb.protocol.BatonException;
 import io.batondb.protocol.cluster.PairStatus;
-import io.batondb.protocol.routing.Destination;
 import java.io.Console;
 import java.time.Duration;
 import java.util.Collections;
@@ -87,18 +87,19 @@ public final class StatusCommand implements Subcommand {
     PairStatus status =
         PairSession.await(
             session.requestStatus(new Destination.AnyServer(cluster), session.getTimeout()));
-    Optional<String> silentCluster =
+    Optional<String> unresponsiveCluster =
         status.clusters().keySet().stream()
             .filter(name ->
                 status.getCluster(name).servers().stream()
                     .noneMatch(PairStatus.ServerStatus::reachable))
             .findAny();
-    if (cluster != null || status.writable() || silentCluster.isEmpty()) {
+    if (cluster != null || status.writable() || unresponsiveCluster.isEmpty()) {
       return status;
     }
     return PairSession.await(
         session
-            .requestStatus(new Destination.AnyServer(silentCluster.get()), SECOND_CLUSTER_TIMEOUT)
+            .requestStatus(
+                new Destination.AnyServer(unresponsiveCluster.get()), SECOND_CLUSTER_TIMEOUT)
             .thenApply(other -> Collections.max(List.of(status, other), USEFULNESS))
             .exceptionally(_ -> status));
   }

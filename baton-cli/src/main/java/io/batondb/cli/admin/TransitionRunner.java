@@ -2,6 +2,7 @@ package io.batondb.cli.admin;
 
 import io.batondb.cli.PairSession;
 import io.batondb.cli.Polling;
+import io.batondb.producer.Destination;
 import io.batondb.protocol.BatonException;
 import io.batondb.protocol.ErrorCode;
 import io.batondb.protocol.cluster.PairStatus;
@@ -11,7 +12,6 @@ import io.batondb.protocol.cluster.RoleRecord;
 import io.batondb.protocol.cluster.Transition;
 import io.batondb.protocol.message.AdminRequest;
 import io.batondb.protocol.message.Ping;
-import io.batondb.protocol.routing.Destination;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;

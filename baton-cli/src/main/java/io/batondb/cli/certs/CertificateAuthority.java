@@ -2,11 +2,11 @@ package io.batondb.cli.certs;
 
 import io.batondb.protocol.BatonException;
 import io.batondb.protocol.Names;
-import io.batondb.protocol.security.Credential;
-import io.batondb.protocol.security.Identity;
-import io.batondb.protocol.security.PemFiles;
-import io.batondb.protocol.security.Permission;
+import io.batondb.protocol.Permission;
 import io.batondb.storage.files.FileTrees;
+import io.batondb.transport.security.Credential;
+import io.batondb.transport.security.Identity;
+import io.batondb.transport.security.PemFiles;
 import io.netty.util.NetUtil;
 import java.io.IOException;
 import java.io.StringWriter;

@@ -1,7 +1,7 @@
 package io.batondb.cli.load;
 
-import io.batondb.core.load.LoadChunk;
 import io.batondb.format.InputRecord;
+import io.batondb.producer.load.LoadChunk;
 import io.batondb.protocol.BatonException;
 import io.batondb.protocol.schema.RowBlock;
 import io.batondb.protocol.schema.RowCodec;

@@ -1,8 +1,8 @@
 package io.batondb.cli.load;
 
 import io.batondb.cli.Failures;
-import io.batondb.core.load.ChunkSource;
-import io.batondb.core.load.LoadChunk;
+import io.batondb.producer.load.ChunkSource;
+import io.batondb.producer.load.LoadChunk;
 import io.batondb.protocol.BatonException;
 import io.batondb.protocol.ErrorCode;
 import io.batondb.protocol.schema.RowCodec;

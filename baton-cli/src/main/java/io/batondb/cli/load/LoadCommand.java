@@ -4,12 +4,12 @@ import io.batondb.cli.ConfigOptions;
 import io.batondb.cli.ExitStatus;
 import io.batondb.cli.OutputOptions;
 import io.batondb.cli.Subcommand;
-import io.batondb.core.load.LoadChunk;
-import io.batondb.core.load.LoadProgress;
-import io.batondb.core.load.LoadSettings;
 import io.batondb.format.ReadOptions;
 import io.batondb.format.TextFormat;
 import io.batondb.format.ValueText;
+import io.batondb.producer.load.LoadChunk;
+import io.batondb.producer.load.LoadProgress;
+import io.batondb.producer.load.LoadSettings;
 import io.batondb.protocol.BatonException;
 import io.batondb.protocol.Names;
 import io.batondb.protocol.Timestamps;
@@ -276,11 +276,11 @@ public final class LoadCommand implements Subcommand {
 
   private static String describeChunks(LoadState state) {
     LoadProgress progress = state.progress();
-    String saved = "chunks: %d saved".formatted(progress.nextChunk() - 1);
+    String committed = "chunks: %d saved".formatted(progress.nextChunk() - 1);
     return state.hasStandby()
         ? "%s, %s on the Standby"
-            .formatted(saved, Objects.toString(progress.replicatedChunk(), "unknown"))
-        : saved;
+            .formatted(committed, Objects.toString(progress.replicatedChunk(), "unknown"))
+        : committed;
   }
 
   private BatonException explainFailure(BatonException cause, LoadState state) {

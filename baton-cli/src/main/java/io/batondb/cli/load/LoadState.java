@@ -1,6 +1,6 @@
 package io.batondb.cli.load;
 
-import io.batondb.core.load.LoadProgress;
+import io.batondb.producer.load.LoadProgress;
 import io.batondb.protocol.cluster.LoadRecord;
 import org.jspecify.annotations.Nullable;
 

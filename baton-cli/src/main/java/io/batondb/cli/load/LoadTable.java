@@ -1,6 +1,6 @@
 package io.batondb.cli.load;
 
-import io.batondb.core.load.LoadTarget;
+import io.batondb.producer.load.LoadTarget;
 import io.batondb.protocol.schema.Table;
 import org.jspecify.annotations.Nullable;
 

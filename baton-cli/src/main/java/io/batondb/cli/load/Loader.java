@@ -2,9 +2,9 @@ package io.batondb.cli.load;
 
 import io.batondb.cli.ClientConfig;
 import io.batondb.cli.PairSession;
-import io.batondb.core.load.ChunkSource;
-import io.batondb.core.load.LoadSettings;
-import io.batondb.core.load.LoadTarget;
+import io.batondb.producer.load.ChunkSource;
+import io.batondb.producer.load.LoadSettings;
+import io.batondb.producer.load.LoadTarget;
 import io.batondb.protocol.BatonException;
 import io.batondb.protocol.message.AdminRequest;
 import io.batondb.protocol.schema.Catalog;

@@ -1,6 +1,6 @@
 package io.batondb.cli.load;
 
-import io.batondb.core.load.LoadChunk;
+import io.batondb.producer.load.LoadChunk;
 import java.util.List;
 
 /**

@@ -1,16 +1,16 @@
 package io.batondb.cli.load;
 
-import io.batondb.core.load.ChunkSource;
-import io.batondb.core.load.LoadChunk;
-import io.batondb.core.load.LoadListener;
-import io.batondb.core.load.LoadProducer;
-import io.batondb.core.load.LoadProgress;
-import io.batondb.core.load.LoadSettings;
-import io.batondb.core.load.LoadTarget;
+import io.batondb.producer.Router;
+import io.batondb.producer.load.ChunkSource;
+import io.batondb.producer.load.LoadChunk;
+import io.batondb.producer.load.LoadListener;
+import io.batondb.producer.load.LoadProducer;
+import io.batondb.producer.load.LoadProgress;
+import io.batondb.producer.load.LoadSettings;
+import io.batondb.producer.load.LoadTarget;
 import io.batondb.protocol.BatonException;
 import io.batondb.protocol.cluster.LoadRecord;
 import io.batondb.protocol.cluster.PairView;
-import io.batondb.protocol.routing.Router;
 import io.batondb.protocol.runtime.Scheduler;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -31,7 +31,7 @@ public final class RunningLoad {
 
   private @Nullable LoadRecord load;
   private long firstNewChunk;
-  private long highestSavedChunk;
+  private long highestCommittedChunk;
   private long rowCount;
   private long resumedRowCount;
   private long releaseNanos;
@@ -131,9 +131,9 @@ public final class RunningLoad {
     }
 
     @Override
-    public void onChunkSaved(long chunkNumber, LoadChunk chunk) {
-      if (chunkNumber > highestSavedChunk) {
-        highestSavedChunk = chunkNumber;
+    public void onChunkCommitted(long chunkNumber, LoadChunk chunk) {
+      if (chunkNumber > highestCommittedChunk) {
+        highestCommittedChunk = chunkNumber;
         rowCount += chunk.rowCount();
         resumedRowCount += chunkNumber < firstNewChunk ? chunk.rowCount() : 0;
       }

@@ -1,6 +1,6 @@
 package io.batondb.cli.local;
 
-import io.batondb.cli.link.LinkSettings;
+import io.batondb.cli.proxy.NetworkConditions;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.Locale;
@@ -18,7 +18,7 @@ final class Bandwidth implements ITypeConverter<Long> {
   @Override
   public Long convert(String text) {
     if (text.equals(UNLIMITED)) {
-      return LinkSettings.UNLIMITED;
+      return NetworkConditions.UNLIMITED;
     }
     Matcher matcher = SYNTAX.matcher(text.toLowerCase(Locale.ROOT));
     long bitsPerSecond =
@@ -36,7 +36,7 @@ final class Bandwidth implements ITypeConverter<Long> {
   }
 
   static String format(long bitsPerSecond) {
-    if (bitsPerSecond == LinkSettings.UNLIMITED) {
+    if (bitsPerSecond == NetworkConditions.UNLIMITED) {
       return UNLIMITED;
     }
     long count = bitsPerSecond;

@@ -1,9 +1,9 @@
 package io.batondb.cli.local;
 
 import io.batondb.cli.ClientConfig;
-import io.batondb.cli.link.LinkConfig;
+import io.batondb.cli.proxy.ProxyConfig;
+import io.batondb.protocol.Address;
 import io.batondb.protocol.BatonException;
-import io.batondb.protocol.net.Address;
 import io.batondb.server.config.PairConfig;
 import io.batondb.server.config.RoleStoreAccess;
 import io.batondb.server.config.RoleStoreConfig;
@@ -134,20 +134,20 @@ final class Layout {
 
   private ProcessPlan planLink(Site first, Site second) {
     var config =
-        new LinkConfig(++lastPort, allocateRoutes(first, second), allocateRoutes(second, first));
+        new ProxyConfig(++lastPort, allocateRoutes(first, second), allocateRoutes(second, first));
     List<Integer> ports = IntStream.rangeClosed(config.controlPort(), lastPort).boxed().toList();
     return new ProcessPlan(getLinkName(first, second), first, ProcessKind.LINK, config, ports);
   }
 
-  private List<LinkConfig.Route> allocateRoutes(Site source, Site target) {
+  private List<ProxyConfig.Route> allocateRoutes(Site source, Site target) {
     var addresses = new ArrayList<>(getMember(target).getAddresses());
     // Only third.yaml addresses the third cluster's servers, and that client is in their site.
     if (target != Site.THIRD) {
       addresses.addAll(getAddresses(getServers(target)));
     }
-    var routes = new ArrayList<LinkConfig.Route>();
+    var routes = new ArrayList<ProxyConfig.Route>();
     for (String address : addresses) {
-      routes.add(new LinkConfig.Route(++lastPort, parsePort(address)));
+      routes.add(new ProxyConfig.Route(++lastPort, parsePort(address)));
       getAddressMap(source).put(address, formatAddress(lastPort));
     }
     return routes;

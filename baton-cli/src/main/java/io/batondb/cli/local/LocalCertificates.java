@@ -1,9 +1,9 @@
 package io.batondb.cli.local;
 
 import io.batondb.cli.certs.CertificateAuthority;
-import io.batondb.protocol.security.Grant;
-import io.batondb.protocol.security.Identity;
-import io.batondb.protocol.security.Permission;
+import io.batondb.protocol.Permission;
+import io.batondb.transport.security.Grant;
+import io.batondb.transport.security.Identity;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;

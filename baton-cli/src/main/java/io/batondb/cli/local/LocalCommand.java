@@ -3,7 +3,7 @@ package io.batondb.cli.local;
 import io.batondb.cli.Durations;
 import io.batondb.cli.OutputOptions;
 import io.batondb.cli.TextTable;
-import io.batondb.cli.link.LinkSettings;
+import io.batondb.cli.proxy.NetworkConditions;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -98,8 +98,8 @@ public final class LocalCommand {
     @Option(names = "--heal", description = "Ends a cut.")
     boolean heal;
 
-    LinkSettings applyTo(LinkSettings base) {
-      return new LinkSettings(
+    NetworkConditions applyTo(NetworkConditions base) {
+      return new NetworkConditions(
           Objects.requireNonNullElse(roundTripTime, base.roundTripTime()),
           Objects.requireNonNullElse(bitsPerSecond, base.bitsPerSecond()),
           cut || (base.cut() && !heal));
@@ -199,7 +199,7 @@ public final class LocalCommand {
     output.requireUsage(!(options.cut && options.heal), "--cut and --heal exclude each other");
     String name = output.parseUsage(() -> Layout.getLinkName(first, second));
     LocalDeployment deployment = LocalDeployment.open(directory.path);
-    LinkSettings settings = deployment.setLink(first, second, options::applyTo);
+    NetworkConditions settings = deployment.setLink(first, second, options::applyTo);
     ProcessStatus status = deployment.getProcess(name);
     output.printResult(
         status, name + ": " + describeLink(settings) + (status.running() ? "" : " (not running)"));
@@ -220,7 +220,7 @@ public final class LocalCommand {
     output.printResult(statuses, table.toString());
   }
 
-  private static String describeLink(LinkSettings link) {
+  private static String describeLink(NetworkConditions link) {
     return "rtt %s, bandwidth %s%s"
         .formatted(
             Durations.format(link.roundTripTime()),

@@ -1,7 +1,7 @@
 package io.batondb.cli.local;
 
 import io.batondb.cli.ClientConfig;
-import io.batondb.cli.link.LinkSettings;
+import io.batondb.cli.proxy.NetworkConditions;
 import io.batondb.protocol.BatonException;
 import io.batondb.protocol.Diagnostics;
 import java.io.IOException;
@@ -154,7 +154,7 @@ public final class LocalDeployment implements AutoCloseable {
     selectProcesses(names).sendSignal("CONT");
   }
 
-  public LinkSettings getLink(Site first, Site second) throws IOException {
+  public NetworkConditions getLink(Site first, Site second) throws IOException {
     return findProcess(Layout.getLinkName(first, second)).readLink();
   }
 
@@ -162,7 +162,7 @@ public final class LocalDeployment implements AutoCloseable {
    * Changes the link between two sites, as in {@code link -> link.withCut(true)}, and returns the
    * settings once they apply.
    */
-  public LinkSettings setLink(Site first, Site second, UnaryOperator<LinkSettings> change)
+  public NetworkConditions setLink(Site first, Site second, UnaryOperator<NetworkConditions> change)
       throws IOException, InterruptedException {
     LocalProcess link = findProcess(Layout.getLinkName(first, second));
     return DirectoryLock.runLocked(directory, () -> link.updateLink(change));

@@ -2,9 +2,9 @@ package io.batondb.cli.local;
 
 import io.batondb.cli.Main;
 import io.batondb.cli.StartException;
-import io.batondb.cli.link.LinkProcess;
-import io.batondb.cli.link.LinkSettings;
-import io.batondb.protocol.net.Address;
+import io.batondb.cli.proxy.NetworkConditions;
+import io.batondb.cli.proxy.ProxyProcess;
+import io.batondb.protocol.Address;
 import io.batondb.server.config.ConfigFiles;
 import io.batondb.server.config.ListenAddresses;
 import io.batondb.server.config.PairConfig;
@@ -67,7 +67,8 @@ final class LocalProcess {
     if (plan.kind() == ProcessKind.LINK) {
       LocalFiles.writeJson(configFile, plan.config());
       LocalFiles.writeJson(
-          linkSettingsFile, new LinkSettings(roundTripTime, LinkSettings.UNLIMITED, false));
+          linkSettingsFile,
+          new NetworkConditions(roundTripTime, NetworkConditions.UNLIMITED, false));
     } else {
       ConfigFiles.write(configFile, plan.config());
     }
@@ -111,7 +112,7 @@ final class LocalProcess {
     command.addAll(
         plan.kind() == ProcessKind.LINK
             ? List.of(
-                LinkProcess.class.getName(), configFile.toString(), linkSettingsFile.toString())
+                ProxyProcess.class.getName(), configFile.toString(), linkSettingsFile.toString())
             : List.of(
                 Main.class.getName(), plan.kind().toString(), "--config", configFile.toString()));
     launchLogOffset = logFile.toFile().length();
@@ -178,16 +179,16 @@ final class LocalProcess {
     }
   }
 
-  LinkSettings readLink() throws IOException {
-    return LocalFiles.readJson(linkSettingsFile, LinkSettings.class);
+  NetworkConditions readLink() throws IOException {
+    return LocalFiles.readJson(linkSettingsFile, NetworkConditions.class);
   }
 
   /** Changes a link's settings. A link that is not running applies them when it starts. */
-  LinkSettings updateLink(UnaryOperator<LinkSettings> change) throws IOException {
-    LinkSettings settings = change.apply(readLink());
+  NetworkConditions updateLink(UnaryOperator<NetworkConditions> change) throws IOException {
+    NetworkConditions settings = change.apply(readLink());
     LocalFiles.writeJson(linkSettingsFile, settings);
     if (isRunning()) {
-      LinkProcess.reloadSettings(plan.ports().getFirst());
+      ProxyProcess.reloadSettings(plan.ports().getFirst());
     }
     return settings;
   }

@@ -1,6 +1,6 @@
 package io.batondb.cli.local;
 
-import io.batondb.cli.link.LinkSettings;
+import io.batondb.cli.proxy.NetworkConditions;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,4 +25,4 @@ public record ProcessStatus(
     @Nullable String httpUrl,
     String dataDirectory,
     String logFile,
-    @Nullable LinkSettings link) {}
+    @Nullable NetworkConditions link) {}

@@ -5,7 +5,7 @@ import io.batondb.cli.Durations;
 import io.batondb.cli.PairSession;
 import io.batondb.cli.Polling;
 import io.batondb.cli.ShutdownInterrupt;
-import io.batondb.cli.link.LinkSettings;
+import io.batondb.cli.proxy.NetworkConditions;
 import io.batondb.protocol.BatonException;
 import io.batondb.protocol.cluster.InboundLink;
 import io.batondb.protocol.cluster.PairStatus;
@@ -150,8 +150,8 @@ final class Startup {
     LocalFiles.writeJson(directory.resolve(LocalDeployment.SETTINGS_FILE), settings);
     for (LocalProcess process : stopped.processes()) {
       if (process.getKind() == ProcessKind.LINK) {
-        process.updateLink(
-            _ -> new LinkSettings(settings.roundTripTime(), LinkSettings.UNLIMITED, false));
+        process.updateLink(_ ->
+            new NetworkConditions(settings.roundTripTime(), NetworkConditions.UNLIMITED, false));
       }
     }
   }

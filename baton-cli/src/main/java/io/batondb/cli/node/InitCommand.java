@@ -7,7 +7,7 @@ import io.batondb.cli.InsecureOption;
 import io.batondb.cli.OutputOptions;
 import io.batondb.cli.PairSession;
 import io.batondb.cli.Subcommand;
-import io.batondb.core.metadata.Documents;
+import io.batondb.core.control.metadata.Documents;
 import io.batondb.protocol.Limits;
 import io.batondb.server.config.ConfigFiles;
 import io.batondb.server.config.PairConfig;

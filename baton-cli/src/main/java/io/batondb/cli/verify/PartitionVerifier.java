@@ -2,6 +2,7 @@ package io.batondb.cli.verify;
 
 import io.batondb.cli.PairSession;
 import io.batondb.format.RowJson;
+import io.batondb.producer.Destination;
 import io.batondb.protocol.BatonException;
 import io.batondb.protocol.ErrorCode;
 import io.batondb.protocol.Limits;
@@ -13,7 +14,6 @@ import io.batondb.protocol.message.CheckpointRequest;
 import io.batondb.protocol.message.LookupRequest;
 import io.batondb.protocol.message.RestoreRowsRequest;
 import io.batondb.protocol.message.WriteResponse;
-import io.batondb.protocol.routing.Destination;
 import io.batondb.protocol.schema.RowCodec;
 import io.batondb.protocol.schema.RowPage;
 import io.batondb.protocol.schema.RowRange;

@@ -4,8 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.batondb.cli.ExitStatus;
 import io.batondb.cli.Main;
-import io.batondb.core.PeerMessages;
-import io.batondb.core.placement.Placement;
+import io.batondb.core.control.topology.Placement;
+import io.batondb.core.message.PeerMessages;
+import io.batondb.protocol.Message;
 import io.batondb.protocol.cluster.FailoverPolicy;
 import io.batondb.protocol.cluster.PairStatus;
 import io.batondb.protocol.cluster.PairView;
@@ -17,12 +18,11 @@ import io.batondb.protocol.cluster.Topology;
 import io.batondb.protocol.message.AdminRequest;
 import io.batondb.protocol.message.Envelope;
 import io.batondb.protocol.message.LeaderUpdate;
-import io.batondb.protocol.message.Message;
 import io.batondb.protocol.message.Subscribe;
-import io.batondb.protocol.net.NettyRuntime;
 import io.batondb.protocol.runtime.Connection;
 import io.batondb.protocol.runtime.ConnectionListener;
 import io.batondb.protocol.schema.Catalog;
+import io.batondb.transport.NettyRuntime;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -133,11 +133,11 @@ final class NodeCommandTest {
         createView().forEachNewerDocument(0, 0, 0, connection::send);
         connection.send(new LeaderUpdate(serverId, List.of()));
       } else if (message instanceof Envelope(long requestId, Message request)) {
-        connection.send(new Envelope(requestId, answerRequest(request)));
+        connection.send(new Envelope(requestId, respondToRequest(request)));
       }
     }
 
-    private Message answerRequest(Message request) {
+    private Message respondToRequest(Message request) {
       return switch (request) {
         case AdminRequest.GetStatus _ -> new AdminRequest.StatusResponse(createStatus());
         case AdminRequest change -> {

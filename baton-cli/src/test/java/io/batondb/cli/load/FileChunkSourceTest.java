@@ -3,8 +3,8 @@ package io.batondb.cli.load;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.batondb.core.load.LoadChunk;
 import io.batondb.format.ReadOptions;
+import io.batondb.producer.load.LoadChunk;
 import io.batondb.protocol.BatonException;
 import io.batondb.protocol.schema.Column;
 import io.batondb.protocol.schema.ColumnType;

@@ -2,8 +2,8 @@ package io.batondb.cli.local;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.batondb.cli.link.LinkConfig;
-import io.batondb.protocol.net.Address;
+import io.batondb.cli.proxy.ProxyConfig;
+import io.batondb.protocol.Address;
 import io.batondb.server.config.RoleStoreConfig;
 import io.batondb.server.config.ServerConfig;
 import java.util.List;
@@ -90,10 +90,10 @@ final class LayoutTest {
         assertThat(dialedPort).isEqualTo(targetPort);
       } else {
         ProcessPlan link = findOwner(layout, dialedPort);
-        var config = (LinkConfig) link.config();
+        var config = (ProxyConfig) link.config();
         assertThat(link.name()).isEqualTo(Layout.getLinkName(source, target));
         assertThat(link.site() == source ? config.forwardRoutes() : config.reverseRoutes())
-            .contains(new LinkConfig.Route(dialedPort, targetPort));
+            .contains(new ProxyConfig.Route(dialedPort, targetPort));
       }
     }
   }

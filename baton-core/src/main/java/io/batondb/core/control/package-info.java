@@ -1,4 +1,7 @@
-/** Role changes, and the status that they are decided from. */
+/**
+ * The part of a server that decides roles, leases, membership and placement. It never calls a
+ * shard.
+ */
 @NullMarked
 package io.batondb.core.control;
 

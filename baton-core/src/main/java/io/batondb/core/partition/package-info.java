@@ -1,4 +1,4 @@
-/** One replica of a partition, and how it answers writes and reads. */
+/** The part of a server that stores and replicates partitions. It never calls the control. */
 @NullMarked
 package io.batondb.core.partition;
 

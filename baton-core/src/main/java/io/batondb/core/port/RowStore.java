@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * commute.
  *
  * <p>It has no log of its own. After a crash it holds at least the writes that preceded the last
- * durable {@link #saveStates}, and possibly later ones.
+ * durable {@link #checkpointStates}, and possibly later ones.
  *
  * <p>All methods are called on the server's owner thread and never block. Callbacks run on that
  * thread, never inside the call that registered them. An I/O failure other than damaged rows ends
@@ -22,7 +22,8 @@ import org.jspecify.annotations.Nullable;
  */
 public interface RowStore {
   /**
-   * Returns the state of {@code stateKey} that was durable at start-up, or null if none was saved.
+   * Returns the state of {@code stateKey} that was durable at start-up, or null if none was
+   * checkpointed.
    */
   byte @Nullable [] getRecoveredState(int stateKey);
 
@@ -40,8 +41,8 @@ public interface RowStore {
 
   /**
    * Removes all rows of {@code keyspace}, which may be written again. This becomes durable
-   * atomically with the next {@link #saveStates}. The space is freed after that, once no snapshot
-   * has the rows.
+   * atomically with the next {@link #checkpointStates}. The space is freed after that, once no
+   * snapshot has the rows.
    */
   void dropKeyspace(int keyspace);
 
@@ -56,9 +57,9 @@ public interface RowStore {
 
   /**
    * Lets the store reclaim, at any later time, what {@code retention} hides in an existing table.
-   * It must date from before a {@link #saveStates} that has completed. No write since that call may
-   * be below its horizon, and reads and snapshots since then must hide at least as much. It is not
-   * durable.
+   * It must date from before a {@link #checkpointStates} that has completed. No write since that
+   * call may be below its horizon, and reads and snapshots since then must hide at least as much.
+   * It is not durable.
    */
   void setRetention(int keyspace, int tableId, Retention retention);
 
@@ -82,13 +83,13 @@ public interface RowStore {
    * Makes every earlier write durable, and then {@code states}, atomically. A state key without an
    * entry keeps its previous state, and an empty state is deleted. At most one call is in progress.
    */
-  void saveStates(Map<Integer, byte[]> states, Runnable onDurable);
+  void checkpointStates(Map<Integer, byte[]> states, Runnable onDurable);
 
   /**
-   * Returns whether enough has been written since the last {@link #saveStates} that it should be
-   * called again.
+   * Returns whether enough has been written since the last {@link #checkpointStates} that it should
+   * be called again.
    */
-  boolean isSaveDue();
+  boolean isCheckpointDue();
 
   /**
    * Returns whether the buffers are full. The caller then stops writing, which bounds their memory.

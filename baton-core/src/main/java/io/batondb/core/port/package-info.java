@@ -1,4 +1,4 @@
-/** The interfaces through which the core reaches disks and the role store. */
+/** The interfaces of the write-ahead log, the row store and the compression threads. */
 @NullMarked
 package io.batondb.core.port;
 

@@ -1,6 +1,6 @@
 package io.batondb.protocol.cluster;
 
-import io.batondb.protocol.message.Message;
+import io.batondb.protocol.Message;
 
 /**
  * When the Standby fails over without an operator.

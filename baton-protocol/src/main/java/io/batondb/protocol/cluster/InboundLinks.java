@@ -1,5 +1,6 @@
 package io.batondb.protocol.cluster;
 
+import io.batondb.protocol.PairDocument;
 import io.batondb.protocol.schema.Catalog;
 import io.batondb.protocol.schema.Table;
 import java.util.List;

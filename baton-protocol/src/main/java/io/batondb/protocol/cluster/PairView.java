@@ -1,6 +1,6 @@
 package io.batondb.protocol.cluster;
 
-import io.batondb.protocol.message.Message;
+import io.batondb.protocol.Message;
 import io.batondb.protocol.schema.Catalog;
 import java.util.function.Consumer;
 

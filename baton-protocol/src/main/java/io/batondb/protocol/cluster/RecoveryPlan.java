@@ -1,6 +1,6 @@
 package io.batondb.protocol.cluster;
 
-import io.batondb.protocol.message.Message;
+import io.batondb.protocol.Message;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;

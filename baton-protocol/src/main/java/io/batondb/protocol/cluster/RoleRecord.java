@@ -1,5 +1,6 @@
 package io.batondb.protocol.cluster;
 
+import io.batondb.protocol.PairDocument;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;

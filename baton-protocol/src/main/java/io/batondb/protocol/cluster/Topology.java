@@ -1,8 +1,10 @@
 package io.batondb.protocol.cluster;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import io.batondb.protocol.BatonException;
 import io.batondb.protocol.Diagnostics;
 import io.batondb.protocol.ErrorCode;
+import io.batondb.protocol.PairDocument;
 import java.util.List;
 import java.util.Objects;
 import java.util.SortedMap;
@@ -21,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  *     replica, preferred leader first
  * @param generations for each cluster, the version of this document at which its data began
  * @param rebalancedClusters the clusters whose placement has changed in their current generation
- * @param foundingPlacement for each of the {@code rebalancedClusters}, the placement with which its
+ * @param initialPlacement for each of the {@code rebalancedClusters}, the placement with which its
  *     generation began; an older document has none
  * @param drainingServerIds the servers whose replicas are being moved away
  * @param lastServerId the highest id that was ever given to a server
@@ -34,13 +36,13 @@ public record Topology(
     SortedMap<String, List<List<Integer>>> placement,
     SortedMap<String, Long> generations,
     List<String> rebalancedClusters,
-    SortedMap<String, List<List<Integer>>> foundingPlacement,
+    @JsonProperty("foundingPlacement") SortedMap<String, List<List<Integer>>> initialPlacement,
     List<Integer> drainingServerIds,
     int lastServerId)
     implements PairDocument {
 
   public Topology {
-    foundingPlacement = Objects.requireNonNullElseGet(foundingPlacement, TreeMap::new);
+    initialPlacement = Objects.requireNonNullElseGet(initialPlacement, TreeMap::new);
   }
 
   /** Creates a topology whose clusters have never been changed. */
@@ -77,9 +79,9 @@ public record Topology(
    * Returns, for each partition, the ids of the servers that found its group in the current
    * generation of {@code cluster}. It is empty if an older release has not recorded them.
    */
-  public List<List<Integer>> getFounders(String cluster) {
+  public List<List<Integer>> getInitialVoters(String cluster) {
     return rebalancedClusters.contains(cluster)
-        ? foundingPlacement.getOrDefault(cluster, List.of())
+        ? initialPlacement.getOrDefault(cluster, List.of())
         : getPlacement(cluster);
   }
 
@@ -122,8 +124,8 @@ public record Topology(
   public Topology withNewGeneration(String cluster) {
     var next = new TreeMap<>(generations);
     next.put(cluster, version + 1);
-    var nextFounding = new TreeMap<>(foundingPlacement);
-    nextFounding.remove(cluster);
+    var nextInitialPlacement = new TreeMap<>(initialPlacement);
+    nextInitialPlacement.remove(cluster);
     return new Topology(
         pairId,
         version + 1,
@@ -132,7 +134,7 @@ public record Topology(
         placement,
         next,
         rebalancedClusters.stream().filter(name -> !name.equals(cluster)).toList(),
-        nextFounding,
+        nextInitialPlacement,
         drainingServerIds,
         lastServerId);
   }
@@ -141,8 +143,8 @@ public record Topology(
   public Topology withPlacement(String cluster, List<List<Integer>> replicas) {
     var next = new TreeMap<>(placement);
     next.put(cluster, replicas);
-    var nextFounding = new TreeMap<>(foundingPlacement);
-    nextFounding.put(cluster, getFounders(cluster));
+    var nextInitialPlacement = new TreeMap<>(initialPlacement);
+    nextInitialPlacement.put(cluster, getInitialVoters(cluster));
     return new Topology(
         pairId,
         version + 1,
@@ -151,7 +153,7 @@ public record Topology(
         next,
         generations,
         Stream.concat(rebalancedClusters.stream(), Stream.of(cluster)).distinct().toList(),
-        nextFounding,
+        nextInitialPlacement,
         drainingServerIds,
         lastServerId);
   }
@@ -166,7 +168,7 @@ public record Topology(
         placement,
         generations,
         rebalancedClusters,
-        foundingPlacement,
+        initialPlacement,
         nextDrainingIds,
         nextServers.stream().mapToInt(ServerInfo::id).reduce(lastServerId, Math::max));
   }

@@ -1,5 +1,7 @@
 package io.batondb.protocol.message;
 
+import io.batondb.protocol.Message;
+
 /**
  * A producer's committed progress in one partition.
  *

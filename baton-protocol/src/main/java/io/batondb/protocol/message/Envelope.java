@@ -1,5 +1,7 @@
 package io.batondb.protocol.message;
 
+import io.batondb.protocol.Message;
+
 /**
  * A request, or the response to it, with the id that pairs them. Every request gets exactly one
  * response unless the connection closes. Responses may come in any order. Messages without an

@@ -2,6 +2,7 @@ package io.batondb.protocol.message;
 
 import io.batondb.protocol.BatonException;
 import io.batondb.protocol.ErrorCode;
+import io.batondb.protocol.Message;
 
 /**
  * The response to a failed request. Without an envelope, it says why the server is closing the

@@ -2,6 +2,7 @@ package io.batondb.protocol.message;
 
 import java.nio.charset.StandardCharsets;
 import java.util.UUID;
+import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
 
 /**
@@ -25,6 +26,15 @@ public record ProducerId(Kind kind, long high, long low) {
      */
     public boolean isBulk() {
       return this == LOAD || this == INBOUND;
+    }
+
+    /** Returns how long the cursor of an idle producer is kept. */
+    public long getRetentionMillis() {
+      return switch (this) {
+        case CLIENT -> TimeUnit.HOURS.toMillis(1);
+        case NAMED -> TimeUnit.DAYS.toMillis(1);
+        case LOAD, INBOUND -> TimeUnit.DAYS.toMillis(30);
+      };
     }
   }
 

@@ -1,5 +1,6 @@
 package io.batondb.protocol.message;
 
+import io.batondb.protocol.Message;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -1,5 +1,7 @@
 package io.batondb.protocol.message;
 
+import io.batondb.protocol.Message;
+
 /**
  * Starts the repair of a partition whose stream time is in the future, unless it needs none or one
  * is running. The response is a {@link Response}.

@@ -1,7 +1,7 @@
 package io.batondb.protocol.runtime;
 
-import io.batondb.protocol.message.Message;
-import io.batondb.protocol.security.Caller;
+import io.batondb.protocol.Caller;
+import io.batondb.protocol.Message;
 
 /**
  * An ordered, bidirectional message channel. Closing it may lose any suffix of the messages in each

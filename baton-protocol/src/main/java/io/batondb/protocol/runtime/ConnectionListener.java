@@ -1,6 +1,6 @@
 package io.batondb.protocol.runtime;
 
-import io.batondb.protocol.message.Message;
+import io.batondb.protocol.Message;
 
 /** Receives the events of connections, on the owner thread. */
 public interface ConnectionListener {

@@ -3,7 +3,7 @@ package io.batondb.protocol.schema;
 import io.batondb.protocol.BatonException;
 import io.batondb.protocol.Diagnostics;
 import io.batondb.protocol.ErrorCode;
-import io.batondb.protocol.cluster.PairDocument;
+import io.batondb.protocol.PairDocument;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;

@@ -1,6 +1,6 @@
 package io.batondb.protocol.schema;
 
-import io.batondb.protocol.cluster.PairDocument;
+import io.batondb.protocol.PairDocument;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;

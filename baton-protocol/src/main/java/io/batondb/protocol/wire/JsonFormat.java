@@ -1,8 +1,8 @@
 package io.batondb.protocol.wire;
 
 import io.batondb.protocol.Json;
+import io.batondb.protocol.Message;
 import io.batondb.protocol.message.AdminRequest;
-import io.batondb.protocol.message.Message;
 import io.batondb.protocol.message.PartitionRequest;
 import io.netty.buffer.ByteBuf;
 import org.jspecify.annotations.Nullable;

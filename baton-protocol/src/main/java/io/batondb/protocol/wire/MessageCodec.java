@@ -2,9 +2,9 @@ package io.batondb.protocol.wire;
 
 import io.batondb.protocol.BatonException;
 import io.batondb.protocol.ErrorCode;
+import io.batondb.protocol.Message;
 import io.batondb.protocol.message.DataRequest;
 import io.batondb.protocol.message.Envelope;
-import io.batondb.protocol.message.Message;
 import io.netty.buffer.ByteBuf;
 import java.util.HashMap;
 import java.util.Map;

@@ -4,13 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.batondb.protocol.BatonException;
+import io.batondb.protocol.Message;
 import io.batondb.protocol.cluster.Topology;
 import io.batondb.protocol.message.AdminRequest;
 import io.batondb.protocol.message.Batch;
 import io.batondb.protocol.message.Envelope;
 import io.batondb.protocol.message.LeaderUpdate;
 import io.batondb.protocol.message.LookupRequest;
-import io.batondb.protocol.message.Message;
 import io.batondb.protocol.message.Ping;
 import io.batondb.protocol.message.ProducerId;
 import io.batondb.protocol.message.RestoreRowsRequest;

@@ -1,7 +1,7 @@
 package io.batondb.protocol.wire;
 
+import io.batondb.protocol.Message;
 import io.batondb.protocol.message.Envelope;
-import io.batondb.protocol.message.Message;
 import io.batondb.protocol.schema.RowBlock;
 import io.batondb.protocol.schema.RowPage;
 import java.io.IOException;

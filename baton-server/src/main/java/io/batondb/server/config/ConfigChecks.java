@@ -1,8 +1,8 @@
 package io.batondb.server.config;
 
+import io.batondb.protocol.Address;
 import io.batondb.protocol.BatonException;
 import io.batondb.protocol.Names;
-import io.batondb.protocol.net.Address;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;

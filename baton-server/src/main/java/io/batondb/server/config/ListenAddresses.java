@@ -1,8 +1,8 @@
 package io.batondb.server.config;
 
+import io.batondb.protocol.Address;
 import io.batondb.protocol.BatonException;
-import io.batondb.protocol.net.Address;
-import io.batondb.protocol.net.TransportSecurity;
+import io.batondb.transport.TransportSecurity;
 import java.io.IOException;
 import java.net.Socket;
 

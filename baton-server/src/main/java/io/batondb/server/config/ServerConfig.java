@@ -1,6 +1,6 @@
 package io.batondb.server.config;
 
-import io.batondb.core.NodeSettings;
+import io.batondb.core.common.NodeSettings;
 import io.batondb.protocol.BatonException;
 import io.batondb.protocol.Limits;
 import java.nio.file.Path;

@@ -1,9 +1,9 @@
 package io.batondb.server.http;
 
+import io.batondb.protocol.Caller;
 import io.batondb.protocol.Diagnostics;
-import io.batondb.protocol.net.TransportSecurity;
-import io.batondb.protocol.security.Caller;
-import io.batondb.protocol.security.Permission;
+import io.batondb.protocol.Permission;
+import io.batondb.transport.TransportSecurity;
 import io.netty.channel.Channel;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;

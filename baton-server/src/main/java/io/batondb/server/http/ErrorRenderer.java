@@ -2,7 +2,7 @@ package io.batondb.server.http;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.batondb.client.Futures;
-import io.batondb.core.load.ChunkGapException;
+import io.batondb.producer.load.ChunkGapException;
 import io.batondb.protocol.BatonException;
 import io.batondb.protocol.ErrorCode;
 import io.batondb.protocol.cluster.PairView;

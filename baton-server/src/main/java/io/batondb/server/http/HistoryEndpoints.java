@@ -2,6 +2,7 @@ package io.batondb.server.http;
 
 import io.batondb.client.Futures;
 import io.batondb.client.RoleHistory;
+import io.batondb.producer.Router;
 import io.batondb.protocol.BatonException;
 import io.batondb.protocol.ErrorCode;
 import io.batondb.protocol.cluster.LossReport;
@@ -9,7 +10,6 @@ import io.batondb.protocol.cluster.PairView;
 import io.batondb.protocol.cluster.RoleChange;
 import io.batondb.protocol.cluster.RoleRecord;
 import io.batondb.protocol.message.AdminRequest;
-import io.batondb.protocol.routing.Router;
 import io.netty.handler.codec.http.HttpMethod;
 import java.util.List;
 import java.util.Map;

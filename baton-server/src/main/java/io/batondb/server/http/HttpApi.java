@@ -1,19 +1,19 @@
 package io.batondb.server.http;
 
 import io.batondb.client.ClientCore;
-import io.batondb.core.metrics.NodeMetrics;
-import io.batondb.core.metrics.ResourceUsage;
-import io.batondb.core.status.WriteHealth;
+import io.batondb.core.common.ResourceUsage;
+import io.batondb.core.control.status.WriteHealth;
+import io.batondb.core.node.metrics.NodeMetrics;
+import io.batondb.producer.Router;
+import io.batondb.protocol.Address;
 import io.batondb.protocol.BatonException;
 import io.batondb.protocol.ErrorCode;
 import io.batondb.protocol.cluster.PairView;
 import io.batondb.protocol.cluster.ServerInfo;
-import io.batondb.protocol.net.Address;
-import io.batondb.protocol.net.NettyRuntime;
-import io.batondb.protocol.net.TransportSecurity;
-import io.batondb.protocol.routing.Router;
 import io.batondb.protocol.wire.MessageCodec;
 import io.batondb.server.config.ServerConfig;
+import io.batondb.transport.NettyRuntime;
+import io.batondb.transport.TransportSecurity;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;

@@ -1,15 +1,15 @@
 package io.batondb.server.http;
 
 import io.batondb.client.TableHandle;
-import io.batondb.core.load.LoadChunk;
-import io.batondb.core.load.LoadProgress;
-import io.batondb.core.load.LoadService;
-import io.batondb.core.load.LoadTarget;
 import io.batondb.format.MissingColumns;
 import io.batondb.format.ReadOptions;
 import io.batondb.format.RowReader;
 import io.batondb.format.TextFormat;
 import io.batondb.format.ValueOptions;
+import io.batondb.producer.load.LoadChunk;
+import io.batondb.producer.load.LoadProgress;
+import io.batondb.producer.load.LoadService;
+import io.batondb.producer.load.LoadTarget;
 import io.batondb.protocol.Limits;
 import io.batondb.protocol.Names;
 import io.batondb.protocol.Timestamps;

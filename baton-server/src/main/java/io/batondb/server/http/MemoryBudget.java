@@ -1,6 +1,6 @@
 package io.batondb.server.http;
 
-import io.batondb.core.metrics.ResourceUsage;
+import io.batondb.core.common.ResourceUsage;
 import io.batondb.protocol.BatonException;
 import io.batondb.protocol.ErrorCode;
 

@@ -1,11 +1,11 @@
 package io.batondb.server.http;
 
-import io.batondb.core.metrics.NodeMetrics;
-import io.batondb.core.metrics.ResourceUsage;
+import io.batondb.core.common.ResourceUsage;
+import io.batondb.core.node.metrics.NodeMetrics;
 import io.batondb.protocol.BatonException;
 import io.batondb.protocol.ErrorCode;
-import io.batondb.protocol.net.TransportSecurity;
 import io.batondb.server.metrics.MetricsRenderer;
+import io.batondb.transport.TransportSecurity;
 import io.netty.handler.codec.http.HttpMethod;
 import java.io.IOException;
 import java.io.InputStream;

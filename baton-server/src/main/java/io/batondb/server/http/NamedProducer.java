@@ -1,11 +1,11 @@
 package io.batondb.server.http;
 
 import io.batondb.client.Mutation;
+import io.batondb.producer.NamedWrite;
+import io.batondb.producer.Router;
 import io.batondb.protocol.BatonException;
 import io.batondb.protocol.Diagnostics;
 import io.batondb.protocol.Receipt;
-import io.batondb.protocol.routing.NamedWrite;
-import io.batondb.protocol.routing.Router;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 

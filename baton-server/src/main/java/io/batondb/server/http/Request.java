@@ -1,10 +1,10 @@
 package io.batondb.server.http;
 
+import io.batondb.producer.PartitionWrite;
 import io.batondb.protocol.BatonException;
 import io.batondb.protocol.Diagnostics;
 import io.batondb.protocol.ErrorCode;
 import io.batondb.protocol.Names;
-import io.batondb.protocol.routing.PartitionWrite;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpMethod;
 import java.nio.charset.StandardCharsets;

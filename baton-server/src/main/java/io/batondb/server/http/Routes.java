@@ -39,8 +39,8 @@ final class Routes {
 
   record Route(HttpMethod method, List<String> pattern, Inputs inputs, Endpoint endpoint) {
     boolean matchesPath(List<String> segments) {
-      boolean hasTail = pattern.getLast().endsWith("...");
-      if (hasTail ? segments.size() < pattern.size() : segments.size() != pattern.size()) {
+      boolean hasLostRange = pattern.getLast().endsWith("...");
+      if (hasLostRange ? segments.size() < pattern.size() : segments.size() != pattern.size()) {
         return false;
       }
       for (int index = 0; index < pattern.size(); index++) {

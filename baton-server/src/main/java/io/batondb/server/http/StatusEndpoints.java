@@ -1,9 +1,9 @@
 package io.batondb.server.http;
 
-import io.batondb.core.status.WriteHealth;
+import io.batondb.core.control.status.WriteHealth;
+import io.batondb.producer.PartitionWrite;
 import io.batondb.protocol.BatonException;
 import io.batondb.protocol.ErrorCode;
-import io.batondb.protocol.routing.PartitionWrite;
 import io.netty.handler.codec.http.HttpMethod;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;

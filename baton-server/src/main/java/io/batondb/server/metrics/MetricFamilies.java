@@ -1,7 +1,7 @@
 package io.batondb.server.metrics;
 
-import io.batondb.core.metrics.RequestCounters;
-import io.batondb.core.metrics.ResourceUsage;
+import io.batondb.core.common.ResourceUsage;
+import io.batondb.core.node.metrics.RequestCounters;
 import io.prometheus.metrics.model.snapshots.ClassicHistogramBuckets;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot;
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot;

@@ -1,7 +1,7 @@
 package io.batondb.server.metrics;
 
-import io.batondb.core.metrics.NodeMetrics;
-import io.batondb.core.metrics.ResourceUsage;
+import io.batondb.core.common.ResourceUsage;
+import io.batondb.core.node.metrics.NodeMetrics;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import io.prometheus.metrics.instrumentation.jvm.JvmBufferPoolMetrics;
 import io.prometheus.metrics.instrumentation.jvm.JvmGarbageCollectorMetrics;

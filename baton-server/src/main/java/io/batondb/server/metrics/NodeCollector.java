@@ -1,8 +1,8 @@
 package io.batondb.server.metrics;
 
-import io.batondb.core.metrics.NodeMetrics;
-import io.batondb.core.metrics.RequestCounters;
-import io.batondb.core.metrics.RequestKind;
+import io.batondb.core.node.metrics.NodeMetrics;
+import io.batondb.core.node.metrics.RequestCounters;
+import io.batondb.core.node.metrics.RequestKind;
 import io.batondb.protocol.ErrorCode;
 import io.batondb.protocol.cluster.PairStatus;
 import io.batondb.protocol.cluster.Problem;

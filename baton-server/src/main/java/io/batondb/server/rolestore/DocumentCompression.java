@@ -1,6 +1,6 @@
 package io.batondb.server.rolestore;
 
-import io.batondb.core.port.RoleStore;
+import io.batondb.core.control.port.RoleStore;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;

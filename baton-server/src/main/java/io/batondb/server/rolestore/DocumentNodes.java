@@ -1,6 +1,6 @@
 package io.batondb.server.rolestore;
 
-import io.batondb.core.port.RoleStore;
+import io.batondb.core.control.port.RoleStore;
 import java.net.URLDecoder;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;

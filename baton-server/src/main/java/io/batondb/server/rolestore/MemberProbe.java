@@ -1,6 +1,6 @@
 package io.batondb.server.rolestore;
 
-import io.batondb.core.port.RoleStore;
+import io.batondb.core.message.RoleStoreContact;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -33,10 +33,10 @@ final class MemberProbe implements MemberSession.Listener {
     disconnectedTickCount = session.isConnected() ? 0 : disconnectedTickCount + 1;
   }
 
-  RoleStore.Member getMember() {
+  RoleStoreContact getMember() {
     boolean connected = session != null && session.isConnected();
     boolean known = connected || disconnectedTickCount >= UNREACHABLE_TICK_COUNT;
-    return new RoleStore.Member(member, near, known ? connected : null);
+    return new RoleStoreContact(member, near, known ? connected : null);
   }
 
   void close() {

@@ -1,7 +1,7 @@
 package io.batondb.server.rolestore;
 
-import io.batondb.core.port.RoleStore;
-import io.batondb.protocol.net.Address;
+import io.batondb.core.control.port.RoleStore;
+import io.batondb.protocol.Address;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;

@@ -1,17 +1,17 @@
 package io.batondb.server.rolestore;
 
-import io.batondb.core.metadata.Documents;
-import io.batondb.core.port.RoleStore;
+import io.batondb.core.control.metadata.Documents;
+import io.batondb.core.control.port.RoleStore;
 import io.batondb.protocol.BatonException;
 import io.batondb.protocol.ErrorCode;
 import io.batondb.protocol.Json;
 import io.batondb.protocol.cluster.InboundLink;
 import io.batondb.protocol.cluster.Topology;
-import io.batondb.protocol.net.NettyRuntime;
-import io.batondb.protocol.net.TransportSecurity;
 import io.batondb.protocol.wire.MessageCodec;
 import io.batondb.server.config.PairConfig;
 import io.batondb.server.config.RoleStoreAccess;
+import io.batondb.transport.NettyRuntime;
+import io.batondb.transport.TransportSecurity;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;

@@ -1,9 +1,9 @@
 package io.batondb.server.rolestore;
 
-import io.batondb.protocol.net.TransportSecurity;
-import io.batondb.protocol.security.Caller;
-import io.batondb.protocol.security.Permission;
-import io.batondb.protocol.security.TlsDirectory;
+import io.batondb.protocol.Caller;
+import io.batondb.protocol.Permission;
+import io.batondb.transport.TransportSecurity;
+import io.batondb.transport.security.TlsDirectory;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;

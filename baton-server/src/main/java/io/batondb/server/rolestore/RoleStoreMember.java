@@ -1,10 +1,10 @@
 package io.batondb.server.rolestore;
 
+import io.batondb.protocol.Address;
 import io.batondb.protocol.BatonException;
-import io.batondb.protocol.net.Address;
-import io.batondb.protocol.net.TransportSecurity;
 import io.batondb.server.config.ListenAddresses;
 import io.batondb.server.config.RoleStoreConfig;
+import io.batondb.transport.TransportSecurity;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;

@@ -1,10 +1,10 @@
 package io.batondb.server.rolestore;
 
 import io.batondb.protocol.BatonException;
-import io.batondb.protocol.security.Identity;
-import io.batondb.protocol.security.Permission;
-import io.batondb.protocol.security.TlsDirectory;
-import io.batondb.protocol.security.TrustRule;
+import io.batondb.protocol.Permission;
+import io.batondb.transport.security.Identity;
+import io.batondb.transport.security.TlsDirectory;
+import io.batondb.transport.security.TrustRule;
 import java.security.cert.X509Certificate;
 import java.util.Map;
 import java.util.Objects;

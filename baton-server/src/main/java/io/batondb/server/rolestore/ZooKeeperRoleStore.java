@@ -1,7 +1,8 @@
 package io.batondb.server.rolestore;
 
-import io.batondb.core.port.RoleStore;
-import io.batondb.protocol.net.Address;
+import io.batondb.core.control.port.RoleStore;
+import io.batondb.core.message.RoleStoreContact;
+import io.batondb.protocol.Address;
 import io.batondb.protocol.runtime.Scheduler;
 import io.batondb.protocol.runtime.StallDetector;
 import io.batondb.server.config.RoleStoreAccess;
@@ -201,7 +202,7 @@ public final class ZooKeeperRoleStore implements RoleStore, AutoCloseable {
   }
 
   @Override
-  public List<Member> getMembers() {
+  public List<RoleStoreContact> getMembers() {
     return probes.stream().map(MemberProbe::getMember).toList();
   }
 

@@ -1,19 +1,19 @@
 package io.batondb.server.warmup;
 
-import io.batondb.core.Node;
-import io.batondb.core.NodeSettings;
-import io.batondb.core.PeerMessages;
-import io.batondb.core.metadata.Documents;
-import io.batondb.core.port.Disk;
-import io.batondb.core.port.NodeEnvironment;
-import io.batondb.core.port.RoleStore;
+import io.batondb.core.common.NodeSettings;
+import io.batondb.core.control.metadata.Documents;
+import io.batondb.core.control.port.Disk;
+import io.batondb.core.control.port.RoleStore;
+import io.batondb.core.message.PeerMessages;
+import io.batondb.core.node.Node;
+import io.batondb.core.node.NodeEnvironment;
 import io.batondb.protocol.cluster.ServerInfo;
-import io.batondb.protocol.net.NettyRuntime;
-import io.batondb.server.ThreadedCodecPool;
+import io.batondb.server.codec.ThreadedCodecPool;
 import io.batondb.storage.log.LogSettings;
 import io.batondb.storage.log.WriteAheadLog;
 import io.batondb.storage.rows.RocksRowStore;
 import io.batondb.storage.rows.RowStoreSettings;
+import io.batondb.transport.NettyRuntime;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -89,12 +89,12 @@ final class ScratchPair implements AutoCloseable, Disk {
   }
 
   @Override
-  public void setAsideAndRestart(String reason) {
+  public void quarantineAndRestart(String reason) {
     onFailure.accept(new IllegalStateException(reason));
   }
 
   @Override
-  public void deleteSetAside() {}
+  public void deleteQuarantine() {}
 
   @Override
   public void close() {

@@ -1,6 +1,6 @@
 package io.batondb.server.warmup;
 
-import io.batondb.core.port.RoleStore;
+import io.batondb.core.control.port.RoleStore;
 import io.batondb.protocol.runtime.Scheduler;
 import java.time.Duration;
 import java.util.ArrayList;

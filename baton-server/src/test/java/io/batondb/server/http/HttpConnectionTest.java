@@ -2,7 +2,7 @@ package io.batondb.server.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.batondb.protocol.net.TransportSecurity;
+import io.batondb.transport.TransportSecurity;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;

@@ -2,16 +2,16 @@ package io.batondb.server.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.batondb.core.load.LoadProgress;
-import io.batondb.core.status.WriteHealth;
+import io.batondb.core.control.status.WriteHealth;
+import io.batondb.producer.load.LoadProgress;
 import io.batondb.protocol.Receipt;
 import io.batondb.protocol.cluster.ServerInfo;
-import io.batondb.protocol.net.TransportSecurity;
 import io.batondb.protocol.schema.Column;
 import io.batondb.protocol.schema.TableSchema;
 import io.batondb.server.TestAddresses;
 import io.batondb.server.config.RoleStoreAccess;
 import io.batondb.server.config.ServerConfig;
+import io.batondb.transport.TransportSecurity;
 import io.swagger.v3.parser.OpenAPIV3Parser;
 import io.swagger.v3.parser.core.models.ParseOptions;
 import java.io.IOException;

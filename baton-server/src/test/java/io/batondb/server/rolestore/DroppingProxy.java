@@ -1,6 +1,6 @@
 package io.batondb.server.rolestore;
 
-import io.batondb.protocol.net.Address;
+import io.batondb.protocol.Address;
 import io.batondb.server.TestAddresses;
 import java.io.IOException;
 import java.io.UncheckedIOException;

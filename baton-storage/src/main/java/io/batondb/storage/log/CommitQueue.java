@@ -17,12 +17,12 @@ final class CommitQueue {
   /** Bounds the latency of a batch. A single larger write forms a batch by itself. */
   private static final int MAX_BATCH_BYTES = 4 << 20;
 
-  record PendingWrite(
+  record QueuedWrite(
       LogCatalog.Change change, int recordBytes, long payloadBytes, Runnable onDurable) {}
 
   private final ReentrantLock lock = new ReentrantLock();
   private final Condition changed = lock.newCondition();
-  private final Deque<PendingWrite> writes = new ArrayDeque<>();
+  private final Deque<QueuedWrite> writes = new ArrayDeque<>();
   private final long minIntervalNanos;
   private long queuedBytes;
   private long nextBatchNanos = System.nanoTime();
@@ -32,7 +32,7 @@ final class CommitQueue {
     this.minIntervalNanos = minSyncInterval.toNanos();
   }
 
-  void add(PendingWrite write) {
+  void add(QueuedWrite write) {
     lock.lock();
     try {
       writes.addLast(write);
@@ -46,7 +46,7 @@ final class CommitQueue {
   }
 
   /** Waits for the next batch. Returns an empty list once the queue is closed and drained. */
-  List<PendingWrite> takeBatch() throws InterruptedException {
+  List<QueuedWrite> takeBatch() throws InterruptedException {
     lock.lock();
     try {
       while (writes.isEmpty() && !closed) {
@@ -63,8 +63,8 @@ final class CommitQueue {
     }
   }
 
-  private List<PendingWrite> removeBatch() {
-    List<PendingWrite> batch = new ArrayList<>();
+  private List<QueuedWrite> removeBatch() {
+    List<QueuedWrite> batch = new ArrayList<>();
     long batchBytes = 0;
     while (!writes.isEmpty()
         && (batch.isEmpty() || batchBytes + writes.getFirst().recordBytes() <= MAX_BATCH_BYTES)) {

@@ -22,7 +22,7 @@ final class SparePool implements AutoCloseable {
   private static final int RESERVED_SPARE_COUNT = 4;
 
   /**
-   * A save of the row store frees many segments at once. Each one that is deleted must be
+   * A checkpoint of the row store frees many segments at once. Each one that is deleted must be
    * zero-filled again, which doubles its writes.
    */
   private static final int MAX_SPARE_COUNT = 16;

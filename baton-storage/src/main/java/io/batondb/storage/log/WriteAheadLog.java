@@ -5,7 +5,7 @@ import io.batondb.raft.LogEntry;
 import io.batondb.raft.LogStore;
 import io.batondb.raft.LogWrite;
 import io.batondb.raft.RecoveredLog;
-import io.batondb.storage.log.CommitQueue.PendingWrite;
+import io.batondb.storage.log.CommitQueue.QueuedWrite;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.io.UncheckedIOException;
@@ -141,13 +141,13 @@ public final class WriteAheadLog implements ServerLog, AutoCloseable {
     long payloadBytes = RecordCodec.computePayloadBytes(copy);
     pendingBytes += payloadBytes;
     queue.add(
-        new PendingWrite(
+        new QueuedWrite(
             new LogCatalog.Change(copy, result), (int) recordBytes, payloadBytes, onDurable));
   }
 
   private void commitBatches() throws IOException {
     try {
-      List<PendingWrite> batch = queue.takeBatch();
+      List<QueuedWrite> batch = queue.takeBatch();
       for (; !batch.isEmpty() && !failureLatch.hasFailed(); batch = queue.takeBatch()) {
         commitBatch(batch);
       }
@@ -156,10 +156,10 @@ public final class WriteAheadLog implements ServerLog, AutoCloseable {
     }
   }
 
-  private void commitBatch(List<PendingWrite> batch) throws IOException {
+  private void commitBatch(List<QueuedWrite> batch) throws IOException {
     List<LogCatalog.Change> changes = new ArrayList<>(batch.size());
     int bodyBytes = 0;
-    for (PendingWrite write : batch) {
+    for (QueuedWrite write : batch) {
       changes.add(write.change());
       bodyBytes += write.recordBytes();
     }
@@ -168,8 +168,8 @@ public final class WriteAheadLog implements ServerLog, AutoCloseable {
     writer.prepareNextBatch();
   }
 
-  private void completeWrites(List<PendingWrite> batch) {
-    for (PendingWrite write : batch) {
+  private void completeWrites(List<QueuedWrite> batch) {
+    for (QueuedWrite write : batch) {
       pendingBytes -= write.payloadBytes();
       if (!isStopped()) {
         write.onDurable().run();

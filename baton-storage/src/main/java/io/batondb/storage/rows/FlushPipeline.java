@@ -3,7 +3,7 @@ package io.batondb.storage.rows;
 import io.batondb.core.port.Retention;
 import io.batondb.core.port.RowBatch;
 import io.batondb.core.port.RowStoreMetrics;
-import io.batondb.protocol.runtime.Batcher;
+import io.batondb.protocol.Batcher;
 import io.batondb.protocol.schema.RowBlock;
 import java.io.IOException;
 import java.time.Duration;
@@ -39,7 +39,7 @@ final class FlushPipeline {
    * The replicas of a partition get the same rows, and would otherwise all flush at the same
    * moment.
    */
-  private static final double SAVE_JITTER = 0.125;
+  private static final double CHECKPOINT_JITTER = 0.125;
 
   private final RowFiles files;
   private final Workers workers;
@@ -61,8 +61,8 @@ final class FlushPipeline {
   private long firstOpenNumber = 1;
   private long openBytes;
   private long pendingBytes;
-  private long unsavedBytes;
-  private long saveDueBytes;
+  private long uncheckpointedBytes;
+  private long checkpointDueBytes;
   private Shared<FileView> view;
   private volatile RowStoreMetrics.Disk diskMetrics = RowStoreMetrics.Disk.NONE;
 
@@ -78,7 +78,7 @@ final class FlushPipeline {
     this.files = files;
     this.workers = workers;
     this.bufferBytes = bufferBytes;
-    saveDueBytes = chooseSaveDueBytes();
+    checkpointDueBytes = chooseCheckpointDueBytes();
     largeTables = new LargeTables(files, bufferBytes);
     chunkPool = new ChunkPool(OVERLOAD_BUFFER_COUNT * bufferBytes);
     flushThread = workers.createBackgroundPool("rows-flush", 1);
@@ -145,9 +145,9 @@ final class FlushPipeline {
     getFlush(buffer.getFlushNumber()).memoryBytes += addedBytes;
     openBytes += addedBytes;
     pendingBytes += addedBytes;
-    unsavedBytes += addedBytes;
+    uncheckpointedBytes += addedBytes;
     pacer.setBacklog((double) pendingBytes / bufferBytes);
-    // The margin lets the save that is due near bufferBytes share its flush with the rows.
+    // The margin lets the checkpoint that is due near bufferBytes share its flush with the rows.
     if (openBytes >= bufferBytes + bufferBytes / 4
         || getEndNumber() - firstOpenNumber > MAX_OPEN_FLUSHES) {
       startOpenFlushes();
@@ -194,12 +194,12 @@ final class FlushPipeline {
   }
 
   /** Flushes all buffers, and {@code metadata} with the last of them. */
-  void saveMetadata(StoreMetadata metadata, Runnable onDurable) {
+  void checkpointMetadata(StoreMetadata metadata, Runnable onDurable) {
     Flush flush = getFlush(Math.max(firstOpenNumber, getEndNumber() - 1));
     flush.metadata = metadata;
     flush.callbacks.add(onDurable);
-    unsavedBytes = 0;
-    saveDueBytes = chooseSaveDueBytes();
+    uncheckpointedBytes = 0;
+    checkpointDueBytes = chooseCheckpointDueBytes();
     startOpenFlushes();
   }
 
@@ -235,7 +235,7 @@ final class FlushPipeline {
     largeTables.updateTables(inputs);
     pacer.runTasks(FlushWriter.createTasks(files, pacer, largeTables, inputs));
     if (workers.isStopped()) {
-      return; // A task has failed or was skipped, so the metadata must not be saved.
+      return; // A task has failed or was skipped, so the metadata must not be checkpointed.
     }
     if (metadata != null) {
       files.writeMetadata(metadata);
@@ -291,9 +291,10 @@ final class FlushPipeline {
     flushThread.execute(() -> reclaimer.setRetention(segment.getId(), retention));
   }
 
-  private long chooseSaveDueBytes() {
+  private long chooseCheckpointDueBytes() {
     return Math.round(
-        bufferBytes * ThreadLocalRandom.current().nextDouble(1 - SAVE_JITTER, 1 + SAVE_JITTER));
+        bufferBytes
+            * ThreadLocalRandom.current().nextDouble(1 - CHECKPOINT_JITTER, 1 + CHECKPOINT_JITTER));
   }
 
   long getPendingBytes() {
@@ -304,8 +305,8 @@ final class FlushPipeline {
     return diskMetrics;
   }
 
-  boolean isSaveDue() {
-    return unsavedBytes >= saveDueBytes;
+  boolean isCheckpointDue() {
+    return uncheckpointedBytes >= checkpointDueBytes;
   }
 
   boolean isBacklogged() {

@@ -11,8 +11,8 @@ import org.rocksdb.RocksDBException;
 
 /**
  * The few tables that get {@linkplain WindowLayout#createDedicated dedicated windows}, whose shards
- * are flushed and compacted in parallel. The set is not saved: the first flush of a table finds its
- * size again. Only the flush thread changes it, between flushes.
+ * are flushed and compacted in parallel. The set is not checkpointed: the first flush of a table
+ * finds its size again. Only the flush thread changes it, between flushes.
  */
 final class LargeTables {
   /** A large table has at least the inverse of this as its share of the store. */

@@ -1,8 +1,8 @@
 package io.batondb.storage.rows;
 
 import io.batondb.core.port.RowQuery;
+import io.batondb.protocol.Batcher;
 import io.batondb.protocol.Limits;
-import io.batondb.protocol.runtime.Batcher;
 import io.batondb.protocol.schema.RowPage;
 import java.io.IOException;
 import java.util.ArrayList;

@@ -23,8 +23,8 @@ import org.rocksdb.RocksDBException;
 /**
  * A {@link RowStore} that buffers rows on the heap, and flushes them into RocksDB as sorted files.
  *
- * <p>The owner thread copies rows into the buffers, and never calls RocksDB. The keys of saved
- * states are independent of keyspaces.
+ * <p>The owner thread copies rows into the buffers, and never calls RocksDB. The keys of
+ * checkpointed states are independent of keyspaces.
  */
 public final class RocksRowStore implements RowStore, AutoCloseable {
   private static final int LOOKUP_BATCH_SIZE = 32;
@@ -44,7 +44,7 @@ public final class RocksRowStore implements RowStore, AutoCloseable {
   private final ReadQueue scans;
   private final LookupPlanner planner;
   private final AtomicBoolean closed = new AtomicBoolean();
-  private boolean saveInProgress;
+  private boolean checkpointInProgress;
 
   private RocksRowStore(
       RowFiles files, Workers workers, StoreMetadata recovered, RowStoreSettings settings) {
@@ -209,26 +209,27 @@ public final class RocksRowStore implements RowStore, AutoCloseable {
   }
 
   @Override
-  public void saveStates(Map<Integer, byte[]> states, Runnable onDurable) {
-    if (saveInProgress) {
+  public void checkpointStates(Map<Integer, byte[]> states, Runnable onDurable) {
+    if (checkpointInProgress) {
       throw new IllegalStateException(
           "saveStates with keys=%s was called while another call is in progress"
               .formatted(states.keySet()));
     }
-    saveInProgress = true;
+    checkpointInProgress = true;
     List<Shared<Segment>> droppedSegments = catalog.takeDroppedSegments();
-    pipeline.saveMetadata(
+    pipeline.checkpointMetadata(
         new StoreMetadata(recovered.openCount(), catalog.listEntries(), Map.copyOf(states)),
         () -> {
-          saveInProgress = false;
+          checkpointInProgress = false;
           droppedSegments.forEach(Shared::release);
           onDurable.run();
         });
   }
 
   @Override
-  public boolean isSaveDue() {
-    return !saveInProgress && (pipeline.isSaveDue() || catalog.hasUnsavedDrops());
+  public boolean isCheckpointDue() {
+    return !checkpointInProgress
+        && (pipeline.isCheckpointDue() || catalog.hasUncheckpointedDrops());
   }
 
   @Override

@@ -138,25 +138,25 @@ final class RowFiles implements AutoCloseable {
    * Loads the metadata, durably increments its open count, and finds the segments of each family.
    */
   StoreMetadata recoverMetadata() throws IOException, RocksDBException {
-    StoreMetadata saved;
+    StoreMetadata checkpointed;
     try (var readOptions = new ReadOptions().setTotalOrderSeek(true);
         RocksIterator iterator = database.newIterator(readOptions)) {
-      saved = StoreMetadata.load(iterator, directory.path());
-      List<Long> savedIds =
-          saved.segments().stream().map(StoreMetadata.SegmentEntry::segmentId).toList();
-      damagedSegments.loadMarkers(savedIds);
+      checkpointed = StoreMetadata.load(iterator, directory.path());
+      List<Long> checkpointedIds =
+          checkpointed.segments().stream().map(StoreMetadata.SegmentEntry::segmentId).toList();
+      damagedSegments.loadMarkers(checkpointedIds);
       for (Family family : families) {
         try {
           findSegments(family, readOptions);
         } catch (RocksDBException failure) {
           family.markDamaged(failure);
-          addPossibleSegments(family, savedIds);
+          addPossibleSegments(family, checkpointedIds);
         }
       }
     }
-    int openCount = saved.openCount() + 1;
-    writeMetadata(new StoreMetadata(openCount, saved.segments(), Map.of()));
-    return new StoreMetadata(openCount, saved.segments(), saved.states());
+    int openCount = checkpointed.openCount() + 1;
+    writeMetadata(new StoreMetadata(openCount, checkpointed.segments(), Map.of()));
+    return new StoreMetadata(openCount, checkpointed.segments(), checkpointed.states());
   }
 
   /** It takes one seek per segment, whatever the size of the data. */
@@ -186,7 +186,8 @@ final class RowFiles implements AutoCloseable {
   }
 
   /**
-   * Returns the segments that have rows but are not in {@code metadata}: dropped, or never saved.
+   * Returns the segments that have rows but are not in {@code metadata}: dropped, or never
+   * checkpointed.
    */
   List<Long> findOrphanSegments(StoreMetadata metadata) {
     Set<Long> segmentIds = new HashSet<>();

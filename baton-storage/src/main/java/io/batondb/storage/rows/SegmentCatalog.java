@@ -15,8 +15,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Maps (keyspace, table) to segments. Only the owner thread uses it.
  *
- * <p>It is saved with the states, so a drop becomes durable together with them. The catalog holds a
- * reference to a dropped segment until then.
+ * <p>It is checkpointed with the states, so a drop becomes durable together with them. The catalog
+ * holds a reference to a dropped segment until then.
  */
 final class SegmentCatalog {
   /**
@@ -46,8 +46,8 @@ final class SegmentCatalog {
   private int nextSegmentTag;
 
   /**
-   * {@code deleter} gets each dropped segment that neither the saved catalog, a read nor a snapshot
-   * refers to.
+   * {@code deleter} gets each dropped segment that neither the checkpointed catalog, a read nor a
+   * snapshot refers to.
    */
   SegmentCatalog(StoreMetadata metadata, Consumer<Segment> deleter) {
     this.deleter = deleter;
@@ -153,7 +153,7 @@ final class SegmentCatalog {
     return segmentIndex.size();
   }
 
-  boolean hasUnsavedDrops() {
+  boolean hasUncheckpointedDrops() {
     return !droppedSegments.isEmpty();
   }
 

@@ -19,7 +19,7 @@ import org.rocksdb.RocksDBException;
  *
  * <p>The executors' queues are bounded by their submitters: flushes by {@code isOverloaded}, and
  * reads by the limits of the partitions. After a failure no further task runs, so that no state is
- * saved without the rows before it.
+ * checkpointed without the rows before it.
  */
 final class Workers implements AutoCloseable {
   private final Executor owner;

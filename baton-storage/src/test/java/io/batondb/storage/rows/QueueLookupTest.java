@@ -79,7 +79,7 @@ final class QueueLookupTest {
     writeRows(6, RUN_LENGTH, true);
     pollUntilFirstPageIsFull(query);
 
-    driver.saveStates(Map.of());
+    driver.checkpointStates(Map.of());
     writeRows(RUN_LENGTH / 2, 1, false);
     assertThat(readFirstPage(query)).isEqualTo(selectFirstPage(query));
     RowPage snapshotPage =
@@ -121,14 +121,14 @@ final class QueueLookupTest {
     int deleteCount = 2 * FileView.MAX_SKIPPED_ENTRIES;
     writeRows(0, deleteCount, true);
     writeRows(deleteCount, 10, false);
-    driver.saveStates(Map.of());
+    driver.checkpointStates(Map.of());
     // The snapshot delays the compaction that would remove the deletes.
     driver.getStore().openSnapshot(0);
     driver.getStore().setRetention(0, TABLE_ID, new Retention(null, 0, version));
     RowQuery query = TestRows.createLookup(1, 10, false);
     var withTombstones = new RowQuery(TABLE_ID, query.range(), 10, true);
     driver.runUntil(() -> {
-      driver.saveStates(Map.of());
+      driver.checkpointStates(Map.of());
       return readFirstPage(withTombstones).equals(selectFirstPage(query));
     });
 
@@ -161,7 +161,7 @@ final class QueueLookupTest {
             delete);
       }
       if (random.nextInt(50) == 0) {
-        driver.saveStates(Map.of());
+        driver.checkpointStates(Map.of());
       }
       var range =
           new RowRange(

@@ -27,8 +27,8 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /**
  * Compares a store that reclaims with a {@link RowModel} that keeps every mutation, so a version
- * that reappears is a difference. Like a replica, it sets the retention only after a save, and
- * replays the unsaved writes after a restart.
+ * that reappears is a difference. Like a replica, it sets the retention only after a checkpoint,
+ * and replays the uncheckpointed writes after a restart.
  */
 final class RetentionModelTest {
   private static final int SEED_COUNT = Integer.getInteger("baton.rows.seedCount", 2);
@@ -50,7 +50,7 @@ final class RetentionModelTest {
   @TempDir Path directory;
   private final List<RowModel> models =
       Stream.generate(RowModel::new).limit(KEYSPACE_COUNT).toList();
-  private final List<Consumer<RocksRowStore>> unsavedOperations = new ArrayList<>();
+  private final List<Consumer<RocksRowStore>> uncheckpointedOperations = new ArrayList<>();
   private final Deque<OpenSnapshot> snapshots = new ArrayDeque<>();
   private SplittableRandom random;
   private StoreDriver driver;
@@ -112,7 +112,7 @@ final class RetentionModelTest {
       models.get(keyspace).removeKeys(TABLE_ID, keys);
       applyOperation(store -> store.removeKeys(keyspace, TABLE_ID, keys));
     } else if (choice < 65) {
-      saveAndSetRetention();
+      checkpointAndSetRetention();
     } else if (choice < 66) {
       restartStore();
     } else if (choice < 70) {
@@ -145,7 +145,7 @@ final class RetentionModelTest {
 
   private void applyOperation(Consumer<RocksRowStore> operation) {
     driver.runUntil(() -> !driver.getStore().isOverloaded());
-    unsavedOperations.add(operation);
+    uncheckpointedOperations.add(operation);
     operation.accept(driver.getStore());
   }
 
@@ -194,9 +194,9 @@ final class RetentionModelTest {
             query);
   }
 
-  private void saveAndSetRetention() {
-    driver.saveStates(Map.of());
-    unsavedOperations.clear();
+  private void checkpointAndSetRetention() {
+    driver.checkpointStates(Map.of());
+    uncheckpointedOperations.clear();
     IntStream.range(0, KEYSPACE_COUNT)
         .forEach(keyspace -> driver.getStore().setRetention(keyspace, TABLE_ID, getRetention()));
   }
@@ -205,7 +205,7 @@ final class RetentionModelTest {
     driver.close();
     snapshots.clear();
     driver = new StoreDriver(directory, BUFFER_BYTES);
-    for (Consumer<RocksRowStore> operation : unsavedOperations) {
+    for (Consumer<RocksRowStore> operation : uncheckpointedOperations) {
       operation.accept(driver.getStore());
     }
   }
@@ -224,9 +224,9 @@ final class RetentionModelTest {
       writeRows(keyspace, deletes.build());
     }
     nowMicros += 10 * ttlMicros;
-    saveAndSetRetention();
+    checkpointAndSetRetention();
     driver.runUntil(() -> {
-      driver.saveStates(Map.of());
+      driver.checkpointStates(Map.of());
       return IntStream.range(0, KEYSPACE_COUNT)
           .allMatch(keyspace -> driver.readPage(keyspace, allRows).rows().rowCount() == 0);
     });

@@ -81,7 +81,7 @@ final class RocksRowStoreTest {
         List.of(
             new RowBatch(TABLE_ID, 1, 5, unchanged),
             new RowBatch(TABLE_ID, 0, 5, changed, List.of(90_000L, 7L, 80_000L))));
-    driver.saveStates(Map.of());
+    driver.checkpointStates(Map.of());
     restartStore();
     RowPage first =
         driver.readPage(0, new RowQuery(TABLE_ID, RowRange.ALL, 10, true, Retention.NONE, 80_000));
@@ -102,7 +102,7 @@ final class RocksRowStoreTest {
   }
 
   @Test
-  void backlogLeavesRoomForMoreWritesAndEndsWithoutASave() {
+  void backlogLeavesRoomForMoreWritesAndEndsWithoutACheckpoint() {
     int writtenCount = 0;
     for (; !store.isBacklogged(); writtenCount++) {
       store.write(0, createRows(writtenCount, 0, 1, 1000));
@@ -120,16 +120,16 @@ final class RocksRowStoreTest {
       store.write(0, createRows(writtenCount, 0, 1, 1000));
     }
     assertThat(writtenCount * 1000).isBetween(2 * BUFFER_BYTES, 3 * BUFFER_BYTES);
-    assertThat(store.isSaveDue()).isTrue();
-    driver.saveStates(Map.of());
+    assertThat(store.isCheckpointDue()).isTrue();
+    driver.checkpointStates(Map.of());
     assertThat(store.isOverloaded()).isFalse();
-    assertThat(store.isSaveDue()).isFalse();
+    assertThat(store.isCheckpointDue()).isFalse();
   }
 
   @Test
   void readsThatRaceWithWritesSeeAllEarlierRowsWithoutGaps() {
     int stepCount = 4000;
-    var answeredCount = new AtomicInteger();
+    var responseCount = new AtomicInteger();
     for (int step = 0; step < stepCount; step++) {
       int writtenCount = (step + 1) * 50;
       store.write(0, createRows(1, step * 50, 50, 20));
@@ -145,14 +145,14 @@ final class RocksRowStoreTest {
             assertThat(sortKeys.getFirst())
                 .isGreaterThanOrEqualTo(writtenCount - 1)
                 .isEqualTo(sortKeys.getLast() + 49);
-            answeredCount.incrementAndGet();
+            responseCount.incrementAndGet();
           },
           StoreDriver::failOnDamage);
       driver.runQueuedTasks();
-      int minimumAnsweredCount = step - 64;
-      driver.runUntil(() -> !store.isOverloaded() && answeredCount.get() >= minimumAnsweredCount);
+      int minimumResponseCount = step - 64;
+      driver.runUntil(() -> !store.isOverloaded() && responseCount.get() >= minimumResponseCount);
     }
-    driver.runUntil(() -> answeredCount.get() == stepCount);
+    driver.runUntil(() -> responseCount.get() == stepCount);
   }
 
   @Test
@@ -160,7 +160,7 @@ final class RocksRowStoreTest {
     List<RowBatch> rows = TestRows.createRows(1, 0, 500, 1000);
     store.write(0, rows);
     List<String> expected = RowModel.formatRows(driver.readPage(0, SCAN).rows());
-    store.saveStates(Map.of(), () -> store.write(1, TestRows.createRows(2, 0, 500, 1000)));
+    store.checkpointStates(Map.of(), () -> store.write(1, TestRows.createRows(2, 0, 500, 1000)));
     // The read takes the buffer, and is dispatched after the flush's completion and the next write.
     driver.awaitQueuedTask();
     assertThat(RowModel.formatRows(driver.readPage(0, SCAN).rows()))
@@ -169,18 +169,18 @@ final class RocksRowStoreTest {
   }
 
   @Test
-  void dropBecomesDurableOnlyWithTheNextSave() throws IOException {
+  void dropBecomesDurableOnlyWithTheNextCheckpoint() throws IOException {
     store.write(0, createRows(1, 0, 10, 10));
-    driver.saveStates(Map.of());
+    driver.checkpointStates(Map.of());
     store.dropKeyspace(0);
-    assertThat(store.isSaveDue()).isTrue();
+    assertThat(store.isCheckpointDue()).isTrue();
     store.write(0, createRows(2, 0, 4000, 1000));
     driver.runUntil(() -> !store.isOverloaded());
     restartStore();
     assertThat(driver.readPage(0, SCAN).rows().rowCount()).isEqualTo(10);
     driver.runUntil(() -> TestRows.sumTableFileBytes(directory) < 100_000);
     store.dropKeyspace(0);
-    driver.saveStates(Map.of());
+    driver.checkpointStates(Map.of());
     restartStore();
     assertThat(driver.readPage(0, SCAN).rows().rowCount()).isZero();
   }
@@ -191,8 +191,8 @@ final class RocksRowStoreTest {
     store.write(1, createRows(1, 0, 10, 10));
     RowStore.Snapshot snapshot = store.openSnapshot(0);
     store.dropTable(0, TABLE_ID);
-    driver.saveStates(Map.of());
-    driver.saveStates(Map.of());
+    driver.checkpointStates(Map.of());
+    driver.checkpointStates(Map.of());
     assertThat(
             driver
                 .<RowPage>awaitResult(
@@ -209,11 +209,11 @@ final class RocksRowStoreTest {
   void droppedRowsFreeTheirSpaceAfterASnapshotOfAnotherKeyspace() {
     store.write(0, createRows(1, 0, 900, 1000));
     store.write(1, createRows(1, 0, 10, 10));
-    driver.saveStates(Map.of());
+    driver.checkpointStates(Map.of());
     RowStore.Snapshot snapshot = store.openSnapshot(1);
     store.dropKeyspace(0);
-    for (int saveIndex = 0; saveIndex < 5; saveIndex++) {
-      driver.saveStates(Map.of());
+    for (int checkpointIndex = 0; checkpointIndex < 5; checkpointIndex++) {
+      driver.checkpointStates(Map.of());
     }
     assertThat(
             driver
@@ -232,9 +232,9 @@ final class RocksRowStoreTest {
       store.write(keyspace, createRows(1, 0, 10, 10));
     }
     store.write(FamilyName.SHARD_COUNT, createRows(1, 0, 900, 1000));
-    driver.saveStates(Map.of());
+    driver.checkpointStates(Map.of());
     store.dropKeyspace(FamilyName.SHARD_COUNT);
-    driver.saveStates(Map.of());
+    driver.checkpointStates(Map.of());
 
     driver.runUntil(() -> TestRows.sumTableFileBytes(directory) < 100_000);
     assertThat(driver.readPage(0, SCAN).rows().rowCount()).isEqualTo(10);
@@ -243,10 +243,10 @@ final class RocksRowStoreTest {
   @Test
   void collectedTombstonesFreeTheSpaceOfTheirRows() {
     store.write(0, createRows(1, 0, 900, 1000));
-    driver.saveStates(Map.of());
+    driver.checkpointStates(Map.of());
     var deletes = new RowBatch(TABLE_ID, 1000, 2, createRows(1, 0, 890, -1).getFirst().rows());
     store.write(0, List.of(deletes));
-    driver.saveStates(Map.of());
+    driver.checkpointStates(Map.of());
     store.setRetention(0, TABLE_ID, new Retention(null, 0, 3));
 
     driver.runUntil(() -> TestRows.sumTableFileBytes(directory) < 100_000);
@@ -256,12 +256,12 @@ final class RocksRowStoreTest {
   @Test
   void compactionKeepsTheHighestVersionAndBoundsTheFileCount() {
     byte[] key = StoreDriver.createKey(1, 0);
-    int saveCount = 6 * RocksOptions.SORTED_RUN_TARGET;
-    for (int version = saveCount; version > 0; version--) {
+    int checkpointCount = 6 * RocksOptions.SORTED_RUN_TARGET;
+    for (int version = checkpointCount; version > 0; version--) {
       var rows = new RowBlock.Builder();
       rows.add(key, new byte[version], version);
-      store.write(0, List.of(new RowBatch(TABLE_ID, saveCount - version, 1, rows.build())));
-      driver.saveStates(Map.of(0, new byte[1]));
+      store.write(0, List.of(new RowBatch(TABLE_ID, checkpointCount - version, 1, rows.build())));
+      driver.checkpointStates(Map.of(0, new byte[1]));
     }
     // The rows and the metadata each have a column family.
     driver.runUntil(
@@ -269,13 +269,13 @@ final class RocksRowStoreTest {
     assertThat(RowModel.formatRows(driver.readPage(0, SCAN).rows()))
         .singleElement()
         .asString()
-        .contains("@%d=%d:".formatted(saveCount, saveCount));
+        .contains("@%d=%d:".formatted(checkpointCount, checkpointCount));
   }
 
   @Test
   void contractViolationsAreRejected() {
-    store.saveStates(Map.of(), () -> {});
-    assertThatThrownBy(() -> store.saveStates(Map.of(), () -> {}))
+    store.checkpointStates(Map.of(), () -> {});
+    assertThatThrownBy(() -> store.checkpointStates(Map.of(), () -> {}))
         .hasMessageContaining("in progress");
     RowStore.Snapshot snapshot = store.openSnapshot(7);
     snapshot.release();

@@ -45,7 +45,7 @@ final class RowDamageTest {
       for (int keyspace = 0; keyspace < KEYSPACE_COUNT; keyspace++) {
         driver.getStore().write(keyspace, createRows(keyspace, 0, ROW_COUNT, VALUE_BYTES));
       }
-      driver.saveStates(Map.of(0, new byte[] {7}));
+      driver.checkpointStates(Map.of(0, new byte[] {7}));
       List<Object> rows = new ArrayList<>();
       for (int keyspace = 0; keyspace < KEYSPACE_COUNT; keyspace++) {
         rows.add(RowModel.formatRows(driver.readPage(keyspace, SCAN).rows()));
@@ -97,7 +97,7 @@ final class RowDamageTest {
       driver.getStore().dropKeyspace(keyspace);
       driver.getStore().write(keyspace, createRows(keyspace, 0, ROW_COUNT, VALUE_BYTES));
     }
-    driver.saveStates(Map.of());
+    driver.checkpointStates(Map.of());
   }
 
   @ParameterizedTest(name = "seed={0}")
@@ -133,7 +133,7 @@ final class RowDamageTest {
     try (var driver = new StoreDriver(directory, BUFFER_BYTES)) {
       verifyReads(driver, expectedRows);
       assertThat(listDamagedKeyspaces(driver)).hasSize(1);
-      driver.saveStates(Map.of());
+      driver.checkpointStates(Map.of());
     }
     try (var driver = new StoreDriver(directory, BUFFER_BYTES)) {
       assertThat(listDamagedKeyspaces(driver)).hasSize(1);
@@ -173,7 +173,7 @@ final class RowDamageTest {
             .getStore()
             .removeKeys(keyspace, TABLE_ID, createRows(keyspace, 0, 1, 0).getFirst().rows());
       }
-      driver.saveStates(Map.of());
+      driver.checkpointStates(Map.of());
       driver.runUntil(() -> !file.exists());
       for (int keyspace = 0; keyspace < KEYSPACE_COUNT; keyspace++) {
         assertThat(driver.readPage(keyspace, SCAN).rows().rowCount()).isEqualTo(ROW_COUNT - 1);
@@ -187,7 +187,7 @@ final class RowDamageTest {
       for (int keyspace = 0; keyspace < KEYSPACE_COUNT; keyspace++) {
         driver.getStore().write(keyspace, createRows(keyspace, 0, ROW_COUNT, VALUE_BYTES));
       }
-      driver.saveStates(Map.of());
+      driver.checkpointStates(Map.of());
       return condition.getAsBoolean();
     });
   }

@@ -166,7 +166,7 @@ public final class RowStoreBenchmark {
       }
     }
     driver.runUntil(() -> pendingCount == 0);
-    saveStates();
+    checkpointStates();
   }
 
   private void writeBatch(int keyspace, int firstParcel, int hop) {
@@ -191,8 +191,8 @@ public final class RowStoreBenchmark {
     if (rowCount <= KEYSPACE_COUNT * BATCH_ROWS) {
       driver.getStore().setRetention(keyspace, TABLE_ID, new Retention(rule, 0, 0));
     }
-    if (driver.getStore().isSaveDue()) {
-      saveStates();
+    if (driver.getStore().isCheckpointDue()) {
+      checkpointStates();
     }
   }
 
@@ -203,12 +203,12 @@ public final class RowStoreBenchmark {
             rule, rowCount * MICROS_PER_ROW, rule.isMonotonic() ? 0 : rowCount * MICROS_PER_ROW);
   }
 
-  private void saveStates() {
+  private void checkpointStates() {
     Retention retention = getRetention();
     pendingCount++;
     driver
         .getStore()
-        .saveStates(
+        .checkpointStates(
             Map.of(),
             () -> {
               pendingCount--;

@@ -24,8 +24,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
- * Compares random operations with {@link RowModel}. After a restart it replays the unsaved ones, as
- * a replica does.
+ * Compares random operations with {@link RowModel}. After a restart it replays the uncheckpointed
+ * ones, as a replica does.
  */
 final class RowStoreModelTest {
   private static final int SEED_COUNT = Integer.getInteger("baton.rows.seedCount", 8);
@@ -37,13 +37,13 @@ final class RowStoreModelTest {
 
   private final Map<Integer, RowModel> models = new HashMap<>();
   private final Map<RowStore.Snapshot, RowModel> snapshots = new LinkedHashMap<>();
-  private final List<Consumer<RocksRowStore>> unsavedOperations = new ArrayList<>();
-  private final Map<Integer, byte[]> savedStates = new HashMap<>();
+  private final List<Consumer<RocksRowStore>> uncheckpointedOperations = new ArrayList<>();
+  private final Map<Integer, byte[]> checkpointedStates = new HashMap<>();
   private SplittableRandom random;
   private StoreDriver driver;
   private long bufferBytes;
   private long nextPosition;
-  private boolean saveInProgress;
+  private boolean checkpointInProgress;
 
   static LongStream generateSeeds() {
     return LongStream.range(0, SEED_COUNT);
@@ -85,7 +85,7 @@ final class RowStoreModelTest {
     } else if (choice < 602) {
       restartStore();
     } else if (choice < 615) {
-      startSave();
+      startCheckpoint();
     } else if (choice < 650) {
       openSnapshot(keyspace, model);
     } else if (choice < 800 && !snapshots.isEmpty()) {
@@ -104,7 +104,7 @@ final class RowStoreModelTest {
 
   private void applyOperation(Consumer<RocksRowStore> operation) {
     driver.runUntil(() -> !driver.getStore().isOverloaded());
-    unsavedOperations.add(operation);
+    uncheckpointedOperations.add(operation);
     operation.accept(driver.getStore());
   }
 
@@ -187,26 +187,26 @@ final class RowStoreModelTest {
             query);
   }
 
-  private void startSave() {
-    driver.runUntil(() -> !saveInProgress);
+  private void startCheckpoint() {
+    driver.runUntil(() -> !checkpointInProgress);
     byte[] state = new byte[random.nextInt(3)];
     random.nextBytes(state);
     int stateKey = random.nextInt(-2, 3);
-    savedStates.compute(stateKey, (_, _) -> state.length == 0 ? null : state);
-    unsavedOperations.clear();
-    saveInProgress = true;
-    driver.getStore().saveStates(Map.of(stateKey, state), () -> saveInProgress = false);
+    checkpointedStates.compute(stateKey, (_, _) -> state.length == 0 ? null : state);
+    uncheckpointedOperations.clear();
+    checkpointInProgress = true;
+    driver.getStore().checkpointStates(Map.of(stateKey, state), () -> checkpointInProgress = false);
   }
 
   private void restartStore() throws IOException {
-    driver.runUntil(() -> !saveInProgress);
+    driver.runUntil(() -> !checkpointInProgress);
     driver.close();
     snapshots.clear();
     driver = new StoreDriver(directory, bufferBytes);
-    assertThat(driver.getStore().getRecoveredStateKeys()).isEqualTo(savedStates.keySet());
-    savedStates.forEach((stateKey, state) ->
+    assertThat(driver.getStore().getRecoveredStateKeys()).isEqualTo(checkpointedStates.keySet());
+    checkpointedStates.forEach((stateKey, state) ->
         assertThat(driver.getStore().getRecoveredState(stateKey)).isEqualTo(state));
-    unsavedOperations.forEach(operation -> operation.accept(driver.getStore()));
+    uncheckpointedOperations.forEach(operation -> operation.accept(driver.getStore()));
     for (int keyspace : models.keySet()) {
       for (int tableId = 0; tableId < TABLE_COUNT; tableId++) {
         checkCurrentRows(keyspace, new RowQuery(tableId, RowRange.ALL, 100, true));

@@ -23,59 +23,65 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 final class RowStoreRecoveryTest {
   private static final int BUFFER_BYTES = 64 << 10;
-  private static final int ROWS_PER_SAVE = 300;
+  private static final int ROWS_PER_CHECKPOINT = 300;
 
   @TempDir Path directory;
 
   /**
-   * Writes one partition key per save until it is killed, and prints the number of each durable
-   * save.
+   * Writes one partition key per checkpoint until it is killed, and prints the number of each
+   * durable checkpoint.
    */
   public static final class WriterProcess {
     private WriterProcess() {}
 
     public static void main(String[] arguments) throws IOException {
       try (var driver = new StoreDriver(Path.of(arguments[0]), BUFFER_BYTES)) {
-        for (int saveNumber = getSaveNumber(driver) + 1; !System.out.checkError(); saveNumber++) {
+        for (int checkpointNumber = getCheckpointNumber(driver) + 1;
+            !System.out.checkError();
+            checkpointNumber++) {
           driver
               .getStore()
-              .write(saveNumber % 3, createRows(saveNumber, 0, ROWS_PER_SAVE, saveNumber % 7 * 50));
-          driver.saveStates(createStates(saveNumber));
-          System.out.println(saveNumber);
+              .write(
+                  checkpointNumber % 3,
+                  createRows(checkpointNumber, 0, ROWS_PER_CHECKPOINT, checkpointNumber % 7 * 50));
+          driver.checkpointStates(createStates(checkpointNumber));
+          System.out.println(checkpointNumber);
         }
       }
     }
   }
 
-  private static Map<Integer, byte[]> createStates(int saveNumber) {
-    return Map.of(0, ByteBuffer.allocate(Integer.BYTES).putInt(saveNumber).array());
+  private static Map<Integer, byte[]> createStates(int checkpointNumber) {
+    return Map.of(0, ByteBuffer.allocate(Integer.BYTES).putInt(checkpointNumber).array());
   }
 
-  private static int getSaveNumber(StoreDriver driver) {
+  private static int getCheckpointNumber(StoreDriver driver) {
     byte[] state = driver.getStore().getRecoveredState(0);
     return state == null ? 0 : ByteBuffer.wrap(state).getInt();
   }
 
   @Test
-  void killedProcessKeepsEverySavedRow() throws Exception {
+  void killedProcessKeepsEveryCheckpointedRow() throws Exception {
     var random = new SplittableRandom(1);
     for (int round = 0; round < 3; round++) {
       int confirmedNumber = runAndKillWriter(10 + random.nextInt(20), random.nextInt(10));
       try (var driver = new StoreDriver(directory, BUFFER_BYTES)) {
-        assertThat(getSaveNumber(driver)).isGreaterThanOrEqualTo(confirmedNumber);
-        for (int saveNumber = 1; saveNumber <= getSaveNumber(driver); saveNumber++) {
+        assertThat(getCheckpointNumber(driver)).isGreaterThanOrEqualTo(confirmedNumber);
+        for (int checkpointNumber = 1;
+            checkpointNumber <= getCheckpointNumber(driver);
+            checkpointNumber++) {
           assertThat(
                   driver
-                      .readPage(saveNumber % 3, createLookup(saveNumber, 1000, false))
+                      .readPage(checkpointNumber % 3, createLookup(checkpointNumber, 1000, false))
                       .rows()
                       .rowCount())
-              .isEqualTo(ROWS_PER_SAVE);
+              .isEqualTo(ROWS_PER_CHECKPOINT);
         }
       }
     }
   }
 
-  private int runAndKillWriter(int saveCount, int delayMillis) throws Exception {
+  private int runAndKillWriter(int checkpointCount, int delayMillis) throws Exception {
     Process writer =
         new ProcessBuilder(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
@@ -88,7 +94,8 @@ final class RowStoreRecoveryTest {
             .redirectError(ProcessBuilder.Redirect.INHERIT)
             .start();
     try {
-      String lastLine = writer.inputReader().lines().skip(saveCount - 1).findFirst().orElseThrow();
+      String lastLine =
+          writer.inputReader().lines().skip(checkpointCount - 1).findFirst().orElseThrow();
       Thread.sleep(delayMillis);
       return Integer.parseInt(lastLine);
     } finally {
@@ -99,7 +106,7 @@ final class RowStoreRecoveryTest {
   private Path createStoreWithRows() throws IOException {
     try (var driver = new StoreDriver(directory, 4 << 20)) {
       driver.getStore().write(0, createRows(1, 0, 1000, 500));
-      driver.saveStates(Map.of(0, new byte[1]));
+      driver.checkpointStates(Map.of(0, new byte[1]));
     }
     return TestRows.listTableFiles(directory).getFirst().toPath();
   }
@@ -130,7 +137,7 @@ final class RowStoreRecoveryTest {
       for (int keyspace = 0; keyspace <= FamilyName.SHARD_COUNT; keyspace++) {
         driver.getStore().write(keyspace, createRows(2, 0, 10, 50));
       }
-      driver.saveStates(Map.of());
+      driver.checkpointStates(Map.of());
     }
 
     try (var driver = new StoreDriver(directory, BUFFER_BYTES)) {
@@ -192,19 +199,19 @@ final class RowStoreRecoveryTest {
   }
 
   @Test
-  void failedShardOfAFlushSavesNoState() throws IOException {
+  void failedShardOfAFlushCheckpointsNoState() throws IOException {
     try (var driver = new StoreDriver(directory, 4 << 20)) {
-      driver.saveStates(createStates(1));
-      // The open and the save have used the indexes 0 and 1, so a shard's file is next.
+      driver.checkpointStates(createStates(1));
+      // The open and the checkpoint have used the indexes 0 and 1, so a shard's file is next.
       Files.createFile(new StoreDirectory(directory).getStagingFile(2));
       for (int keyspace = 0; keyspace < FamilyName.SHARD_COUNT; keyspace++) {
         driver.getStore().write(keyspace, createRows(1, 0, 100, 50));
       }
-      assertThatThrownBy(() -> driver.saveStates(createStates(2)))
+      assertThatThrownBy(() -> driver.checkpointStates(createStates(2)))
           .hasRootCauseInstanceOf(FileAlreadyExistsException.class);
     }
     try (var driver = new StoreDriver(directory, BUFFER_BYTES)) {
-      assertThat(getSaveNumber(driver)).isEqualTo(1);
+      assertThat(getCheckpointNumber(driver)).isEqualTo(1);
     }
   }
 

@@ -93,7 +93,7 @@ final class SpaceAmplificationTest {
     for (int tableId = 0; tableId < rules.size(); tableId++) {
       writeRows(tableId, rules.get(tableId), 30, 50, START_MICROS);
     }
-    driver.saveStates(Map.of());
+    driver.checkpointStates(Map.of());
     long fullBytes = TestRows.sumTableFileBytes(directory);
     assertThat(closeAndListFamilies()).hasSizeLessThan(40);
 
@@ -120,7 +120,7 @@ final class SpaceAmplificationTest {
     for (int run = 0; run < 2; run++) {
       driver = new StoreDriver(directory, 128 << 10);
       writeRows(1, rule, run == 0 ? 400 : 1, 200, START_MICROS + run * 10L * DAY_MICROS);
-      driver.saveStates(Map.of());
+      driver.checkpointStates(Map.of());
       verifyRows(1, Retention.NONE);
       driver.close();
     }
@@ -146,7 +146,7 @@ final class SpaceAmplificationTest {
           rowCount,
           load == 3 ? lastValueBytes : 200,
           START_MICROS + load * 20L * DAY_MICROS);
-      driver.saveStates(Map.of());
+      driver.checkpointStates(Map.of());
     }
     int keyBytes = RowFormat.HASH_BYTES + TestRows.createTimestampKey(0, 0).length;
     long liveBytes = (long) KEYSPACE_COUNT * rowCount * (keyBytes + lastValueBytes);

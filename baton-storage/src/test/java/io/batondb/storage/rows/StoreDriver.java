@@ -113,8 +113,9 @@ final class StoreDriver implements AutoCloseable {
         callback -> store.read(keyspace, query, callback, StoreDriver::failOnDamage));
   }
 
-  void saveStates(Map<Integer, byte[]> states) {
-    this.<Boolean>awaitResult(callback -> store.saveStates(states, () -> callback.accept(true)));
+  void checkpointStates(Map<Integer, byte[]> states) {
+    this.<Boolean>awaitResult(
+        callback -> store.checkpointStates(states, () -> callback.accept(true)));
   }
 
   @Override

@@ -38,7 +38,7 @@ public final class TablesBenchmark {
   private final long startNanos = System.nanoTime();
   private final boolean[][] knownSegments;
   private long rowCount;
-  private boolean saving;
+  private boolean checkpointing;
 
   private TablesBenchmark(StoreDriver driver, int tableCount, String ttlKind, long rowsPerSecond) {
     this.driver = driver;
@@ -73,8 +73,8 @@ public final class TablesBenchmark {
         benchmark.writeAllKeys(
             Integer.parseInt(arguments[3]), START_MICROS + pass * 4L * DAY_MICROS);
       }
-      driver.runUntil(() -> !benchmark.saving);
-      driver.saveStates(Map.of());
+      driver.runUntil(() -> !benchmark.checkpointing);
+      driver.checkpointStates(Map.of());
       double seconds = (System.nanoTime() - benchmark.startNanos) / 1e9;
       RowStoreBenchmark.waitUntilIdle(driver);
       measureDisk.run();
@@ -119,9 +119,9 @@ public final class TablesBenchmark {
     long dueNanos = startNanos + rowCount * TimeUnit.SECONDS.toNanos(1) / rowsPerSecond;
     driver.runQueuedTasks();
     driver.runUntil(() -> !driver.getStore().isOverloaded() && System.nanoTime() >= dueNanos);
-    if (driver.getStore().isSaveDue()) {
-      saving = true;
-      driver.getStore().saveStates(Map.of(), () -> saving = false);
+    if (driver.getStore().isCheckpointDue()) {
+      checkpointing = true;
+      driver.getStore().checkpointStates(Map.of(), () -> checkpointing = false);
     }
   }
 }

@@ -1,9 +1,9 @@
 package io.batondb.verification.process;
 
-import io.batondb.cli.link.LinkSettings;
 import io.batondb.cli.local.ProcessKind;
 import io.batondb.cli.local.ProcessStatus;
 import io.batondb.cli.local.Site;
+import io.batondb.cli.proxy.NetworkConditions;
 import io.batondb.protocol.cluster.PairStatus;
 import java.io.IOException;
 import java.util.List;
@@ -67,17 +67,19 @@ public record Faults(ProcessDeployment deployment) {
   }
 
   /** Changes the link between two sites, as in {@code link -> link.withCut(true)}. */
-  public void setLink(Site first, Site second, UnaryOperator<LinkSettings> change)
+  public void setLink(Site first, Site second, UnaryOperator<NetworkConditions> change)
       throws IOException, InterruptedException {
-    LinkSettings settings = deployment.getProcesses().setLink(first, second, change);
+    NetworkConditions settings = deployment.getProcesses().setLink(first, second, change);
     deployment.logFault("the link %s-%s has %s".formatted(first, second, settings));
   }
 
   /** Gives every link the settings that it started with. */
   public void healLinks() throws IOException, InterruptedException {
     var initial =
-        new LinkSettings(
-            deployment.getProcesses().getSettings().roundTripTime(), LinkSettings.UNLIMITED, false);
+        new NetworkConditions(
+            deployment.getProcesses().getSettings().roundTripTime(),
+            NetworkConditions.UNLIMITED,
+            false);
     setLink(Site.EAST, Site.WEST, _ -> initial);
     setLink(Site.EAST, Site.THIRD, _ -> initial);
     setLink(Site.WEST, Site.THIRD, _ -> initial);

@@ -1,6 +1,6 @@
 package io.batondb.verification.process;
 
-import io.batondb.protocol.net.Address;
+import io.batondb.protocol.Address;
 import io.batondb.server.config.ListenAddresses;
 import java.io.IOException;
 import java.io.UncheckedIOException;

@@ -1,6 +1,6 @@
 package io.batondb.verification.simulation;
 
-import io.batondb.core.peer.Lease;
+import io.batondb.core.common.LeaseGrant;
 import io.batondb.protocol.cluster.FailoverPolicy;
 import io.batondb.protocol.cluster.RoleChange;
 import io.batondb.protocol.runtime.Lane;
@@ -143,8 +143,8 @@ public final class RandomScenario {
     simulation.runUntil(
         "the failover had begun",
         () -> failover.isDone() || simulation.getPair().getRoles().getActive() == null);
-    simulation.runFor(Duration.ofMillis(events.getRandom().nextLong(Lease.DURATION_MILLIS)));
-    events.schedule(Duration.ofMillis(Lease.EXPIRY_WAIT_MILLIS), cut::cancel);
+    simulation.runFor(Duration.ofMillis(events.getRandom().nextLong(LeaseGrant.DURATION_MILLIS)));
+    events.schedule(Duration.ofMillis(LeaseGrant.EXPIRY_WAIT_MILLIS), cut::cancel);
   }
 
   /**

@@ -1,6 +1,6 @@
 package io.batondb.verification.simulation;
 
-import io.batondb.core.loss.MarkedRow;
+import io.batondb.producer.loss.MarkedRow;
 import io.batondb.protocol.cluster.LossReport;
 import io.batondb.protocol.cluster.PairStatus;
 import io.batondb.protocol.schema.Catalog;

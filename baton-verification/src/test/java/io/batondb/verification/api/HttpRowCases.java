@@ -120,7 +120,7 @@ abstract class HttpRowCases {
   }
 
   @Test
-  void largeArrayIsSavedInOrder() {
+  void largeArrayIsCommittedInOrder() {
     String body =
         IntStream.range(0, 20_000)
             .mapToObj(index -> formatRow("p" + index % 50, 0, "n" + index))

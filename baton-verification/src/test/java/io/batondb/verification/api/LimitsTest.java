@@ -179,11 +179,11 @@ class LimitsTest {
   @Test
   void concurrentLargestChunksAreSavedOrRefusedAsRetryable() {
     int loadCount = 16;
-    runConcurrently(loadCount, index -> saveChunk("load" + index));
+    runConcurrently(loadCount, index -> commitChunk("load" + index));
     requireRowCount(loadCount * 15);
   }
 
-  private void saveChunk(String loadId) {
+  private void commitChunk(String loadId) {
     String chunk = createLargestChunk(loadId + "-");
     long deadline = System.nanoTime() + LONG_TIMEOUT.toNanos();
     HttpEndpoint.Reply reply;

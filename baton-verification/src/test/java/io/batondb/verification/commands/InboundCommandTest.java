@@ -7,7 +7,7 @@ import io.batondb.cli.PairSession;
 import io.batondb.cli.Polling;
 import io.batondb.cli.local.LocalDeployment;
 import io.batondb.cli.local.LocalSettings;
-import io.batondb.core.NodeSettings;
+import io.batondb.core.common.NodeSettings;
 import io.batondb.protocol.cluster.InboundLinks;
 import io.batondb.protocol.cluster.UnlinkedTable;
 import io.batondb.protocol.message.AdminRequest;
@@ -54,7 +54,7 @@ final class InboundCommandTest {
       commands.expectSuccess("load scans " + writeRows() + source);
       commands.expectSuccess("delete scans 0" + source);
       // The source truncates its log after its next periodic save.
-      Thread.sleep(NodeSettings.DEFAULT.saveInterval().plusSeconds(3));
+      Thread.sleep(NodeSettings.DEFAULT.checkpointInterval().plusSeconds(3));
 
       assertThat(commands.runForJson(create).at("/link/tables/0").asString()).isEqualTo("scans");
       commands.expectSuccess(create);

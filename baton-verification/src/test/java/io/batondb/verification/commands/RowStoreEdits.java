@@ -24,20 +24,20 @@ public final class RowStoreEdits {
     byte[] key = codec.encodeKey(row);
     var rows = new RowBlock.Builder();
     rows.add(key, codec.encodeValue(row), RowBlock.NO_VERSION);
-    var saved = new CompletableFuture<Boolean>();
+    var committed = new CompletableFuture<Boolean>();
     try (ExecutorService owner = Executors.newSingleThreadExecutor();
         var store =
             RocksRowStore.open(
-                dataDirectory.resolve("rows"), owner, saved::completeExceptionally)) {
+                dataDirectory.resolve("rows"), owner, committed::completeExceptionally)) {
       owner
           .submit(() -> {
             store.write(
                 RowKeys.getPartition(key, 0, partitionCount),
                 List.of(new RowBatch(table.id(), 1, 1, rows.build())));
-            store.saveStates(Map.of(), () -> saved.complete(true));
+            store.checkpointStates(Map.of(), () -> committed.complete(true));
           })
           .get();
-      saved.get();
+      committed.get();
     }
   }
 }

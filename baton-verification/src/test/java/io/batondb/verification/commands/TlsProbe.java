@@ -1,9 +1,9 @@
 package io.batondb.verification.commands;
 
-import io.batondb.protocol.net.Address;
-import io.batondb.protocol.security.Credential;
-import io.batondb.protocol.security.TlsDirectory;
-import io.batondb.protocol.security.TrustRule;
+import io.batondb.protocol.Address;
+import io.batondb.transport.security.Credential;
+import io.batondb.transport.security.TlsDirectory;
+import io.batondb.transport.security.TrustRule;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.net.Socket;
@@ -53,7 +53,7 @@ record TlsProbe(SSLContext context) {
   }
 
   /** Returns whether the server answers {@code request} with anything but a TLS alert. */
-  boolean isAnswered(String address, String request) throws IOException {
+  boolean hasResponse(String address, String request) throws IOException {
     return runExchange(
         address,
         socket -> {

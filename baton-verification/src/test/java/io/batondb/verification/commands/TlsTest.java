@@ -9,14 +9,14 @@ import io.batondb.cli.ClientConfig;
 import io.batondb.cli.ExitStatus;
 import io.batondb.cli.PairSession;
 import io.batondb.client.BatonClient;
-import io.batondb.core.metadata.Documents;
+import io.batondb.core.control.metadata.Documents;
 import io.batondb.protocol.BatonException;
-import io.batondb.protocol.security.Credential;
-import io.batondb.protocol.security.Grant;
-import io.batondb.protocol.security.Identity;
-import io.batondb.protocol.security.Permission;
+import io.batondb.protocol.Permission;
 import io.batondb.server.config.RoleStoreConfig;
 import io.batondb.server.config.ServerConfig;
+import io.batondb.transport.security.Credential;
+import io.batondb.transport.security.Grant;
+import io.batondb.transport.security.Identity;
 import io.batondb.verification.process.CommandResult;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -110,15 +110,17 @@ final class TlsTest {
             TlsProbe.formatHttp("GET /v1/health/ready", ""));
     for (Map.Entry<String, String> request : requestsByAddress.entrySet()) {
       String address = request.getKey();
-      assertThat(valid.isAnswered(address, request.getValue())).as("valid at %s", address).isTrue();
-      assertThat(expired.isAnswered(address, request.getValue()))
+      assertThat(valid.hasResponse(address, request.getValue()))
+          .as("valid at %s", address)
+          .isTrue();
+      assertThat(expired.hasResponse(address, request.getValue()))
           .as("expired at %s", address)
           .isFalse();
-      assertThat(foreign.isAnswered(address, request.getValue()))
+      assertThat(foreign.hasResponse(address, request.getValue()))
           .as("foreign at %s", address)
           .isFalse();
     }
-    assertThat(anonymous.isAnswered(server.address(), CLIENT_PREFACE)).isFalse();
+    assertThat(anonymous.hasResponse(server.address(), CLIENT_PREFACE)).isFalse();
     for (String address : listRoleStoreAddresses()) {
       assertThat(valid.isAccepted(address)).as("valid at %s", address).isTrue();
       assertThat(expired.isAccepted(address)).as("expired at %s", address).isFalse();
@@ -337,11 +339,11 @@ final class TlsTest {
         file, original + Files.readString(foreignAuthority.resolve(Credential.AUTHORITY_FILE)));
     waitUntil(
         "the added authority is trusted",
-        () -> foreign.isAnswered(server.address(), CLIENT_PREFACE));
+        () -> foreign.hasResponse(server.address(), CLIENT_PREFACE));
     Files.writeString(file, original);
     waitUntil(
         "the removed authority is refused",
-        () -> !foreign.isAnswered(server.address(), CLIENT_PREFACE));
+        () -> !foreign.hasResponse(server.address(), CLIENT_PREFACE));
   }
 
   @Test

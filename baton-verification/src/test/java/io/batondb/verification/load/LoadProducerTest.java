@@ -2,13 +2,13 @@ package io.batondb.verification.load;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.batondb.core.load.ChunkSource;
-import io.batondb.core.load.LoadChunk;
-import io.batondb.core.load.LoadListener;
-import io.batondb.core.load.LoadProducer;
-import io.batondb.core.load.LoadProgress;
-import io.batondb.core.load.LoadSettings;
-import io.batondb.core.load.LoadTarget;
+import io.batondb.producer.load.ChunkSource;
+import io.batondb.producer.load.LoadChunk;
+import io.batondb.producer.load.LoadListener;
+import io.batondb.producer.load.LoadProducer;
+import io.batondb.producer.load.LoadProgress;
+import io.batondb.producer.load.LoadSettings;
+import io.batondb.producer.load.LoadTarget;
 import io.batondb.protocol.BatonException;
 import io.batondb.protocol.ErrorCode;
 import io.batondb.protocol.cluster.LoadRecord;
@@ -135,15 +135,15 @@ class LoadProducerTest {
   @ParameterizedTest(name = "changedIndex={0}")
   @ValueSource(ints = {0, 5, 9})
   void refusesOtherContentBeforeApplyingAnyOfIt(int changedIndex) {
-    List<LoadChunk> saved = createChunks(10);
-    var interrupted = new LoadRun(saved, null);
+    List<LoadChunk> committed = createChunks(10);
+    var interrupted = new LoadRun(committed, null);
     interrupted.blocksAtEnd = true;
     pair.runUntil(() -> interrupted.producer.getProgress().nextChunk() == 11);
     interrupted.producer.stop();
     List<LoadChunk> changed = createChunks(20);
     changed.set(changedIndex, ScriptedPair.createChunk("other"));
     assertThat(new LoadRun(changed, null).awaitFailure()).isEqualTo(ErrorCode.CHUNK_MISMATCH);
-    assertBothClustersHave(saved);
+    assertBothClustersHave(committed);
   }
 
   @Test
@@ -172,8 +172,9 @@ class LoadProducerTest {
     pair.runUntil(() -> run.producer.getProgress().nextChunk() > 1);
     pair.overloadProbability = 1;
     assertThat(run.awaitFailure()).isEqualTo(ErrorCode.OVERLOADED);
-    long unsavedCount = run.requestedChunks.getLast() - run.producer.getProgress().nextChunk() + 1;
-    assertThat(unsavedCount)
+    long uncommittedCount =
+        run.requestedChunks.getLast() - run.producer.getProgress().nextChunk() + 1;
+    assertThat(uncommittedCount)
         .isBetween(2L, SETTINGS.maxWindowBytes() / chunks.getFirst().byteCount() + 1);
   }
 

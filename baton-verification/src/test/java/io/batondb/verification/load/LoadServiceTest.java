@@ -2,15 +2,15 @@ package io.batondb.verification.load;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.batondb.core.load.ChunkGapException;
-import io.batondb.core.load.LoadChunk;
-import io.batondb.core.load.LoadProgress;
-import io.batondb.core.load.LoadService;
-import io.batondb.core.load.LoadTarget;
+import io.batondb.producer.PartitionWrite;
+import io.batondb.producer.Router;
+import io.batondb.producer.load.ChunkGapException;
+import io.batondb.producer.load.LoadChunk;
+import io.batondb.producer.load.LoadProgress;
+import io.batondb.producer.load.LoadService;
+import io.batondb.producer.load.LoadTarget;
 import io.batondb.protocol.BatonException;
 import io.batondb.protocol.ErrorCode;
-import io.batondb.protocol.routing.PartitionWrite;
-import io.batondb.protocol.routing.Router;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

@@ -2,9 +2,11 @@ package io.batondb.verification.load;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.batondb.core.load.LoadChunk;
+import io.batondb.producer.Router;
+import io.batondb.producer.load.LoadChunk;
 import io.batondb.protocol.BatonException;
 import io.batondb.protocol.ErrorCode;
+import io.batondb.protocol.Message;
 import io.batondb.protocol.Receipt;
 import io.batondb.protocol.cluster.LoadRecord;
 import io.batondb.protocol.cluster.Role;
@@ -19,10 +21,8 @@ import io.batondb.protocol.message.CursorResponse;
 import io.batondb.protocol.message.Envelope;
 import io.batondb.protocol.message.Failure;
 import io.batondb.protocol.message.LeaderUpdate;
-import io.batondb.protocol.message.Message;
 import io.batondb.protocol.message.WriteRequest;
 import io.batondb.protocol.message.WriteResponse;
-import io.batondb.protocol.routing.Router;
 import io.batondb.protocol.runtime.Connection;
 import io.batondb.protocol.runtime.ConnectionListener;
 import io.batondb.protocol.schema.Catalog;
@@ -251,7 +251,7 @@ final class ScriptedPair {
     @Override
     public void onMessage(Connection connection, Message message) {
       if (message instanceof Envelope request) {
-        connection.send(new Envelope(request.requestId(), answerRequest(request.body())));
+        connection.send(new Envelope(request.requestId(), respondToRequest(request.body())));
         return;
       }
       subscribers.add(connection);
@@ -272,7 +272,7 @@ final class ScriptedPair {
       subscribers.remove(connection);
     }
 
-    private Message answerRequest(Message request) {
+    private Message respondToRequest(Message request) {
       boolean active = roles.getOwner().equals(info.cluster());
       try {
         return switch (request) {

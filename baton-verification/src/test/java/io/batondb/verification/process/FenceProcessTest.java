@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.batondb.cli.ExitStatus;
 import io.batondb.cli.local.Site;
+import io.batondb.protocol.Message;
 import io.batondb.protocol.cluster.ServerInfo;
 import io.batondb.protocol.message.Failure;
-import io.batondb.protocol.message.Message;
 import io.batondb.protocol.message.Ping;
 import io.batondb.verification.history.Write;
 import io.batondb.verification.history.WritePath;

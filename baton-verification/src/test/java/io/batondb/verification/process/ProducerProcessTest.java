@@ -25,7 +25,7 @@ class ProducerProcessTest extends ProcessTestBase {
     workloads.startAllPaths();
     PausedLoader loader = PausedLoader.start(deployment);
     loader.process().kill();
-    long savedChunkCount = Collections.min(loader.load().fetchCursors()) - 1;
+    long committedChunkCount = Collections.min(loader.load().fetchCursors()) - 1;
 
     faults.setLink(Site.EAST, Site.THIRD, link -> link.withCut(true));
     var inbound = RecordingClient.create(deployment, Site.THIRD, "inbound-counter");
@@ -46,7 +46,7 @@ class ProducerProcessTest extends ProcessTestBase {
 
     JsonNode report = loader.acknowledge(loader.runAgain(commands));
     assertThat(report.path("resumedRowCount").asInt()).isBetween(1, PausedLoader.ROW_COUNT - 1);
-    assertThat(report.path("chunkCount").asLong()).isGreaterThan(savedChunkCount);
+    assertThat(report.path("chunkCount").asLong()).isGreaterThan(committedChunkCount);
     finishAndAudit();
   }
 
@@ -72,9 +72,9 @@ class ProducerProcessTest extends ProcessTestBase {
     List<String> expectedValues = readValues(client, keys);
 
     switchOver(WEST);
-    JsonNode saved =
+    JsonNode committed =
         sendUntilSuccess("west-1", server -> http.sendChunk(server, load, 1, chunks.get(0)));
-    assertThat(saved.path("nextChunk").asLong()).isEqualTo(3);
+    assertThat(committed.path("nextChunk").asLong()).isEqualTo(3);
     assertThat(sendUntilSuccess("west-2", put)).isEqualTo(receipt);
     assertThat(readValues(client, keys)).isEqualTo(expectedValues);
 

@@ -4,12 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.batondb.client.KeyRange;
 import io.batondb.client.ReadOptions;
-import io.batondb.core.Node;
-import io.batondb.core.clock.AgreedClock;
+import io.batondb.core.control.clock.AgreedClock;
+import io.batondb.core.node.Node;
+import io.batondb.producer.Destination;
 import io.batondb.protocol.cluster.PairStatus;
 import io.batondb.protocol.cluster.Problem;
 import io.batondb.protocol.message.AdminRequest;
-import io.batondb.protocol.routing.Destination;
 import io.batondb.protocol.runtime.Scheduler;
 import io.batondb.protocol.schema.Table;
 import io.batondb.verification.simulation.cluster.SimulatedServer;

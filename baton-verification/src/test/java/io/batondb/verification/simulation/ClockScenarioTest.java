@@ -8,7 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.batondb.client.ClientCore;
 import io.batondb.client.KeyRange;
 import io.batondb.client.ReadOptions;
-import io.batondb.core.clock.AgreedClock;
+import io.batondb.core.control.clock.AgreedClock;
 import io.batondb.protocol.cluster.Problem;
 import io.batondb.protocol.runtime.Scheduler;
 import io.batondb.verification.simulation.Scenario.SeededTest;

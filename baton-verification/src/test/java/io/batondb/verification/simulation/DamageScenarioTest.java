@@ -4,8 +4,8 @@ import static io.batondb.verification.simulation.Scenario.LONG_TIMEOUT;
 import static io.batondb.verification.simulation.cluster.Deployment.EAST;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.batondb.core.NodeSettings;
-import io.batondb.core.disk.DiskIdentity;
+import io.batondb.core.common.DiskIdentity;
+import io.batondb.core.common.NodeSettings;
 import io.batondb.protocol.cluster.PairStatus;
 import io.batondb.protocol.cluster.Problem;
 import io.batondb.verification.history.Write;
@@ -25,7 +25,7 @@ import java.util.Objects;
 /** Flipped bits and torn batches. Every test also runs the checks of {@link Simulation}. */
 class DamageScenarioTest {
   private static Simulation createSimulation(long seed) {
-    NodeSettings node = Scenario.saveEvery(Duration.ofSeconds(1));
+    NodeSettings node = Scenario.checkpointEvery(Duration.ofSeconds(1));
     return new Simulation(new EventQueue(seed), DeploymentSettings.DEFAULT.withNode(node));
   }
 

@@ -6,7 +6,7 @@ import static io.batondb.verification.simulation.cluster.Deployment.WEST;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.batondb.client.ReadOptions;
-import io.batondb.core.disk.DiskIdentity;
+import io.batondb.core.common.DiskIdentity;
 import io.batondb.protocol.cluster.PairStatus;
 import io.batondb.protocol.cluster.Problem;
 import io.batondb.protocol.runtime.Scheduler;

@@ -6,7 +6,7 @@ import static io.batondb.verification.simulation.cluster.Deployment.WEST;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.batondb.client.ReadOptions;
-import io.batondb.core.NodeSettings;
+import io.batondb.core.common.NodeSettings;
 import io.batondb.protocol.cluster.RoleChange;
 import io.batondb.protocol.runtime.Lane;
 import io.batondb.protocol.runtime.Scheduler;

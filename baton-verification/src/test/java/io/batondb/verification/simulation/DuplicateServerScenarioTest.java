@@ -3,8 +3,8 @@ package io.batondb.verification.simulation;
 import static io.batondb.verification.simulation.cluster.Deployment.EAST;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.batondb.core.disk.DiskIdentity;
-import io.batondb.core.peer.PeerMessage;
+import io.batondb.core.common.DiskIdentity;
+import io.batondb.core.message.PeerMessage;
 import io.batondb.protocol.runtime.Scheduler;
 import io.batondb.verification.simulation.Scenario.SeededTest;
 import io.batondb.verification.simulation.cluster.SimulatedPair;

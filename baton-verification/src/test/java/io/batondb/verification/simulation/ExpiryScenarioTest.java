@@ -4,13 +4,13 @@ import static io.batondb.verification.simulation.cluster.Deployment.EAST;
 import static io.batondb.verification.simulation.cluster.Deployment.WEST;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.batondb.producer.Destination;
 import io.batondb.protocol.Limits;
 import io.batondb.protocol.Receipt;
 import io.batondb.protocol.message.CheckpointPage;
 import io.batondb.protocol.message.CheckpointRead;
 import io.batondb.protocol.message.CheckpointRequest;
 import io.batondb.protocol.message.WriteResponse;
-import io.batondb.protocol.routing.Destination;
 import io.batondb.protocol.schema.RowRange;
 import io.batondb.protocol.schema.Table;
 import io.batondb.protocol.schema.TableSchema;

@@ -5,12 +5,12 @@ import static io.batondb.verification.simulation.cluster.Deployment.EAST;
 import static io.batondb.verification.simulation.cluster.Deployment.WEST;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.batondb.core.disk.DiskIdentity;
-import io.batondb.core.peer.PeerMessage;
+import io.batondb.core.common.DiskIdentity;
+import io.batondb.core.message.PeerMessage;
+import io.batondb.protocol.Message;
 import io.batondb.protocol.cluster.LossReport;
 import io.batondb.protocol.cluster.RoleChange;
 import io.batondb.protocol.message.Envelope;
-import io.batondb.protocol.message.Message;
 import io.batondb.protocol.message.PartitionRequest;
 import io.batondb.protocol.runtime.Lane;
 import io.batondb.protocol.runtime.Scheduler;
@@ -167,7 +167,7 @@ class FailoverRegressionTest {
     var simulation =
         new Simulation(
             new EventQueue(seed),
-            DeploymentSettings.DEFAULT.withNode(Scenario.saveEvery(Duration.ofSeconds(1))));
+            DeploymentSettings.DEFAULT.withNode(Scenario.checkpointEvery(Duration.ofSeconds(1))));
     Scenario.startLoad(simulation);
     simulation.runFor(Duration.ofSeconds(10));
     Scheduler.Cancellable lag = Scenario.blockStream(simulation);
@@ -201,7 +201,7 @@ class FailoverRegressionTest {
     var simulation =
         new Simulation(
             new EventQueue(seed),
-            DeploymentSettings.DEFAULT.withNode(Scenario.saveEvery(Duration.ofSeconds(1))));
+            DeploymentSettings.DEFAULT.withNode(Scenario.checkpointEvery(Duration.ofSeconds(1))));
     SimulatedPair pair = simulation.getPair();
     Scenario.startLoad(simulation);
     simulation.runFor(Duration.ofSeconds(10));

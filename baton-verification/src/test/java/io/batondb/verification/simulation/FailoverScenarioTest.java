@@ -6,12 +6,12 @@ import static io.batondb.verification.simulation.cluster.Deployment.WEST;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.batondb.protocol.Message;
 import io.batondb.protocol.cluster.FailoverPolicy;
 import io.batondb.protocol.cluster.LossReport;
 import io.batondb.protocol.cluster.PairStatus;
 import io.batondb.protocol.cluster.RoleChange;
 import io.batondb.protocol.message.Failure;
-import io.batondb.protocol.message.Message;
 import io.batondb.protocol.runtime.Lane;
 import io.batondb.protocol.runtime.Scheduler;
 import io.batondb.verification.history.Write;
@@ -99,7 +99,7 @@ class FailoverScenarioTest {
     simulation.runFor(Duration.ofSeconds(1));
     LoadWorkload loader = simulation.getWorkloads().addLoader(WEST);
     loader.startLoad(40);
-    simulation.runUntil("chunks were saved", () -> loader.getSavedChunkCount() > 20);
+    simulation.runUntil("chunks were saved", () -> loader.getCommittedChunkCount() > 20);
     Scheduler.Cancellable recovery = startOutage(simulation, outage);
 
     LossReport cuts = Scenario.completeFailover(simulation);

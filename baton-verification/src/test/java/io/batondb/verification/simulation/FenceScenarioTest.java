@@ -6,10 +6,10 @@ import static io.batondb.verification.simulation.cluster.Deployment.WEST;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.batondb.protocol.ErrorCode;
+import io.batondb.protocol.Message;
 import io.batondb.protocol.cluster.Role;
 import io.batondb.protocol.cluster.RoleChange;
 import io.batondb.protocol.message.Failure;
-import io.batondb.protocol.message.Message;
 import io.batondb.protocol.message.ReadResponse;
 import io.batondb.protocol.runtime.Lane;
 import io.batondb.protocol.runtime.Scheduler;
@@ -70,7 +70,7 @@ class FenceScenarioTest {
     LoadWorkload loader = Scenario.startLoad(simulation);
     MisroutedWorkload client = simulation.getWorkloads().addMisroutedClient(EAST);
     simulation.runFor(Duration.ofSeconds(1));
-    simulation.runUntil("a chunk was in flight", () -> loader.getUnsavedChunkCount() > 0);
+    simulation.runUntil("a chunk was in flight", () -> loader.getUncommittedChunkCount() > 0);
     SimulatedServer leader = simulation.getPair().getReplicas(EAST, 0).getFirst();
     // Both keep their cached role: they reach each other and the test's client, and nobody else.
     List<Machine> isolated = List.of(leader.getMachine(), loader.getMachine(), client.getMachine());

@@ -3,7 +3,7 @@ package io.batondb.verification.simulation;
 import static io.batondb.verification.simulation.cluster.Deployment.EAST;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.batondb.core.NodeSettings;
+import io.batondb.core.common.NodeSettings;
 import io.batondb.verification.simulation.Scenario.SeededTest;
 import io.batondb.verification.simulation.cluster.DeploymentSettings;
 import io.batondb.verification.simulation.cluster.SimulatedPair;
@@ -27,9 +27,9 @@ final class FoundingScenarioTest {
                 .withNode(NodeSettings.DEFAULT.withRebuildDelay(REBUILD_DELAY)),
             deployment -> {
               SimulatedPair pair = deployment.getPair();
-              List<SimulatedServer> lateFounders = pair.getReplicas(EAST, 1).subList(0, 2);
+              List<SimulatedServer> lateInitialVoters = pair.getReplicas(EAST, 1).subList(0, 2);
               deployment.getServers().stream()
-                  .filter(server -> !lateFounders.contains(server))
+                  .filter(server -> !lateInitialVoters.contains(server))
                   .forEach(SimulatedServer::start);
               events.runFor(REBUILD_DELAY.multipliedBy(4));
               assertThat(pair.getTopology().rebalancedClusters()).contains(EAST);

@@ -4,8 +4,8 @@ import static io.batondb.verification.simulation.cluster.Deployment.EAST;
 import static io.batondb.verification.simulation.cluster.Deployment.WEST;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.batondb.core.NodeSettings;
-import io.batondb.core.metadata.Documents;
+import io.batondb.core.common.NodeSettings;
+import io.batondb.core.control.metadata.Documents;
 import io.batondb.protocol.cluster.RoleChange;
 import io.batondb.protocol.cluster.RoleRecord;
 import io.batondb.protocol.cluster.Topology;
@@ -28,14 +28,14 @@ class GrantorRemovalScenarioTest {
   @SeededTest
   void grantorThatIsCutOffWithTheActiveIsNotRemoved(long seed) {
     Simulation simulation = createSimulation(seed);
-    List<SimulatedServer> silentGrantors = getSpareServers(simulation).subList(0, 2);
+    List<SimulatedServer> unresponsiveGrantors = getSpareServers(simulation).subList(0, 2);
     List<Machine> machines =
-        Stream.concat(simulation.getPair().getServers(EAST).stream(), silentGrantors.stream())
+        Stream.concat(simulation.getPair().getServers(EAST).stream(), unresponsiveGrantors.stream())
             .map(SimulatedServer::getMachine)
             .toList();
     Scheduler.Cancellable cut =
         simulation.getNetwork().block(PathFilter.around(machines::contains));
-    String name = drainServer(simulation, silentGrantors.getFirst());
+    String name = drainServer(simulation, unresponsiveGrantors.getFirst());
 
     CompletableFuture<Topology> removal = simulation.getOperator().removeServer(name);
     simulation.runFor(Duration.ofSeconds(10));

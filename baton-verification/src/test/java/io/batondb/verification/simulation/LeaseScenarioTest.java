@@ -5,7 +5,7 @@ import static io.batondb.verification.simulation.cluster.Deployment.WEST;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.batondb.client.ReadOptions;
-import io.batondb.core.peer.Lease;
+import io.batondb.core.common.LeaseGrant;
 import io.batondb.protocol.cluster.RoleChange;
 import io.batondb.protocol.runtime.Scheduler;
 import io.batondb.verification.simulation.Scenario.SeededTest;
@@ -65,7 +65,7 @@ class LeaseScenarioTest {
         simulation
             .getNetwork()
             .block(PathFilter.between(leader::equals, Deployment.selectSite(EAST).negate()));
-    simulation.runFor(Duration.ofMillis(Lease.EXPIRY_WAIT_MILLIS));
+    simulation.runFor(Duration.ofMillis(LeaseGrant.EXPIRY_WAIT_MILLIS));
 
     Scenario.writeToEveryPartition(simulation);
 
@@ -83,7 +83,7 @@ class LeaseScenarioTest {
     RoleChange result = simulation.awaitResult(simulation.getOperator().startFailover(true));
 
     Scenario.requireCompleted(result);
-    assertThat(result.pauseMillis()).isLessThan(Lease.EXPIRY_WAIT_MILLIS - 2500);
+    assertThat(result.pauseMillis()).isLessThan(LeaseGrant.EXPIRY_WAIT_MILLIS - 2500);
     rejoinAndVerify(simulation, isolation);
   }
 

@@ -5,24 +5,24 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.batondb.client.ClientCore;
 import io.batondb.client.Page;
 import io.batondb.client.ReadOptions;
-import io.batondb.core.NodeSettings;
-import io.batondb.core.load.LoadChunk;
-import io.batondb.core.load.LoadListener;
-import io.batondb.core.load.LoadProducer;
-import io.batondb.core.load.LoadProgress;
-import io.batondb.core.load.LoadSettings;
-import io.batondb.core.load.LoadTarget;
-import io.batondb.core.stream.LinkSequence;
+import io.batondb.core.common.NodeSettings;
+import io.batondb.producer.Destination;
+import io.batondb.producer.Router;
+import io.batondb.producer.load.LoadChunk;
+import io.batondb.producer.load.LoadListener;
+import io.batondb.producer.load.LoadProducer;
+import io.batondb.producer.load.LoadProgress;
+import io.batondb.producer.load.LoadSettings;
+import io.batondb.producer.load.LoadTarget;
 import io.batondb.protocol.BatonException;
+import io.batondb.protocol.Message;
 import io.batondb.protocol.cluster.InboundLink;
 import io.batondb.protocol.cluster.InboundLinks;
 import io.batondb.protocol.cluster.PairStatus;
 import io.batondb.protocol.message.AdminRequest;
 import io.batondb.protocol.message.Envelope;
-import io.batondb.protocol.message.Message;
+import io.batondb.protocol.message.LinkSequence;
 import io.batondb.protocol.message.WriteRequest;
-import io.batondb.protocol.routing.Destination;
-import io.batondb.protocol.routing.Router;
 import io.batondb.protocol.schema.Catalog;
 import io.batondb.protocol.schema.RowBlock;
 import io.batondb.protocol.schema.RowCodec;
@@ -244,7 +244,7 @@ final class LinkFixture {
 
   /** Runs until the source has saved its state and truncated what it may. */
   void waitForTruncation() {
-    events.runFor(NodeSettings.DEFAULT.saveInterval().plusSeconds(5));
+    events.runFor(NodeSettings.DEFAULT.checkpointInterval().plusSeconds(5));
   }
 
   long getSourceLogBytes() {

@@ -6,14 +6,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.batondb.client.ReadOptions;
-import io.batondb.core.NodeSettings;
+import io.batondb.core.common.NodeSettings;
+import io.batondb.producer.Destination;
+import io.batondb.protocol.Message;
 import io.batondb.protocol.cluster.InboundLink;
 import io.batondb.protocol.cluster.InboundLinks;
 import io.batondb.protocol.message.AdminRequest;
 import io.batondb.protocol.message.CursorRequest;
-import io.batondb.protocol.message.Message;
 import io.batondb.protocol.message.WriteRequest;
-import io.batondb.protocol.routing.Destination;
 import io.batondb.protocol.runtime.Lane;
 import io.batondb.protocol.schema.Column;
 import io.batondb.protocol.schema.ColumnType;

@@ -2,14 +2,14 @@ package io.batondb.verification.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.batondb.core.loss.MarkedRow;
-import io.batondb.core.loss.MarkedRow.State;
+import io.batondb.producer.Destination;
+import io.batondb.producer.loss.MarkedRow;
+import io.batondb.producer.loss.MarkedRow.State;
 import io.batondb.protocol.Receipt;
 import io.batondb.protocol.cluster.LossReport;
 import io.batondb.protocol.message.AdminRequest;
 import io.batondb.protocol.message.Envelope;
 import io.batondb.protocol.message.ReplayCheckRequest;
-import io.batondb.protocol.routing.Destination;
 import io.batondb.protocol.runtime.Scheduler;
 import io.batondb.verification.simulation.Scenario.SeededTest;
 import io.batondb.verification.simulation.cluster.Deployment;

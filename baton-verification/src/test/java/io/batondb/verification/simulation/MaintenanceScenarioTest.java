@@ -5,8 +5,8 @@ import static io.batondb.verification.simulation.cluster.Deployment.EAST;
 import static io.batondb.verification.simulation.cluster.Deployment.WEST;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.batondb.core.NodeSettings;
-import io.batondb.core.peer.PeerMessage;
+import io.batondb.core.common.NodeSettings;
+import io.batondb.core.message.PeerMessage;
 import io.batondb.protocol.cluster.RoleChange;
 import io.batondb.protocol.runtime.Scheduler;
 import io.batondb.protocol.schema.RowBlock;

@@ -35,19 +35,19 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ProducerScenarioTest {
   @ParameterizedTest(name = "savedChunkCount={0}")
   @ValueSource(ints = {1, 20, 40})
-  void bulkLoadOverDeletedKeysSurvivesASwitchoverAtAnyChunk(int savedChunkCount) {
-    var simulation = new Simulation(savedChunkCount);
+  void bulkLoadOverDeletedKeysSurvivesASwitchoverAtAnyChunk(int committedChunkCount) {
+    var simulation = new Simulation(committedChunkCount);
     Scenario.writeKeys(simulation, RowKey.listKeys(), ClientWorkload::delete);
     LoadWorkload loader = simulation.getWorkloads().addLoader(EAST);
     loader.startLoad(40);
     simulation.runUntil(
-        "the chunks were saved", () -> loader.getSavedChunkCount() >= savedChunkCount);
+        "the chunks were saved", () -> loader.getCommittedChunkCount() >= committedChunkCount);
 
     assertThat(Scenario.runSwitchover(simulation, true, LONG_TIMEOUT).active()).isEqualTo(WEST);
 
     Scenario.readEveryKey(simulation);
     simulation.finishAndVerify();
-    assertThat(loader.getSavedChunkCount()).isEqualTo(40);
+    assertThat(loader.getCommittedChunkCount()).isEqualTo(40);
   }
 
   @SeededTest

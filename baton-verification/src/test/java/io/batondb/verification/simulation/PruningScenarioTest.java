@@ -2,12 +2,12 @@ package io.batondb.verification.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.batondb.core.metadata.Documents;
+import io.batondb.core.control.metadata.Documents;
+import io.batondb.producer.Destination;
+import io.batondb.producer.Router;
 import io.batondb.protocol.Limits;
 import io.batondb.protocol.cluster.LoadRecord;
 import io.batondb.protocol.message.AdminRequest;
-import io.batondb.protocol.routing.Destination;
-import io.batondb.protocol.routing.Router;
 import io.batondb.verification.simulation.cluster.SimulatedServer;
 import java.time.Duration;
 import java.util.List;

@@ -6,13 +6,13 @@ import static io.batondb.verification.simulation.cluster.Deployment.WEST;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.batondb.client.WriteResult;
-import io.batondb.core.NodeSettings;
+import io.batondb.core.common.NodeSettings;
+import io.batondb.producer.Destination;
 import io.batondb.protocol.Receipt;
 import io.batondb.protocol.cluster.LossReport;
 import io.batondb.protocol.cluster.RecoveryPlan;
 import io.batondb.protocol.cluster.RoleChange;
 import io.batondb.protocol.message.AdminRequest;
-import io.batondb.protocol.routing.Destination;
 import io.batondb.protocol.runtime.Lane;
 import io.batondb.protocol.runtime.Scheduler;
 import io.batondb.verification.simulation.Scenario.SeededTest;

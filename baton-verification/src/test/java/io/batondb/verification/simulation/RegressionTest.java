@@ -4,8 +4,8 @@ import static io.batondb.verification.simulation.Scenario.LONG_TIMEOUT;
 import static io.batondb.verification.simulation.cluster.Deployment.EAST;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.batondb.core.NodeSettings;
-import io.batondb.protocol.message.Message;
+import io.batondb.core.common.NodeSettings;
+import io.batondb.protocol.Message;
 import io.batondb.protocol.runtime.Lane;
 import io.batondb.protocol.runtime.Scheduler;
 import io.batondb.raft.RaftSettings;
@@ -95,7 +95,7 @@ class RegressionTest {
     var simulation =
         new Simulation(
             new EventQueue(seed),
-            DeploymentSettings.DEFAULT.withNode(Scenario.saveEvery(Duration.ofSeconds(1))));
+            DeploymentSettings.DEFAULT.withNode(Scenario.checkpointEvery(Duration.ofSeconds(1))));
     SimulatedPair third = simulation.getDeployment().getThirdCluster();
     Scheduler.Cancellable cut =
         simulation

@@ -5,7 +5,7 @@ import static io.batondb.verification.simulation.cluster.Deployment.EAST;
 import static io.batondb.verification.simulation.cluster.Deployment.WEST;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.batondb.core.peer.PeerMessage;
+import io.batondb.core.message.PeerMessage;
 import io.batondb.protocol.cluster.LossReport;
 import io.batondb.protocol.cluster.RoleChange;
 import io.batondb.protocol.runtime.Scheduler;

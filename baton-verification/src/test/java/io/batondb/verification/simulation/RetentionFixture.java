@@ -6,10 +6,10 @@ import static io.batondb.verification.simulation.cluster.Deployment.EAST;
 import io.batondb.client.ClientCore;
 import io.batondb.client.KeyRange;
 import io.batondb.client.ReadOptions;
-import io.batondb.core.NodeSettings;
-import io.batondb.protocol.message.Message;
-import io.batondb.protocol.routing.Destination;
-import io.batondb.protocol.routing.Router;
+import io.batondb.core.common.NodeSettings;
+import io.batondb.producer.Destination;
+import io.batondb.producer.Router;
+import io.batondb.protocol.Message;
 import io.batondb.protocol.schema.Column;
 import io.batondb.protocol.schema.ColumnType;
 import io.batondb.protocol.schema.Table;
@@ -51,7 +51,7 @@ abstract class RetentionFixture {
   ClientCore client;
 
   void startSimulation(long seed) {
-    NodeSettings node = Scenario.saveEvery(Duration.ofSeconds(1)).withTombstoneGrace(GRACE);
+    NodeSettings node = Scenario.checkpointEvery(Duration.ofSeconds(1)).withTombstoneGrace(GRACE);
     simulation =
         new Simulation(
             new EventQueue(seed),

@@ -8,13 +8,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.batondb.client.ClientCore;
-import io.batondb.core.load.LoadChunk;
-import io.batondb.core.load.LoadService;
-import io.batondb.core.load.LoadTarget;
+import io.batondb.producer.Destination;
+import io.batondb.producer.PartitionWrite;
+import io.batondb.producer.load.LoadChunk;
+import io.batondb.producer.load.LoadService;
+import io.batondb.producer.load.LoadTarget;
 import io.batondb.protocol.cluster.RoleChange;
 import io.batondb.protocol.message.AdminRequest;
-import io.batondb.protocol.routing.Destination;
-import io.batondb.protocol.routing.PartitionWrite;
 import io.batondb.protocol.runtime.Scheduler;
 import io.batondb.protocol.schema.RowBlock;
 import io.batondb.protocol.schema.RowCodec;

@@ -7,10 +7,10 @@ import io.batondb.client.ClientCore;
 import io.batondb.client.Mutation;
 import io.batondb.client.ReadOptions;
 import io.batondb.client.TableHandle;
-import io.batondb.core.NodeSettings;
+import io.batondb.core.common.NodeSettings;
+import io.batondb.producer.NamedWrite;
+import io.batondb.producer.Router;
 import io.batondb.protocol.Receipt;
-import io.batondb.protocol.routing.NamedWrite;
-import io.batondb.protocol.routing.Router;
 import io.batondb.protocol.runtime.Scheduler;
 import io.batondb.verification.simulation.Scenario.SeededTest;
 import io.batondb.verification.simulation.cluster.Deployment;
@@ -97,7 +97,7 @@ final class ReusedSequenceScenarioTest {
     // The first restart replays the log, and the second reads the saved state.
     scanner.restartServers();
     scanner.verifyOnlyRetriesAreAcknowledged();
-    scanner.simulation.runFor(NodeSettings.DEFAULT.saveInterval().multipliedBy(2));
+    scanner.simulation.runFor(NodeSettings.DEFAULT.checkpointInterval().multipliedBy(2));
     scanner.restartServers();
     scanner.verifyOnlyRetriesAreAcknowledged();
   }

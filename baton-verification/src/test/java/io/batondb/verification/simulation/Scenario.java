@@ -5,7 +5,7 @@ import static io.batondb.verification.simulation.cluster.Deployment.WEST;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.batondb.client.ReadOptions;
-import io.batondb.core.NodeSettings;
+import io.batondb.core.common.NodeSettings;
 import io.batondb.protocol.Receipt;
 import io.batondb.protocol.cluster.LossReport;
 import io.batondb.protocol.cluster.PairStatus;
@@ -165,11 +165,11 @@ final class Scenario {
             NodeSettings.DEFAULT.withDiskLimits(budgetBytes, 1 << 20)));
   }
 
-  static NodeSettings saveEvery(Duration saveInterval) {
+  static NodeSettings checkpointEvery(Duration checkpointInterval) {
     NodeSettings defaults = NodeSettings.DEFAULT;
     return new NodeSettings(
         defaults.raft(),
-        saveInterval,
+        checkpointInterval,
         defaults.cacheBytes(),
         defaults.shipInterval(),
         defaults.maxPushBytes(),

@@ -41,8 +41,8 @@ class SeedRegressionTest {
     SimulatedPair pair = simulation.getPair();
     Operator operator = simulation.getOperator();
     Scenario.requireCompleted(simulation.awaitResult(operator.startOffline()));
-    List<SimulatedServer> lateFounders = pair.getReplicas(WEST, 1).subList(0, 2);
-    lateFounders.forEach(SimulatedServer::kill);
+    List<SimulatedServer> lateInitialVoters = pair.getReplicas(WEST, 1).subList(0, 2);
+    lateInitialVoters.forEach(SimulatedServer::kill);
 
     CompletableFuture<RoleChange> rejoin = operator.startRejoin(true);
     simulation.runUntil("the data was discarded", () -> pair.getTopology().getGeneration(WEST) > 1);
@@ -50,7 +50,7 @@ class SeedRegressionTest {
     simulation.awaitResult(rejoin);
     simulation.awaitResult(operator.drainServer(pair.getServers(WEST).getLast().toString()));
     simulation.runFor(Duration.ofSeconds(10));
-    lateFounders.forEach(SimulatedServer::start);
+    lateInitialVoters.forEach(SimulatedServer::start);
 
     Scenario.completeRejoin(simulation, false);
     simulation.finishAndVerify();

@@ -3,7 +3,7 @@ package io.batondb.verification.simulation;
 import static io.batondb.verification.simulation.cluster.Deployment.EAST;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.batondb.core.peer.PeerMessage;
+import io.batondb.core.message.PeerMessage;
 import io.batondb.protocol.runtime.Lane;
 import io.batondb.protocol.runtime.Scheduler;
 import io.batondb.verification.simulation.Scenario.SeededTest;
@@ -34,7 +34,8 @@ class SnapshotRateScenarioTest {
         new Simulation(
             events,
             DeploymentSettings.DEFAULT.withNode(
-                Scenario.saveEvery(Duration.ofSeconds(1)).withSnapshotRate(BYTES_PER_SECOND)));
+                Scenario.checkpointEvery(Duration.ofSeconds(1))
+                    .withSnapshotRate(BYTES_PER_SECOND)));
     var pagesBySender = new HashMap<Machine, List<SentPage>>();
     simulation
         .getNetwork()
@@ -66,7 +67,8 @@ class SnapshotRateScenarioTest {
         new Simulation(
             new EventQueue(seed),
             DeploymentSettings.DEFAULT.withNode(
-                Scenario.saveEvery(Duration.ofSeconds(1)).withSnapshotRate(BYTES_PER_SECOND)));
+                Scenario.checkpointEvery(Duration.ofSeconds(1))
+                    .withSnapshotRate(BYTES_PER_SECOND)));
     Scenario.startLoad(simulation);
     simulation.runFor(Duration.ofSeconds(3));
     SimulatedServer replaced = simulation.getPair().getServers(EAST).getLast();
@@ -103,7 +105,7 @@ class SnapshotRateScenarioTest {
         new Simulation(
             new EventQueue(seed),
             DeploymentSettings.DEFAULT.withNode(
-                Scenario.saveEvery(Duration.ofSeconds(1)).withDiskLimits(16 << 10, 1 << 20)));
+                Scenario.checkpointEvery(Duration.ofSeconds(1)).withDiskLimits(16 << 10, 1 << 20)));
     Scenario.startLoad(simulation);
     simulation.runFor(Duration.ofSeconds(3));
     SimulatedServer replaced = simulation.getPair().getServers(EAST).getLast();

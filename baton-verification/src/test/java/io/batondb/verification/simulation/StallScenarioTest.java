@@ -3,7 +3,7 @@ package io.batondb.verification.simulation;
 import static io.batondb.verification.simulation.cluster.Deployment.EAST;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.batondb.core.NodeSettings;
+import io.batondb.core.common.NodeSettings;
 import io.batondb.protocol.runtime.Lane;
 import io.batondb.protocol.runtime.Scheduler;
 import io.batondb.verification.history.Write;
@@ -31,7 +31,7 @@ class StallScenarioTest {
     SimulatedServer hung = simulation.getPair().getServers(EAST).getFirst();
 
     Scheduler.Cancellable hang = hung.getDisk().addLatency(Duration.ofDays(1));
-    simulation.runFor(NodeSettings.DEFAULT.saveInterval().plusSeconds(5));
+    simulation.runFor(NodeSettings.DEFAULT.checkpointInterval().plusSeconds(5));
     Scenario.writeToEveryPartition(simulation);
 
     hang.cancel();

@@ -2,7 +2,7 @@ package io.batondb.verification.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.batondb.core.peer.PeerMessage;
+import io.batondb.core.message.PeerMessage;
 import io.batondb.protocol.runtime.Lane;
 import io.batondb.protocol.runtime.Scheduler;
 import io.batondb.verification.history.WritePath;

@@ -2,8 +2,8 @@ package io.batondb.verification.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.batondb.core.Node;
-import io.batondb.core.metrics.NodeMetrics;
+import io.batondb.core.node.Node;
+import io.batondb.core.node.metrics.NodeMetrics;
 import io.batondb.protocol.cluster.PairStatus;
 import io.batondb.protocol.cluster.Readiness.Verdict;
 import io.batondb.verification.history.Write;
@@ -42,7 +42,7 @@ final class StatusCheck {
    * Writes once to each partition from the site "office", and returns how many writes were
    * acknowledged.
    */
-  static int countSavedWrites(Simulation simulation, Duration timeout) {
+  static int countCheckpointedWrites(Simulation simulation, Duration timeout) {
     ClientWorkload client = simulation.getWorkloads().addClient("office", timeout);
     List<Write> writes =
         RowKey.listKeysByPartition(simulation.getPair().getPartitionCount()).stream()
@@ -63,7 +63,7 @@ final class StatusCheck {
   static List<PairStatus> verifyStatuses(Simulation simulation) {
     simulation.runFor(SETTLE_TIME);
     int partitionCount = simulation.getPair().getPartitionCount();
-    int savedCount = countSavedWrites(simulation, WRITE_TIMEOUT);
+    int committedCount = countCheckpointedWrites(simulation, WRITE_TIMEOUT);
     var statuses = new ArrayList<PairStatus>();
     for (SimulatedServer server : simulation.getPair().getServers()) {
       if (server.findNode() == null) {
@@ -71,12 +71,13 @@ final class StatusCheck {
       }
       PairStatus status = getStatus(simulation, server);
       assertThat(status.readiness().writes())
-          .as("savedCount=%d, server=%s: %s", savedCount, server, status)
-          .isIn(Verdict.UNKNOWN, savedCount == partitionCount ? Verdict.READY : Verdict.BLOCKED);
+          .as("savedCount=%d, server=%s: %s", committedCount, server, status)
+          .isIn(
+              Verdict.UNKNOWN, committedCount == partitionCount ? Verdict.READY : Verdict.BLOCKED);
       assertThat(countWritablePartitions(server))
           .as("the health of server=%s: %s", server, status)
           .isBetween(
-              status.writable() && getNode(server).isActive() ? partitionCount : 0, savedCount);
+              status.writable() && getNode(server).isActive() ? partitionCount : 0, committedCount);
       statuses.add(status);
     }
     return statuses;

@@ -4,7 +4,7 @@ import static io.batondb.verification.simulation.cluster.Deployment.EAST;
 import static io.batondb.verification.simulation.cluster.Deployment.WEST;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.batondb.core.metadata.Documents;
+import io.batondb.core.control.metadata.Documents;
 import io.batondb.protocol.Json;
 import io.batondb.protocol.cluster.PairStatus;
 import io.batondb.protocol.cluster.Problem;
@@ -202,7 +202,7 @@ final class StatusScenarioTest {
   }
 
   private void assertEveryPartitionSavesWrites() {
-    assertThat(StatusCheck.countSavedWrites(simulation, Simulation.PROGRESS_TIMEOUT))
+    assertThat(StatusCheck.countCheckpointedWrites(simulation, Simulation.PROGRESS_TIMEOUT))
         .isEqualTo(simulation.getPair().getPartitionCount());
   }
 

@@ -5,7 +5,7 @@ import static io.batondb.verification.simulation.cluster.Deployment.EAST;
 import static io.batondb.verification.simulation.cluster.Deployment.WEST;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.batondb.core.metadata.Documents;
+import io.batondb.core.control.metadata.Documents;
 import io.batondb.protocol.Json;
 import io.batondb.protocol.cluster.Role;
 import io.batondb.protocol.cluster.RoleChange;
@@ -187,14 +187,14 @@ class SwitchoverScenarioTest {
     simulation.getWorkloads().addInboundClient(LONG_TIMEOUT).start(Scenario.REQUEST_INTERVAL);
     LoadWorkload loader = simulation.getWorkloads().addLoader(EAST);
     loader.startLoad(60);
-    simulation.runUntil("a chunk was saved", () -> loader.getSavedChunkCount() > 0);
+    simulation.runUntil("a chunk was saved", () -> loader.getCommittedChunkCount() > 0);
     Machine leader = pair.getReplicas(EAST, 1).getFirst().getMachine();
     Scheduler.Cancellable loaderCut =
         simulation
             .getNetwork()
             .block(PathFilter.between(loader.getMachine()::equals, leader::equals));
     simulation.runFor(Duration.ofSeconds(2));
-    assertThat(loader.getUnsavedChunkCount()).isPositive();
+    assertThat(loader.getUncommittedChunkCount()).isPositive();
     assertThat(Scenario.countAcknowledgedWrites(simulation, WritePath.INBOUND)).isPositive();
 
     Scenario.completeSwitchover(simulation);
@@ -202,7 +202,7 @@ class SwitchoverScenarioTest {
     loaderCut.cancel();
 
     simulation.finishAndVerify();
-    assertThat(loader.getSavedChunkCount()).isEqualTo(60);
+    assertThat(loader.getCommittedChunkCount()).isEqualTo(60);
   }
 
   @SeededTest

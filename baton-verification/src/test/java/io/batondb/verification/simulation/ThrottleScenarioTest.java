@@ -103,7 +103,7 @@ class ThrottleScenarioTest {
           .containsOnly(Write.Outcome.ACKNOWLEDGED);
       assertThat(Convergence.exportValues(simulation.getPair(), EAST))
           .containsOnlyKeys(appKeys.stream().map(RowKey::getName).toList());
-      assertThat(loader.getSavedChunkCount()).isZero();
+      assertThat(loader.getCommittedChunkCount()).isZero();
       assertThat(refusedMachines)
           .contains(loader.getMachine())
           .anyMatch(Deployment.selectSite(THIRD));
@@ -124,7 +124,7 @@ class ThrottleScenarioTest {
     /** Requires that the load and the link have completed already, and runs the final checks. */
     void verifyCompletion() {
       assertThat(loader.isIdle()).as("the load has completed").isTrue();
-      assertThat(loader.getSavedChunkCount()).isEqualTo(CHUNK_COUNT);
+      assertThat(loader.getCommittedChunkCount()).isEqualTo(CHUNK_COUNT);
       assertThat(simulation.hasInboundLinkCaughtUp()).as("the link has caught up").isTrue();
       simulation.finishAndVerify();
       Scenario.assertNoApplicationErrors(simulation);

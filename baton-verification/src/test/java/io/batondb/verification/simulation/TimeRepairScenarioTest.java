@@ -7,12 +7,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.batondb.client.KeyRange;
 import io.batondb.client.ReadOptions;
+import io.batondb.producer.Destination;
 import io.batondb.protocol.cluster.LoadRecord;
 import io.batondb.protocol.cluster.Problem;
 import io.batondb.protocol.message.AdminRequest;
 import io.batondb.protocol.message.RestoreRowsRequest;
 import io.batondb.protocol.message.TimeRepairRequest;
-import io.batondb.protocol.routing.Destination;
 import io.batondb.protocol.schema.RowKeys;
 import io.batondb.protocol.schema.Table;
 import io.batondb.verification.simulation.Scenario.SeededTest;

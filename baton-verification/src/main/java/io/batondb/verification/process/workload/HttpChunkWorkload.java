@@ -28,11 +28,11 @@ final class HttpChunkWorkload extends HttpWorkload {
     var load = new Load(name + "-" + ++loadCount);
     for (int chunkNumber = 1; chunkNumber <= CHUNK_COUNT; chunkNumber++) {
       load.chunks.add(load.rows.addRows(ROWS_PER_CHUNK, random));
-      load.saveChunk(chunkNumber);
+      load.commitChunk(chunkNumber);
       countAcknowledgement();
       Thread.sleep(CHUNK_INTERVAL);
     }
-    load.saveChunk(1 + random.nextInt(CHUNK_COUNT));
+    load.commitChunk(1 + random.nextInt(CHUNK_COUNT));
     String path = "/loads/%s/complete?chunkCount=%d".formatted(load.rows.getId(), CHUNK_COUNT);
     load.sendAfterChunks(CHUNK_COUNT, server -> http.send(server, "POST", path, ""));
   }
@@ -46,7 +46,7 @@ final class HttpChunkWorkload extends HttpWorkload {
       rows = new RecordedLoad(deployment, loadId);
     }
 
-    void saveChunk(int chunkNumber) throws InterruptedException {
+    void commitChunk(int chunkNumber) throws InterruptedException {
       long minEpoch = deployment.getKnownEpoch();
       sendAfterChunks(
           chunkNumber - 1,
@@ -67,7 +67,7 @@ final class HttpChunkWorkload extends HttpWorkload {
                     .formatted(rows.getId(), reply));
           }
           for (int lost = reply.json().get("nextChunk").asInt(); lost <= chunkCount; lost++) {
-            saveChunk(lost);
+            commitChunk(lost);
           }
         }
         sleepBetweenRequests();

@@ -27,9 +27,9 @@ final class ProbeWorkload extends BlockingWorkload {
     ServerProbe probe = probes.get(random.nextInt(probes.size()));
     PairSession.await(probe.readParcel(RowKey.drawKey(random)));
     if (PairSession.await(probe.put(keys.drawKey(), epoch).response())
-        instanceof WriteResponse saved) {
-      if (saved.receipt().epoch() != epoch) {
-        throw new AssertionError("a put with epoch=%d got %s".formatted(epoch, saved));
+        instanceof WriteResponse committed) {
+      if (committed.receipt().epoch() != epoch) {
+        throw new AssertionError("a put with epoch=%d got %s".formatted(epoch, committed));
       }
       countAcknowledgement();
     }

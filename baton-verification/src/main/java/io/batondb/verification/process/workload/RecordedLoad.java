@@ -1,12 +1,12 @@
 package io.batondb.verification.process.workload;
 
 import io.batondb.cli.PairSession;
+import io.batondb.producer.Destination;
 import io.batondb.protocol.message.AdminRequest;
 import io.batondb.protocol.message.Consistency;
 import io.batondb.protocol.message.CursorRequest;
 import io.batondb.protocol.message.CursorResponse;
 import io.batondb.protocol.message.ProducerId;
-import io.batondb.protocol.routing.Destination;
 import io.batondb.verification.history.WritePath;
 import io.batondb.verification.history.Writer;
 import io.batondb.verification.process.ProcessDeployment;

@@ -3,21 +3,21 @@ package io.batondb.verification.process.workload;
 import io.batondb.client.TableHandle;
 import io.batondb.protocol.ErrorCode;
 import io.batondb.protocol.Limits;
+import io.batondb.protocol.Message;
 import io.batondb.protocol.cluster.ServerInfo;
 import io.batondb.protocol.message.Batch;
 import io.batondb.protocol.message.Consistency;
 import io.batondb.protocol.message.Envelope;
 import io.batondb.protocol.message.Failure;
-import io.batondb.protocol.message.Message;
 import io.batondb.protocol.message.ProducerId;
 import io.batondb.protocol.message.ReadRequest;
 import io.batondb.protocol.message.ReadResponse;
 import io.batondb.protocol.message.WriteRequest;
 import io.batondb.protocol.message.WriteResponse;
-import io.batondb.protocol.net.NettyRuntime;
 import io.batondb.protocol.runtime.Connection;
 import io.batondb.protocol.runtime.ConnectionListener;
 import io.batondb.protocol.runtime.Lane;
+import io.batondb.transport.NettyRuntime;
 import io.batondb.verification.history.History;
 import io.batondb.verification.history.Write;
 import io.batondb.verification.history.WritePath;
@@ -82,8 +82,8 @@ public final class ServerProbe implements AutoCloseable {
   }
 
   private Message recordWrite(Write write, Message response) {
-    if (response instanceof WriteResponse saved) {
-      write.acknowledge(saved.receipt(), server.cluster());
+    if (response instanceof WriteResponse committed) {
+      write.acknowledge(committed.receipt(), server.cluster());
     } else if (!((Failure) response).code().isRetryable()) {
       throw new AssertionError("%s got the permanent error %s".formatted(write, response));
     } else if (((Failure) response).code() != ErrorCode.OUTCOME_UNKNOWN) {

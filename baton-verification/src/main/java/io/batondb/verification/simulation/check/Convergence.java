@@ -1,7 +1,7 @@
 package io.batondb.verification.simulation.check;
 
-import io.batondb.core.clock.AgreedClock;
-import io.batondb.core.loss.LostRow;
+import io.batondb.core.common.TimeSource;
+import io.batondb.protocol.message.LostRow;
 import io.batondb.protocol.message.ProducerId;
 import io.batondb.verification.simulation.cluster.SimulatedPair;
 import io.batondb.verification.simulation.runtime.Machine;
@@ -90,7 +90,7 @@ public final class Convergence {
             .min()
             .orElseThrow();
     return Duration.of(
-        Math.clamp(maxVersion - minTimeMicros - AgreedClock.MAX_SKEW_MICROS, 0, maxSkewMicros),
+        Math.clamp(maxVersion - minTimeMicros - TimeSource.MAX_SKEW_MICROS, 0, maxSkewMicros),
         ChronoUnit.MICROS);
   }
 

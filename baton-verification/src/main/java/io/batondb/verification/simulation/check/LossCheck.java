@@ -1,10 +1,10 @@
 package io.batondb.verification.simulation.check;
 
-import io.batondb.core.loss.LostRow;
-import io.batondb.core.stream.StreamRecord;
+import io.batondb.core.partition.stream.StreamRecord;
 import io.batondb.protocol.Receipt;
 import io.batondb.protocol.cluster.LossReport;
 import io.batondb.protocol.cluster.Role;
+import io.batondb.protocol.message.LostRow;
 import io.batondb.protocol.message.ProducerId;
 import io.batondb.protocol.schema.RowBlock;
 import io.batondb.verification.history.History;

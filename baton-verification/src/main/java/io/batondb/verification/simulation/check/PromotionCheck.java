@@ -1,6 +1,6 @@
 package io.batondb.verification.simulation.check;
 
-import io.batondb.core.metadata.Documents;
+import io.batondb.core.control.metadata.Documents;
 import io.batondb.protocol.Json;
 import io.batondb.protocol.cluster.PairView;
 import io.batondb.protocol.cluster.Role;

@@ -1,7 +1,7 @@
 package io.batondb.verification.simulation.check;
 
-import io.batondb.core.loss.LostRow;
 import io.batondb.protocol.Receipt;
+import io.batondb.protocol.message.LostRow;
 import io.batondb.protocol.message.ProducerId;
 import io.batondb.verification.simulation.storage.StoredRow;
 

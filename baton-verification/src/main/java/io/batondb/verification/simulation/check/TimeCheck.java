@@ -1,9 +1,10 @@
 package io.batondb.verification.simulation.check;
 
-import io.batondb.core.Node;
-import io.batondb.core.clock.AgreedClock;
-import io.batondb.core.log.AppliedLog;
-import io.batondb.core.stream.PartitionState;
+import io.batondb.core.common.TimeSource;
+import io.batondb.core.control.clock.AgreedClock;
+import io.batondb.core.node.Node;
+import io.batondb.core.partition.log.AppliedLog;
+import io.batondb.core.partition.stream.PartitionState;
 import io.batondb.protocol.message.Envelope;
 import io.batondb.protocol.message.ReadResponse;
 import io.batondb.verification.simulation.cluster.Deployment;
@@ -26,7 +27,7 @@ public final class TimeCheck {
   private static final long MAX_VERSION_INCREMENTS = 100_000;
 
   /** One site alone can move the time by the skew, once from each side of a small step. */
-  private static final long BASE_BOUND_MICROS = 2 * AgreedClock.MAX_SKEW_MICROS;
+  private static final long BASE_BOUND_MICROS = 2 * TimeSource.MAX_SKEW_MICROS;
 
   /** The most that a simulated monotonic clock gains while the wall clocks disagree. */
   private static final double MAX_MONOTONIC_DRIFT_RATE = 0.024;

@@ -1,6 +1,6 @@
 package io.batondb.verification.simulation.check;
 
-import io.batondb.core.peer.PeerMessage;
+import io.batondb.core.message.PeerMessage;
 import io.batondb.raft.RaftMessage;
 import io.batondb.verification.simulation.cluster.SimulatedPair;
 import io.batondb.verification.simulation.cluster.SimulatedServer;

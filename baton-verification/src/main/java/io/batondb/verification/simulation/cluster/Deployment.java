@@ -1,8 +1,8 @@
 package io.batondb.verification.simulation.cluster;
 
-import io.batondb.core.NodeSettings;
-import io.batondb.core.PeerMessages;
-import io.batondb.core.metadata.Documents;
+import io.batondb.core.common.NodeSettings;
+import io.batondb.core.control.metadata.Documents;
+import io.batondb.core.message.PeerMessages;
 import io.batondb.protocol.cluster.InboundLink;
 import io.batondb.verification.simulation.runtime.EventQueue;
 import io.batondb.verification.simulation.runtime.Machine;

@@ -1,6 +1,6 @@
 package io.batondb.verification.simulation.cluster;
 
-import io.batondb.core.NodeSettings;
+import io.batondb.core.common.NodeSettings;
 import io.batondb.raft.RaftSettings;
 import io.batondb.verification.simulation.runtime.EventQueue;
 import java.time.Duration;

@@ -1,6 +1,6 @@
 package io.batondb.verification.simulation.cluster;
 
-import io.batondb.core.disk.DiskIdentity;
+import io.batondb.core.common.DiskIdentity;
 import io.batondb.raft.Incarnations;
 import io.batondb.raft.LogEntry;
 import io.batondb.raft.LogPoint;
@@ -109,7 +109,7 @@ public final class DurableLogs {
     GroupLog log = server.getDisk().getImage().getLog(member.groupId());
     Map<Long, Member> members =
         getMembers(server.getGroup(DiskIdentity.getPartition(member.groupId())));
-    if (!members.containsKey(member.id()) && member.founders().isEmpty()) {
+    if (!members.containsKey(member.id()) && member.initialVoters().isEmpty()) {
       members.replaceAll((_, other) ->
           other.log().equals(log) ? new Member(server, other.groupId(), log.copy()) : other);
       members.put(member.id(), new Member(server, member.groupId(), log));

@@ -1,9 +1,9 @@
 package io.batondb.verification.simulation.cluster;
 
-import io.batondb.core.log.LocalCommand;
-import io.batondb.core.stream.PartitionState;
-import io.batondb.core.stream.StreamHead;
-import io.batondb.core.stream.StreamRecord;
+import io.batondb.core.partition.log.LocalCommand;
+import io.batondb.core.partition.stream.PartitionState;
+import io.batondb.core.partition.stream.StreamHead;
+import io.batondb.core.partition.stream.StreamRecord;
 import io.batondb.raft.LogEntry;
 import io.batondb.raft.LogPoint;
 import io.batondb.verification.simulation.storage.GroupLog;

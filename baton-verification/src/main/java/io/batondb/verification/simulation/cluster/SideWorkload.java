@@ -1,6 +1,6 @@
 package io.batondb.verification.simulation.cluster;
 
-import io.batondb.core.loss.MarkedRow;
+import io.batondb.producer.loss.MarkedRow;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 

@@ -1,12 +1,13 @@
 package io.batondb.verification.simulation.cluster;
 
-import io.batondb.core.NodeSettings;
-import io.batondb.core.log.AppliedLog;
-import io.batondb.core.metadata.Documents;
-import io.batondb.core.metadata.PartitionRecovery;
-import io.batondb.core.metadata.Recoveries;
-import io.batondb.core.placement.ServerChanges;
-import io.batondb.core.port.RoleStore;
+import io.batondb.core.common.NodeSettings;
+import io.batondb.core.control.metadata.Documents;
+import io.batondb.core.control.port.RoleStore;
+import io.batondb.core.control.topology.ServerChanges;
+import io.batondb.core.message.PartitionRecovery;
+import io.batondb.core.message.Recoveries;
+import io.batondb.core.partition.log.AppliedLog;
+import io.batondb.producer.Router;
 import io.batondb.protocol.Json;
 import io.batondb.protocol.cluster.LossReport;
 import io.batondb.protocol.cluster.Role;
@@ -15,7 +16,6 @@ import io.batondb.protocol.cluster.ServerInfo;
 import io.batondb.protocol.cluster.Topology;
 import io.batondb.protocol.cluster.Transition;
 import io.batondb.protocol.message.AdminRequest;
-import io.batondb.protocol.routing.Router;
 import io.batondb.protocol.schema.Catalog;
 import io.batondb.verification.simulation.runtime.Machine;
 import io.batondb.verification.simulation.runtime.Network;

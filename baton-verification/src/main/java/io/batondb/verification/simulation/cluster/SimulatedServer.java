@@ -1,12 +1,12 @@
 package io.batondb.verification.simulation.cluster;
 
-import io.batondb.core.Node;
-import io.batondb.core.NodeSettings;
-import io.batondb.core.disk.DiskObservation;
-import io.batondb.core.log.AppliedLog;
-import io.batondb.core.port.Disk;
-import io.batondb.core.port.NodeEnvironment;
-import io.batondb.core.stream.PartitionState;
+import io.batondb.core.common.NodeSettings;
+import io.batondb.core.control.port.Disk;
+import io.batondb.core.message.DiskObservation;
+import io.batondb.core.node.Node;
+import io.batondb.core.node.NodeEnvironment;
+import io.batondb.core.partition.log.AppliedLog;
+import io.batondb.core.partition.stream.PartitionState;
 import io.batondb.protocol.BatonException;
 import io.batondb.protocol.cluster.PairView;
 import io.batondb.protocol.cluster.ServerInfo;
@@ -276,7 +276,7 @@ public final class SimulatedServer {
   private Disk createDiskPort(SimulatedProcess process) {
     return new Disk() {
       @Override
-      public void setAsideAndRestart(String reason) {
+      public void quarantineAndRestart(String reason) {
         process.execute(() -> {
           process.getEvents().logEvent(info.name() + " sets its disk aside: " + reason);
           kill();
@@ -286,7 +286,7 @@ public final class SimulatedServer {
       }
 
       @Override
-      public void deleteSetAside() {}
+      public void deleteQuarantine() {}
     };
   }
 

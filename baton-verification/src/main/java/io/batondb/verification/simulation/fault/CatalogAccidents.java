@@ -1,6 +1,6 @@
 package io.batondb.verification.simulation.fault;
 
-import io.batondb.protocol.routing.Destination;
+import io.batondb.producer.Destination;
 import io.batondb.protocol.runtime.Lane;
 import io.batondb.protocol.runtime.Scheduler;
 import io.batondb.verification.simulation.cluster.Deployment;

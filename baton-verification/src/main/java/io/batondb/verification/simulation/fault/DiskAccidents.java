@@ -1,6 +1,6 @@
 package io.batondb.verification.simulation.fault;
 
-import io.batondb.core.disk.DiskIdentity;
+import io.batondb.core.common.DiskIdentity;
 import io.batondb.protocol.runtime.Scheduler;
 import io.batondb.verification.simulation.cluster.Deployment;
 import io.batondb.verification.simulation.cluster.SimulatedPair;

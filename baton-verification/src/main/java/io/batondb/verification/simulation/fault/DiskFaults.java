@@ -1,10 +1,10 @@
 package io.batondb.verification.simulation.fault;
 
-import io.batondb.core.disk.DiskIdentity;
-import io.batondb.core.disk.DiskObservation;
-import io.batondb.core.disk.ServerRecord;
-import io.batondb.core.metadata.Documents;
-import io.batondb.core.port.RoleStore;
+import io.batondb.core.common.DiskIdentity;
+import io.batondb.core.control.disk.ServerRecord;
+import io.batondb.core.control.metadata.Documents;
+import io.batondb.core.control.port.RoleStore;
+import io.batondb.core.message.DiskObservation;
 import io.batondb.protocol.Json;
 import io.batondb.protocol.runtime.Scheduler;
 import io.batondb.verification.simulation.cluster.Deployment;

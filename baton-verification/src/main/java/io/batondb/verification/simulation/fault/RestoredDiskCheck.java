@@ -1,9 +1,9 @@
 package io.batondb.verification.simulation.fault;
 
-import io.batondb.core.disk.DiskIdentity;
-import io.batondb.core.disk.ServerRecord;
-import io.batondb.core.metadata.Documents;
-import io.batondb.core.port.RoleStore;
+import io.batondb.core.common.DiskIdentity;
+import io.batondb.core.control.disk.ServerRecord;
+import io.batondb.core.control.metadata.Documents;
+import io.batondb.core.control.port.RoleStore;
 import io.batondb.protocol.Json;
 import io.batondb.protocol.runtime.Lane;
 import io.batondb.verification.simulation.cluster.Deployment;

@@ -1,7 +1,7 @@
 package io.batondb.verification.simulation.operator;
 
-import io.batondb.core.log.AppliedLog;
-import io.batondb.core.log.Suspension;
+import io.batondb.core.message.Suspension;
+import io.batondb.core.partition.log.AppliedLog;
 import io.batondb.verification.history.History;
 import io.batondb.verification.simulation.cluster.Deployment;
 import io.batondb.verification.simulation.cluster.SimulatedPair;

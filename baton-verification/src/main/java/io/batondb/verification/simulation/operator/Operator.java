@@ -1,8 +1,11 @@
 package io.batondb.verification.simulation.operator;
 
-import io.batondb.core.loss.LossScan;
-import io.batondb.core.loss.MarkedRow;
+import io.batondb.producer.Destination;
+import io.batondb.producer.Router;
+import io.batondb.producer.loss.LossScan;
+import io.batondb.producer.loss.MarkedRow;
 import io.batondb.protocol.BatonException;
+import io.batondb.protocol.Message;
 import io.batondb.protocol.cluster.FailoverPolicy;
 import io.batondb.protocol.cluster.LossReport;
 import io.batondb.protocol.cluster.PairStatus;
@@ -12,9 +15,6 @@ import io.batondb.protocol.cluster.RoleRecord;
 import io.batondb.protocol.cluster.Topology;
 import io.batondb.protocol.cluster.Transition;
 import io.batondb.protocol.message.AdminRequest;
-import io.batondb.protocol.message.Message;
-import io.batondb.protocol.routing.Destination;
-import io.batondb.protocol.routing.Router;
 import io.batondb.protocol.schema.Catalog;
 import io.batondb.protocol.schema.TableSchema;
 import io.batondb.verification.history.History;

@@ -1,6 +1,6 @@
 package io.batondb.verification.simulation.operator;
 
-import io.batondb.core.peer.Lease;
+import io.batondb.core.common.LeaseGrant;
 import io.batondb.protocol.cluster.FailoverPolicy;
 import io.batondb.protocol.cluster.LossReport;
 import io.batondb.protocol.cluster.Topology;
@@ -96,7 +96,7 @@ public final class RandomOperator {
 
   private CompletableFuture<?> enableAutomaticFailover() {
     return operator.setFailoverPolicy(
-        new FailoverPolicy(true, Lease.DURATION_MILLIS, Duration.ofHours(1).toMillis()));
+        new FailoverPolicy(true, LeaseGrant.DURATION_MILLIS, Duration.ofHours(1).toMillis()));
   }
 
   private CompletableFuture<?> addServer() {

@@ -1,6 +1,6 @@
 package io.batondb.verification.simulation.runtime;
 
-import io.batondb.protocol.message.Message;
+import io.batondb.protocol.Message;
 import io.batondb.protocol.runtime.Lane;
 import io.batondb.protocol.runtime.Scheduler;
 import io.batondb.protocol.wire.MessageCodec;

@@ -1,10 +1,10 @@
 package io.batondb.verification.simulation.runtime;
 
-import io.batondb.protocol.message.Message;
+import io.batondb.protocol.Caller;
+import io.batondb.protocol.Message;
 import io.batondb.protocol.runtime.Connection;
 import io.batondb.protocol.runtime.ConnectionListener;
 import io.batondb.protocol.runtime.Lane;
-import io.batondb.protocol.security.Caller;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;

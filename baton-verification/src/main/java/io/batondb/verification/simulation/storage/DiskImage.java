@@ -1,6 +1,6 @@
 package io.batondb.verification.simulation.storage;
 
-import io.batondb.core.disk.DiskIdentity;
+import io.batondb.core.common.DiskIdentity;
 import io.batondb.core.port.ServerLog;
 import io.batondb.protocol.Json;
 import io.batondb.protocol.Limits;
@@ -91,7 +91,8 @@ public final class DiskImage {
   }
 
   /**
-   * Removes all rows and saved states, as the server does if the row store's metadata is damaged.
+   * Removes all rows and checkpointed states, as the server does if the row store's metadata is
+   * damaged.
    */
   public void removeRows() {
     rows.clear();

@@ -1,6 +1,6 @@
 package io.batondb.verification.simulation.storage;
 
-import io.batondb.core.port.RoleStore;
+import io.batondb.core.control.port.RoleStore;
 import io.batondb.protocol.runtime.Lane;
 import io.batondb.verification.simulation.runtime.EventQueue;
 import io.batondb.verification.simulation.runtime.Network;

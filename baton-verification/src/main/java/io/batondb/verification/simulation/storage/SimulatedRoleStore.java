@@ -1,6 +1,6 @@
 package io.batondb.verification.simulation.storage;
 
-import io.batondb.core.port.RoleStore;
+import io.batondb.core.control.port.RoleStore;
 import io.batondb.protocol.runtime.Scheduler;
 import io.batondb.verification.simulation.runtime.Machine;
 import io.batondb.verification.simulation.runtime.Network;

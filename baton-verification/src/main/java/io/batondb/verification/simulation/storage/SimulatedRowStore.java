@@ -18,9 +18,9 @@ import java.util.TreeSet;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** One process's row store. Only {@link #saveStates} makes rows certainly durable. */
+/** One process's row store. Only {@link #checkpointStates} makes rows certainly durable. */
 public final class SimulatedRowStore implements RowStore {
-  private static final int SAVE_DUE_ROW_COUNT = 400;
+  private static final int CHECKPOINT_DUE_ROW_COUNT = 400;
 
   /** Sees each row that the server applies, also when it replays its log. */
   @FunctionalInterface
@@ -29,15 +29,15 @@ public final class SimulatedRowStore implements RowStore {
   }
 
   /** A change that a crash loses or, unless it follows a drop, may keep. */
-  private record UnsavedChange(int keyspace, Consumer<PartitionRows> change, boolean drop) {}
+  private record UncheckpointedChange(int keyspace, Consumer<PartitionRows> change, boolean drop) {}
 
   private final SimulatedProcess process;
   private final SimulatedDisk disk;
   private final Observer observer;
   private final DiskImage memory;
-  private final Queue<UnsavedChange> unsavedRows = new ArrayDeque<>();
+  private final Queue<UncheckpointedChange> uncheckpointedRows = new ArrayDeque<>();
   private final Set<Integer> detectedKeyspaces = new TreeSet<>();
-  private boolean saving;
+  private boolean checkpointing;
 
   public SimulatedRowStore(SimulatedProcess process, SimulatedDisk disk, Observer observer) {
     this.process = process;
@@ -64,7 +64,7 @@ public final class SimulatedRowStore implements RowStore {
         if (batch.firstPosition() > 0) {
           observer.onRowApplied(keyspace % Limits.MAX_PARTITION_COUNT, row);
         }
-        applyChange(new UnsavedChange(keyspace, rows -> rows.mergeRow(row), false));
+        applyChange(new UncheckpointedChange(keyspace, rows -> rows.mergeRow(row), false));
       }
     }
   }
@@ -73,18 +73,19 @@ public final class SimulatedRowStore implements RowStore {
   public void removeKeys(int keyspace, int tableId, RowBlock keys) {
     for (RowBlock.Reader reader = keys.createReader(); reader.advance(); ) {
       byte[] key = reader.copyKey();
-      applyChange(new UnsavedChange(keyspace, rows -> rows.removeKey(tableId, key), false));
+      applyChange(new UncheckpointedChange(keyspace, rows -> rows.removeKey(tableId, key), false));
     }
   }
 
   @Override
   public void dropKeyspace(int keyspace) {
-    applyChange(new UnsavedChange(keyspace, rows -> rows.removeTables(_ -> true), true));
+    applyChange(new UncheckpointedChange(keyspace, rows -> rows.removeTables(_ -> true), true));
   }
 
   @Override
   public void dropTable(int keyspace, int tableId) {
-    applyChange(new UnsavedChange(keyspace, rows -> rows.removeTables(id -> id == tableId), true));
+    applyChange(
+        new UncheckpointedChange(keyspace, rows -> rows.removeTables(id -> id == tableId), true));
   }
 
   @Override
@@ -97,13 +98,14 @@ public final class SimulatedRowStore implements RowStore {
   public void setRetention(int keyspace, int tableId, Retention retention) {
     if (memory.getRows(keyspace).hasReclaimableRows(tableId, retention)
         && process.getRandom().nextInt(3) == 0) {
-      applyChange(new UnsavedChange(keyspace, rows -> rows.reclaimRows(tableId, retention), false));
+      applyChange(
+          new UncheckpointedChange(keyspace, rows -> rows.reclaimRows(tableId, retention), false));
     }
   }
 
-  private void applyChange(UnsavedChange unsaved) {
-    unsaved.change().accept(memory.getRows(unsaved.keyspace()));
-    unsavedRows.add(unsaved);
+  private void applyChange(UncheckpointedChange uncheckpointed) {
+    uncheckpointed.change().accept(memory.getRows(uncheckpointed.keyspace()));
+    uncheckpointedRows.add(uncheckpointed);
   }
 
   @Override
@@ -116,12 +118,13 @@ public final class SimulatedRowStore implements RowStore {
     return detectedKeyspaces.contains(keyspace) && memory.getRows(keyspace).isDamaged();
   }
 
-  /** Flips a bit in the files of one table. The next read or a later save detects it. */
+  /** Flips a bit in the files of one table. The next read or a later checkpoint detects it. */
   public void damageTable(int keyspace, int tableId) {
     detectedKeyspaces.removeIf(detected -> !isDamaged(detected));
     memory.getRows(keyspace).damageTable(tableId);
     disk.getImage().getRows(keyspace).damageTable(tableId);
-    unsavedRows.add(new UnsavedChange(keyspace, rows -> rows.damageTable(tableId), false));
+    uncheckpointedRows.add(
+        new UncheckpointedChange(keyspace, rows -> rows.damageTable(tableId), false));
   }
 
   private void readPage(
@@ -168,38 +171,38 @@ public final class SimulatedRowStore implements RowStore {
   }
 
   @Override
-  public void saveStates(Map<Integer, byte[]> states, Runnable onDurable) {
-    if (saving) {
+  public void checkpointStates(Map<Integer, byte[]> states, Runnable onDurable) {
+    if (checkpointing) {
       throw new IllegalStateException("saveStates is already in progress");
     }
-    saving = true;
+    checkpointing = true;
     // Stands for the compaction that reads every block in the end.
     memory.listDamagedKeyspaces().stream()
         .filter(_ -> process.getRandom().nextBoolean())
         .forEach(detectedKeyspaces::add);
-    int rowCount = unsavedRows.size();
+    int rowCount = uncheckpointedRows.size();
     disk.startOperation(
         process,
         () -> {
           for (int count = 0; count < rowCount; count++) {
-            persistRow(unsavedRows.remove());
+            persistRow(uncheckpointedRows.remove());
           }
           disk.getImage().getStates().putAll(states);
           disk.getImage().getStates().values().removeIf(state -> state.length == 0);
           process.execute(() -> {
-            saving = false;
+            checkpointing = false;
             onDurable.run();
           });
         });
   }
 
-  private void persistRow(UnsavedChange unsaved) {
-    unsaved.change().accept(disk.getImage().getRows(unsaved.keyspace()));
+  private void persistRow(UncheckpointedChange uncheckpointed) {
+    uncheckpointed.change().accept(disk.getImage().getRows(uncheckpointed.keyspace()));
   }
 
   @Override
-  public boolean isSaveDue() {
-    return !saving && unsavedRows.size() >= SAVE_DUE_ROW_COUNT;
+  public boolean isCheckpointDue() {
+    return !checkpointing && uncheckpointedRows.size() >= CHECKPOINT_DUE_ROW_COUNT;
   }
 
   /** The simulation has no buffers, segments or files. */
@@ -210,7 +213,7 @@ public final class SimulatedRowStore implements RowStore {
 
   @Override
   public boolean isOverloaded() {
-    return saving && disk.isSlow();
+    return checkpointing && disk.isSlow();
   }
 
   @Override
@@ -229,14 +232,17 @@ public final class SimulatedRowStore implements RowStore {
     return memory.getRows(keyspace).getRows();
   }
 
-  /** Leaves a random subset of the unsaved rows on the disk. Call it once the process has ended. */
+  /**
+   * Leaves a random subset of the uncheckpointed rows on the disk. Call it once the process has
+   * ended.
+   */
   public void crash() {
     if (process.getRandom().nextBoolean()) {
-      unsavedRows.stream()
-          .takeWhile(unsaved -> !unsaved.drop())
+      uncheckpointedRows.stream()
+          .takeWhile(uncheckpointed -> !uncheckpointed.drop())
           .filter(_ -> process.getRandom().nextBoolean())
           .forEach(this::persistRow);
     }
-    unsavedRows.clear();
+    uncheckpointedRows.clear();
   }
 }

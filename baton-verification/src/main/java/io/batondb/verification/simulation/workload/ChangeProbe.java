@@ -1,17 +1,17 @@
 package io.batondb.verification.simulation.workload;
 
+import io.batondb.producer.Destination;
 import io.batondb.protocol.ErrorCode;
+import io.batondb.protocol.Message;
 import io.batondb.protocol.message.AdminRequest;
 import io.batondb.protocol.message.Batch;
 import io.batondb.protocol.message.Consistency;
 import io.batondb.protocol.message.Failure;
-import io.batondb.protocol.message.Message;
 import io.batondb.protocol.message.ProducerId;
 import io.batondb.protocol.message.ReadRequest;
 import io.batondb.protocol.message.ReadResponse;
 import io.batondb.protocol.message.WriteRequest;
 import io.batondb.protocol.message.WriteResponse;
-import io.batondb.protocol.routing.Destination;
 import io.batondb.protocol.schema.Catalog;
 import io.batondb.protocol.schema.Column;
 import io.batondb.protocol.schema.ColumnType;

@@ -1,5 +1,7 @@
 package io.batondb.verification.simulation.workload;
 
+import io.batondb.producer.Destination;
+import io.batondb.producer.Router;
 import io.batondb.protocol.Limits;
 import io.batondb.protocol.Receipt;
 import io.batondb.protocol.cluster.Role;
@@ -8,8 +10,6 @@ import io.batondb.protocol.message.CheckpointPage;
 import io.batondb.protocol.message.CheckpointRead;
 import io.batondb.protocol.message.CheckpointRequest;
 import io.batondb.protocol.message.WriteResponse;
-import io.batondb.protocol.routing.Destination;
-import io.batondb.protocol.routing.Router;
 import io.batondb.protocol.schema.RowRange;
 import io.batondb.verification.simulation.cluster.SimulatedServer;
 import io.batondb.verification.simulation.runtime.Machine;

@@ -1,9 +1,9 @@
 package io.batondb.verification.simulation.workload;
 
-import io.batondb.core.metadata.Documents;
+import io.batondb.core.control.metadata.Documents;
+import io.batondb.producer.Destination;
 import io.batondb.protocol.cluster.InboundLinks;
 import io.batondb.protocol.message.AdminRequest;
-import io.batondb.protocol.routing.Destination;
 import io.batondb.verification.simulation.cluster.Deployment;
 import io.batondb.verification.simulation.cluster.SideWorkload;
 import io.batondb.verification.simulation.cluster.SimulatedPair;

@@ -1,9 +1,9 @@
 package io.batondb.verification.simulation.workload;
 
-import io.batondb.core.load.ChunkGapException;
-import io.batondb.core.loss.MarkedRow;
+import io.batondb.producer.Destination;
+import io.batondb.producer.load.ChunkGapException;
+import io.batondb.producer.loss.MarkedRow;
 import io.batondb.protocol.cluster.LossReport;
-import io.batondb.protocol.routing.Destination;
 import io.batondb.verification.simulation.cluster.Deployment;
 import io.batondb.verification.simulation.cluster.SideWorkload;
 import io.batondb.verification.simulation.cluster.SimulatedPair;

@@ -1,17 +1,17 @@
 package io.batondb.verification.simulation.workload;
 
-import io.batondb.core.load.ChunkSource;
-import io.batondb.core.load.LoadChunk;
-import io.batondb.core.load.LoadListener;
-import io.batondb.core.load.LoadProducer;
-import io.batondb.core.load.LoadProgress;
-import io.batondb.core.load.LoadService;
-import io.batondb.core.load.LoadSettings;
-import io.batondb.core.load.LoadTarget;
+import io.batondb.producer.PartitionWrite;
+import io.batondb.producer.Router;
+import io.batondb.producer.load.ChunkSource;
+import io.batondb.producer.load.LoadChunk;
+import io.batondb.producer.load.LoadListener;
+import io.batondb.producer.load.LoadProducer;
+import io.batondb.producer.load.LoadProgress;
+import io.batondb.producer.load.LoadService;
+import io.batondb.producer.load.LoadSettings;
+import io.batondb.producer.load.LoadTarget;
 import io.batondb.protocol.BatonException;
 import io.batondb.protocol.cluster.LoadRecord;
-import io.batondb.protocol.routing.PartitionWrite;
-import io.batondb.protocol.routing.Router;
 import io.batondb.protocol.schema.RowBlock;
 import io.batondb.verification.history.Write;
 import io.batondb.verification.history.WritePath;
@@ -68,13 +68,13 @@ public final class LoadWorkload extends Workload {
    * Returns how many chunks of the latest load have been read but not acknowledged by every
    * partition.
    */
-  public long getUnsavedChunkCount() {
-    return loads.getLast().chunks.size() - getSavedChunkCount();
+  public long getUncommittedChunkCount() {
+    return loads.getLast().chunks.size() - getCommittedChunkCount();
   }
 
   /** Returns how many chunks of the latest load every partition has acknowledged. */
-  public long getSavedChunkCount() {
-    return loads.getLast().savedChunkCount;
+  public long getCommittedChunkCount() {
+    return loads.getLast().committedChunkCount;
   }
 
   /**
@@ -102,10 +102,10 @@ public final class LoadWorkload extends Workload {
     final int chunkCount;
     final List<Chunk> chunks = new ArrayList<>();
     long rowVersion;
-    long savedChunkCount;
+    long committedChunkCount;
 
     /** The epoch in which the first chunk was saved. */
-    long savedEpoch;
+    long committedEpoch;
 
     Load(String loadId, int chunkCount) {
       this.chunkCount = chunkCount;
@@ -145,19 +145,19 @@ public final class LoadWorkload extends Workload {
 
     @Override
     public void onOpened(LoadRecord load, long nextChunk) {
-      if ((nextChunk <= savedChunkCount && !context.target().hasFailoverSince(savedEpoch))
+      if ((nextChunk <= committedChunkCount && !context.target().hasFailoverSince(committedEpoch))
           || (rowVersion != 0 && rowVersion != load.rowVersion())) {
         throw new AssertionError(
             "%s resumed at nextChunk=%d after savedChunkCount=%d with rowVersion=%d"
-                .formatted(load, nextChunk, savedChunkCount, rowVersion));
+                .formatted(load, nextChunk, committedChunkCount, rowVersion));
       }
       rowVersion = load.rowVersion();
     }
 
     @Override
-    public void onChunkSaved(long chunkNumber, LoadChunk chunk) {
-      savedChunkCount = Math.max(savedChunkCount, chunkNumber);
-      savedEpoch = savedEpoch == 0 ? getEpoch() : savedEpoch;
+    public void onChunkCommitted(long chunkNumber, LoadChunk chunk) {
+      committedChunkCount = Math.max(committedChunkCount, chunkNumber);
+      committedEpoch = committedEpoch == 0 ? getEpoch() : committedEpoch;
       getChunk(chunkNumber)
           .writes()
           .forEach(write -> write.acknowledgeLoaded(rowVersion, getEpoch(), false));
@@ -169,10 +169,10 @@ public final class LoadWorkload extends Workload {
 
     @Override
     public void onCompleted(LoadProgress progress) {
-      if (savedChunkCount != chunkCount) {
+      if (committedChunkCount != chunkCount) {
         throw new AssertionError(
             "%s completed with savedChunkCount=%d of chunkCount=%d"
-                .formatted(target, savedChunkCount, chunkCount));
+                .formatted(target, committedChunkCount, chunkCount));
       }
       writer
           .getWrites()

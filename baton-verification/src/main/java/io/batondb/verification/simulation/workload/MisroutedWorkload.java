@@ -1,21 +1,21 @@
 package io.batondb.verification.simulation.workload;
 
+import io.batondb.producer.Destination;
+import io.batondb.producer.Router;
 import io.batondb.protocol.ErrorCode;
 import io.batondb.protocol.Limits;
+import io.batondb.protocol.Message;
 import io.batondb.protocol.cluster.PairView;
 import io.batondb.protocol.cluster.Role;
 import io.batondb.protocol.cluster.RoleRecord;
 import io.batondb.protocol.message.Batch;
 import io.batondb.protocol.message.Consistency;
 import io.batondb.protocol.message.Failure;
-import io.batondb.protocol.message.Message;
 import io.batondb.protocol.message.ProducerId;
 import io.batondb.protocol.message.ReadRequest;
 import io.batondb.protocol.message.ReadResponse;
 import io.batondb.protocol.message.WriteRequest;
 import io.batondb.protocol.message.WriteResponse;
-import io.batondb.protocol.routing.Destination;
-import io.batondb.protocol.routing.Router;
 import io.batondb.verification.history.Write;
 import io.batondb.verification.history.WritePath;
 import io.batondb.verification.simulation.cluster.SimulatedServer;
@@ -75,13 +75,13 @@ public final class MisroutedWorkload extends Workload {
             context.catalogVersion(),
             batch),
         response -> {
-          if (response instanceof WriteResponse saved) {
-            if (mustRefuse || saved.duplicate() || saved.receipt().epoch() != epoch) {
+          if (response instanceof WriteResponse committed) {
+            if (mustRefuse || committed.duplicate() || committed.receipt().epoch() != epoch) {
               throw new AssertionError(
                   "P2: server=%s answered %s of epoch=%d with %s"
-                      .formatted(server, write, epoch, saved));
+                      .formatted(server, write, epoch, committed));
             }
-            write.acknowledge(saved.receipt(), server.getInfo().cluster());
+            write.acknowledge(committed.receipt(), server.getInfo().cluster());
           } else if (((Failure) response).code() != ErrorCode.OUTCOME_UNKNOWN) {
             write.refuse();
           }

@@ -1,12 +1,12 @@
 package io.batondb.verification.simulation.workload;
 
+import io.batondb.producer.PartitionWrite;
+import io.batondb.producer.ProducerPipeline;
+import io.batondb.producer.Router;
 import io.batondb.protocol.Receipt;
 import io.batondb.protocol.cluster.Transition;
 import io.batondb.protocol.message.Batch;
 import io.batondb.protocol.message.ProducerId;
-import io.batondb.protocol.routing.PartitionWrite;
-import io.batondb.protocol.routing.ProducerPipeline;
-import io.batondb.protocol.routing.Router;
 import io.batondb.verification.history.Write;
 import io.batondb.verification.history.WritePath;
 import io.batondb.verification.history.Writer;

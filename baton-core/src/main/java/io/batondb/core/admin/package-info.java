@@ -1,5 +1,0 @@
-/** Requests that change the catalog and the load records, or that ask for the pair's state. */
-@NullMarked
-package io.batondb.core.admin;
-
-import org.jspecify.annotations.NullMarked;

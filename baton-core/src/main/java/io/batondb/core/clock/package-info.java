@@ -1,5 +1,0 @@
-/** The time of day that the servers agree on, which no single wall clock can move. */
-@NullMarked
-package io.batondb.core.clock;
-
-import org.jspecify.annotations.NullMarked;

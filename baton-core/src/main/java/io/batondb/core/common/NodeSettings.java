@@ -1,0 +1,119 @@
+package io.batondb.core.common;
+
+import io.batondb.raft.RaftSettings;
+import java.time.Duration;
+
+/**
+ * The sizes and intervals of a server's state machine.
+ *
+ * @param checkpointInterval the longest time between two checkpoints of the row store, after which
+ *     the log can be truncated
+ * @param cacheBytes the memory for recent log entries, over all partitions
+ * @param shipInterval how long committed rows wait to form a batch for the other cluster; a fence
+ *     never waits
+ * @param maxPushBytes the size at which a batch for the other cluster is cut
+ * @param streamWindowBytes how much of a partition's stream may be sent and not yet applied by the
+ *     other cluster
+ * @param logBudgetBytes the most log that is kept for others; never more than half of the space
+ *     that is left for it
+ * @param diskReserveBytes the free space below which writes are refused, and only role records are
+ *     appended
+ * @param rebuildDelay how long a server must have been dead before its replicas are rebuilt
+ *     elsewhere
+ * @param tombstoneGrace how far the horizon trails the clock and every inbound link
+ * @param snapshotBytesPerSecond the most snapshot rows that a server sends to each cluster
+ */
+public record NodeSettings(
+    RaftSettings raft,
+    Duration checkpointInterval,
+    long cacheBytes,
+    Duration shipInterval,
+    int maxPushBytes,
+    long streamWindowBytes,
+    long logBudgetBytes,
+    long diskReserveBytes,
+    Duration rebuildDelay,
+    Duration tombstoneGrace,
+    long snapshotBytesPerSecond) {
+  public static final NodeSettings DEFAULT = forHeap(1L << 30);
+
+  public static NodeSettings forHeap(long heapBytes) {
+    return new NodeSettings(
+        RaftSettings.DEFAULT,
+        Duration.ofSeconds(30),
+        heapBytes / 8,
+        Duration.ofMillis(5),
+        256 << 10,
+        8 << 20,
+        Long.MAX_VALUE,
+        512 << 20,
+        Duration.ofMinutes(10),
+        Duration.ofDays(7),
+        64 << 20);
+  }
+
+  /** Returns the most rows in a page of a snapshot, which is 4,096 by default. */
+  public int getSnapshotPageRows() {
+    return Math.max(4, maxPushBytes / 64);
+  }
+
+  public NodeSettings withDiskLimits(long budgetBytes, long reserveBytes) {
+    return new NodeSettings(
+        raft,
+        checkpointInterval,
+        cacheBytes,
+        shipInterval,
+        maxPushBytes,
+        streamWindowBytes,
+        budgetBytes,
+        reserveBytes,
+        rebuildDelay,
+        tombstoneGrace,
+        snapshotBytesPerSecond);
+  }
+
+  public NodeSettings withRebuildDelay(Duration delay) {
+    return new NodeSettings(
+        raft,
+        checkpointInterval,
+        cacheBytes,
+        shipInterval,
+        maxPushBytes,
+        streamWindowBytes,
+        logBudgetBytes,
+        diskReserveBytes,
+        delay,
+        tombstoneGrace,
+        snapshotBytesPerSecond);
+  }
+
+  public NodeSettings withTombstoneGrace(Duration grace) {
+    return new NodeSettings(
+        raft,
+        checkpointInterval,
+        cacheBytes,
+        shipInterval,
+        maxPushBytes,
+        streamWindowBytes,
+        logBudgetBytes,
+        diskReserveBytes,
+        rebuildDelay,
+        grace,
+        snapshotBytesPerSecond);
+  }
+
+  public NodeSettings withSnapshotRate(long bytesPerSecond) {
+    return new NodeSettings(
+        raft,
+        checkpointInterval,
+        cacheBytes,
+        shipInterval,
+        maxPushBytes,
+        streamWindowBytes,
+        logBudgetBytes,
+        diskReserveBytes,
+        rebuildDelay,
+        tombstoneGrace,
+        bytesPerSecond);
+  }
+}

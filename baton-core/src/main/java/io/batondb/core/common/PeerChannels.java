@@ -1,0 +1,23 @@
+package io.batondb.core.common;
+
+import io.batondb.protocol.Message;
+import io.batondb.protocol.runtime.Lane;
+
+/** The connections to the other servers of the pair, and what their heartbeats have said. */
+public interface PeerChannels {
+  /**
+   * Drops a message to a server that is not a peer: one that was removed or is not known yet, or
+   * this server itself.
+   */
+  void send(int serverId, Lane lane, Message message);
+
+  boolean isCongested(int serverId, Lane lane);
+
+  boolean isWritable(int serverId, Lane lane);
+
+  boolean isDiskFull(int serverId);
+
+  boolean acceptsLeadership(int serverId);
+
+  boolean isAlive(int serverId);
+}

@@ -1,0 +1,40 @@
+package io.batondb.core.control;
+
+import io.batondb.core.control.peer.Peer;
+import io.batondb.core.control.peer.PeerNetwork;
+import io.batondb.core.control.port.RoleStore;
+import io.batondb.core.message.PeerMessage;
+import io.batondb.protocol.Message;
+import io.batondb.protocol.cluster.ServerInfo;
+import io.batondb.protocol.runtime.Lane;
+import java.util.Comparator;
+
+/** Chooses the server of a cluster that runs its role changes and its placement. */
+public record ControllerElection(ServerInfo self, RoleStore roleStore, PeerNetwork peers) {
+  /**
+   * Returns whether this is the cluster's lowest live server that reaches the role store. Two
+   * servers may both believe so, which is harmless: every step of a controller is a
+   * compare-and-set.
+   */
+  public boolean isController() {
+    return roleStore.isConnected()
+        && peers
+            .getPeers(self.cluster())
+            .noneMatch(peer -> peer.getServer().id() < self.id() && mayBeController(peer));
+  }
+
+  /** Sends {@code message} to the two other servers that are first in line to be the controller. */
+  public void sendToControllers(Message message) {
+    peers
+        .getPeers(self.cluster())
+        .filter(ControllerElection::mayBeController)
+        .sorted(Comparator.comparingInt(peer -> peer.getServer().id()))
+        .limit(2)
+        .forEach(peer -> peer.send(Lane.CONTROL, message));
+  }
+
+  private static boolean mayBeController(Peer peer) {
+    PeerMessage.Heartbeat heartbeat = peer.findRecentHeartbeat();
+    return heartbeat != null && heartbeat.roleStoreConnected();
+  }
+}

@@ -1,0 +1,108 @@
+package io.batondb.core.control;
+
+import io.batondb.protocol.Message;
+import io.batondb.protocol.cluster.ServerInfo;
+import io.batondb.protocol.runtime.Lane;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gathers a response from this server and from all others that are alive. Callers that arrive
+ * during a round share the next one.
+ *
+ * @param <T> the response of one server
+ * @param <R> the result of a round
+ */
+public final class PeerPoll<T extends Message, R> {
+  private static final Duration TIMEOUT = Duration.ofSeconds(1);
+
+  private final ControlContext context;
+  private final LongFunction<Message> createRequest;
+  private final LongFunction<T> createResponse;
+  private final Function<SortedMap<Integer, T>, R> combine;
+  private List<Consumer<R>> waiters = new ArrayList<>();
+  private @Nullable Round<T, R> round;
+
+  private record Round<T, R>(
+      long id,
+      Set<Integer> pendingServerIds,
+      SortedMap<Integer, T> responses,
+      List<Consumer<R>> waiters) {}
+
+  /**
+   * {@code createRequest} and {@code createResponse} take a request id, and {@code combine} the
+   * responses by server id.
+   */
+  public PeerPoll(
+      ControlContext context,
+      LongFunction<Message> createRequest,
+      LongFunction<T> createResponse,
+      Function<SortedMap<Integer, T>, R> combine) {
+    this.context = context;
+    this.createRequest = createRequest;
+    this.createResponse = createResponse;
+    this.combine = combine;
+  }
+
+  /** Passes the result of a round that began after this call to {@code onResult}. */
+  public void collectResult(Consumer<R> onResult) {
+    waiters.add(onResult);
+    startRound();
+  }
+
+  private void startRound() {
+    if (round != null || waiters.isEmpty()) {
+      return;
+    }
+    var next =
+        new Round<T, R>(
+            context.scheduler().getRandom().nextLong(), new HashSet<>(), new TreeMap<>(), waiters);
+    round = next;
+    waiters = new ArrayList<>();
+    for (ServerInfo server : context.metadata().getTopology().servers()) {
+      if (server.id() != context.self().id() && context.peers().isAlive(server.id())) {
+        next.pendingServerIds().add(server.id());
+        context.peers().send(server.id(), Lane.CONTROL, createRequest.apply(next.id()));
+      }
+    }
+    context
+        .scheduler()
+        .schedule(
+            next.pendingServerIds().isEmpty() ? Duration.ZERO : TIMEOUT,
+            () -> finishRound(next.id()));
+  }
+
+  public void respondToRequest(int serverId, long requestId) {
+    context.peers().send(serverId, Lane.CONTROL, createResponse.apply(requestId));
+  }
+
+  public void receiveResponse(int serverId, long requestId, T response) {
+    if (round != null && round.id() == requestId && round.pendingServerIds().remove(serverId)) {
+      round.responses().put(serverId, response);
+      if (round.pendingServerIds().isEmpty()) {
+        finishRound(round.id());
+      }
+    }
+  }
+
+  private void finishRound(long id) {
+    Round<T, R> finished = round;
+    if (finished == null || finished.id() != id) {
+      return;
+    }
+    round = null;
+    finished.responses().put(context.self().id(), createResponse.apply(id));
+    R result = combine.apply(finished.responses());
+    finished.waiters().forEach(waiter -> waiter.accept(result));
+    startRound();
+  }
+}

@@ -1,0 +1,288 @@
+package io.batondb.core.control.admin;
+
+import io.batondb.core.common.LeaseGrant;
+import io.batondb.core.common.Responder;
+import io.batondb.core.control.ControlContext;
+import io.batondb.core.control.DocumentUpdate;
+import io.batondb.core.control.metadata.DocumentRefresh;
+import io.batondb.core.control.metadata.Documents;
+import io.batondb.core.control.port.RoleStore;
+import io.batondb.core.control.recovery.RecoveryService;
+import io.batondb.core.control.status.StatusCollector;
+import io.batondb.core.control.topology.ServerChanges;
+import io.batondb.core.control.transition.ForkResolution;
+import io.batondb.core.control.transition.TransitionRequests;
+import io.batondb.protocol.BatonException;
+import io.batondb.protocol.ErrorCode;
+import io.batondb.protocol.Message;
+import io.batondb.protocol.cluster.FailoverPolicy;
+import io.batondb.protocol.cluster.InboundLinks;
+import io.batondb.protocol.cluster.LossReport;
+import io.batondb.protocol.cluster.RoleRecord;
+import io.batondb.protocol.cluster.Topology;
+import io.batondb.protocol.cluster.Transition;
+import io.batondb.protocol.message.AdminRequest;
+import io.batondb.protocol.schema.Catalog;
+import java.util.List;
+import java.util.function.BiFunction;
+import java.util.function.UnaryOperator;
+
+/** Dispatches the requests that concern the whole pair. */
+public final class AdminService {
+  private static final int MAX_PENDING_REQUESTS = 8192;
+
+  private final ControlContext context;
+  private final StatusCollector statusCollector;
+  private final TransitionRequests transitions;
+  private final ChangeBarrier barrier;
+  private final LoadRequests loads;
+  private final RecoveryService recovery;
+  private int pendingCount;
+
+  public AdminService(
+      ControlContext context,
+      StatusCollector statusCollector,
+      TransitionRequests transitions,
+      ChangeBarrier barrier,
+      RecoveryService recovery) {
+    this.recovery = recovery;
+    this.context = context;
+    this.statusCollector = statusCollector;
+    this.transitions = transitions;
+    this.barrier = barrier;
+    loads = new LoadRequests(context, barrier);
+  }
+
+  public void handleRequest(AdminRequest request, Responder caller) {
+    if (pendingCount >= MAX_PENDING_REQUESTS) {
+      caller.fail(
+          ErrorCode.OVERLOADED,
+          "server="
+              + context.self().name()
+              + " has "
+              + pendingCount
+              + " administrative requests in progress");
+      return;
+    }
+    pendingCount++;
+    Responder responder =
+        caller.mapResponse(response -> {
+          pendingCount--;
+          return response;
+        });
+    try {
+      dispatchRequest(request, responder);
+    } catch (BatonException exception) {
+      responder.fail(exception);
+    }
+  }
+
+  private void dispatchRequest(AdminRequest request, Responder responder) {
+    switch (request) {
+      case AdminRequest.GetCatalog _ -> getCatalog(responder);
+      case AdminRequest.CreateTable create ->
+          changeCatalog(
+              responder,
+              catalog -> CatalogChanges.createTable(catalog, create.name(), create.schema()));
+      case AdminRequest.AddColumn add ->
+          changeCatalog(
+              responder, catalog -> CatalogChanges.addColumn(catalog, add.tableId(), add.column()));
+      case AdminRequest.DropTable drop ->
+          changeCatalog(responder, catalog -> CatalogChanges.dropTable(catalog, drop.tableId()));
+      case AdminRequest.GetStatus _ ->
+          statusCollector.collectSettledStatus(
+              status -> responder.respond(new AdminRequest.StatusResponse(status)));
+      case AdminRequest.StartTransition start -> transitions.startTransition(start, responder);
+      case AdminRequest.AwaitTransition await ->
+          transitions.awaitResult(await.transitionId(), false, responder);
+      case AdminRequest.AbortTransition abort ->
+          transitions.awaitResult(abort.transitionId(), true, responder);
+      case AdminRequest.ResolveFork resolve ->
+          new ForkResolution(context, statusCollector).resolveForks(resolve, responder);
+      case AdminRequest.RecoverPartitions recover -> recovery.recoverPartitions(recover, responder);
+      case AdminRequest.PromoteCluster promote -> recovery.promoteCluster(promote, responder);
+      case AdminRequest.RestoreRoleStore restore -> recovery.restoreRoleStore(restore, responder);
+      case AdminRequest.GetLossReport get -> respondWithLossReport(get, responder);
+      case AdminRequest.SetFailoverPolicy set -> setFailoverPolicy(set.policy(), responder);
+      case AdminRequest.AddServer add ->
+          changeTopology(
+              responder, (topology, _) -> ServerChanges.addServer(topology, add.server()));
+      case AdminRequest.SetServerAddress set ->
+          changeTopology(responder, (topology, _) -> ServerChanges.setAddress(topology, set));
+      case AdminRequest.DrainServer drain ->
+          changeTopology(
+              responder, (topology, _) -> ServerChanges.drainServer(topology, drain.name()));
+      case AdminRequest.RemoveServer remove ->
+          statusCollector.collectStatus(status ->
+              changeTopology(
+                  responder,
+                  (topology, roles) ->
+                      ServerChanges.removeServer(topology, roles, status, remove)));
+      case AdminRequest.AcceptTime accept ->
+          responder.respond(
+              context.clock().acceptClusterTime(accept.cluster(), accept.confirmed()));
+      case AdminRequest.GetLinks _ ->
+          respondWithCopy(responder, context.getView().getLinksDocument());
+      case AdminRequest.CreateLink create ->
+          changeLinks(
+              responder,
+              (links, catalog) ->
+                  LinkChanges.createLink(links, catalog, context.metadata().getRoles(), create));
+      case AdminRequest.UpdateLink update ->
+          changeLinks(
+              responder, (links, catalog) -> LinkChanges.updateLink(links, catalog, update));
+      case AdminRequest.DropLink drop ->
+          changeLinks(
+              responder,
+              (links, catalog) ->
+                  LinkChanges.dropLink(
+                      links, catalog, drop.name(), context.clock().requireTimeMicros()));
+      case AdminRequest.OpenLoad open -> loads.openLoad(open, responder);
+      case AdminRequest.GetLoad get -> loads.getLoad(get, responder);
+      case AdminRequest.CompleteLoad complete -> loads.completeLoad(complete, responder);
+      case AdminRequest.CancelLoad cancel -> loads.cancelLoad(cancel, responder);
+      case AdminRequest.RepairLoads _ -> loads.repairLoads(responder);
+    }
+  }
+
+  private void getCatalog(Responder responder) {
+    RoleStore roleStore = context.roleStore();
+    if (!roleStore.isConnected()) {
+      respondWithCopy(responder, context.metadata().getCatalog());
+      return;
+    }
+    DocumentRefresh.run(
+        roleStore,
+        context.metadata(),
+        refreshed -> {
+          if (refreshed) {
+            responder.respond(context.metadata().getCatalog());
+          } else {
+            respondWithCopy(responder, context.metadata().getCatalog());
+          }
+        });
+  }
+
+  /** Under a lease, the server's {@code copy} has every change that has returned. */
+  private void respondWithCopy(Responder responder, Message copy) {
+    if (context.lease().isValid()) {
+      responder.respond(copy);
+    } else {
+      responder.failWithoutLease();
+    }
+  }
+
+  private void changeCatalog(Responder responder, UnaryOperator<Catalog> change) {
+    changeDocument(
+        barrier.delayResponse(responder),
+        List.of(Documents.CATALOG),
+        Catalog.class,
+        (catalog, _) -> change.apply(catalog));
+  }
+
+  private void changeLinks(
+      Responder responder, BiFunction<InboundLinks, Catalog, InboundLinks> change) {
+    changeDocument(
+        barrier.delayResponse(responder),
+        List.of(Documents.LINKS, Documents.CATALOG),
+        InboundLinks.class,
+        (links, update) -> change.apply(links, update.get(Documents.CATALOG, Catalog.class)));
+  }
+
+  /** Changes the first of {@code paths}. {@code change} may read the others. */
+  private <T extends Message> void changeDocument(
+      Responder responder,
+      List<String> paths,
+      Class<T> type,
+      BiFunction<T, DocumentUpdate, T> change) {
+    String path = paths.getFirst();
+    DocumentUpdate.run(
+        context,
+        responder,
+        paths,
+        update -> {
+          T stored = update.get(path, type);
+          T next = change.apply(stored, update);
+          if (!next.equals(stored)) {
+            update.put(path, next);
+          }
+          return () -> {
+            context.metadata().offer(next);
+            responder.respond(next);
+          };
+        });
+  }
+
+  private LossReport getLossReport(long epoch) {
+    LossReport report = context.getView().findLossReport(epoch);
+    if (report != null) {
+      return report;
+    }
+    RoleRecord roles = context.metadata().getRoles();
+    boolean expected =
+        roles.lossEpochs().contains(epoch)
+            || epoch > roles.epoch()
+            || (epoch == roles.epoch() && roles.hasTransition(Transition.Kind.FAILOVER));
+    throw new BatonException(
+        expected ? ErrorCode.UNAVAILABLE : ErrorCode.NOT_FOUND,
+        "this server has no loss report for epoch=" + epoch);
+  }
+
+  /**
+   * A report that is not final has version 1, and the role store may have the final one. Without
+   * the role store the cached report is still answered, since its cuts never change.
+   */
+  private void respondWithLossReport(AdminRequest.GetLossReport request, Responder responder) {
+    LossReport report = getLossReport(request.epoch());
+    RoleStore roleStore = context.roleStore();
+    if (!request.confirmed() || report.isFinal() || !roleStore.isConnected()) {
+      responder.respond(report);
+      return;
+    }
+    roleStore.commit(
+        List.of(new RoleStore.Check(Documents.getLossPath(report.epoch()), 1)),
+        outcome -> {
+          if (outcome == RoleStore.Outcome.CONFLICT) {
+            responder.fail(
+                ErrorCode.UNAVAILABLE,
+                "this server has not received the final loss report of epoch=" + report.epoch());
+          } else {
+            responder.respond(report);
+          }
+        });
+  }
+
+  private void setFailoverPolicy(FailoverPolicy policy, Responder responder) {
+    if (policy.automatic()
+        && (policy.silenceMillis() < LeaseGrant.DURATION_MILLIS
+            || policy.maxLossMillis() < 2 * LeaseGrant.DURATION_MILLIS)) {
+      throw BatonException.invalid(
+          "silenceMillis=%d must be at least %d, and maxLossMillis=%d at least twice that, since a cut-off Active accepts writes for one lease",
+          policy.silenceMillis(), LeaseGrant.DURATION_MILLIS, policy.maxLossMillis());
+    }
+    DocumentUpdate.run(
+        context,
+        responder,
+        List.of(Documents.FAILOVER_POLICY),
+        update -> {
+          update.put(Documents.FAILOVER_POLICY, policy);
+          return () -> responder.respond(policy);
+        });
+  }
+
+  private void changeTopology(
+      Responder responder, BiFunction<Topology, RoleRecord, Topology> change) {
+    DocumentUpdate.run(
+        context,
+        responder,
+        List.of(Documents.TOPOLOGY, Documents.ROLES),
+        update -> {
+          Topology stored = update.get(Documents.TOPOLOGY, Topology.class);
+          Topology next = change.apply(stored, update.get(Documents.ROLES, RoleRecord.class));
+          if (next.version() != stored.version()) {
+            update.put(Documents.TOPOLOGY, next);
+          }
+          return () -> responder.respond(next);
+        });
+  }
+}

@@ -1,0 +1,162 @@
+package io.batondb.core.control.disk;
+
+import io.batondb.core.common.DiskIdentity;
+import io.batondb.core.common.IdentityStore;
+import io.batondb.core.control.metadata.Documents;
+import io.batondb.core.control.port.ControlEnvironment;
+import io.batondb.core.control.port.RoleStore;
+import io.batondb.core.message.DiskHistory;
+import io.batondb.core.message.DiskObservation;
+import io.batondb.core.message.DiskRun;
+import io.batondb.protocol.Json;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps a running server's {@link DiskIdentity} and {@link ServerRecord} up to date. Each update of
+ * the record is a compare-and-set, so it is newer than every lease renewal that has committed, and
+ * a run that another process has superseded cannot renew its lease here.
+ */
+public final class DiskRegistration implements IdentityStore {
+  private final ControlEnvironment environment;
+  private final String path;
+  private DiskIdentity identity;
+  private List<DiskObservation> earlierDisks;
+  private LongSupplier timeSource = () -> 0;
+  private long version;
+  private boolean updating;
+  private boolean updateDue;
+
+  /** An earlier run may have renewed its lease until this one started. */
+  private long renewedAtNanos;
+
+  DiskRegistration(
+      ControlEnvironment environment,
+      DiskIdentity identity,
+      List<DiskObservation> earlierDisks,
+      String path,
+      long version) {
+    this.earlierDisks = earlierDisks;
+    this.environment = environment;
+    this.identity = identity;
+    this.path = path;
+    this.version = version;
+    renewedAtNanos = environment.scheduler().getNanoTime();
+  }
+
+  @Override
+  public DiskIdentity getIdentity() {
+    return identity;
+  }
+
+  @Override
+  public void updateIdentity(DiskIdentity next, Runnable onDurable) {
+    identity = next;
+    next.write(environment.logStore(), onDurable);
+  }
+
+  /**
+   * Takes the observation for which a witness has refused this run. Returns why the disk must be
+   * renewed, or null if that has been done.
+   *
+   * @throws DuplicateServerException if another process has superseded this run
+   */
+  public @Nullable String recordObjection(DiskObservation observation) {
+    DiskHistory history = identity.toHistory();
+    if (observation.startCount() > history.getCurrentRun().startCount()) {
+      throw DuplicateServerException.forSupersededRun(
+          history.getCurrentRun(), observation.startCount());
+    }
+    if (!history.isBehind(observation)) {
+      return null;
+    }
+    var observations = new ArrayList<>(earlierDisks);
+    observations.add(observation);
+    observations.add(history.createObservation(environment.logStore().getDurableSequence()));
+    earlierDisks = DiskObservation.merge(observations);
+    return history.describeLoss(observation);
+  }
+
+  /** Sets the source of {@link ServerRecord#timeMillis}. */
+  public void setTimeSource(LongSupplier getTimeMillis) {
+    timeSource = getTimeMillis;
+  }
+
+  public void updateRecord() {
+    updateDue = true;
+    if (isIdle()) {
+      updateDue = false;
+      commitRecord(List.of(), () -> {});
+    }
+  }
+
+  /**
+   * Records a lease renewal, if the role record has {@code roleVersion}. Returns false if nothing
+   * can be sent now.
+   */
+  public boolean tryRecordRenewal(long roleVersion, Runnable onCommitted) {
+    if (!isIdle()) {
+      return false;
+    }
+    renewedAtNanos = environment.scheduler().getNanoTime();
+    commitRecord(List.of(new RoleStore.Check(Documents.ROLES, roleVersion)), onCommitted);
+    return true;
+  }
+
+  private boolean isIdle() {
+    return !updating && environment.roleStore().isConnected();
+  }
+
+  private void commitRecord(List<RoleStore.Operation> checks, Runnable onCommitted) {
+    updating = true;
+    long renewalAgeMillis =
+        TimeUnit.NANOSECONDS.toMillis(environment.scheduler().getNanoTime() - renewedAtNanos);
+    var operations = new ArrayList<>(checks);
+    operations.add(
+        Documents.put(
+            path,
+            version,
+            ServerRecord.create(
+                identity, earlierDisks, environment, timeSource.getAsLong(), renewalAgeMillis)));
+    environment
+        .roleStore()
+        .commit(
+            operations,
+            outcome -> {
+              if (outcome == RoleStore.Outcome.CONFLICT) {
+                environment.roleStore().read(path, this::adoptVersion);
+                return;
+              }
+              updating = false;
+              if (outcome == RoleStore.Outcome.COMMITTED) {
+                version++;
+                updateDue = false;
+                onCommitted.run();
+              }
+            });
+  }
+
+  private void adoptVersion(RoleStore.@Nullable Document document) {
+    updating = false;
+    if (document == null) {
+      return;
+    }
+    if (document.version() > 0) {
+      ServerRecord record = Json.decode(document.data(), ServerRecord.class);
+      DiskRun run = identity.runs().getLast();
+      // The record that a restore of the role store creates has no disk.
+      if (record.diskId() != 0 && record.runId() != run.id()) {
+        throw DuplicateServerException.forSupersededRun(run, record.startCount());
+      }
+    }
+    // Otherwise renewals with an old role record could displace every update.
+    boolean displaced = updateDue && version == document.version();
+    version = document.version();
+    if (displaced) {
+      updateRecord();
+    }
+  }
+}

@@ -1,0 +1,303 @@
+package io.batondb.core.control.metadata;
+
+import io.batondb.core.common.ClusterView;
+import io.batondb.core.common.ResourceUsage;
+import io.batondb.core.control.port.RoleStore;
+import io.batondb.core.message.DefinitionVersions;
+import io.batondb.core.message.LoadChangeLog;
+import io.batondb.core.message.Recoveries;
+import io.batondb.producer.ViewTracker;
+import io.batondb.protocol.Json;
+import io.batondb.protocol.Limits;
+import io.batondb.protocol.Message;
+import io.batondb.protocol.PairDocument;
+import io.batondb.protocol.cluster.FailoverPolicy;
+import io.batondb.protocol.cluster.InboundLinks;
+import io.batondb.protocol.cluster.LoadRecord;
+import io.batondb.protocol.cluster.LossReport;
+import io.batondb.protocol.cluster.PairView;
+import io.batondb.protocol.cluster.RoleRecord;
+import io.batondb.protocol.cluster.Topology;
+import io.batondb.protocol.schema.Catalog;
+import io.batondb.protocol.schema.RowCodec;
+import io.batondb.protocol.schema.Table;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A server's copy of the role store's documents. They come from the store or from other servers,
+ * whichever is first. A document of another pair, or an older one, is ignored.
+ */
+public final class MetadataCache {
+  private static final Logger LOGGER = LoggerFactory.getLogger(MetadataCache.class);
+
+  private final List<Consumer<PairView>> listeners = new ArrayList<>();
+
+  private final Map<String, Long> versionsByPath = new HashMap<>();
+  private final LoadStates loads = new LoadStates();
+  private @Nullable InboundLinks links;
+  private final ViewTracker viewTracker = new ViewTracker();
+  private Map<Integer, RowCodec> codecsByTable = Map.of();
+  private Map<Long, LossReport> lossReportsByEpoch = Map.of();
+  private @Nullable ClusterView clusterView;
+  private FailoverPolicy failoverPolicy = FailoverPolicy.MANUAL;
+  private int catalogBytes;
+  private Recoveries recoveries = Recoveries.NONE;
+
+  /** The latest role record that has arrived before its {@link Recoveries}. */
+  private @Nullable RoleRecord deferredRoles;
+
+  public void watch(RoleStore store) {
+    watchDocuments(
+        store, Documents.FORMAT, DocumentFormat.class, (path, format) -> format.requireSupported());
+    watchDocuments(store, Documents.LINKS, InboundLinks.class, (path, document) -> offer(document));
+    watchDocuments(
+        store, Documents.LOSSES, LossReport.class, (path, report) -> recordLossReport(report));
+    watchDocuments(
+        store,
+        Documents.FAILOVER_POLICY,
+        FailoverPolicy.class,
+        (path, policy) -> failoverPolicy = policy);
+    watchDocuments(
+        store, Documents.RECOVERIES, Recoveries.class, (path, document) -> offer(document));
+    watchDocuments(store, Documents.ROLES, RoleRecord.class, (path, document) -> offer(document));
+    watchDocuments(store, Documents.TOPOLOGY, Topology.class, (path, document) -> offer(document));
+    store.watch(Documents.CATALOG, this::updateCatalog);
+    watchDocuments(store, Documents.LOAD_CHANGES, LoadChangeLog.class, (path, log) -> offer(log));
+    store.watch(Documents.LOADS, document -> updateLoad(store, document));
+  }
+
+  /** Usually another server has sent this version already, so it need not be decoded again. */
+  private void updateCatalog(RoleStore.Document document) {
+    catalogBytes = document.data().length;
+    PairView view = findView();
+    if (document.version() > (view == null ? 0 : view.catalog().version())) {
+      offer(Json.decode(document.data(), Catalog.class));
+    }
+  }
+
+  public List<ResourceUsage> listResourceUsage() {
+    return List.of(
+        new ResourceUsage("catalog_bytes", catalogBytes, Limits.MAX_CATALOG_BYTES),
+        new ResourceUsage("open_loads", loads.countOpenLoads(), Limits.MAX_OPEN_LOAD_COUNT),
+        new ResourceUsage(
+            "ended_loads", loads.countEndedLoads(), Limits.RETAINED_ENDED_LOAD_COUNT));
+  }
+
+  private void updateLoad(RoleStore store, RoleStore.Document document) {
+    if (document.version() == 0) {
+      return;
+    }
+    LoadRecord load = Json.decode(document.data(), LoadRecord.class);
+    loads.offerRecord(load);
+    if (load.hasEnded()) {
+      store.markFinal(document.path());
+    }
+  }
+
+  private void recordLossReport(LossReport report) {
+    var reports = new HashMap<>(lossReportsByEpoch);
+    reports.put(report.epoch(), report);
+    lossReportsByEpoch = Map.copyOf(reports);
+    clusterView = null;
+  }
+
+  private <T> void watchDocuments(
+      RoleStore store, String path, Class<T> type, BiConsumer<String, T> listener) {
+    store.watch(
+        path,
+        document -> {
+          if (document.data().length > 0
+              && document.version() > versionsByPath.getOrDefault(document.path(), 0L)) {
+            versionsByPath.put(document.path(), document.version());
+            listener.accept(document.path(), Json.decode(document.data(), type));
+          }
+        });
+  }
+
+  /**
+   * Calls {@code listener} after each change, starting once the role record, topology and catalog
+   * are all known.
+   */
+  public void addListener(Consumer<PairView> listener) {
+    listeners.add(listener);
+  }
+
+  /** Takes {@code document} if it is a newer role record, topology or definition of this pair. */
+  public void offer(Message document) {
+    PairView previous = findView();
+    if (document instanceof InboundLinks next) {
+      if (viewTracker.findMismatch(next) == null
+          && (links == null || next.version() > links.version())) {
+        links = next;
+        clusterView = null;
+        if (previous != null) {
+          listeners.forEach(listener -> listener.accept(previous));
+        }
+      }
+    } else if (document instanceof LoadChangeLog next) {
+      if (viewTracker.findMismatch(next) == null) {
+        loads.offerChangeLog(next);
+      }
+    } else if (document instanceof Recoveries next) {
+      offerRecoveries(next);
+    } else if (document instanceof RoleRecord next
+        && next.recoveryVersion() > recoveries.version()) {
+      if (deferredRoles == null || next.version() > deferredRoles.version()) {
+        deferredRoles = next;
+      }
+    } else if (viewTracker.mergeDocument(document)) {
+      clusterView = null;
+      PairView view = getView();
+      if (previous == null || document instanceof RoleRecord) {
+        logRoles(view.roles());
+      }
+      if (previous == null || document instanceof Catalog) {
+        updateCodecs(view.catalog());
+      }
+      listeners.forEach(listener -> listener.accept(view));
+    }
+  }
+
+  private void offerRecoveries(Recoveries next) {
+    if (viewTracker.findMismatch(next) == null && next.version() > recoveries.version()) {
+      recoveries = next;
+      clusterView = null;
+      if (deferredRoles != null) {
+        offer(deferredRoles);
+      }
+    }
+  }
+
+  /** Returns the recoveries that the role record requires, or later ones. */
+  public Recoveries getRecoveries() {
+    return recoveries;
+  }
+
+  /** Runs on the owner thread while writes wait, so it keeps the codecs of unchanged tables. */
+  private void updateCodecs(Catalog catalog) {
+    var codecs = new HashMap<Integer, RowCodec>();
+    for (Table table : catalog.tables()) {
+      RowCodec codec = codecsByTable.get(table.id());
+      codecs.put(
+          table.id(),
+          codec != null && codec.getSchema().equals(table.schema())
+              ? codec
+              : new RowCodec(table.schema()));
+    }
+    codecsByTable = Map.copyOf(codecs);
+  }
+
+  private static void logRoles(RoleRecord roles) {
+    LOGGER.info(
+        "pair={} has role record version={}: epoch={}, roles={}{}",
+        roles.pairName(),
+        roles.version(),
+        roles.epoch(),
+        roles.roles(),
+        roles.transition() == null ? "" : ", in progress: " + roles.transition().describe());
+  }
+
+  public @Nullable PairView findView() {
+    return viewTracker.getView();
+  }
+
+  public PairView getView() {
+    return Objects.requireNonNull(findView(), "the role store has not been read yet");
+  }
+
+  /** Returns the same instance until a document changes. */
+  public ClusterView getClusterView() {
+    if (clusterView == null) {
+      clusterView =
+          new ClusterView(getView(), codecsByTable, links, lossReportsByEpoch, recoveries);
+    }
+    return clusterView;
+  }
+
+  public RoleRecord getRoles() {
+    return getView().roles();
+  }
+
+  public Topology getTopology() {
+    return getView().topology();
+  }
+
+  public Catalog getCatalog() {
+    return getView().catalog();
+  }
+
+  /** Returns this server's copies with the versions that they had in the role store. */
+  public List<RoleStore.Document> listDocumentsExceptRoles() {
+    var documents = new ArrayList<>(loads.listDocuments());
+    documents.add(Documents.createDocument(Documents.FORMAT, 1, DocumentFormat.CURRENT));
+    documents.add(
+        Documents.createDocument(
+            Documents.FAILOVER_POLICY,
+            versionsByPath.getOrDefault(Documents.FAILOVER_POLICY, 0L),
+            failoverPolicy));
+    lossReportsByEpoch.forEach((epoch, report) ->
+        documents.add(
+            Documents.createDocument(
+                Documents.getLossPath(epoch), report.isFinal() ? 2 : 1, report)));
+    BiConsumer<String, PairDocument> addDocument =
+        (path, document) ->
+            documents.add(Documents.createDocument(path, document.version(), document));
+    if (links != null) {
+      addDocument.accept(Documents.LINKS, links);
+    }
+    addDocument.accept(Documents.RECOVERIES, recoveries);
+    addDocument.accept(Documents.LOAD_CHANGES, loads.getChangeLog());
+    addDocument.accept(Documents.TOPOLOGY, getTopology());
+    addDocument.accept(Documents.CATALOG, getCatalog());
+    return documents;
+  }
+
+  public LoadStates getLoadStates() {
+    return loads;
+  }
+
+  public DefinitionVersions getDefinitionVersions() {
+    return new DefinitionVersions(
+        getCatalog().version(),
+        links == null ? 0 : links.version(),
+        loads.getChangeLog().version());
+  }
+
+  /** Passes each document that a server with the given versions lacks to {@code receiver}. */
+  public void forEachNewerDocument(
+      long roleVersion,
+      long topologyVersion,
+      DefinitionVersions definitions,
+      Consumer<Message> receiver) {
+    if (recoveries.roleVersion() > Math.max(0, roleVersion)) {
+      receiver.accept(recoveries);
+    }
+    if (links != null && links.version() > definitions.links()) {
+      receiver.accept(links);
+    }
+    if (loads.getChangeLog().version() > definitions.loads()) {
+      receiver.accept(loads.getChangeLog());
+    }
+    getView().forEachNewerDocument(roleVersion, topologyVersion, definitions.catalog(), receiver);
+  }
+
+  /** Returns the loads that are not complete, except those of dropped tables. */
+  public List<LoadRecord> getOpenLoads() {
+    return loads.getOpenLoads().stream()
+        .filter(load -> codecsByTable.containsKey(load.tableId()))
+        .toList();
+  }
+
+  public FailoverPolicy getFailoverPolicy() {
+    return failoverPolicy;
+  }
+}

@@ -1,0 +1,236 @@
+package io.batondb.core.control.peer;
+
+import io.batondb.core.control.port.ControlEnvironment;
+import io.batondb.core.message.PeerMessage;
+import io.batondb.protocol.Message;
+import io.batondb.protocol.cluster.ServerInfo;
+import io.batondb.protocol.runtime.Connection;
+import io.batondb.protocol.runtime.ConnectionListener;
+import io.batondb.protocol.runtime.Lane;
+import io.batondb.protocol.runtime.Scheduler;
+import io.batondb.protocol.runtime.StallDetector;
+import io.batondb.protocol.runtime.Transport;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Another server of the pair: this server's outgoing connections to it, and what its last heartbeat
+ * said.
+ */
+public final class Peer {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Peer.class);
+  private static final long LIVENESS_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final long RECONNECT_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  /**
+   * After a network outage, a new connection recovers sooner than one whose retransmission timer
+   * has backed off.
+   */
+  private static final Duration STALL_TIMEOUT = Duration.ofSeconds(3);
+
+  private final ServerInfo server;
+  private final Scheduler scheduler;
+  private final List<Channel> channels;
+  private PeerMessage.@Nullable Heartbeat heartbeat;
+  private long heardAtNanos;
+
+  private long roundTripNanos;
+  private long stallCount;
+  private long grantNanos = Long.MIN_VALUE;
+  private PeerMessage.RemoteHeartbeatAge heartbeatAge = new PeerMessage.RemoteHeartbeatAge(0, 0);
+  private long ageReportedAtNanos;
+
+  /** {@code onDisconnect} runs when Raft messages to the server may have been lost. */
+  Peer(
+      ServerInfo server,
+      Handshake handshake,
+      ControlEnvironment environment,
+      Runnable onDisconnect) {
+    this.server = server;
+    scheduler = environment.scheduler();
+    heardAtNanos = scheduler.getNanoTime();
+    channels =
+        Stream.of(Lane.values())
+            .map(lane ->
+                new Channel(
+                    lane,
+                    handshake,
+                    environment.transport(),
+                    lane == Lane.RAFT ? onDisconnect : () -> {}))
+            .toList();
+  }
+
+  public ServerInfo getServer() {
+    return server;
+  }
+
+  public void send(Lane lane, Message message) {
+    Connection connection = channels.get(lane.ordinal()).getConnection();
+    if (connection != null) {
+      connection.send(message);
+    }
+  }
+
+  /** Returns whether the connection of {@code lane} is open, and its send queue is full. */
+  boolean isCongested(Lane lane) {
+    Connection connection = channels.get(lane.ordinal()).connection;
+    return connection != null && !connection.isWritable();
+  }
+
+  boolean isWritable(Lane lane) {
+    Connection connection = channels.get(lane.ordinal()).getConnection();
+    return connection != null && connection.isWritable();
+  }
+
+  /** {@code runId} and {@code roleVersion} are this server's. */
+  void recordHeartbeat(PeerMessage.Heartbeat received, long runId, long roleVersion) {
+    heartbeat = received;
+    heardAtNanos = scheduler.getNanoTime();
+    if (received.echo().runId() != runId) {
+      return;
+    }
+    if (received.roleVersion() <= roleVersion) {
+      grantNanos = Math.max(grantNanos, received.echo().nanos());
+    }
+    // Follows a decrease at once and an increase slowly, so that queueing does not count as
+    // distance.
+    long sampleNanos =
+        Math.max(1, heardAtNanos - received.echo().nanos() - received.echoDelayNanos());
+    roundTripNanos =
+        roundTripNanos == 0
+            ? sampleNanos
+            : Math.min(sampleNanos, roundTripNanos + roundTripNanos / 16 + 1);
+  }
+
+  /**
+   * Returns a time on this server's clock at which the peer had no newer role record than this
+   * server has.
+   */
+  public long getGrantNanos() {
+    return grantNanos;
+  }
+
+  /** Returns the version of a role record that the peer has had, or 0. */
+  public long getRoleVersion() {
+    return heartbeat == null ? 0 : heartbeat.roleVersion();
+  }
+
+  public void recordHeartbeatAge(PeerMessage.RemoteHeartbeatAge reported) {
+    heartbeatAge = reported;
+    ageReportedAtNanos = scheduler.getNanoTime();
+  }
+
+  /**
+   * Returns for how long the peer has granted no lease to a server that lacks {@code roleVersion},
+   * or 0 if it has not reported that.
+   */
+  public long getRemoteHeartbeatAgeMillis(long roleVersion) {
+    return heartbeatAge.roleVersion() == roleVersion
+        ? heartbeatAge.millis()
+            + TimeUnit.NANOSECONDS.toMillis(scheduler.getNanoTime() - ageReportedAtNanos)
+        : 0;
+  }
+
+  /** Returns whether the server has sent no heartbeat for as long as it takes to count as dead. */
+  boolean isUnresponsive() {
+    return getHeartbeatAgeNanos() >= LIVENESS_TIMEOUT_NANOS;
+  }
+
+  /** Returns the last heartbeat, or null if the server has been silent for too long. */
+  public PeerMessage.@Nullable Heartbeat findRecentHeartbeat() {
+    return isUnresponsive() ? null : heartbeat;
+  }
+
+  PeerMessage.Stamp getEcho() {
+    return heartbeat == null ? PeerMessage.Stamp.NONE : heartbeat.stamp();
+  }
+
+  long getHeartbeatAgeNanos() {
+    return scheduler.getNanoTime() - heardAtNanos;
+  }
+
+  long getStallCount() {
+    return stallCount;
+  }
+
+  long getRoundTripNanos() {
+    return roundTripNanos;
+  }
+
+  /** Closes each connection that has stalled. The next message opens its replacement. */
+  void closeStalledConnections() {
+    channels.forEach(Channel::closeIfStalled);
+  }
+
+  void close() {
+    channels.forEach(Channel::close);
+  }
+
+  /** The connection of one lane. It carries messages in one direction only. */
+  private final class Channel implements ConnectionListener {
+    private final Lane lane;
+    private final Handshake handshake;
+    private final Transport transport;
+    private final Runnable onDisconnect;
+    private final StallDetector stallDetector = new StallDetector(scheduler, STALL_TIMEOUT);
+    private @Nullable Connection connection;
+    private long retryAtNanos;
+
+    Channel(Lane lane, Handshake handshake, Transport transport, Runnable onDisconnect) {
+      this.lane = lane;
+      this.handshake = handshake;
+      this.transport = transport;
+      this.onDisconnect = onDisconnect;
+    }
+
+    /** Returns the connection, opening one if needed, or null between attempts. */
+    @Nullable Connection getConnection() {
+      if (connection == null && scheduler.getNanoTime() >= retryAtNanos) {
+        retryAtNanos = scheduler.getNanoTime() + RECONNECT_DELAY_NANOS;
+        stallDetector.restartTimeout();
+        connection = transport.connect(server.address(), lane, this);
+        connection.send(handshake.createHello(server));
+      }
+      return connection;
+    }
+
+    void closeIfStalled() {
+      if (connection != null && stallDetector.detectStall(connection.getProgressCount())) {
+        if (!isUnresponsive()) {
+          stallCount++;
+          LOGGER.warn(
+              "replacing the {} connection to server={}: no progress for {} ms, although the server is alive",
+              lane,
+              server.name(),
+              STALL_TIMEOUT.toMillis());
+        }
+        connection.close();
+      }
+    }
+
+    void close() {
+      if (connection != null) {
+        connection.close();
+      }
+    }
+
+    @Override
+    public void onMessage(Connection source, Message message) {
+      // The only messages in this direction are refusals of the hello.
+      if (message instanceof PeerMessage.DiskObjection objection) {
+        handshake.handleObjection(objection);
+      }
+    }
+
+    @Override
+    public void onClose(Connection closed) {
+      connection = null;
+      onDisconnect.run();
+    }
+  }
+}

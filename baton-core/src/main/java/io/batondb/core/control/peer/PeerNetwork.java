@@ -1,0 +1,273 @@
+package io.batondb.core.control.peer;
+
+import io.batondb.core.common.DiskIdentity;
+import io.batondb.core.common.PeerChannels;
+import io.batondb.core.control.clock.ClockWitnesses;
+import io.batondb.core.control.metadata.MetadataCache;
+import io.batondb.core.control.port.ControlEnvironment;
+import io.batondb.core.message.ClockStamp;
+import io.batondb.core.message.DiskObservation;
+import io.batondb.core.message.PeerMessage;
+import io.batondb.protocol.Message;
+import io.batondb.protocol.cluster.PairView;
+import io.batondb.protocol.cluster.ServerInfo;
+import io.batondb.protocol.cluster.Topology;
+import io.batondb.protocol.runtime.Lane;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.IntConsumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * This server's connections to all other servers of the pair. Delivery is best effort. Heartbeats
+ * tell which servers are alive, and bring a server the documents that it has missed.
+ */
+public final class PeerNetwork implements PeerChannels {
+  private final ServerInfo self;
+  private final ControlEnvironment environment;
+  private final MetadataCache metadata;
+  private final DefinitionExchange definitions;
+  private final long runId;
+  private final Handshake handshake;
+  private final IntConsumer onDisconnect;
+  private long topologyVersion;
+  private final Map<Integer, Peer> peers = new HashMap<>();
+
+  /** {@code onDisconnect} gets the id of a server to which Raft messages may have been lost. */
+  public PeerNetwork(
+      ServerInfo self,
+      DiskIdentity disk,
+      ControlEnvironment environment,
+      MetadataCache metadata,
+      IntConsumer onDisconnect,
+      Consumer<DiskObservation> onObjection) {
+    this.self = self;
+    this.environment = environment;
+    this.metadata = metadata;
+    definitions = new DefinitionExchange(metadata);
+    this.onDisconnect = onDisconnect;
+    handshake = new Handshake(metadata.getTopology().pairId(), disk, onObjection);
+    runId = disk.toHistory().getCurrentRun().id();
+
+    updatePeers();
+  }
+
+  /** Follows the topology's list of servers. */
+  public void updatePeers() {
+    Topology topology = metadata.getTopology();
+    if (topology.version() == topologyVersion) {
+      return;
+    }
+    topologyVersion = topology.version();
+    Set<ServerInfo> servers = Set.copyOf(topology.servers());
+    peers.values().stream()
+        .filter(peer -> !servers.contains(peer.getServer()))
+        .toList()
+        .forEach(peer -> {
+          peers.remove(peer.getServer().id());
+          peer.close();
+        });
+    for (ServerInfo server : topology.servers()) {
+      if (server.id() != self.id()) {
+        peers.computeIfAbsent(
+            server.id(),
+            id -> new Peer(server, handshake, environment, () -> onDisconnect.accept(id)));
+      }
+    }
+  }
+
+  /** Returns whether {@code hello} comes from another server of this pair. */
+  public boolean isKnown(PeerMessage.Hello hello) {
+    return hello.pairId().equals(metadata.getTopology().pairId())
+        && peers.containsKey(hello.serverId())
+        && hello.recipient().id() == self.id()
+        && !hello.disk().runs().isEmpty();
+  }
+
+  /**
+   * Returns whether the known peer that sent {@code hello} has the current generation of its
+   * cluster's data.
+   */
+  public boolean hasCurrentGeneration(PeerMessage.Hello hello) {
+    return hello.generation()
+        == metadata.getTopology().getGeneration(getPeer(hello.serverId()).getServer().cluster());
+  }
+
+  @Override
+  public void send(int serverId, Lane lane, Message message) {
+    Peer peer = peers.get(serverId);
+    if (peer != null) {
+      peer.send(lane, message);
+    }
+  }
+
+  @Override
+  public boolean isCongested(int serverId, Lane lane) {
+    Peer peer = peers.get(serverId);
+    return peer != null && peer.isCongested(lane);
+  }
+
+  @Override
+  public boolean isWritable(int serverId, Lane lane) {
+    Peer peer = peers.get(serverId);
+    return peer != null && peer.isWritable(lane);
+  }
+
+  /** Sends {@code message} to the other servers of this server's cluster. */
+  public void sendToCluster(Message message) {
+    getPeers(self.cluster()).forEach(peer -> peer.send(Lane.CONTROL, message));
+  }
+
+  /**
+   * Sends a document that this server has just committed to all servers, ahead of the role store's
+   * notifications.
+   */
+  public void publish(Message document) {
+    peers.values().forEach(peer -> peer.send(Lane.CONTROL, document));
+    metadata.offer(document);
+  }
+
+  public void sendHeartbeats(
+      boolean acceptsLeadership, boolean diskFull, BitSet servingPartitions, ClockStamp clock) {
+    var stamp = new PeerMessage.Stamp(runId, environment.scheduler().getNanoTime());
+
+    PairView view = metadata.getView();
+    for (Peer peer : peers.values()) {
+      peer.closeStalledConnections();
+      peer.send(
+          Lane.CONTROL,
+          new PeerMessage.Heartbeat(
+              view.roles().version(),
+              view.topology().version(),
+              definitions.getState(),
+              environment.roleStore().isConnected(),
+              acceptsLeadership,
+              diskFull,
+              peer.getServer().cluster().equals(self.cluster()) ? servingPartitions : new BitSet(0),
+              environment.logStore().getDurableSequence(),
+              stamp,
+              peer.getEcho(),
+              peer.getHeartbeatAgeNanos(),
+              clock));
+    }
+  }
+
+  public void onHeartbeat(int serverId, PeerMessage.Heartbeat heartbeat, ClockWitnesses witnesses) {
+    if (heartbeat.echo().runId() == runId) {
+      witnesses.recordPeer(
+          serverId, heartbeat.clock(), heartbeat.echo().nanos(), heartbeat.echoDelayNanos());
+    }
+    Peer peer = getPeer(serverId);
+    peer.recordHeartbeat(heartbeat, runId, metadata.getRoles().version());
+
+    definitions.recordHeartbeat(
+        serverId,
+        heartbeat,
+        heartbeat.echo().runId() == runId ? heartbeat.echo().nanos() : Long.MIN_VALUE);
+    metadata.forEachNewerDocument(
+        heartbeat.roleVersion(),
+        heartbeat.topologyVersion(),
+        heartbeat.definitions().versions(),
+        document -> peer.send(Lane.CONTROL, document));
+  }
+
+  public DefinitionExchange getDefinitions() {
+    return definitions;
+  }
+
+  /** Returns whether a peer is too new to this server to count as either alive or silent. */
+  public boolean hasUndecidedPeer() {
+    return peers.values().stream()
+        .anyMatch(peer -> !peer.isUnresponsive() && peer.findRecentHeartbeat() == null);
+  }
+
+  /** Counts the connections to live servers that were replaced because they had stalled. */
+  public long countStalledConnections() {
+    return peers.values().stream().mapToLong(Peer::getStallCount).sum();
+  }
+
+  @Override
+  public boolean isAlive(int serverId) {
+    return findRecentHeartbeat(serverId) != null;
+  }
+
+  /** Returns the time since the last heartbeat of a peer, or since this server learned of it. */
+  public long getHeartbeatAgeMillis(int serverId) {
+    // A server whose data has been discarded adds no peers until its restart.
+    Peer peer = peers.get(serverId);
+    return peer == null ? 0 : TimeUnit.NANOSECONDS.toMillis(peer.getHeartbeatAgeNanos());
+  }
+
+  public boolean isAnyAlive(String cluster) {
+    return getPeers(cluster).anyMatch(peer -> peer.findRecentHeartbeat() != null);
+  }
+
+  /** Returns the time since this server last heard from {@code cluster}. */
+  public long getClusterHeartbeatAgeMillis(String cluster) {
+    return TimeUnit.NANOSECONDS.toMillis(
+        getPeers(cluster).mapToLong(Peer::getHeartbeatAgeNanos).min().orElseThrow());
+  }
+
+  @Override
+  public boolean isDiskFull(int serverId) {
+    PeerMessage.Heartbeat heartbeat = findRecentHeartbeat(serverId);
+    return heartbeat != null && heartbeat.diskFull();
+  }
+
+  /** Replaces every outgoing connection with one that names the renewed {@code disk}. */
+  public void reconnectAs(DiskIdentity disk) {
+    handshake.setDisk(disk);
+    peers.values().forEach(Peer::close);
+  }
+
+  public List<Integer> listUnresponsiveServerIds() {
+    return peers.values().stream()
+        .filter(Peer::isUnresponsive)
+        .map(peer -> peer.getServer().id())
+        .toList();
+  }
+
+  @Override
+  public boolean acceptsLeadership(int serverId) {
+    PeerMessage.Heartbeat heartbeat = findRecentHeartbeat(serverId);
+    return heartbeat != null && heartbeat.acceptsLeadership();
+  }
+
+  /**
+   * Returns the shortest round trip to a server of the other cluster, or 0 if none has been
+   * measured.
+   */
+  public long getRemoteRoundTripMillis() {
+    return TimeUnit.NANOSECONDS.toMillis(
+        peers.values().stream()
+            .filter(peer -> !peer.getServer().cluster().equals(self.cluster()))
+            .mapToLong(Peer::getRoundTripNanos)
+            .filter(nanos -> nanos > 0)
+            .min()
+            .orElse(0));
+  }
+
+  public Stream<Peer> getPeers(String cluster) {
+    return peers.values().stream().filter(peer -> peer.getServer().cluster().equals(cluster));
+  }
+
+  public @Nullable Peer findPeer(int serverId) {
+    return peers.get(serverId);
+  }
+
+  public Peer getPeer(int serverId) {
+    return Objects.requireNonNull(peers.get(serverId));
+  }
+
+  private PeerMessage.@Nullable Heartbeat findRecentHeartbeat(int serverId) {
+    Peer peer = peers.get(serverId);
+    return peer == null ? null : peer.findRecentHeartbeat();
+  }
+}

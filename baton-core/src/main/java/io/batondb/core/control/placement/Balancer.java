@@ -1,0 +1,193 @@
+package io.batondb.core.control.placement;
+
+import io.batondb.core.control.ControlContext;
+import io.batondb.core.control.metadata.Documents;
+import io.batondb.core.control.port.RoleStore;
+import io.batondb.core.control.status.StatusCollector;
+import io.batondb.core.control.topology.MovePlanner;
+import io.batondb.protocol.Message;
+import io.batondb.protocol.cluster.PairStatus;
+import io.batondb.protocol.cluster.RoleRecord;
+import io.batondb.protocol.cluster.ServerInfo;
+import io.batondb.protocol.cluster.Topology;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Changes its cluster's placement and grantors, on the controller, while no role change is in
+ * progress.
+ */
+public final class Balancer {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Balancer.class);
+
+  private final ControlContext context;
+  private final StatusCollector statusCollector;
+  private final HotPartitionDetector detector = new HotPartitionDetector();
+  private List<Object> settledInputs = List.of();
+  private boolean running;
+
+  public Balancer(ControlContext context, StatusCollector statusCollector) {
+    this.context = context;
+    this.statusCollector = statusCollector;
+  }
+
+  /** Runs every second. */
+  public void advance() {
+    RoleRecord roles = context.metadata().getRoles();
+    if (running || roles.transition() != null || !context.election().isController()) {
+      return;
+    }
+    Topology topology = context.metadata().getTopology();
+    List<Integer> usableIds =
+        findServers(
+            topology,
+            serverId ->
+                !topology.drainingServerIds().contains(serverId)
+                    && getHeartbeatAgeMillis(serverId) < 1000);
+    Set<Integer> vacatedIds =
+        Set.copyOf(
+            findServers(
+                topology,
+                serverId -> topology.drainingServerIds().contains(serverId) || isDead(serverId)));
+    List<RoleRecord.Grantors> grantors = planGrantors(roles, usableIds, vacatedIds);
+    List<Object> inputs = List.of(topology.version(), usableIds, vacatedIds);
+    if (!grantors.equals(roles.grantors())) {
+      // With an old topology, a server that has been removed could become a grantor.
+      commit(
+          Documents.ROLES,
+          roles.version(),
+          roles.withGrantors(grantors),
+          new RoleStore.Check(Documents.TOPOLOGY, topology.version()));
+    } else if (!inputs.equals(settledInputs) || detector.isDue(context.getMonotonicMillis())) {
+      running = true;
+      statusCollector.collectStatus(status -> {
+        running = false;
+        settledInputs =
+            planMoves(
+                    topology,
+                    status.getCluster(context.getCluster()).partitions(),
+                    usableIds,
+                    vacatedIds)
+                ? List.of()
+                : inputs;
+      });
+    }
+  }
+
+  private List<Integer> findServers(Topology topology, Predicate<Integer> filter) {
+    return topology.getServers(context.getCluster()).stream()
+        .map(ServerInfo::id)
+        .filter(filter)
+        .toList();
+  }
+
+  private long getHeartbeatAgeMillis(int serverId) {
+    return serverId == context.self().id() ? 0 : context.peers().getHeartbeatAgeMillis(serverId);
+  }
+
+  /**
+   * A replaced list stays until a majority of it has a later record, since a lease may still be
+   * renewed from it.
+   */
+  private List<RoleRecord.Grantors> planGrantors(
+      RoleRecord roles, List<Integer> usableIds, Set<Integer> vacatedIds) {
+    List<RoleRecord.Grantors> lists = roles.getGrantors(context.getCluster());
+    RoleRecord.Grantors current = lists.getLast();
+    var next = new ArrayList<>(roles.grantors());
+    next.removeIf(list ->
+        list.cluster().equals(context.getCluster())
+            && !list.equals(current)
+            && context.grantors().hasConfirmed(list, roles.version()));
+    var serverIds = new ArrayList<>(current.serverIds());
+    serverIds.replaceAll(serverId ->
+        !vacatedIds.contains(serverId)
+            ? serverId
+            : usableIds.stream()
+                .filter(usable -> !serverIds.contains(usable))
+                .max(Comparator.comparing(usable -> getZone(usable).equals(getZone(serverId))))
+                .orElse(serverId));
+    var replacement = new RoleRecord.Grantors(context.getCluster(), List.copyOf(serverIds));
+    if (!replacement.equals(current)) {
+      next.remove(replacement);
+      next.add(replacement);
+    }
+    return next;
+  }
+
+  private String getZone(int serverId) {
+    return Objects.requireNonNull(context.metadata().getTopology().findServer(serverId)).zone();
+  }
+
+  /**
+   * Returns whether there is more to do. A partition without a leader stays, because it could not
+   * complete a move.
+   */
+  private boolean planMoves(
+      Topology topology,
+      List<PairStatus.PartitionStatus> partitions,
+      List<Integer> usableIds,
+      Set<Integer> vacatedIds) {
+    if (partitions.isEmpty()) {
+      return true;
+    }
+    boolean hasStandby =
+        context.getRole().isOwner()
+            && context.metadata().getRoles().getPeer(context.getCluster()) != null;
+    detector.measureIfDue(partitions, hasStandby, context.getMonotonicMillis());
+    Set<Integer> hotPartitions = detector.getHotPartitions();
+    var joining = new HashMap<Integer, List<Integer>>();
+    IntStream.range(0, topology.partitionCount())
+        .forEach(partition -> joining.put(partition, List.of()));
+    for (PairStatus.PartitionStatus partition : partitions) {
+      List<Integer> replicas = topology.getReplicas(context.getCluster(), partition.partition());
+      if (partition.voterIds().size() == replicas.size()
+          && partition.voterIds().containsAll(replicas)) {
+        joining.remove(partition.partition());
+      } else {
+        joining.put(
+            partition.partition(),
+            replicas.stream()
+                .filter(serverId -> !partition.voterIds().contains(serverId))
+                .toList());
+      }
+    }
+    List<List<Integer>> placement =
+        MovePlanner.planPlacement(
+            topology,
+            context.getCluster(),
+            new MovePlanner.Conditions(usableIds, vacatedIds, joining, hotPartitions));
+    if (!placement.equals(topology.getPlacement(context.getCluster()))) {
+      LOGGER.info(
+          "changing the placement of cluster={}; vacated serverIds={}, hot partitions={}",
+          context.getCluster(),
+          vacatedIds,
+          hotPartitions);
+      commit(
+          Documents.TOPOLOGY,
+          topology.version(),
+          topology.withPlacement(context.getCluster(), placement));
+      return true;
+    }
+    return !joining.isEmpty();
+  }
+
+  private boolean isDead(int serverId) {
+    return getHeartbeatAgeMillis(serverId) > context.settings().rebuildDelay().toMillis();
+  }
+
+  private void commit(
+      String path, long expectedVersion, Message document, RoleStore.Check... checks) {
+    running = true;
+    var operations = new ArrayList<RoleStore.Operation>(List.of(checks));
+    operations.add(Documents.put(path, expectedVersion, document));
+    context.commitAndPublish(operations, List.of(document), _ -> running = false);
+  }
+}

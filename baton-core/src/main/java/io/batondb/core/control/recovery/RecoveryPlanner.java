@@ -1,0 +1,314 @@
+package io.batondb.core.control.recovery;
+
+import static io.batondb.core.message.PartitionRecovery.UNLIMITED;
+
+import io.batondb.core.message.PartitionRecovery;
+import io.batondb.core.message.ReplicaCopy;
+import io.batondb.protocol.cluster.RecoveryPlan;
+import io.batondb.protocol.cluster.Role;
+import io.batondb.protocol.cluster.RoleRecord;
+import io.batondb.protocol.cluster.ServerInfo;
+import io.batondb.protocol.cluster.Topology;
+import io.batondb.protocol.cluster.Transition;
+import io.batondb.protocol.message.AdminRequest;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Decides, without I/O, which partitions of one cluster need a new group, and from which copy. */
+final class RecoveryPlanner {
+  private final AdminRequest.RecoverPartitions request;
+  private final String cluster;
+  private final @Nullable String otherCluster;
+  private final RoleRecord roles;
+  private final Topology topology;
+  private final CutLimit cutLimit;
+  private final Survey survey;
+  private final boolean owner;
+  private final List<RecoveryPlan.Step> steps = new ArrayList<>();
+  private final List<PartitionRecovery> decisions = new ArrayList<>();
+  private final Blockers blockers = new Blockers();
+
+  RecoveryPlanner(
+      AdminRequest.RecoverPartitions request, Topology topology, CutLimit cutLimit, Survey survey) {
+    this.request = request;
+    this.topology = topology;
+    this.cutLimit = cutLimit;
+    this.survey = survey;
+    cluster = request.cluster();
+    roles = cutLimit.roles();
+    otherCluster = roles.getPeer(cluster);
+    owner = roles.getOwner().equals(cluster);
+    IntStream.range(0, topology.partitionCount())
+        .filter(
+            partition -> request.partitions().isEmpty() || request.partitions().contains(partition))
+        .forEach(this::planPartition);
+    if (!decisions.isEmpty()) {
+      checkPair();
+    }
+  }
+
+  RecoveryPlan getPlan() {
+    return new RecoveryPlan(
+        cluster, roles.epoch(), owner, List.copyOf(steps), blockers.describe(), false);
+  }
+
+  /** Returns the entries that the role record needs, without those that it has already. */
+  List<PartitionRecovery> getDecisions() {
+    return decisions;
+  }
+
+  /** Returns the servers that have not responded, and on which a partition to recover is placed. */
+  List<ServerInfo> listMissingServers() {
+    return survey.listUnresponsiveServers(cluster).stream()
+        .filter(server ->
+            decisions.stream()
+                .anyMatch(decision ->
+                    topology.getReplicas(cluster, decision.partition()).contains(server.id())))
+        .toList();
+  }
+
+  /**
+   * Returns a topology in which every seed is placed, since new members ask only placed servers.
+   */
+  Topology placeSeeds() {
+    var placement = new ArrayList<>(topology.getPlacement(cluster));
+    for (PartitionRecovery decision : decisions) {
+      var serverIds = new ArrayList<>(placement.get(decision.partition()));
+      if (!serverIds.contains(decision.seed().serverId())) {
+        serverIds.remove(
+            /* element */
+            serverIds.stream().min(Comparator.comparing(survey::hasResponded)).orElseThrow());
+        serverIds.addFirst(decision.seed().serverId());
+        placement.set(decision.partition(), List.copyOf(serverIds));
+      }
+    }
+    return placement.equals(topology.getPlacement(cluster))
+        ? topology
+        : topology.withPlacement(cluster, placement);
+  }
+
+  private void planPartition(int partition) {
+    PartitionRecovery previous =
+        cutLimit.recoveries().findRecovery(cluster, partition, topology.getGeneration(cluster));
+    if (previous != null && previous.stage() != PartitionRecovery.Stage.ESTABLISHED) {
+      if (canContinue(previous)) {
+        addStep(
+            partition, previous.seed().serverId(), survey.findSeed(previous).orElse(null), true);
+        return;
+      }
+    } else if (survey.findLeader(cluster, partition).isPresent()
+        || survey.canElect(cluster, partition)) {
+      return;
+    }
+    ReplicaCopy survivor = selectSurvivor(partition);
+    checkSources(partition, survivor);
+    PartitionRecovery.Seed seed = createSeed(partition, survivor, previous);
+    addStep(partition, seed.serverId(), survivor, false);
+    decisions.add(
+        new PartitionRecovery(
+            cluster,
+            topology.getGeneration(cluster),
+            partition,
+            cutLimit.recoveries().version() + 1,
+            roles.epoch(),
+            owner,
+            request.poweredOff(),
+            PartitionRecovery.Stage.FENCING,
+            seed));
+  }
+
+  /**
+   * A repeated request follows the recovery in progress, unless that is stuck or the options
+   * differ.
+   */
+  private boolean canContinue(PartitionRecovery recovery) {
+    Optional<ReplicaCopy> seed = survey.findSeed(recovery);
+    if (seed.isEmpty()
+        && (recovery.seed().memberId() != 0 || !survey.hasResponded(recovery.seed().serverId()))) {
+      return false;
+    }
+    if (recovery.stage() == PartitionRecovery.Stage.SEEDING) {
+      return true;
+    }
+    boolean empty = seed.map(ReplicaCopy::isBlank).orElse(true);
+    String source = empty ? otherCluster : getServerName(recovery.seed().serverId());
+    return (request.source() == null || request.source().equals(source))
+        && (recovery.poweredOff() || !request.poweredOff());
+  }
+
+  /** Returns null if the new group is to start empty, and to copy the other cluster's partition. */
+  private @Nullable ReplicaCopy selectSurvivor(int partition) {
+    String source = request.source();
+    if (source != null) {
+      return source.equals(otherCluster)
+          ? null
+          : survey
+              .findCopy(cluster, partition, topology.getServer(source).id())
+              .filter(copy -> copy.usable() && copy.lastPoint().index() > 0)
+              .orElse(null);
+    }
+    ReplicaCopy remote = findRemoteLeader(partition);
+    return survey
+        .findSurvivor(cluster, partition)
+        .filter(survivor -> remote == null || isWorthKeeping(survivor, remote))
+        .orElse(null);
+  }
+
+  /**
+   * A survivor that has missed a role change may end with records that the stream does not have. It
+   * is kept only if it may have writes that {@code remote} lacks.
+   */
+  private boolean isWorthKeeping(ReplicaCopy survivor, ReplicaCopy remote) {
+    return survivor.role().epoch() >= remote.role().epoch()
+        || cutLimit.getSafePosition(cluster, survivor) > getRemoteSafePosition(remote)
+        || (!owner && hasUnexportedTail(survivor));
+  }
+
+  private boolean hasUnexportedTail(ReplicaCopy survivor) {
+    return roles.isAbandoned(cluster, survivor.role().epoch())
+        && (roles.hasTransition(Transition.Kind.FAILOVER)
+            || cutLimit.reports().stream().anyMatch(report -> !report.isFinal()));
+  }
+
+  private @Nullable ReplicaCopy findRemoteLeader(int partition) {
+    return cutLimit.findRemoteSource(survey, cluster, partition).orElse(null);
+  }
+
+  private long getRemoteSafePosition(ReplicaCopy remote) {
+    return cutLimit.getSafePosition(Objects.requireNonNull(otherCluster), remote);
+  }
+
+  /** Keeps the request from discarding more than it must. */
+  private void checkSources(int partition, @Nullable ReplicaCopy survivor) {
+    String source = request.source();
+    boolean hasRemoteLeader = findRemoteLeader(partition) != null;
+    if (source != null) {
+      if (source.equals(otherCluster) ? !hasRemoteLeader : survivor == null) {
+        blockers.add(
+            partition,
+            "source=" + source + " offers no copy; choose another with --from, or omit it");
+      }
+      return;
+    }
+    long safePosition = survivor == null ? 0 : cutLimit.getSafePosition(cluster, survivor);
+    if (owner
+        && !hasRemoteLeader
+        && otherCluster != null
+        && survey
+            .findSurvivor(otherCluster, partition)
+            .filter(remote ->
+                !cutLimit.hasLostTail(otherCluster, remote)
+                    && getRemoteSafePosition(remote) > safePosition)
+            .isPresent()) {
+      blockers.add(
+          partition,
+          "cluster=%s has a longer copy, but no leader; run 'baton recover --cluster %s' first"
+              .formatted(otherCluster, otherCluster));
+    } else if (survivor == null
+        && !hasRemoteLeader
+        && !request.allowEmpty()
+        && owner
+        && otherCluster != null
+        && roles.getRole(otherCluster) == Role.OFFLINE
+        && survey.findSurvivor(otherCluster, partition).isPresent()) {
+      blockers.add(
+          partition,
+          "only cluster=%s has a copy, from before the failover; stop all servers of cluster=%s and run 'baton recover --promote', or add --allow-empty to give up that copy"
+              .formatted(otherCluster, cluster));
+    } else if (survivor == null && !hasRemoteLeader && !request.allowEmpty()) {
+      blockers.add(
+          partition,
+          "no server that responds offers a copy; start one that has it, or add --allow-empty to continue without the rows");
+    }
+  }
+
+  private PartitionRecovery.Seed createSeed(
+      int partition, @Nullable ReplicaCopy survivor, @Nullable PartitionRecovery previous) {
+    // The survivor may have the unverified records of an earlier seed.
+    long verifiedPosition =
+        previous != null && cutLimit.getCutAfter(partition, previous.epoch()) == UNLIMITED
+            ? previous.seed().verifiedPosition()
+            : UNLIMITED;
+    ReplicaCopy remote = findRemoteLeader(partition);
+    long remotePosition = remote == null ? 0 : getRemoteSafePosition(remote);
+    ReplicaCopy copy =
+        survivor != null
+            ? survivor
+            : survey.getCopies(cluster, partition).stream()
+                .filter(ReplicaCopy::isBlank)
+                .max(
+                    Comparator.comparing(
+                        blank -> blank.getServerId() == selectEmptyServer(partition)))
+                .orElse(null);
+    return copy != null
+        ? new PartitionRecovery.Seed(
+            copy.getServerId(), copy.memberId(), UNLIMITED, verifiedPosition, remotePosition)
+        : new PartitionRecovery.Seed(
+            selectEmptyServer(partition), 0, UNLIMITED, verifiedPosition, remotePosition);
+  }
+
+  /** Prefers a placed server. The others are taken in turns, so that none gets every partition. */
+  private int selectEmptyServer(int partition) {
+    List<Integer> serverIds =
+        topology.getServers(cluster).stream()
+            .map(ServerInfo::id)
+            .filter(survey::hasResponded)
+            .toList();
+    return Stream.concat(
+            topology.getReplicas(cluster, partition).stream().filter(survey::hasResponded),
+            Stream.of(serverIds.get(partition % serverIds.size())))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private void addStep(
+      int partition, int seedServerId, @Nullable ReplicaCopy survivor, boolean inProgress) {
+    String seedServer = getServerName(seedServerId);
+    var step =
+        survivor == null || survivor.isBlank()
+            ? new RecoveryPlan.Step(partition, seedServer, null, 0, 0, inProgress)
+            : new RecoveryPlan.Step(
+                partition,
+                seedServer,
+                seedServer,
+                cutLimit.getSafePosition(cluster, survivor),
+                survivor.timeMillis(),
+                inProgress);
+    ReplicaCopy remote = findRemoteLeader(partition);
+    steps.add(
+        remote != null
+                && (step.source() == null || getRemoteSafePosition(remote) > step.safePosition())
+            ? new RecoveryPlan.Step(
+                partition,
+                seedServer,
+                otherCluster,
+                getRemoteSafePosition(remote),
+                remote.timeMillis(),
+                inProgress)
+            : step);
+  }
+
+  private String getServerName(int serverId) {
+    return Objects.requireNonNull(topology.findServer(serverId)).name();
+  }
+
+  private void checkPair() {
+    if (roles.hasTransition(Transition.Kind.SWITCHOVER)) {
+      // The Standby must not lose records that it has reported as drained.
+      blockers.add("a switchover is in progress; end it with 'baton switchover --abort'");
+    }
+    List<ServerInfo> unresponsiveServers = survey.listUnresponsiveServers(cluster);
+    if (owner
+        && !unresponsiveServers.isEmpty()
+        && !request.poweredOff()
+        && !survey.canEndLeases(roles, cluster)) {
+      blockers.addUnfencedServers(unresponsiveServers);
+    }
+  }
+}

@@ -1,0 +1,284 @@
+package io.batondb.core.control.recovery;
+
+import io.batondb.core.common.Responder;
+import io.batondb.core.control.ControlContext;
+import io.batondb.core.control.PeerPoll;
+import io.batondb.core.control.disk.ServerRecord;
+import io.batondb.core.control.metadata.Documents;
+import io.batondb.core.control.port.RoleStore;
+import io.batondb.core.control.transition.TransitionRequests;
+import io.batondb.core.message.PeerMessage;
+import io.batondb.core.message.ReplicaCopy;
+import io.batondb.protocol.BatonException;
+import io.batondb.protocol.Diagnostics;
+import io.batondb.protocol.ErrorCode;
+import io.batondb.protocol.cluster.RecoveryPlan;
+import io.batondb.protocol.cluster.RoleRecord;
+import io.batondb.protocol.cluster.ServerInfo;
+import io.batondb.protocol.cluster.Topology;
+import io.batondb.protocol.message.AdminRequest;
+import io.batondb.protocol.message.Failure;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Answers the operator's requests for a last resort with its plan, and starts it once confirmed.
+ */
+public final class RecoveryService {
+  private static final Logger LOGGER = LoggerFactory.getLogger(RecoveryService.class);
+
+  /** A running server updates its record in the role store once a second. */
+  private static final Duration ACTIVITY_INTERVAL = Duration.ofMillis(1500);
+
+  private final ControlContext context;
+  private final TransitionRequests transitions;
+  private final PeerPoll<PeerMessage.CopyList, Survey> surveys;
+  private final RecoverySteps steps;
+
+  /** {@code listCopies} describes this server's replicas. */
+  public RecoveryService(
+      ControlContext context,
+      TransitionRequests transitions,
+      Supplier<List<ReplicaCopy>> listCopies) {
+    this.context = context;
+    this.transitions = transitions;
+    surveys =
+        new PeerPoll<>(
+            context,
+            PeerMessage.CopyListRequest::new,
+            requestId ->
+                new PeerMessage.CopyList(
+                    requestId, context.metadata().getRoles().recoveryVersion(), listCopies.get()),
+            responses ->
+                new Survey(
+                    context.metadata().getTopology(),
+                    context.metadata().getRecoveries(),
+                    responses));
+    steps = new RecoverySteps(context, surveys);
+  }
+
+  /** Runs every 200 ms. */
+  public void advance() {
+    steps.advance();
+  }
+
+  public void respondToRequest(int serverId, PeerMessage.CopyListRequest request) {
+    surveys.respondToRequest(serverId, request.requestId());
+  }
+
+  public void receiveCopies(int serverId, PeerMessage.CopyList copies) {
+    surveys.receiveResponse(serverId, copies.requestId(), copies);
+  }
+
+  public void recoverPartitions(AdminRequest.RecoverPartitions request, Responder responder) {
+    Topology topology = context.metadata().getTopology();
+    requireOwnCluster(request.cluster());
+    request.partitions().forEach(topology::requirePartition);
+    String source = request.source();
+    if (source != null
+        && !source.equals(context.metadata().getRoles().getPeer(request.cluster()))
+        && topology.getServers(request.cluster()).stream()
+            .noneMatch(server -> server.name().equals(source))) {
+      throw BatonException.invalid(
+          "source=%s is neither a server of cluster=%s nor the other cluster",
+          Diagnostics.describeValue(source), request.cluster());
+    }
+    collectSurvey(
+        responder,
+        (cutLimit, survey) -> {
+          var planner = new RecoveryPlanner(request, topology, cutLimit, survey);
+          checkActivity(
+              planner.getPlan(),
+              planner.listMissingServers(),
+              plan -> {
+                if (request.confirmed()
+                    && plan.blockers().isEmpty()
+                    && !planner.getDecisions().isEmpty()) {
+                  commitDecisions(planner, cutLimit, topology, responder);
+                } else {
+                  responder.respond(plan);
+                }
+              });
+        });
+  }
+
+  public void promoteCluster(AdminRequest.PromoteCluster request, Responder responder) {
+    Topology topology = context.metadata().getTopology();
+    String cluster = request.transition().target();
+    requireOwnCluster(cluster);
+    RoleRecord known = context.metadata().getRoles();
+    if (request.transition().id().equals(context.metadata().getRecoveries().promotionId())) {
+      responder.respond(new RecoveryPlan(cluster, known.epoch(), true, List.of(), List.of(), true));
+      return;
+    }
+    collectSurvey(
+        responder,
+        (cutLimit, survey) -> {
+          RecoveryPlan draft = PromotionPlanner.planPromotion(request, topology, cutLimit, survey);
+          String other = cutLimit.roles().getPeer(cluster);
+          checkActivity(
+              draft,
+              other == null ? List.of() : survey.listUnresponsiveServers(other),
+              plan -> {
+                if (request.confirmed() && plan.blockers().isEmpty()) {
+                  transitions.startPromotion(
+                      request.transition(),
+                      cutLimit.roles(),
+                      responder.mapResponse(
+                          response -> response instanceof Failure ? response : plan.markStarted()));
+                } else {
+                  responder.respond(plan);
+                }
+              });
+        });
+  }
+
+  /** Servers that are connected have the same documents, and one that has stopped has none. */
+  public void restoreRoleStore(AdminRequest.RestoreRoleStore request, Responder responder) {
+    RoleStore store = context.roleStore();
+    collectSurvey(
+        responder,
+        (cutLimit, survey) ->
+            store.read(
+                Documents.ROLES,
+                stored -> {
+                  var blockers = new Blockers();
+                  List<ServerInfo> unresponsiveServers =
+                      cutLimit.roles().roles().keySet().stream()
+                          .flatMap(cluster -> survey.listUnresponsiveServers(cluster).stream())
+                          .toList();
+                  if (!unresponsiveServers.isEmpty() && !request.poweredOff()) {
+                    blockers.addUnfencedServers(unresponsiveServers);
+                  }
+                  if (stored == null) {
+                    responder.fail(
+                        ErrorCode.UNAVAILABLE,
+                        "the role store has no quorum; start its members, on empty directories if their data is lost");
+                  } else if (stored.version() > 0
+                      || !request.confirmed()
+                      || !blockers.describe().isEmpty()) {
+                    responder.respond(
+                        new AdminRequest.RoleStorePlan(
+                            stored.version() == 0, blockers.describe(), false));
+                  } else {
+                    LOGGER.warn(
+                        "the operator restores the role store at role version={}",
+                        cutLimit.roles().version());
+                    RoleStoreRestore.run(
+                        store,
+                        context.metadata(),
+                        restored -> {
+                          if (restored) {
+                            responder.respond(
+                                new AdminRequest.RoleStorePlan(true, List.of(), true));
+                          } else {
+                            responder.fail(
+                                ErrorCode.OUTCOME_UNKNOWN, "the role store did not answer");
+                          }
+                        });
+                  }
+                }));
+  }
+
+  /** A server of the other cluster could mistake a cut link for a loss. */
+  private void requireOwnCluster(String cluster) {
+    if (!cluster.equals(context.getCluster())) {
+      throw BatonException.invalid(
+          "cluster=%s must be that of server=%s, which is %s",
+          Diagnostics.describeValue(cluster), context.self().name(), context.getCluster());
+    }
+  }
+
+  /** Calls {@code onSurvey} unless the role record or the topology changes during the survey. */
+  private void collectSurvey(Responder responder, BiConsumer<CutLimit, Survey> onSurvey) {
+    RoleRecord roles = context.metadata().getRoles();
+    long topologyVersion = context.metadata().getTopology().version();
+    surveys.collectResult(survey -> {
+      CutLimit cutLimit = CutLimit.find(context.metadata(), context.self().id());
+      if (cutLimit == null
+          || !cutLimit.roles().equals(roles)
+          || context.metadata().getTopology().version() != topologyVersion) {
+        failAsOutdated(responder);
+      } else {
+        onSurvey.accept(cutLimit, survey);
+      }
+    });
+  }
+
+  private static void failAsOutdated(Responder responder) {
+    responder.fail(
+        ErrorCode.UNAVAILABLE, "the role store's documents have changed during the survey");
+  }
+
+  /**
+   * Blocks {@code plan} if one of {@code unresponsiveServers} is merely cut off from this server.
+   */
+  private void checkActivity(
+      RecoveryPlan plan, List<ServerInfo> unresponsiveServers, Consumer<RecoveryPlan> onPlan) {
+    if (unresponsiveServers.isEmpty()) {
+      onPlan.accept(plan);
+      return;
+    }
+    var versions = new HashMap<ServerInfo, Long>();
+    var runningNames = new ArrayList<String>();
+    BiConsumer<ServerInfo, RoleStore.@Nullable Document> recordVersion =
+        (server, document) -> {
+          if (document != null
+              && versions.computeIfAbsent(server, _ -> document.version()) != document.version()) {
+            runningNames.add(server.name());
+          }
+        };
+    Runnable finish =
+        () ->
+            onPlan.accept(
+                runningNames.isEmpty()
+                    ? plan
+                    : plan.withBlocker(
+                        "servers=%s run and reach the role store, but not server=%s; repair the network, or stop them"
+                            .formatted(runningNames, context.self().name())));
+    RoleStore store = context.roleStore();
+    ServerRecord.readDocuments(
+        store,
+        unresponsiveServers,
+        recordVersion,
+        () ->
+            context
+                .scheduler()
+                .schedule(
+                    ACTIVITY_INTERVAL,
+                    () ->
+                        ServerRecord.readDocuments(
+                            store, unresponsiveServers, recordVersion, finish)));
+  }
+
+  private void commitDecisions(
+      RecoveryPlanner planner, CutLimit cutLimit, Topology topology, Responder responder) {
+    Topology placed = planner.placeSeeds();
+    steps.commitRecoveries(
+        cutLimit,
+        planner.getDecisions(),
+        List.of(
+            placed.version() != topology.version()
+                ? Documents.put(Documents.TOPOLOGY, topology.version(), placed)
+                : new RoleStore.Check(Documents.TOPOLOGY, topology.version())),
+        outcome -> {
+          switch (outcome) {
+            case COMMITTED -> {
+              LOGGER.warn("the operator has started the recoveries {}", planner.getDecisions());
+              responder.respond(planner.getPlan().markStarted());
+            }
+            case CONFLICT -> failAsOutdated(responder);
+            case UNKNOWN ->
+                responder.fail(ErrorCode.OUTCOME_UNKNOWN, "the role store did not answer");
+          }
+        });
+  }
+}

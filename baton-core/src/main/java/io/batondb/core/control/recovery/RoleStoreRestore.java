@@ -1,0 +1,119 @@
+package io.batondb.core.control.recovery;
+
+import io.batondb.core.control.disk.ServerRecord;
+import io.batondb.core.control.metadata.Documents;
+import io.batondb.core.control.metadata.MetadataCache;
+import io.batondb.core.control.port.RoleStore;
+import io.batondb.protocol.cluster.RoleRecord;
+import io.batondb.protocol.cluster.Transition;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+
+/**
+ * Writes a running server's copies of the documents to a role store that has lost its data. Each
+ * gets its old version, which servers and clients compare theirs with. The role record comes last,
+ * so no lease and no start of a server rests on an incomplete store.
+ */
+final class RoleStoreRestore {
+  private static final int MAX_PUTS_PER_TRANSACTION = 2000;
+  private static final int MAX_CONCURRENT_DOCUMENTS = 128;
+  private static final byte[] NO_DATA = {};
+
+  private final RoleStore store;
+  private final Deque<RoleStore.Document> remaining;
+  private final Consumer<Boolean> onFinished;
+  private int pendingCount;
+  private boolean failed;
+
+  private RoleStoreRestore(
+      RoleStore store, List<RoleStore.Document> documents, Consumer<Boolean> onFinished) {
+    this.store = store;
+    this.onFinished = onFinished;
+    remaining = new ArrayDeque<>(documents);
+  }
+
+  /**
+   * Passes false to {@code onFinished} if the store did not answer. A repetition then continues.
+   */
+  static void run(RoleStore store, MetadataCache metadata, Consumer<Boolean> onFinished) {
+    RoleRecord roles = metadata.getRoles();
+    var documents = new ArrayList<>(metadata.listDocumentsExceptRoles());
+    // A server without a record would take an empty disk for its first, and vote with it.
+    metadata
+        .getTopology()
+        .servers()
+        .forEach(server ->
+            documents.add(
+                Documents.createDocument(
+                    Documents.getServerPath(server.id()),
+                    1,
+                    new ServerRecord(
+                        0,
+                        metadata.getTopology().getGeneration(server.cluster()),
+                        0,
+                        0,
+                        0,
+                        0,
+                        0,
+                        List.of()))));
+    Transition transition = roles.transition();
+    if (transition != null) {
+      documents.add(
+          Documents.createDocument(Documents.getHistoryPath(transition.id()), 1, transition));
+    }
+    documents.add(Documents.createDocument(Documents.ROLES, roles.version(), roles));
+    new RoleStoreRestore(store, documents, onFinished).startBatch();
+  }
+
+  private void startBatch() {
+    if (failed || remaining.isEmpty()) {
+      onFinished.accept(!failed);
+      return;
+    }
+    pendingCount = Math.clamp(remaining.size() - 1L, 1, MAX_CONCURRENT_DOCUMENTS);
+    Stream.generate(remaining::removeFirst).limit(pendingCount).forEach(this::restoreDocument);
+  }
+
+  private void restoreDocument(RoleStore.Document document) {
+    store.read(
+        document.path(),
+        stored -> {
+          if (stored == null || stored.version() >= document.version()) {
+            finishDocument(stored != null);
+          } else {
+            store.commit(
+                createPuts(document, stored.version()),
+                outcome -> {
+                  if (outcome == RoleStore.Outcome.UNKNOWN) {
+                    finishDocument(false);
+                  } else {
+                    restoreDocument(document);
+                  }
+                });
+          }
+        });
+  }
+
+  /** A put raises a version by one. Only the last put of a transaction is ever visible. */
+  private static List<RoleStore.Operation> createPuts(
+      RoleStore.Document document, long storedVersion) {
+    long endVersion = Math.min(document.version(), storedVersion + MAX_PUTS_PER_TRANSACTION);
+    return LongStream.range(storedVersion, endVersion)
+        .<RoleStore.Operation>mapToObj(version ->
+            new RoleStore.Put(
+                document.path(), version, version + 1 == endVersion ? document.data() : NO_DATA))
+        .toList();
+  }
+
+  private void finishDocument(boolean restored) {
+    failed |= !restored;
+    if (--pendingCount == 0) {
+      startBatch();
+    }
+  }
+}

@@ -1,0 +1,60 @@
+package io.batondb.core.control.status;
+
+import io.batondb.core.control.ControlContext;
+import io.batondb.core.control.PeerPoll;
+import io.batondb.core.message.PeerMessage;
+import io.batondb.protocol.cluster.PairStatus;
+import java.time.Duration;
+import java.util.function.Consumer;
+import java.util.function.LongFunction;
+
+/**
+ * Gathers a {@link PairStatus} from all servers that are alive. Callers that arrive during a round
+ * share the next one.
+ */
+public final class StatusCollector {
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
+
+  private final ControlContext context;
+  private final PeerPoll<PeerMessage.Report, PairStatus> poll;
+
+  /** {@code createReport} returns this server's report for a request id. */
+  public StatusCollector(ControlContext context, LongFunction<PeerMessage.Report> createReport) {
+    this.context = context;
+    poll =
+        new PeerPoll<>(
+            context,
+            PeerMessage.ReportRequest::new,
+            createReport,
+            reports ->
+                PairEvaluation.evaluateStatus(
+                    PairObservation.fromMetadata(
+                        context.metadata(), context.getTimeMillis(), reports)));
+  }
+
+  /** Passes a status that was gathered after this call to {@code onStatus}. */
+  public void collectStatus(Consumer<PairStatus> onStatus) {
+    poll.collectResult(onStatus);
+  }
+
+  /**
+   * Like {@link #collectStatus}, but a server that has just started first waits, for at most a
+   * second, for the heartbeats of its peers.
+   */
+  public void collectSettledStatus(Consumer<PairStatus> onStatus) {
+    if (context.peers().hasUndecidedPeer()) {
+      context.scheduler().schedule(POLL_INTERVAL, () -> collectSettledStatus(onStatus));
+    } else {
+      collectStatus(onStatus);
+    }
+  }
+
+  public void respondToRequest(int serverId, PeerMessage.ReportRequest request) {
+    poll.respondToRequest(serverId, request.requestId());
+  }
+
+  public void receiveReport(int serverId, PeerMessage.Report report) {
+    context.grantors().recordHeartbeatAge(serverId, report.heartbeatAge());
+    poll.receiveResponse(serverId, report.requestId(), report);
+  }
+}

@@ -1,0 +1,105 @@
+package io.batondb.core.control.transition;
+
+import io.batondb.core.control.ControlContext;
+import io.batondb.protocol.cluster.PairStatus;
+import io.batondb.protocol.cluster.Role;
+import io.batondb.protocol.cluster.RoleChange;
+import io.batondb.protocol.cluster.RoleRecord;
+import io.batondb.protocol.cluster.Transition;
+import java.util.List;
+
+/** A graceful switchover: catch-up, fence, drain, and promotion or rollback. */
+final class SwitchoverSteps implements TransitionSteps {
+  private static final long LAG_MARGIN_MILLIS = 100;
+  private static final long STALL_MILLIS = 3000;
+
+  /** How long the pair may be unhealthy from the request on. */
+  private static final long HEALTH_CHECK_MILLIS = 5000;
+
+  /**
+   * How long the pair may be unhealthy after the health check. It covers a stall or a restart, and
+   * is bounded because loads and links wait meanwhile. See journal/role-protocol.md.
+   */
+  private static final long MAX_OUTAGE_MILLIS = 60_000;
+
+  private final ControlContext context;
+  private final Controller controller;
+  private final Transition request;
+  private final DrainTracker drainTracker;
+  private final long startMillis;
+  private long maxUnhealthyMillis;
+  private long unhealthySinceMillis = -1;
+  private long improvedAtMillis;
+  private long bestLagMillis = Long.MAX_VALUE;
+
+  /**
+   * @param isFirstController whether this process was the controller when the switchover began. A
+   *     later one cannot know whether the health check has passed, and assumes so.
+   */
+  SwitchoverSteps(
+      ControlContext context,
+      Controller controller,
+      Transition request,
+      DrainTracker drainTracker,
+      boolean isFirstController) {
+    this.context = context;
+    this.controller = controller;
+    this.request = request;
+    this.drainTracker = drainTracker;
+    startMillis = context.getMonotonicMillis();
+    maxUnhealthyMillis = isFirstController ? HEALTH_CHECK_MILLIS : MAX_OUTAGE_MILLIS;
+  }
+
+  @Override
+  public void advance(RoleRecord roles) {
+    if (roles.getActive() == null) {
+      advanceDrain(roles);
+    } else if (context.getMonotonicMillis() - startMillis > request.timeoutMillis()) {
+      controller.abort(
+          roles, "the Standby did not catch up within timeoutMillis=" + request.timeoutMillis());
+    } else if (context.getRole() == Role.ACTIVE) {
+      controller.withStatus(roles, status -> advanceCatchUp(roles, status));
+    }
+  }
+
+  /** Lag estimates decide only when to fence, never when to promote. */
+  private void advanceCatchUp(RoleRecord roles, PairStatus status) {
+    long nowMillis = context.getMonotonicMillis();
+    Long lagMillis = status.lagMillis();
+    if (lagMillis != null && status.switchoverBlockers().isEmpty()) {
+      maxUnhealthyMillis = MAX_OUTAGE_MILLIS;
+      unhealthySinceMillis = -1;
+      if (isCaughtUp(lagMillis, nowMillis)) {
+        controller.commit(RoleTransitions.fence(roles), List.of());
+      }
+    } else if (unhealthySinceMillis < 0) {
+      unhealthySinceMillis = nowMillis;
+    } else if (nowMillis - unhealthySinceMillis > maxUnhealthyMillis) {
+      controller.abort(roles, String.join("; ", status.switchoverBlockers()));
+    }
+  }
+
+  private boolean isCaughtUp(long lagMillis, long nowMillis) {
+    if (lagMillis < bestLagMillis - bestLagMillis / 10) {
+      bestLagMillis = lagMillis;
+      improvedAtMillis = nowMillis;
+    }
+    // A lag that has been stable for STALL_MILLIS is accepted if it is at most a quarter of
+    // maxPauseMillis.
+    return lagMillis <= context.peers().getRemoteRoundTripMillis() + LAG_MARGIN_MILLIS
+        || (nowMillis - improvedAtMillis >= STALL_MILLIS
+            && lagMillis <= Math.min(2 * bestLagMillis, request.maxPauseMillis() / 4));
+  }
+
+  private void advanceDrain(RoleRecord roles) {
+    List<RoleChange.Watermark> watermarks = drainTracker.getWatermarks(roles);
+    if (request.target().equals(context.getCluster())
+        && watermarks.size() == context.metadata().getTopology().partitionCount()) {
+      controller.complete(
+          roles, RoleTransitions.activate(roles, request.target()), watermarks, List.of());
+    } else if (controller.getPauseMillis(request.id()) >= request.maxPauseMillis()) {
+      controller.abort(
+          roles, "the drain did not finish within maxPauseMillis=" + request.maxPauseMillis());
+    }
+  }
+}

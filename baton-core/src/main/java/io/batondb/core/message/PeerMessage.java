@@ -1,0 +1,241 @@
+package io.batondb.core.message;
+
+import io.batondb.core.control.peer.SnapshotCursor;
+import io.batondb.protocol.Message;
+import io.batondb.protocol.cluster.PairStatus;
+import io.batondb.protocol.cluster.Problem;
+import io.batondb.protocol.cluster.RoleChange;
+import io.batondb.protocol.cluster.ServerInfo;
+import io.batondb.protocol.schema.RowPage;
+import io.batondb.raft.RaftMessage;
+import java.util.BitSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A message from one server of a pair to another. Role records, topologies and catalogs also travel
+ * between them.
+ */
+public sealed interface PeerMessage extends Message {
+  /** A message for the replica of one partition. */
+  sealed interface ForPartition extends PeerMessage {
+    int partition();
+  }
+
+  /** The first message of a connection. {@code generation} is that of the sender's disk. */
+  record Hello(String pairId, int serverId, DiskHistory disk, long generation, ServerInfo recipient)
+      implements PeerMessage {}
+
+  /**
+   * Shows that the sender is alive, and which documents it has.
+   *
+   * @param acceptsLeadership whether the sender has caught up, has a lease and is not stopping
+   * @param diskFull whether the sender's disk has reached its reserve
+   * @param servingPartitions those that the sender leads with a quorum and no write obstacle; empty
+   *     for the other cluster
+   * @param echo the last {@code stamp} from the receiver, which proves that this heartbeat is newer
+   *     than it
+   * @param echoDelayNanos the time since {@code echo} arrived
+   */
+  record Heartbeat(
+      long roleVersion,
+      long topologyVersion,
+      DefinitionState definitions,
+      boolean roleStoreConnected,
+      boolean acceptsLeadership,
+      boolean diskFull,
+      BitSet servingPartitions,
+      long durableSequence,
+      Stamp stamp,
+      Stamp echo,
+      long echoDelayNanos,
+      ClockStamp clock)
+      implements PeerMessage {}
+
+  /** A time on the monotonic clock of one run of a server. */
+  record Stamp(long runId, long nanos) {
+    public static final Stamp NONE = new Stamp(0, 0);
+  }
+
+  /** A message of one partition's Raft group. */
+  record RaftEnvelope(
+      int partition, long fromMemberId, long toMemberId, long durableSequence, RaftMessage message)
+      implements ForPartition {}
+
+  /**
+   * Tells a replica that its group, as of the leader of {@code term}, does not have it as a member,
+   * and will not add it.
+   */
+  record MemberRemoval(int partition, long memberId, long term) implements ForPartition {}
+
+  /**
+   * Tells the group's leader that the log of {@code memberId} has the whole tail that a failover
+   * has lost.
+   */
+  record LostRangeOffer(int partition, long memberId) implements ForPartition {}
+
+  /**
+   * Tells the group that {@code memberId} is damaged, and needs a snapshot at {@code minIndex} or
+   * later.
+   */
+  record DamageNotice(int partition, long memberId, long minIndex) implements ForPartition {}
+
+  /** Asks the group's leader to add a replica, or to remove it if it is not in the placement. */
+  record JoinRequest(int partition, long memberId) implements ForPartition {}
+
+  /** Refuses a {@link Hello}, because {@code observation} shows a later run or lost writes. */
+  record DiskObjection(DiskObservation observation) implements PeerMessage {}
+
+  /**
+   * Asks, in an envelope, what the receiver has seen of the server that is starting {@code runId}.
+   */
+  record DiskQuery(String pairId, ServerInfo server, long runId) implements PeerMessage {}
+
+  /**
+   * The response to a {@link DiskQuery}.
+   *
+   * @param running whether the responder is that server, or is connected to it and hears from it
+   * @param unresponsiveServerIds the servers that the responder does not hear from
+   */
+  record DiskResponse(
+      boolean running, List<DiskObservation> observations, List<Integer> unresponsiveServerIds)
+      implements PeerMessage {}
+
+  /**
+   * Says that a snapshot can be fetched by {@code memberId}, or if that is 0, by the other
+   * cluster's leader.
+   */
+  record SnapshotOffer(int partition, long snapshotId, long memberId) implements ForPartition {}
+
+  /**
+   * Confirms the pages before {@code cursor}, and allows those below {@code pageLimit}.
+   *
+   * @param attemptId changes whenever the sender must continue at {@code cursor}
+   * @param minPosition the receiver has the rows below this stream position
+   */
+  record SnapshotRequest(
+      int partition,
+      long snapshotId,
+      long attemptId,
+      long minPosition,
+      SnapshotCursor cursor,
+      long pageLimit)
+      implements ForPartition {}
+
+  /** Says that the pages below {@code nextPageNumber} have been sent. */
+  record SnapshotProbe(int partition, long attemptId, long nextPageNumber)
+      implements ForPartition {}
+
+  /** One of the pages that a {@link SnapshotRequest} allows. It starts at {@code cursor}. */
+  record SnapshotPage(
+      int partition, long attemptId, SnapshotCursor cursor, byte[] header, RowPage page)
+      implements ForPartition {}
+
+  /**
+   * Committed stream records for the other cluster's leader.
+   *
+   * @param session changes whenever the sender goes back, so that it can ignore rejections of
+   *     earlier pushes
+   * @param previousPosition the position that the records follow
+   * @param records concatenated; none in a probe, which only finds out whether earlier pushes were
+   *     lost
+   */
+  record StreamPush(int partition, long session, long previousPosition, byte[] records)
+      implements ForPartition {}
+
+  /**
+   * Tells the other cluster who leads a partition here, and how much of the stream it has.
+   *
+   * @param tailPosition the end of the leader's log, which may be lost with its term
+   * @param applied the end of what is committed and applied
+   * @param witnessed the latest point that the receiving cluster has reported as applied
+   * @param rejectedSession the session of a push that did not reach back to {@code tailPosition},
+   *     or 0
+   * @param roleEpoch the epoch of the last role record up to {@code tailPosition}
+   * @param needsSnapshot whether the stream ends with a lost tail that cannot be rewound
+   * @param fetching whether the sender owns the stream, and needs the records that it has lost
+   * @param forked whether the sender has stopped at a fork
+   */
+  record StreamProgress(
+      int partition,
+      long term,
+      long tailPosition,
+      StreamPoint applied,
+      StreamPoint witnessed,
+      long appliedByteCount,
+      long appliedTimeMillis,
+      long rejectedSession,
+      long roleEpoch,
+      boolean needsSnapshot,
+      boolean fetching,
+      boolean forked)
+      implements ForPartition {}
+
+  /** Asks the other cluster's leader for a {@link StreamSummary}. */
+  record StreamQuery(int partition, long queryId) implements ForPartition {}
+
+  /** The applied stream of a replica that was the leader after the {@link StreamQuery} arrived. */
+  record StreamSummary(
+      int partition,
+      long queryId,
+      StreamPoint head,
+      BranchHistory branches,
+      @Nullable Suspension suspension)
+      implements ForPartition {}
+
+  /**
+   * Says that the Standby has committed and applied the fence of {@code epoch} in these partitions.
+   */
+  record DrainNotice(long epoch, long recoveryVersion, List<RoleChange.Watermark> partitions)
+      implements PeerMessage {}
+
+  /** Asks for a {@link CopyList}. */
+  record CopyListRequest(long requestId) implements PeerMessage {}
+
+  /**
+   * The sender's replicas. Those that the recoveries of {@code recoveryVersion} replace have
+   * stopped.
+   */
+  record CopyList(long requestId, long recoveryVersion, List<ReplicaCopy> copies)
+      implements PeerMessage {}
+
+  /** Asks for a {@link DefinitionResponse}. */
+  record DefinitionRequest(long requestId) implements PeerMessage {}
+
+  /**
+   * Confirms the sender's definitions.
+   *
+   * @param unresponsiveServerIds the servers to which the sender has granted no lease that is still
+   *     valid
+   */
+  record DefinitionResponse(
+      long requestId, DefinitionVersions versions, List<Integer> unresponsiveServerIds)
+      implements PeerMessage {}
+
+  /** Asks, in an envelope, for the time of a link's target. */
+  record ClockRequest() implements PeerMessage {}
+
+  /** The response to a {@link ClockRequest}. */
+  record ClockResponse(ClockStamp stamp) implements PeerMessage {}
+
+  /** Asks for a {@link Report}. */
+  record ReportRequest(long requestId) implements PeerMessage {}
+
+  /**
+   * Says that a server has the role record of {@code roleVersion}, and that for {@code millis} it
+   * has had no heartbeat from the other cluster, and no record other than this one and its
+   * predecessor.
+   */
+  record RemoteHeartbeatAge(long roleVersion, long millis) {}
+
+  /** The state of one server, and of the partitions that it leads. */
+  record Report(
+      long requestId,
+      PairStatus.ServerStatus server,
+      List<PairStatus.PartitionStatus> partitions,
+      List<PairStatus.LinkStatus> links,
+      List<Problem> problems,
+      ServerConditions conditions,
+      RemoteHeartbeatAge heartbeatAge)
+      implements PeerMessage {}
+}

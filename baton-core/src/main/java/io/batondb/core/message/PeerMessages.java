@@ -1,0 +1,197 @@
+package io.batondb.core.message;
+
+import io.batondb.core.control.peer.SnapshotCursor;
+import io.batondb.core.message.PeerMessage.DiskQuery;
+import io.batondb.core.message.PeerMessage.DiskResponse;
+import io.batondb.core.message.PeerMessage.DrainNotice;
+import io.batondb.core.message.PeerMessage.Heartbeat;
+import io.batondb.core.message.PeerMessage.Hello;
+import io.batondb.core.message.PeerMessage.JoinRequest;
+import io.batondb.core.message.PeerMessage.RaftEnvelope;
+import io.batondb.core.message.PeerMessage.Report;
+import io.batondb.core.message.PeerMessage.ReportRequest;
+import io.batondb.core.message.PeerMessage.SnapshotOffer;
+import io.batondb.core.message.PeerMessage.SnapshotPage;
+import io.batondb.core.message.PeerMessage.SnapshotRequest;
+import io.batondb.core.message.PeerMessage.Stamp;
+import io.batondb.core.message.PeerMessage.StreamProgress;
+import io.batondb.core.message.PeerMessage.StreamPush;
+import io.batondb.protocol.schema.RowPage;
+import io.batondb.protocol.wire.MessageCodec;
+import io.batondb.protocol.wire.WireFields;
+import io.batondb.raft.RaftMessage;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import java.util.BitSet;
+
+/** The wire encoding of the messages between servers. */
+public final class PeerMessages {
+  /** Encodes the messages of clients and of servers. */
+  public static final MessageCodec CODEC =
+      MessageCodec.createBuilder()
+          .addJson(100, Hello.class)
+          .addBinary(
+              101, Heartbeat.class, PeerMessages::writeHeartbeat, PeerMessages::readHeartbeat)
+          .addBinary(102, RaftEnvelope.class, PeerMessages::writeRaft, PeerMessages::readRaft)
+          .addBinary(103, StreamPush.class, PeerMessages::writePush, PeerMessages::readPush)
+          .addBinary(
+              104, StreamProgress.class, PeerMessages::writeProgress, PeerMessages::readProgress)
+          .addJson(130, PeerMessage.ClockRequest.class)
+          .addJson(131, PeerMessage.ClockResponse.class)
+          .addJson(145, PeerMessage.StreamQuery.class)
+          .addJson(146, PeerMessage.StreamSummary.class)
+          .addJson(170, PeerMessage.CopyListRequest.class)
+          .addJson(171, PeerMessage.CopyList.class)
+          .addJson(172, Recoveries.class)
+          .addJson(105, DrainNotice.class)
+          .addJson(106, ReportRequest.class)
+          .addJson(107, Report.class)
+          .addJson(114, PeerMessage.MemberRemoval.class)
+          .addJson(120, PeerMessage.LostRangeOffer.class)
+          .addJson(140, PeerMessage.DamageNotice.class)
+          .addJson(108, JoinRequest.class)
+          .addJson(160, LoadChangeLog.class)
+          .addJson(161, PeerMessage.DefinitionRequest.class)
+          .addJson(162, PeerMessage.DefinitionResponse.class)
+          .addJson(109, DiskQuery.class)
+          .addJson(110, DiskResponse.class)
+          .addJson(135, PeerMessage.DiskObjection.class)
+          .addJson(111, SnapshotOffer.class)
+          .addJson(112, SnapshotRequest.class)
+          .addJson(190, PeerMessage.SnapshotProbe.class)
+          .addBinary(
+              113,
+              SnapshotPage.class,
+              PeerMessages::writeSnapshotPage,
+              PeerMessages::readSnapshotPage)
+          .build();
+
+  private PeerMessages() {}
+
+  private static void writeHeartbeat(Heartbeat heartbeat, ByteBuf output) {
+    output.writeLong(heartbeat.roleVersion()).writeLong(heartbeat.topologyVersion());
+    heartbeat.definitions().writeTo(output);
+    output.writeBoolean(heartbeat.roleStoreConnected()).writeBoolean(heartbeat.acceptsLeadership());
+    output.writeBoolean(heartbeat.diskFull());
+    WireFields.writeBytes(heartbeat.servingPartitions().toByteArray(), output);
+    output.writeLong(heartbeat.durableSequence());
+    output.writeLong(heartbeat.stamp().runId()).writeLong(heartbeat.stamp().nanos());
+    output
+        .writeLong(heartbeat.echo().runId())
+        .writeLong(heartbeat.echo().nanos())
+        .writeLong(heartbeat.echoDelayNanos());
+    ClockStamp clock = heartbeat.clock();
+    output.writeLong(clock.wallMicros()).writeLong(clock.agreedMicros());
+    output
+        .writeByte(clock.quality().ordinal())
+        .writeInt(clock.acceptanceCount())
+        .writeBoolean(clock.healthy());
+  }
+
+  private static Heartbeat readHeartbeat(ByteBuf input) {
+    return new Heartbeat(
+        input.readLong(),
+        input.readLong(),
+        DefinitionState.readFrom(input),
+        input.readBoolean(),
+        input.readBoolean(),
+        input.readBoolean(),
+        BitSet.valueOf(WireFields.readBytes(input)),
+        input.readLong(),
+        new Stamp(input.readLong(), input.readLong()),
+        new Stamp(input.readLong(), input.readLong()),
+        input.readLong(),
+        new ClockStamp(
+            input.readLong(),
+            input.readLong(),
+            TimeQuality.values()[input.readByte()],
+            input.readInt(),
+            input.readBoolean()));
+  }
+
+  private static void writeRaft(RaftEnvelope envelope, ByteBuf output) {
+    int length = envelope.message().getEncodedSize();
+    output
+        .writeInt(envelope.partition())
+        .writeLong(envelope.fromMemberId())
+        .writeLong(envelope.toMemberId());
+    output.writeLong(envelope.durableSequence()).ensureWritable(length);
+    envelope.message().writeTo(output.nioBuffer(output.writerIndex(), length));
+    output.writerIndex(output.writerIndex() + length);
+  }
+
+  private static RaftEnvelope readRaft(ByteBuf input) {
+    return new RaftEnvelope(
+        input.readInt(),
+        input.readLong(),
+        input.readLong(),
+        input.readLong(),
+        RaftMessage.readFrom(input.readSlice(input.readableBytes()).nioBuffer()));
+  }
+
+  private static void writePush(StreamPush push, ByteBuf output) {
+    output
+        .writeInt(push.partition())
+        .writeLong(push.session())
+        .writeLong(push.previousPosition())
+        .writeBytes(push.records());
+  }
+
+  private static StreamPush readPush(ByteBuf input) {
+    return new StreamPush(
+        input.readInt(),
+        input.readLong(),
+        input.readLong(),
+        ByteBufUtil.getBytes(input.readSlice(input.readableBytes())));
+  }
+
+  private static void writeProgress(StreamProgress progress, ByteBuf output) {
+    output
+        .writeInt(progress.partition())
+        .writeLong(progress.term())
+        .writeLong(progress.tailPosition());
+    progress.applied().writeTo(output);
+    progress.witnessed().writeTo(output);
+    output.writeLong(progress.appliedByteCount()).writeLong(progress.appliedTimeMillis());
+    output
+        .writeLong(progress.rejectedSession())
+        .writeLong(progress.roleEpoch())
+        .writeBoolean(progress.needsSnapshot())
+        .writeBoolean(progress.fetching())
+        .writeBoolean(progress.forked());
+  }
+
+  private static StreamProgress readProgress(ByteBuf input) {
+    return new StreamProgress(
+        input.readInt(),
+        input.readLong(),
+        input.readLong(),
+        StreamPoint.readFrom(input),
+        StreamPoint.readFrom(input),
+        input.readLong(),
+        input.readLong(),
+        input.readLong(),
+        input.readLong(),
+        input.readBoolean(),
+        input.readBoolean(),
+        input.readBoolean());
+  }
+
+  private static void writeSnapshotPage(SnapshotPage page, ByteBuf output) {
+    WireFields.writePage(page.page(), output);
+    page.cursor().writeTo(output.writeInt(page.partition()).writeLong(page.attemptId()));
+    WireFields.writeBytes(page.header(), output);
+    WireFields.writeList(
+        page.page().positions(), output, (position, buffer) -> buffer.writeLong(position));
+  }
+
+  private static SnapshotPage readSnapshotPage(ByteBuf input) {
+    RowPage page = WireFields.readPage(input);
+    return new SnapshotPage(
+        input.readInt(),
+        input.readLong(),
+        SnapshotCursor.readFrom(input),
+        WireFields.readBytes(input),
+        new RowPage(page.rows(), page.lastKey(), WireFields.readList(input, ByteBuf::readLong)));
+  }
+}

@@ -1,5 +1,0 @@
-/** The documents in the role store, and a server's copy of them. */
-@NullMarked
-package io.batondb.core.metadata;
-
-import org.jspecify.annotations.NullMarked;

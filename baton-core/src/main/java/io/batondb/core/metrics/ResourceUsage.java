@@ -1,4 +1,0 @@
-package io.batondb.core.metrics;
-
-/** How much of one bounded resource is in use. {@code name} includes the unit, unless it counts. */
-public record ResourceUsage(String name, long used, long limit) {}

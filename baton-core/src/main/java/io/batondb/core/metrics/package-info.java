@@ -1,5 +1,0 @@
-/** Plain counters that the owner thread updates, and the copy of them that it hands to the host. */
-@NullMarked
-package io.batondb.core.metrics;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,84 @@
+package io.batondb.core.node;
+
+import io.batondb.core.message.PeerMessage;
+import io.batondb.protocol.Message;
+import io.batondb.protocol.Permission;
+import io.batondb.protocol.message.AdminRequest;
+import io.batondb.protocol.message.Batch;
+import io.batondb.protocol.message.CheckpointRead;
+import io.batondb.protocol.message.CheckpointRequest;
+import io.batondb.protocol.message.CursorRequest;
+import io.batondb.protocol.message.LookupRequest;
+import io.batondb.protocol.message.LostRow;
+import io.batondb.protocol.message.Ping;
+import io.batondb.protocol.message.ReadRequest;
+import io.batondb.protocol.message.ReplayCheckRequest;
+import io.batondb.protocol.message.ReplayRequest;
+import io.batondb.protocol.message.RestoreRowsRequest;
+import io.batondb.protocol.message.Subscribe;
+import io.batondb.protocol.message.TimeRepairRequest;
+import io.batondb.protocol.message.WriteRequest;
+
+/** The permission that each message needs. {@link Node} applies this to all that it receives. */
+final class AccessRules {
+  private AccessRules() {}
+
+  /**
+   * Returns SERVER, the strictest, for peer messages and for every type that is not listed here.
+   */
+  static Permission getRequiredPermission(Message message) {
+    return switch (message) {
+      case WriteRequest write -> getWritePermission(write.batch());
+      case ReplayRequest replay -> getWritePermission(replay.write().batch());
+      case ReadRequest _, ReplayCheckRequest _, LookupRequest _, CheckpointRead _ ->
+          Permission.READ;
+      case CursorRequest request ->
+          request.producer().kind().isBulk() ? Permission.LOAD : Permission.MONITOR;
+      case Ping _,
+          PeerMessage.ClockRequest _,
+          Subscribe _,
+          AdminRequest.GetCatalog _,
+          AdminRequest.GetStatus _,
+          AdminRequest.GetLinks _,
+          AdminRequest.AwaitTransition _,
+          AdminRequest.GetLossReport _ ->
+          Permission.MONITOR;
+      case AdminRequest.OpenLoad _,
+          AdminRequest.GetLoad _,
+          AdminRequest.CompleteLoad _,
+          AdminRequest.CancelLoad _ ->
+          Permission.LOAD;
+      case CheckpointRequest _,
+          TimeRepairRequest _,
+          RestoreRowsRequest _,
+          AdminRequest.RepairLoads _,
+          AdminRequest.CreateTable _,
+          AdminRequest.AddColumn _,
+          AdminRequest.DropTable _,
+          AdminRequest.CreateLink _,
+          AdminRequest.UpdateLink _,
+          AdminRequest.DropLink _,
+          AdminRequest.StartTransition _,
+          AdminRequest.AbortTransition _,
+          AdminRequest.ResolveFork _,
+          AdminRequest.RecoverPartitions _,
+          AdminRequest.PromoteCluster _,
+          AdminRequest.RestoreRoleStore _,
+          AdminRequest.SetFailoverPolicy _,
+          AdminRequest.AcceptTime _,
+          AdminRequest.AddServer _,
+          AdminRequest.DrainServer _,
+          AdminRequest.SetServerAddress _,
+          AdminRequest.RemoveServer _ ->
+          Permission.ADMIN;
+      default -> Permission.SERVER;
+    };
+  }
+
+  private static Permission getWritePermission(Batch batch) {
+    if (LostRow.isExportTable(batch.tableId())) {
+      return Permission.SERVER;
+    }
+    return batch.producer().kind().isBulk() ? Permission.LOAD : Permission.WRITE;
+  }
+}

@@ -1,0 +1,299 @@
+package io.batondb.core.node;
+
+import io.batondb.core.common.NodeSettings;
+import io.batondb.core.common.Responder;
+import io.batondb.core.control.clock.AgreedClock;
+import io.batondb.core.control.disk.DiskCheck;
+import io.batondb.core.control.disk.DiskRegistration;
+import io.batondb.core.control.metadata.MetadataCache;
+import io.batondb.core.control.status.WriteHealth;
+import io.batondb.core.message.DiskObservation;
+import io.batondb.core.message.PeerMessage;
+import io.batondb.core.node.metrics.NodeMetrics;
+import io.batondb.core.node.metrics.RequestTracker;
+import io.batondb.core.partition.log.AppliedLog;
+import io.batondb.protocol.BatonException;
+import io.batondb.protocol.Diagnostics;
+import io.batondb.protocol.ErrorCode;
+import io.batondb.protocol.Message;
+import io.batondb.protocol.Permission;
+import io.batondb.protocol.cluster.PairView;
+import io.batondb.protocol.cluster.ServerInfo;
+import io.batondb.protocol.message.Envelope;
+import io.batondb.protocol.message.Failure;
+import io.batondb.protocol.message.LookupRequest;
+import io.batondb.protocol.message.Ping;
+import io.batondb.protocol.message.ReadRequest;
+import io.batondb.protocol.message.Subscribe;
+import io.batondb.protocol.runtime.Connection;
+import io.batondb.protocol.runtime.ConnectionListener;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The state machine of one storage server, without I/O. Every call is made on the scheduler's
+ * thread. An exception that escapes a call is a violated invariant, and the process must halt.
+ */
+public final class Node implements ConnectionListener {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Node.class);
+
+  private final String serverName;
+  private final NodeSettings settings;
+  private final NodeEnvironment environment;
+  private final MetadataCache metadata = new MetadataCache();
+  private final Supplier<@Nullable PairView> views = metadata::findView;
+  private final Subscriptions subscriptions = new Subscriptions();
+  private final Map<Connection, PeerMessage.Hello> peersByConnection = new HashMap<>();
+  private final RequestTracker requests;
+  private final ResponseBudget responseBudget;
+  private @Nullable RunningNode running;
+  private @Nullable DiskCheck diskCheck;
+
+  public Node(String serverName, NodeSettings settings, NodeEnvironment environment) {
+    this.serverName = serverName;
+    this.settings = settings;
+    this.environment = environment;
+    responseBudget = new ResponseBudget(settings.cacheBytes());
+    requests = new RequestTracker(environment.scheduler()::getNanoTime);
+  }
+
+  /**
+   * Passes each new view to {@code listener}. If added before {@link #start}, it runs before the
+   * stores are first used.
+   */
+  public void addViewListener(Consumer<PairView> listener) {
+    metadata.addListener(listener);
+  }
+
+  /** Reads the role store, and starts the replicas once it has confirmed the disk. */
+  public void start() {
+    metadata.addListener(this::onViewChanged);
+    metadata.watch(environment.roleStore());
+  }
+
+  private void onViewChanged(PairView view) {
+    if (running != null) {
+      running.onViewChanged(view);
+    } else if (diskCheck == null) {
+      ServerInfo self =
+          Optional.ofNullable(view.topology().findServer(serverName))
+              .orElseThrow(() ->
+                  BatonException.invalid(
+                      "name=%s is not a server of pair=%s", serverName, view.roles().pairName()));
+      diskCheck =
+          new DiskCheck(
+              self,
+              environment.toControlEnvironment(),
+              metadata,
+              registration -> startRunning(self, registration));
+      diskCheck.start();
+    }
+  }
+
+  private void startRunning(ServerInfo self, DiskRegistration registration) {
+    running =
+        new RunningNode(
+            self, settings, environment, metadata, subscriptions, registration, requests);
+    running.start();
+    running.onViewChanged(metadata.getView());
+    running.respondToSubscriptions();
+  }
+
+  public @Nullable PairView getView() {
+    return metadata.findView();
+  }
+
+  public WriteHealth getWriteHealth() {
+    return running == null ? WriteHealth.STARTING : running.getWriteHealth();
+  }
+
+  public long getLeaseRemainingNanos() {
+    return running == null ? 0 : running.getLeaseRemainingNanos();
+  }
+
+  /** Returns whether this server has a lease, and its cluster is Active. */
+  public boolean isActive() {
+    return running != null && running.isActive();
+  }
+
+  /** Returns whether every replica of this server has caught up. */
+  public boolean isReady() {
+    return running != null && running.isReady();
+  }
+
+  /**
+   * Returns the applied log of this server's replica of {@code partition}, or null if it runs none.
+   */
+  public @Nullable AppliedLog findLog(int partition) {
+    return running == null ? null : running.findLog(partition);
+  }
+
+  /** Returns null until the replicas have started. */
+  public @Nullable AgreedClock findClock() {
+    return running == null ? null : running.getClock();
+  }
+
+  /** Passes the metrics to {@code onMetrics}, or nothing until the replicas have started. */
+  public void collectMetrics(Consumer<Optional<NodeMetrics>> onMetrics) {
+    if (running == null) {
+      onMetrics.accept(Optional.empty());
+    } else {
+      running.collectMetrics(metrics -> onMetrics.accept(Optional.of(metrics)));
+    }
+  }
+
+  /** Returns what this server has seen of the disks of {@code serverId}. */
+  public List<DiskObservation> getObservations(int serverId) {
+    return running == null ? List.of() : running.getWitness().getObservations(serverId);
+  }
+
+  /** Transfers this server's leaderships, and then runs {@code onStopped}. */
+  public void stopGracefully(Runnable onStopped) {
+    if (running == null) {
+      onStopped.run();
+    } else {
+      running.stopGracefully(onStopped);
+    }
+  }
+
+  @Override
+  public void onMessage(Connection connection, Message message) {
+    if (!authorizeMessage(connection, message)) {
+      return;
+    }
+    switch (message) {
+      case Envelope envelope ->
+          handleRequest(envelope.body(), createResponder(connection, envelope));
+      case Subscribe subscription -> {
+        subscriptions.addSubscription(connection, subscription);
+        if (running != null) {
+          running.respondToSubscriptions();
+        }
+      }
+      case PeerMessage.Hello hello -> acceptPeer(connection, hello);
+      default -> handlePeerMessage(connection, message);
+    }
+  }
+
+  /** Answers FORBIDDEN and returns false if the caller lacks the permission for {@code message}. */
+  private boolean authorizeMessage(Connection connection, Message message) {
+    Message body = message instanceof Envelope envelope ? envelope.body() : message;
+    Permission required = AccessRules.getRequiredPermission(body);
+    if (connection.getCaller().hasPermission(required)) {
+      return true;
+    }
+    BatonException refusal =
+        connection.getCaller().createRefusal(required, body.getClass().getSimpleName());
+    if (message instanceof Envelope envelope) {
+      createResponder(connection, envelope).fail(refusal);
+    } else {
+      connection.send(Failure.fromException(refusal));
+      connection.close();
+    }
+    return false;
+  }
+
+  private Responder createResponder(Connection connection, Envelope request) {
+    Consumer<Message> send = requests.trackRequest(connection, request);
+    var responder =
+        new Responder(
+            response -> {
+              if (response instanceof Failure) {
+                // The cause may be a role change that the client has not heard of.
+                subscriptions.sendDeferredRoles(connection);
+              }
+              send.accept(
+                  subscriptions
+                      .getCatalogFeed()
+                      .prepareResponse(connection, request.body(), response));
+            },
+            views);
+    return request.body() instanceof ReadRequest || request.body() instanceof LookupRequest
+        ? responseBudget.limitResponder(connection, responder)
+        : responder;
+  }
+
+  private void handleRequest(Message request, Responder responder) {
+    try {
+      if (request instanceof Ping) {
+        responder.respond(request);
+      } else if (request instanceof PeerMessage.DiskQuery query
+          && diskCheck != null
+          && diskCheck.getGuard().receiveQuery(query)) {
+        responder.respond(new PeerMessage.DiskResponse(true, List.of(), List.of()));
+      } else if (running == null) {
+        responder.fail(
+            ErrorCode.UNAVAILABLE,
+            "server=" + serverName + " is starting, and waits for the role store");
+      } else if (request instanceof PeerMessage.DiskQuery query) {
+        boolean connected =
+            peersByConnection.values().stream()
+                .anyMatch(peer -> peer.serverId() == query.server().id());
+        responder.respond(running.handleDiskQuery(query, connected));
+      } else {
+        running.handleRequest(request, responder);
+      }
+    } catch (BatonException exception) {
+      responder.fail(exception);
+    }
+  }
+
+  private void acceptPeer(Connection connection, PeerMessage.Hello hello) {
+    if (running == null) {
+      if (diskCheck != null) {
+        diskCheck.getGuard().recordContact(hello.pairId(), hello.recipient());
+      }
+      connection.close();
+    } else if (running.isKnownPeer(hello)) {
+      DiskObservation objection = running.getWitness().admitRun(hello);
+      if (objection == null) {
+        peersByConnection.put(connection, hello);
+      } else {
+        connection.send(new PeerMessage.DiskObjection(objection));
+        connection.close();
+      }
+    } else {
+      String cause =
+          "serverId=%d of pairId=%s is not a peer of server=%s"
+              .formatted(hello.serverId(), Diagnostics.describeValue(hello.pairId()), serverName);
+      LOGGER.debug("refused a connection: {}", cause);
+      refuseConnection(connection, cause);
+    }
+  }
+
+  private void handlePeerMessage(Connection connection, Message message) {
+    PeerMessage.Hello sender = peersByConnection.get(connection);
+    if (running != null && sender != null && running.isKnownPeer(sender)) {
+      if (running.getWitness().isLatest(sender)) {
+        running.handlePeerMessage(sender, message);
+      } else {
+        // If the sender still runs, its next hello gets the objection.
+        connection.close();
+      }
+    } else {
+      refuseConnection(
+          connection,
+          "%s must be sent in an envelope, or by a server"
+              .formatted(message.getClass().getSimpleName()));
+    }
+  }
+
+  private static void refuseConnection(Connection connection, String cause) {
+    connection.send(new Failure(ErrorCode.INVALID_REQUEST, cause));
+    connection.close();
+  }
+
+  @Override
+  public void onClose(Connection connection) {
+    peersByConnection.remove(connection);
+    responseBudget.removeConnection(connection);
+    subscriptions.removeSubscription(connection);
+  }
+}

@@ -1,0 +1,454 @@
+package io.batondb.core.node;
+
+import io.batondb.core.common.NodeSettings;
+import io.batondb.core.common.ProblemSource;
+import io.batondb.core.common.Responder;
+import io.batondb.core.control.ControlContext;
+import io.batondb.core.control.admin.AdminService;
+import io.batondb.core.control.admin.ChangeBarrier;
+import io.batondb.core.control.clock.AgreedClock;
+import io.batondb.core.control.disk.DiskRegistration;
+import io.batondb.core.control.disk.DiskWitness;
+import io.batondb.core.control.metadata.DocumentPruner;
+import io.batondb.core.control.metadata.MetadataCache;
+import io.batondb.core.control.peer.PeerNetwork;
+import io.batondb.core.control.placement.Balancer;
+import io.batondb.core.control.port.ControlEnvironment;
+import io.batondb.core.control.recovery.RecoveryService;
+import io.batondb.core.control.status.HealthLog;
+import io.batondb.core.control.status.ProblemLog;
+import io.batondb.core.control.status.StatusCollector;
+import io.batondb.core.control.status.WriteHealth;
+import io.batondb.core.control.transition.AutomaticFailover;
+import io.batondb.core.control.transition.Controller;
+import io.batondb.core.control.transition.DrainTracker;
+import io.batondb.core.control.transition.LossReporter;
+import io.batondb.core.control.transition.SuspensionReporter;
+import io.batondb.core.control.transition.TransitionRequests;
+import io.batondb.core.message.DiskObservation;
+import io.batondb.core.message.PeerMessage;
+import io.batondb.core.node.metrics.LogGrowth;
+import io.batondb.core.node.metrics.NodeMetrics;
+import io.batondb.core.node.metrics.RequestTracker;
+import io.batondb.core.partition.ShardContext;
+import io.batondb.core.partition.log.AppliedLog;
+import io.batondb.core.partition.shard.Replica;
+import io.batondb.core.partition.shard.Shard;
+import io.batondb.core.partition.shard.ShardReport;
+import io.batondb.core.port.ServerLog;
+import io.batondb.protocol.BatonException;
+import io.batondb.protocol.Diagnostics;
+import io.batondb.protocol.Message;
+import io.batondb.protocol.cluster.PairStatus;
+import io.batondb.protocol.cluster.PairView;
+import io.batondb.protocol.cluster.Problem;
+import io.batondb.protocol.cluster.Role;
+import io.batondb.protocol.cluster.ServerInfo;
+import io.batondb.protocol.message.AdminRequest;
+import io.batondb.protocol.message.LeaderUpdate;
+import io.batondb.protocol.message.PartitionRequest;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A server that knows its pair. It owns the parts of the state machine, their timers, and the
+ * dispatch of messages.
+ */
+final class RunningNode {
+  private static final Duration TICK_INTERVAL = Duration.ofMillis(50);
+  private static final int MAINTENANCE_TICKS = 4;
+  private static final int TICKS_PER_SECOND = 20;
+
+  /** Lets the last answers and the announcements of the new leaders reach the clients. */
+  private static final Duration STOP_DELAY = Duration.ofMillis(150);
+
+  private final NodeEnvironment environment;
+  private final ControlContext context;
+  private final ShardContext shardContext;
+  private final Subscriptions subscriptions;
+  private final Shard shard;
+  private final LeaderPolicy leaderPolicy;
+  private final StatusCollector statusCollector;
+  private final DrainTracker drainTracker = new DrainTracker();
+  private final Controller controller;
+  private final LossReporter lossReporter;
+  private final SuspensionReporter suspensionReporter;
+  private final Balancer balancer;
+  private final DocumentPruner documentPruner;
+  private final AutomaticFailover automaticFailover;
+  private final DiskGuard diskGuard;
+  private final DiskWitness witness = new DiskWitness();
+  private final ChangeBarrier changeBarrier;
+  private final AdminService adminService;
+  private final RecoveryService recovery;
+  private final RequestTracker requests;
+  private final LogGrowth logGrowth = new LogGrowth();
+  private final HealthLog healthLog;
+  private final ProblemLog problemLog;
+  private final ServerObserver observer;
+  private final List<ProblemSource> problemSources = new ArrayList<>();
+  private long electionCount;
+  private long tickCount;
+  private boolean quarantineDeleted;
+
+  RunningNode(
+      ServerInfo self,
+      NodeSettings settings,
+      NodeEnvironment environment,
+      MetadataCache metadata,
+      Subscriptions subscriptions,
+      DiskRegistration registration,
+      RequestTracker requests) {
+    this.requests = requests;
+
+    this.subscriptions = subscriptions;
+    ControlEnvironment controlEnvironment = environment.toControlEnvironment();
+    var peers =
+        new PeerNetwork(
+            self,
+            registration.getIdentity(),
+            controlEnvironment,
+            metadata,
+            this::reportUnreachable,
+            this::handleObjection);
+    this.environment = environment;
+    context =
+        ControlContext.create(self, settings, controlEnvironment, metadata, peers, registration);
+    shardContext = environment.createShardContext(context);
+    shard = new Shard(shardContext, registration, this::handleShardReport);
+    diskGuard = new DiskGuard(context, registration, shard);
+    registration.setTimeSource(context::getTimeMillis);
+    problemSources.add(context.clock());
+    problemSources.add(diskGuard);
+    observer = new ServerObserver(context, shardContext, shard);
+    leaderPolicy =
+        new LeaderPolicy(context, shardContext, shard, observer::sampleServingPartitions);
+    statusCollector = new StatusCollector(context, this::createReport);
+    controller = new Controller(context, statusCollector::collectStatus, drainTracker);
+    var transitions = new TransitionRequests(context, controller, statusCollector);
+    changeBarrier = new ChangeBarrier(context);
+    recovery =
+        new RecoveryService(
+            context,
+            transitions,
+            () -> shard.getReplicas().stream().map(Replica::describeCopy).toList());
+    adminService = new AdminService(context, statusCollector, transitions, changeBarrier, recovery);
+    lossReporter = new LossReporter(context, statusCollector);
+    suspensionReporter =
+        new SuspensionReporter(
+            context,
+            statusCollector,
+            () -> shard.getReplicas().stream().anyMatch(Replica::isAwaitingLossReport));
+    problemSources.add(suspensionReporter);
+    documentPruner =
+        new DocumentPruner(environment.roleStore(), metadata, context.election()::isController);
+    balancer = new Balancer(context, statusCollector);
+    healthLog = new HealthLog(context);
+    problemLog =
+        new ProblemLog(
+            () -> observer.hasSymptom() || !listProblems().isEmpty(),
+            onProblems ->
+                statusCollector.collectStatus(status -> onProblems.accept(status.problems())),
+            LoggerFactory.getLogger(ProblemLog.class)::warn);
+    automaticFailover = new AutomaticFailover(context, statusCollector, transitions);
+    problemSources.add(
+        problems -> shard.getReplicas().forEach(replica -> replica.collectProblems(problems)));
+  }
+
+  void start() {
+    shard.start();
+    tick();
+  }
+
+  private void tick() {
+    if (isDiscarded()) {
+      return;
+    }
+    context.scheduler().schedule(TICK_INTERVAL, this::tick);
+    context.lease().renew();
+    if (tickCount % MAINTENANCE_TICKS == 0 || !context.clock().isSynchronized()) {
+      context.clock().update(shard::getLastStreamTimeMillis);
+    }
+    changeBarrier.advance();
+    shard.tick();
+    subscriptions.publishDeferredRoles(context.metadata().getRoles());
+    subscriptions.getCatalogFeed().sendPendingChanges();
+    controller.advance();
+    if (tickCount % MAINTENANCE_TICKS == 0) {
+      runMaintenance();
+    }
+    if (tickCount % TICKS_PER_SECOND == 0) {
+      runPerSecondTasks();
+    }
+    tickCount++;
+  }
+
+  private void runMaintenance() {
+    leaderPolicy.sendHeartbeats();
+    lossReporter.advance();
+    recovery.advance();
+    suspensionReporter.advance();
+    shard.runMaintenance();
+  }
+
+  private void runPerSecondTasks() {
+    shard.getReplicas().forEach(Replica::runPerSecondTasks);
+    diskGuard.advance();
+    requests.adjustSampling();
+    healthLog.logChanges(shardContext.isDiskFull());
+    problemLog.advance();
+    logGrowth.recordSize(environment.logStore().getSizeBytes());
+    automaticFailover.advance();
+    TargetClockProbe.probeTargets(context, shard.getRouterPool());
+    balancer.advance();
+    documentPruner.pruneDocuments();
+    deleteQuarantineIfDue();
+    leaderPolicy.balanceLeaders();
+  }
+
+  /**
+   * Deletes the old files once the replicas have caught up, or earlier if they take the space that
+   * the catch-up needs and every group has a leader and an intact replica.
+   */
+  private void deleteQuarantineIfDue() {
+    if (!quarantineDeleted
+        && (isReady()
+            || (shardContext.isDiskFull()
+                && shard.countLeaderless() == 0
+                && shard.getReplicas().stream().noneMatch(Replica::isBeyondRepair)))) {
+      quarantineDeleted = true;
+      environment.disk().deleteQuarantine();
+    }
+  }
+
+  /** The replicas come first: a switchover waits for their role records. */
+  void onViewChanged(PairView view) {
+    if (isDiscarded()) {
+      environment
+          .disk()
+          .quarantineAndRestart(
+              "the data of cluster=" + context.getCluster() + " has been discarded");
+      return;
+    }
+    if (view.topology().findServer(context.self().id()) == null) {
+      context.scheduler().schedule(STOP_DELAY, this::haltAfterRemoval);
+    }
+    context.peers().updatePeers();
+    shard.getReplicas().forEach(Replica::onViewChanged);
+    controller.advance();
+    subscriptions.publishView(view);
+  }
+
+  private boolean isDiscarded() {
+    return context.metadata().getTopology().getGeneration(context.getCluster())
+        != context.generation();
+  }
+
+  void respondToSubscriptions() {
+    subscriptions.respondToSubscriptions(context.metadata().getView(), shard.getLeaderships());
+  }
+
+  /**
+   * @throws BatonException if the request is malformed, and has not been answered
+   */
+  void handleRequest(Message request, Responder responder) {
+    switch (request) {
+      case PartitionRequest partitionRequest -> shard.handleRequest(partitionRequest, responder);
+
+      case PeerMessage.ClockRequest _ ->
+          responder.respond(new PeerMessage.ClockResponse(context.clock().createStamp()));
+      case AdminRequest adminRequest -> adminService.handleRequest(adminRequest, responder);
+      default ->
+          throw BatonException.invalid("%s is not a request", request.getClass().getSimpleName());
+    }
+  }
+
+  /** {@code connected} says whether the queried server has a connection to this one. */
+  PeerMessage.DiskResponse handleDiskQuery(PeerMessage.DiskQuery query, boolean connected) {
+    if (!query.pairId().equals(context.metadata().getTopology().pairId())) {
+      throw BatonException.invalid(
+          "pairId=%s is not the pair of server=%s",
+          Diagnostics.describeValue(query.pairId()), context.self().name());
+    }
+    int serverId = query.server().id();
+    return new PeerMessage.DiskResponse(
+        connected && context.peers().isAlive(serverId),
+        witness.getObservations(serverId),
+        context.peers().listUnresponsiveServerIds());
+  }
+
+  private void handleObjection(DiskObservation observation) {
+    diskGuard.handleObjection(observation);
+  }
+
+  DiskWitness getWitness() {
+    return witness;
+  }
+
+  boolean isKnownPeer(PeerMessage.Hello hello) {
+    return context.peers().isKnown(hello);
+  }
+
+  void handlePeerMessage(PeerMessage.Hello sender, Message message) {
+    // After a discard, a partition has two Raft groups until every server has learned of it.
+    if ((message instanceof PeerMessage.ForPartition || message instanceof PeerMessage.Report)
+        && (isDiscarded() || !context.peers().hasCurrentGeneration(sender))) {
+      return;
+    }
+    int serverId = sender.serverId();
+    switch (message) {
+      case PeerMessage.ForPartition forPartition -> {
+        if (message instanceof PeerMessage.RaftEnvelope envelope) {
+          witness.recordSequence(serverId, envelope.durableSequence());
+        }
+        Replica replica = shard.findReplica(forPartition.partition());
+        if (replica != null) {
+          replica.receive(serverId, forPartition);
+        }
+      }
+      case PeerMessage.Heartbeat heartbeat -> {
+        witness.recordSequence(serverId, heartbeat.durableSequence());
+        observer.recordServing(heartbeat.servingPartitions());
+        context.grantors().recordHeartbeat(serverId);
+        context.peers().onHeartbeat(serverId, heartbeat, context.clock().getWitnesses());
+      }
+      case PeerMessage.DefinitionRequest request ->
+          changeBarrier.respondToRequest(serverId, request);
+      case PeerMessage.DefinitionResponse response ->
+          changeBarrier.receiveResponse(serverId, response);
+      case PeerMessage.CopyListRequest request -> recovery.respondToRequest(serverId, request);
+      case PeerMessage.CopyList copies -> recovery.receiveCopies(serverId, copies);
+      case PeerMessage.DrainNotice notice -> recordDrain(notice);
+      case PeerMessage.ReportRequest request -> statusCollector.respondToRequest(serverId, request);
+      case PeerMessage.Report report -> statusCollector.receiveReport(serverId, report);
+      default -> context.metadata().offer(message);
+    }
+  }
+
+  private void reportUnreachable(int serverId) {
+    shard.getReplicas().forEach(replica -> replica.reportUnreachable(serverId));
+  }
+
+  private void handleShardReport(ShardReport report) {
+    switch (report) {
+      case ShardReport.Elected(LeaderUpdate update) -> {
+        electionCount += update.partitions().size();
+        subscriptions.publish(update);
+      }
+      case ShardReport.Drained(PeerMessage.DrainNotice notice) -> {
+        controller.announceDrain(notice);
+        recordDrain(notice);
+      }
+    }
+  }
+
+  private void recordDrain(PeerMessage.DrainNotice notice) {
+    drainTracker.recordDrain(notice);
+    controller.advance();
+  }
+
+  private List<Problem> listProblems() {
+    var problems = new ArrayList<Problem>();
+    problemSources.forEach(source -> source.collectProblems(problems));
+    return problems;
+  }
+
+  private PeerMessage.Report createReport(long requestId) {
+    var partitions = new ArrayList<PairStatus.PartitionStatus>();
+    var links = new ArrayList<PairStatus.LinkStatus>();
+    shard.getReplicas().forEach(replica -> replica.collectStatus(partitions, links));
+    // The address may have changed since start-up.
+    ServerInfo self =
+        Objects.requireNonNullElse(
+            context.metadata().getTopology().findServer(context.self().id()), context.self());
+    var server =
+        new PairStatus.ServerStatus(
+            self.name(),
+            self.address(),
+            self.httpUrl(),
+            true,
+            context.election().isController(),
+            environment.roleStore().isConnected(),
+            context.metadata().getRoles().epoch(),
+            partitions.size(),
+            environment.cpuMicros().getAsLong(),
+            isReady(),
+            context.lease().isValid());
+    return new PeerMessage.Report(
+        requestId,
+        server,
+        partitions,
+        links,
+        listProblems(),
+        observer.observeConditions(automaticFailover.getOwnerHeartbeatAgeMillis()),
+        context.grantors().getRemoteHeartbeatAge());
+  }
+
+  void collectMetrics(Consumer<NodeMetrics> onMetrics) {
+    statusCollector.collectSettledStatus(status -> onMetrics.accept(createMetrics(status)));
+  }
+
+  private NodeMetrics createMetrics(PairStatus status) {
+    ServerLog log = environment.logStore();
+    long budgetBytes = shardContext.getLogBudgetBytes();
+    return new NodeMetrics(
+        context.getCluster(),
+        context.metadata().getRoles(),
+        status,
+        createReport(0),
+        requests.copyCounters(),
+        context.lease().getRemainingNanos(),
+        electionCount,
+        shard.getReplicas().size(),
+        shard.countLeaderless(),
+        context.peers().countStalledConnections(),
+        context.metadata().listResourceUsage(),
+        environment.rowStore().getMetrics(),
+        new NodeMetrics.Log(
+            log.getSizeBytes(),
+            budgetBytes,
+            logGrowth.estimateRemainingSeconds(budgetBytes),
+            log.getUsableDiskBytes(),
+            context.settings().diskReserveBytes()));
+  }
+
+  long getLeaseRemainingNanos() {
+    return context.lease().getRemainingNanos();
+  }
+
+  WriteHealth getWriteHealth() {
+    return observer.getHealth(isActive());
+  }
+
+  boolean isActive() {
+    return !leaderPolicy.isStopping()
+        && context.getRole() == Role.ACTIVE
+        && context.lease().isValid();
+  }
+
+  AgreedClock getClock() {
+    return context.clock();
+  }
+
+  boolean isReady() {
+    return context.clock().isSynchronized() && !leaderPolicy.isStopping() && shard.isCaughtUp();
+  }
+
+  void stopGracefully(Runnable onStopped) {
+    leaderPolicy.resignAll(() -> context.scheduler().schedule(STOP_DELAY, onStopped));
+  }
+
+  @Nullable AppliedLog findLog(int partition) {
+    Replica replica = shard.findReplica(partition);
+    return replica == null ? null : replica.getLog();
+  }
+
+  private void haltAfterRemoval() {
+    throw new RemovedServerException(context.self().name());
+  }
+}

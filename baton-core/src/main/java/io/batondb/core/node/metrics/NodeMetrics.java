@@ -1,0 +1,39 @@
+package io.batondb.core.node.metrics;
+
+import io.batondb.core.common.ResourceUsage;
+import io.batondb.core.message.PeerMessage;
+import io.batondb.core.port.RowStoreMetrics;
+import io.batondb.protocol.cluster.PairStatus;
+import io.batondb.protocol.cluster.RoleRecord;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The state of one running server at one moment. Any thread may read it.
+ *
+ * @param report the server, and the partitions and links that it leads
+ * @param electionCount the elections that this server has won
+ * @param leaderlessCount this server's replicas that know of no leader
+ */
+public record NodeMetrics(
+    String cluster,
+    RoleRecord roles,
+    PairStatus status,
+    PeerMessage.Report report,
+    Map<RequestKind, RequestCounters> requests,
+    long leaseRemainingNanos,
+    long electionCount,
+    int replicaCount,
+    long leaderlessCount,
+    long stalledConnectionCount,
+    List<ResourceUsage> resources,
+    RowStoreMetrics rows,
+    Log log) {
+  /** The write-ahead log and its disk. */
+  public record Log(
+      long sizeBytes,
+      long budgetBytes,
+      double remainingSeconds,
+      long freeDiskBytes,
+      long diskReserveBytes) {}
+}

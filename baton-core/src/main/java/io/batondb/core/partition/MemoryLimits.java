@@ -1,0 +1,100 @@
+package io.batondb.core.partition;
+
+import io.batondb.core.common.NodeSettings;
+import io.batondb.protocol.message.Batch;
+import io.batondb.raft.LogStore;
+import io.batondb.raft.RaftMessage;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The byte limits that all partitions of a server share, and the counts that they apply to. They
+ * follow the heap, which holds several copies of each pending row. See journal/memory-bounds.md.
+ */
+public final class MemoryLimits {
+  /** What a request costs beyond its rows. */
+  private static final long REQUEST_OVERHEAD_BYTES = 256;
+
+  private static final int MIN_APPLY_READ_COUNT = 4;
+  private static final long MIN_WRITE_BYTES = 8 << 20;
+  private static final long MAX_UNSYNCED_BYTES = 64 << 20;
+  private static final int MAX_SMALL_BATCH_BYTES = 64 << 10;
+
+  /** A read ends with the entry at which it reaches 1 MiB, and the row store copies it. */
+  private static final int APPLY_READ_BYTES = 4 << 20;
+
+  private final LogStore logStore;
+  private final long writeLimitBytes;
+  private long pendingBytes;
+  private long heldBytes;
+  private int applyReadCount;
+
+  public MemoryLimits(NodeSettings settings, LogStore logStore) {
+    this.logStore = logStore;
+    writeLimitBytes = Math.max(MIN_WRITE_BYTES, settings.cacheBytes() / 2);
+  }
+
+  /** Returns the size under which a request with {@code batch} is counted. */
+  public static long estimateBytes(@Nullable Batch batch) {
+    return REQUEST_OVERHEAD_BYTES + (batch == null ? 0 : batch.getEncodedSize());
+  }
+
+  /** Changes the size of the writes that are admitted and not yet answered. */
+  public void addPendingBytes(long byteCount) {
+    pendingBytes += byteCount;
+  }
+
+  /** Changes the size of the writes that wait for a promotion or an election. */
+  public void addHeldBytes(long byteCount) {
+    heldBytes += byteCount;
+  }
+
+  /** Counts a read of entries to apply, unless too many are being read or decoded. */
+  public boolean tryStartApplyRead() {
+    if (applyReadCount >= Math.max(MIN_APPLY_READ_COUNT, writeLimitBytes / APPLY_READ_BYTES)) {
+      return false;
+    }
+    applyReadCount++;
+    return true;
+  }
+
+  public void finishApplyRead() {
+    applyReadCount--;
+  }
+
+  public boolean canAdmit(Batch batch) {
+    return pendingBytes < computeShare(writeLimitBytes, batch);
+  }
+
+  public boolean canHold(Batch batch) {
+    return heldBytes < computeShare(writeLimitBytes, batch);
+  }
+
+  /** Returns whether the write-ahead log is too far behind to admit {@code batch}. */
+  public boolean isLogBehind(Batch batch) {
+    return logStore.getPendingBytes()
+        > computeShare(Math.min(writeLimitBytes, MAX_UNSYNCED_BYTES), batch);
+  }
+
+  /**
+   * Returns whether entries and records from other servers must be dropped, as if the network had
+   * lost them. Their senders have a window per partition, which does not bound the sum.
+   */
+  public boolean isLogFull() {
+    return logStore.getPendingBytes() > 2 * writeLimitBytes;
+  }
+
+  /** Returns false for an append with entries while the log {@link #isLogFull is full}. */
+  public boolean canReceive(RaftMessage message) {
+    return !(isLogFull()
+        && message instanceof RaftMessage.AppendRequest append
+        && !append.entries().isEmpty());
+  }
+
+  /** Loads and links yield to applications, and large batches to small ones. */
+  private static long computeShare(long limitBytes, Batch batch) {
+    if (batch.producer().kind().isBulk()) {
+      return limitBytes / 2;
+    }
+    return batch.rows().length() > MAX_SMALL_BATCH_BYTES ? limitBytes / 4 * 3 : limitBytes;
+  }
+}

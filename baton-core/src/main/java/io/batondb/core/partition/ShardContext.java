@@ -1,0 +1,85 @@
+package io.batondb.core.partition;
+
+import io.batondb.core.common.ClusterView;
+import io.batondb.core.common.LeaseGrant;
+import io.batondb.core.common.NodeSettings;
+import io.batondb.core.common.PeerChannels;
+import io.batondb.core.common.ServerScope;
+import io.batondb.core.common.TimeSource;
+import io.batondb.core.port.CodecPool;
+import io.batondb.core.port.RowStore;
+import io.batondb.core.port.ServerLog;
+import io.batondb.protocol.cluster.ServerInfo;
+import io.batondb.protocol.runtime.Scheduler;
+import io.batondb.protocol.runtime.Transport;
+import java.util.function.Supplier;
+
+/**
+ * What one shard owns: its scheduler, stores and memory budget. It sees the rest of the server only
+ * as immutable views and through the interfaces here.
+ *
+ * @param generation that of the server's disk
+ * @param transport for the connections on which the shard is a producer: inbound links and the
+ *     export of lost rows
+ */
+public record ShardContext(
+    ServerInfo self,
+    NodeSettings settings,
+    long generation,
+    Scheduler scheduler,
+    ServerLog logStore,
+    RowStore rowStore,
+    CodecPool codecPool,
+    MemoryLimits memory,
+    Transport transport,
+    Supplier<ClusterView> views,
+    Supplier<LeaseGrant> grants,
+    TimeSource clock,
+    PeerChannels peers,
+    ShardLoads loads,
+    DocumentRequests documents)
+    implements ServerScope {
+  @Override
+  public ClusterView getView() {
+    return views.get();
+  }
+
+  public boolean hasLease() {
+    return grants.get().getRemainingNanos(scheduler) > 0;
+  }
+
+  /**
+   * Returns whether this server may acknowledge a write or answer a strong read at {@code
+   * streamEpoch}: no forced failover has cut that stream, and none can have promoted the other
+   * cluster yet.
+   */
+  public boolean isAuthoritative(long streamEpoch) {
+    return hasLease() && !getView().getRoles().isAbandoned(self.cluster(), streamEpoch);
+  }
+
+  /**
+   * Returns the configured budget, or half of the space that is left for the log if that is less.
+   */
+  public long getLogBudgetBytes() {
+
+    return Math.min(
+        settings.logBudgetBytes(), logStore.getSizeBytes() / 2 + logStore.getUsableDiskBytes() / 2);
+  }
+
+  public boolean isDiskFull() {
+    return logStore.getUsableDiskBytes() < settings.diskReserveBytes();
+  }
+
+  /**
+   * Returns whether a live replica of {@code partition} in this cluster has reached its disk's
+   * reserve.
+   */
+  public boolean isDiskFull(int partition) {
+    for (int serverId : getView().getTopology().getReplicas(self.cluster(), partition)) {
+      if (serverId != self.id() && peers.isDiskFull(serverId)) {
+        return true;
+      }
+    }
+    return isDiskFull();
+  }
+}

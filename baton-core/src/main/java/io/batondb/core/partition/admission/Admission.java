@@ -1,0 +1,263 @@
+package io.batondb.core.partition.admission;
+
+import io.batondb.core.common.Responder;
+import io.batondb.core.message.WriteObstacle;
+import io.batondb.core.partition.ShardContext;
+import io.batondb.core.partition.link.TombstoneHold;
+import io.batondb.core.partition.log.AppliedLog;
+import io.batondb.core.partition.log.StreamTail;
+import io.batondb.core.partition.retention.HorizonPlanner;
+import io.batondb.core.partition.stream.CursorTable;
+import io.batondb.core.partition.stream.HorizonChange;
+import io.batondb.protocol.ErrorCode;
+import io.batondb.protocol.Receipt;
+import io.batondb.protocol.cluster.Role;
+import io.batondb.protocol.cluster.Transition;
+import io.batondb.protocol.message.Batch;
+import io.batondb.protocol.message.ProducerId;
+import io.batondb.protocol.message.WriteRequest;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The one gate into a partition's stream for clients, HTTP, bulk loads, inbound links, checkpoints,
+ * heartbeats and horizons.
+ *
+ * <p>It decides against the tail of the leader's log, in the step that appends. A write is
+ * therefore either before the fence in the log, and drains, or it is refused. The server's role
+ * record can only refuse more.
+ */
+final class Admission {
+  private static final long MIN_PENDING_BYTES = 2 << 20;
+  private static final int CACHE_BYTES_PER_PENDING_BYTE = 16;
+  private static final long MAX_PENDING_BYTES = 32 << 20;
+  private static final long MAX_PENDING_BULK_BYTES = 8 << 20;
+
+  private static final int MAX_PRODUCERS_PER_KIND = 100_000;
+
+  private final ShardContext context;
+  private final AppliedLog log;
+  private final BulkThrottle bulkThrottle = new BulkThrottle();
+  private boolean diskFull;
+
+  /** What the roles say about a write of one epoch. */
+  enum Verdict {
+    OPEN,
+    NOT_ACTIVE,
+    STALE_EPOCH,
+    /**
+     * This server has not learned of the epoch yet, or has not activated the partition in it, or
+     * has no lease, or does not lead, or the partition is suspended.
+     */
+    NOT_YET
+  }
+
+  Admission(ShardContext context, AppliedLog log) {
+    this.context = context;
+    this.log = log;
+  }
+
+  /** Reads the state of the disks, which changes too slowly to be read for every write. */
+  void checkDisks() {
+    diskFull = context.isDiskFull(log.getPartition());
+  }
+
+  /**
+   * Decides whether a write of {@code epoch} may be appended. {@code tail} is null unless this
+   * replica leads.
+   */
+  Verdict checkRole(long epoch, @Nullable StreamTail tail) {
+    long knownEpoch = context.getView().getRoles().epoch();
+    if (epoch > knownEpoch) {
+      return Verdict.NOT_YET;
+    }
+    if (context.getRole() != Role.ACTIVE) {
+      return Verdict.NOT_ACTIVE;
+    }
+    if (epoch < knownEpoch) {
+      return Verdict.STALE_EPOCH;
+    }
+    if (tail == null
+        || !tail.canAppend()
+        || findAppendObstacle(tail) != null
+        || tail.getRole().epoch() < epoch) {
+      return Verdict.NOT_YET;
+    }
+    // The fence: the role record may be stale, but every leader's log has every committed role
+    // record.
+    return tail.getRole().isOpen(epoch) ? Verdict.OPEN : Verdict.NOT_ACTIVE;
+  }
+
+  private @Nullable WriteObstacle findAppendObstacle(StreamTail tail) {
+    if (tail.findStopReason() != null) {
+      return WriteObstacle.SUSPENDED;
+    }
+    if (!context.hasLease()) {
+      return WriteObstacle.NO_LEASE;
+    }
+    return context.clock().isSynchronized() ? null : WriteObstacle.UNKNOWN_TIME;
+  }
+
+  /** Returns why every batch would be held or refused even if the roles allowed it, or null. */
+  @Nullable WriteObstacle findWriteObstacle(StreamTail tail) {
+    WriteObstacle obstacle = findAppendObstacle(tail);
+    return obstacle == null && diskFull ? WriteObstacle.DISK_FULL : obstacle;
+  }
+
+  /** Returns whether a write of the latest known epoch may be appended. */
+  boolean isOpen(@Nullable StreamTail tail) {
+    return checkRole(context.getView().getRoles().epoch(), tail) == Verdict.OPEN;
+  }
+
+  /**
+   * Appends the batch of {@code request}, whose role check has passed, unless it is a duplicate or
+   * is refused.
+   *
+   * @return the write to answer once the tail's current position is applied, or null if it was
+   *     refused
+   */
+  @Nullable AdmittedWrite admitBatch(WriteRequest request, StreamTail tail, Responder responder) {
+    Batch batch = request.batch();
+    long suppliedVersion = BatchValidator.validate(request, context, tail.getClock());
+    // A duplicate stays in memory too, until the original is applied.
+    if (!context.memory().canAdmit(batch)) {
+      responder.fail(
+          ErrorCode.OVERLOADED,
+          "server=" + context.self().name() + " has too many bytes waiting to be saved");
+      return null;
+    }
+    long timeMillis = tail.advanceTime();
+    long cursor = tail.getSequence(batch.producer());
+    if (batch.sequence() <= cursor) {
+      return new AdmittedWrite(tail.getPosition(), batch, null, responder);
+    }
+    if (cursor == 0 && isExpiredClient(batch.producer(), timeMillis)) {
+      responder.fail(
+          ErrorCode.UNKNOWN_PRODUCER,
+          batch.producer()
+              + " has no cursor, and was not created within an hour of timeMillis="
+              + timeMillis,
+          timeMillis);
+      return null;
+    }
+    if (!CursorTable.isNextBatch(batch, cursor)) {
+      responder.fail(
+          ErrorCode.SEQUENCE_GAP,
+          "previous=" + batch.previous() + " is not the producer's cursor=" + cursor,
+          cursor);
+      return null;
+    }
+    if (batch.producer().kind().isBulk()) {
+      BatchValidator.validateHorizon(request, tail.getHorizon(batch.tableId()));
+    }
+    String overload = findOverload(batch, cursor == 0, tail);
+    if (overload != null) {
+      responder.fail(ErrorCode.OVERLOADED, overload);
+      return null;
+    }
+    long version =
+        batch.producer().kind().isBulk()
+            ? suppliedVersion
+            : Math.max(context.getTimeMicros(), context.loads().raiseClock(tail.getClock()) + 1);
+    var receipt =
+        new Receipt(request.epoch(), request.partition(), tail.getPosition() + 1, version);
+    tail.appendBatch(batch.withVersion(version));
+    if (!batch.producer().kind().isBulk()) {
+      bulkThrottle.recordAppWrite(context.getNanoTime());
+    }
+    return new AdmittedWrite(tail.getPosition(), batch, receipt, responder);
+  }
+
+  /**
+   * Appends a horizon record if one is due and the partition is open. See {@link HorizonPlanner}.
+   */
+  void admitHorizon(StreamTail tail, long replicatedPosition) {
+    if (!isOpen(tail)
+        || !context.clock().isConfirmed()
+        || tail.hasPendingHorizon()
+        || !log.getHead().role().equals(tail.getRole())) {
+      return;
+    }
+    List<HorizonChange> changes =
+        new HorizonPlanner(
+                context.getView(),
+                context.loads(),
+                context.settings().tombstoneGrace(),
+                log.getState(),
+                replicatedPosition,
+                tableId -> TombstoneHold.tryRelease(context, tableId))
+            .planChanges();
+    if (!changes.isEmpty()) {
+      tail.appendHorizon(changes);
+    }
+  }
+
+  /** Refuses loads and inbound links for a moment, so that applications get the servers' time. */
+  void delayBulkWrites() {
+    bulkThrottle.recordBacklog(context.getNanoTime());
+  }
+
+  private static boolean isExpiredClient(ProducerId producer, long timeMillis) {
+    long retentionMillis = ProducerId.Kind.CLIENT.getRetentionMillis();
+    return producer.kind() == ProducerId.Kind.CLIENT
+        && (producer.high() < timeMillis - retentionMillis
+            || producer.high() > timeMillis + retentionMillis);
+  }
+
+  /**
+   * Returns why a batch must wait, or null. Loads and links reach their limits before applications
+   * do.
+   */
+  private @Nullable String findOverload(Batch batch, boolean newProducer, StreamTail tail) {
+    ProducerId.Kind kind = batch.producer().kind();
+    if (kind.isBulk() && context.getView().getRoles().hasTransition(Transition.Kind.SWITCHOVER)) {
+      return "loads and inbound links wait while the Standby catches up for a switchover";
+    }
+    if (kind.isBulk()
+        && bulkThrottle.mustWait(
+            context.getNanoTime(), tail.getPendingBytes(), context.rowStore().isBacklogged())) {
+      return "loads and inbound links wait while partition="
+          + log.getPartition()
+          + " on server="
+          + context.self().name()
+          + " is busy with the writes of applications";
+    }
+    if (kind.isBulk() && log.getState().getRepair().running()) {
+      return "loads and inbound links wait while the time of partition="
+          + log.getPartition()
+          + " is repaired";
+    }
+    if (tail.getPendingBytes() > computePendingLimit(kind)) {
+      return "partition="
+          + log.getPartition()
+          + " has "
+          + tail.getPendingBytes()
+          + " bytes waiting to be saved";
+    }
+    if (context.memory().isLogBehind(batch)) {
+      return "the write-ahead log of server=" + context.self().name() + " is behind";
+    }
+    if (diskFull) {
+      return "a disk of partition=" + log.getPartition() + " is nearly full";
+    }
+    if (newProducer && log.getState().getCursors().getCount(kind) >= MAX_PRODUCERS_PER_KIND) {
+      return "partition="
+          + log.getPartition()
+          + " has reached the limit of "
+          + MAX_PRODUCERS_PER_KIND
+          + " producers of kind="
+          + kind;
+    }
+    return null;
+  }
+
+  /** Follows the heap, which holds several copies of each pending row. Bulk rows yield first. */
+  private long computePendingLimit(ProducerId.Kind kind) {
+    long limit =
+        Math.clamp(
+            context.settings().cacheBytes() / CACHE_BYTES_PER_PENDING_BYTE,
+            MIN_PENDING_BYTES,
+            MAX_PENDING_BYTES);
+    return kind.isBulk() ? Math.min(limit / 2, MAX_PENDING_BULK_BYTES) : limit;
+  }
+}

@@ -1,0 +1,372 @@
+package io.batondb.core.partition.admission;
+
+import io.batondb.core.common.Responder;
+import io.batondb.core.message.WriteObstacle;
+import io.batondb.core.partition.ShardContext;
+import io.batondb.core.partition.log.AppliedLog;
+import io.batondb.core.partition.log.StreamTail;
+import io.batondb.core.partition.read.OvertakenBatches;
+import io.batondb.core.partition.stream.CursorTable;
+import io.batondb.core.partition.stream.DuplicateCheck;
+import io.batondb.core.partition.stream.StreamRecord;
+import io.batondb.protocol.BatonException;
+import io.batondb.protocol.ErrorCode;
+import io.batondb.protocol.Receipt;
+import io.batondb.protocol.cluster.Problem;
+import io.batondb.protocol.cluster.Role;
+import io.batondb.protocol.message.Batch;
+import io.batondb.protocol.message.CheckpointRequest;
+import io.batondb.protocol.message.LostBatch;
+import io.batondb.protocol.message.ReplayCheckRequest;
+import io.batondb.protocol.message.ReplayRequest;
+import io.batondb.protocol.message.WriteRequest;
+import io.batondb.protocol.message.WriteResponse;
+import io.batondb.raft.RaftNode;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Takes one partition's write requests through {@link Admission}, and acknowledges them once they
+ * are committed.
+ */
+public final class WritePath {
+  private static final int MAX_PENDING_WRITES = 1 << 17;
+  private static final int RELEASED_WRITES_PER_ITERATION = 48;
+
+  private final ShardContext context;
+  private final RaftNode raft;
+  private final AppliedLog log;
+  private final Admission admission;
+  private final Deque<AdmittedWrite> pendingWrites = new ArrayDeque<>();
+
+  private final HeldWrites heldWrites;
+  private final Runnable requestFlush;
+  private boolean releaseScheduled;
+
+  /** At most the epoch of every pending write. */
+  private long pendingEpoch;
+
+  private @Nullable StreamTail tail;
+  private @Nullable TimeRepair repair;
+
+  public WritePath(ShardContext context, RaftNode raft, AppliedLog log, Runnable requestFlush) {
+    this.requestFlush = requestFlush;
+    this.context = context;
+    this.raft = raft;
+    this.log = log;
+    admission = new Admission(context, log);
+    heldWrites = new HeldWrites(context);
+  }
+
+  /** Starts a term as leader, or ends it if {@code nextTail} is null. */
+  public void setTail(@Nullable StreamTail nextTail) {
+    if (repair != null) {
+      repair.cancelRead();
+    }
+    tail = nextTail;
+    repair =
+        nextTail == null
+            ? null
+            : new TimeRepair(context, log, nextTail, () -> admission.isOpen(nextTail));
+    failPendingWrites("the leader changed before the write was committed");
+  }
+
+  private void failPendingWrites(String cause) {
+    while (!pendingWrites.isEmpty()) {
+      removePendingWrite().responder().fail(ErrorCode.OUTCOME_UNKNOWN, cause);
+    }
+  }
+
+  public void handleWrite(WriteRequest request, Responder responder, long arrivedAtNanos) {
+    var write = new HeldWrites.Write(request, responder, arrivedAtNanos);
+    if (!heldWrites.hasReleasedWrites()) {
+      decideWrite(write);
+      return;
+    }
+    // The write must not overtake its producer's earlier ones, and the queue must not grow.
+    heldWrites.addReleased(write);
+    for (long excessBytes = write.estimateBytes(); excessBytes > 0; ) {
+      HeldWrites.Write oldest = heldWrites.removeReleased();
+      excessBytes -= oldest.estimateBytes();
+      decideWrite(oldest);
+    }
+  }
+
+  /**
+   * Checks the condition of {@code request} in the step that appends its rows, so it is never held.
+   */
+  public void handleReplay(ReplayRequest request, Responder responder) {
+    Admission.Verdict verdict = checkWrite(request.write());
+    if (verdict != Admission.Verdict.OPEN) {
+      refuseWrite(verdict, request.write().epoch(), responder);
+      return;
+    }
+    List<LostBatch> overtakenBatches =
+        OvertakenBatches.findInTail(
+            request.toCheck(), log.getState(), Objects.requireNonNull(tail), context.loads());
+    if (overtakenBatches.isEmpty()) {
+      admitWrite(request.write(), responder);
+    } else {
+      responder.respond(new ReplayCheckRequest.Response(overtakenBatches));
+    }
+  }
+
+  private Admission.Verdict checkWrite(WriteRequest request) {
+    Admission.Verdict verdict = admission.checkRole(request.epoch(), tail);
+    return verdict == Admission.Verdict.OPEN
+            && request.catalogVersion() > context.getView().getCatalog().version()
+        ? Admission.Verdict.NOT_YET
+        : verdict;
+  }
+
+  private void decideWrite(HeldWrites.Write write) {
+    WriteRequest request = write.request();
+    Responder responder = write.responder();
+    Admission.Verdict verdict = checkWrite(request);
+    if (verdict == Admission.Verdict.OPEN) {
+      admitWrite(request, responder);
+    } else if (verdict != Admission.Verdict.NOT_YET
+        || !raft.isLeader()
+        || !heldWrites.tryHold(write)) {
+      refuseWrite(verdict, request.epoch(), responder);
+    }
+  }
+
+  private void admitWrite(WriteRequest request, Responder responder) {
+    try {
+      requireCapacity();
+      AdmittedWrite write = admission.admitBatch(request, Objects.requireNonNull(tail), responder);
+      if (write != null) {
+        addPendingWrite(write, request.epoch());
+      }
+    } catch (BatonException exception) {
+      responder.fail(exception);
+    }
+  }
+
+  private void addPendingWrite(AdmittedWrite write, long epoch) {
+    if (pendingWrites.isEmpty()) {
+      pendingEpoch = epoch;
+    }
+    pendingWrites.add(write);
+    context.memory().addPendingBytes(write.byteCount());
+  }
+
+  private AdmittedWrite removePendingWrite() {
+    AdmittedWrite write = pendingWrites.removeFirst();
+    context.memory().addPendingBytes(-write.byteCount());
+    return write;
+  }
+
+  private void requireCapacity() {
+    if (pendingWrites.size() >= MAX_PENDING_WRITES) {
+      throw new BatonException(
+          ErrorCode.OVERLOADED,
+          "partition="
+              + log.getPartition()
+              + " has "
+              + MAX_PENDING_WRITES
+              + " requests waiting to be saved");
+    }
+  }
+
+  public void handleCheckpoint(CheckpointRequest request, Responder responder) {
+    requireCapacity();
+    Admission.Verdict verdict = admission.checkRole(request.epoch(), tail);
+    if (verdict == Admission.Verdict.OPEN
+        && tail != null
+        && tail.appendControl(StreamRecord.Type.CHECKPOINT, request.epoch())) {
+      var receipt =
+          new Receipt(request.epoch(), request.partition(), tail.getPosition(), tail.getClock());
+      addPendingWrite(
+          new AdmittedWrite(tail.getPosition(), null, receipt, responder), request.epoch());
+    } else {
+      refuseWrite(verdict, request.epoch(), responder);
+    }
+  }
+
+  /** Passes the repair to {@code handleRequest} if the partition is open. */
+  public void handleRepair(Responder responder, Consumer<TimeRepair> handleRequest) {
+    long epoch = context.getView().getRoles().epoch();
+    Admission.Verdict verdict = admission.checkRole(epoch, tail);
+    if (verdict == Admission.Verdict.OPEN) {
+      handleRequest.accept(Objects.requireNonNull(repair));
+    } else {
+      refuseWrite(verdict, epoch, responder);
+    }
+  }
+
+  /** Runs on every tick. */
+  public void advanceRepair() {
+    if (repair != null) {
+      repair.advance();
+    }
+  }
+
+  public void collectRepairProblems(List<Problem> problems) {
+    if (repair != null) {
+      repair.collectProblems(problems);
+    }
+  }
+
+  /** Appends a heartbeat record if the partition is open and has nothing in progress. */
+  public void appendHeartbeat() {
+    if (tail != null && tail.getPendingBytes() == 0 && admission.isOpen(tail)) {
+      tail.appendControl(StreamRecord.Type.HEARTBEAT, context.getView().getRoles().epoch());
+    }
+  }
+
+  /** See {@link Admission#admitHorizon}. */
+  public void appendHorizon(long replicatedPosition) {
+    if (tail != null) {
+      admission.admitHorizon(tail, replicatedPosition);
+    }
+  }
+
+  private void refuseWrite(Admission.Verdict verdict, long epoch, Responder responder) {
+    if (verdict == Admission.Verdict.STALE_EPOCH) {
+      responder.fail(
+          ErrorCode.STALE_EPOCH,
+          "epoch="
+              + epoch
+              + " is older than the current epoch="
+              + context.getView().getRoles().epoch());
+    } else if (context.getRole() != Role.ACTIVE) {
+      responder.failNotActive(context.getCluster());
+    } else if (verdict == Admission.Verdict.NOT_ACTIVE) {
+      responder.fail(
+          ErrorCode.NOT_ACTIVE,
+          "partition=" + log.getPartition() + " is fenced for epoch=" + epoch);
+    } else if (raft.isLeader() && !context.hasLease()) {
+      responder.failWithoutLease();
+    } else if (raft.isLeader() && tail != null && tail.findStopReason() != null) {
+      responder.fail(ErrorCode.UNAVAILABLE, Objects.requireNonNull(tail.findStopReason()));
+    } else if (!raft.isLeader()) {
+      responder.failNotLeader(log.getPartition(), raft.getLeaderId());
+    } else {
+      responder.fail(
+          ErrorCode.UNAVAILABLE,
+          "partition="
+              + log.getPartition()
+              + " is not ready for epoch="
+              + epoch
+              + " and the request's catalog");
+    }
+  }
+
+  /** See {@link Admission#findWriteObstacle}. */
+  public @Nullable WriteObstacle findWriteObstacle() {
+    return tail == null ? null : admission.findWriteObstacle(tail);
+  }
+
+  public void checkDisks() {
+    admission.checkDisks();
+  }
+
+  /** Admits, refuses or holds again each held write. */
+  public void retryHeldWrites() {
+    heldWrites.releaseAll();
+    decideReleasedWrites();
+  }
+
+  /**
+   * Admits the oldest released writes, and leaves the rest to later iterations of the event loop.
+   * The writes that have waited longest are then committed and answered without waiting for the
+   * whole backlog.
+   */
+  private void decideReleasedWrites() {
+    int limit = admission.isOpen(tail) ? RELEASED_WRITES_PER_ITERATION : Integer.MAX_VALUE;
+    for (int count = 0; count < limit && heldWrites.hasReleasedWrites(); count++) {
+      decideWrite(heldWrites.removeReleased());
+    }
+    if (heldWrites.hasReleasedWrites() && !releaseScheduled) {
+      releaseScheduled = true;
+      admission.delayBulkWrites();
+      context
+          .scheduler()
+          .schedule(
+              Duration.ZERO,
+              () -> {
+                releaseScheduled = false;
+                decideReleasedWrites();
+                requestFlush.run();
+              });
+    }
+  }
+
+  /**
+   * Polls for the changes that raise no event: a timeout, a lost election, a renewed lease, an
+   * aborted leadership transfer.
+   */
+  public void retryHeldWritesIfDue() {
+    if (!heldWrites.isEmpty()
+        && (heldWrites.hasExpiredWrite() || !raft.isLeader() || admission.isOpen(tail))) {
+      retryHeldWrites();
+    }
+  }
+
+  /**
+   * Answers the writes that have been applied. The tail must be current, or their positions may
+   * hold other records.
+   */
+  public void acknowledgeApplied() {
+    if (tail == null || pendingWrites.isEmpty()) {
+      return;
+    }
+    if (context.getView().getRoles().isAbandoned(context.getCluster(), pendingEpoch)) {
+      failPendingWrites("a forced failover began before the write was acknowledged");
+    }
+    long position = context.isAuthoritative(pendingEpoch) ? log.getHead().position() : -1;
+    while (!pendingWrites.isEmpty() && pendingWrites.getFirst().endPosition() <= position) {
+      AdmittedWrite write = removePendingWrite();
+      Batch batch = write.batch();
+      if (batch != null && refuseOutdated(batch, write.responder())) {
+        tail.forgetBatch(batch);
+      } else if (write.receipt() == null) {
+        acknowledgeDuplicate(Objects.requireNonNull(batch), write.responder());
+      } else {
+        write.responder().respond(new WriteResponse(write.receipt(), false));
+        if (batch != null) {
+          tail.forgetBatch(batch);
+        }
+      }
+    }
+  }
+
+  /**
+   * Answers a write whose table or load has ended since its admission, and returns whether it did.
+   * That change may have returned already. The rows of such a chunk stay, like all earlier ones.
+   */
+  private boolean refuseOutdated(Batch batch, Responder responder) {
+    try {
+      BatchValidator.requireWritable(batch, context);
+      return false;
+    } catch (BatonException exception) {
+      responder.fail(
+          exception.getCode().isRetryable() ? ErrorCode.OUTCOME_UNKNOWN : exception.getCode(),
+          String.valueOf(exception.getMessage()));
+      return true;
+    }
+  }
+
+  private void acknowledgeDuplicate(Batch batch, Responder responder) {
+    CursorTable cursors = log.getState().getCursors();
+    BatonException refusal = DuplicateCheck.findRefusal(cursors, batch, log.getHead().timeMillis());
+    if (refusal != null) {
+      responder.fail(refusal);
+      return;
+    }
+    Receipt receipt = cursors.findReceipt(log.getPartition(), batch);
+    responder.respond(
+        new WriteResponse(
+            receipt != null
+                ? receipt
+                : new Receipt(log.getHead().role().epoch(), log.getPartition(), 0, 0),
+            true));
+  }
+}

@@ -1,0 +1,55 @@
+package io.batondb.core.partition.link;
+
+import io.batondb.core.partition.ShardContext;
+import io.batondb.producer.Router;
+import io.batondb.protocol.cluster.InboundLink;
+import java.util.Objects;
+
+/** One server's connection to the target of one link. All partitions share it. */
+public final class LinkTarget {
+  /**
+   * A backfill is of use only if the log still reaches back to it when it ends, so few run at a
+   * time.
+   */
+  private static final int MAX_BACKFILL_COUNT = 2;
+
+  private final InboundLink link;
+  private final Router router;
+  private final TableBinder binder;
+  private int backfillCount;
+
+  LinkTarget(ShardContext context, InboundLink link) {
+    this.link = link;
+    router = new Router(link.targetSeeds(), context.scheduler(), context.transport());
+    binder = new TableBinder(context, () -> Objects.requireNonNull(router.getView()).catalog());
+    router.requirePair(link.targetPairId());
+    router.start();
+  }
+
+  /** Returns whether {@code other} has the same name and target. */
+  boolean servesLink(InboundLink other) {
+    return link.name().equals(other.name())
+        && link.targetPairId().equals(other.targetPairId())
+        && link.targetSeeds().equals(other.targetSeeds());
+  }
+
+  TableBinder getBinder() {
+    return binder;
+  }
+
+  public Router getRouter() {
+    return router;
+  }
+
+  boolean tryAcquireBackfill() {
+    if (backfillCount == MAX_BACKFILL_COUNT) {
+      return false;
+    }
+    backfillCount++;
+    return true;
+  }
+
+  void releaseBackfill() {
+    backfillCount--;
+  }
+}

@@ -1,0 +1,126 @@
+package io.batondb.core.partition.link;
+
+import io.batondb.core.partition.ShardContext;
+import io.batondb.core.partition.log.AppliedLog;
+import io.batondb.core.partition.log.StreamReader;
+import io.batondb.core.partition.stream.StreamRecord;
+import io.batondb.protocol.BatonException;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** Follows the source's log, and sends one table's rows. */
+final class LogTransfer implements Transfer {
+  private static final int READ_BYTES = 1 << 20;
+
+  /**
+   * Rows wait to form batches, so that a whole link sends about this many a second for each table
+   * at most.
+   */
+  private static final long MAX_BATCHES_PER_SECOND = 4096;
+
+  private static final long ADVANCE_INTERVAL_MILLIS = 10_000;
+
+  private final ShardContext context;
+  private final AppliedLog log;
+  private final StreamReader reader;
+  private final RowSender sender;
+  private final Consumer<BatonException> onFailure;
+  private final long lingerMillis;
+
+  /** Whether the last read stopped short of the end. Otherwise new rows wait for the next tick. */
+  private boolean behind;
+
+  private boolean closed;
+  private long sentAtNanos;
+  private long advancedAtNanos;
+
+  /** {@code pipelineCount} is the number of pipelines of the table, over all source partitions. */
+  LogTransfer(
+      ShardContext context,
+      AppliedLog log,
+      StreamReader reader,
+      RowSender sender,
+      int pipelineCount,
+      Consumer<BatonException> onFailure) {
+    this.context = context;
+    this.log = log;
+    this.reader = reader;
+    this.sender = sender;
+    this.onFailure = onFailure;
+    lingerMillis = pipelineCount * 1000L / MAX_BATCHES_PER_SECOND;
+    sentAtNanos = context.getNanoTime();
+    advancedAtNanos = sentAtNanos;
+  }
+
+  @Override
+  public void tick() {
+    readRows();
+    if (!closed && context.getElapsedMillis(sentAtNanos) >= lingerMillis) {
+      sendRows();
+    }
+  }
+
+  private void sendRows() {
+    sentAtNanos = context.getNanoTime();
+    boolean advanceIdle = context.getElapsedMillis(advancedAtNanos) >= ADVANCE_INTERVAL_MILLIS;
+    if (advanceIdle) {
+      advancedAtNanos = sentAtNanos;
+    }
+    sender.sendUpTo(reader.getPosition(), advanceIdle);
+  }
+
+  @Override
+  public void onConfirmed() {
+    if (behind) {
+      readRows();
+    }
+  }
+
+  /** Reads on every tick, while the records are in memory. */
+  private void readRows() {
+    if (!closed && reader.canRead() && sender.hasCapacity()) {
+      long endPosition = log.getHead().position();
+      reader.read(READ_BYTES, records -> addRecords(records, endPosition));
+    }
+  }
+
+  private void addRecords(List<StreamRecord> records, long endPosition) {
+    if (closed || reader.isTruncated()) {
+      return;
+    }
+    try {
+      for (StreamRecord record : records) {
+        record.forEachBatch(sender::addLogRows);
+        sender.setProgressTime(record.getTimeMillis());
+      }
+      behind = reader.getPosition() < endPosition;
+      if (behind) {
+        sendRows();
+        context.scheduler().execute(this::readRows);
+      }
+    } catch (BatonException exception) {
+      onFailure.accept(exception);
+    }
+  }
+
+  /** Returns the position up to which the target has committed every row. */
+  long getConfirmedPosition() {
+    return Math.min(reader.getPosition(), sender.getConfirmedPosition());
+  }
+
+  @Override
+  public boolean isFinished() {
+    return reader.isTruncated();
+  }
+
+  @Override
+  public RowSender getSender() {
+    return sender;
+  }
+
+  @Override
+  public void close() {
+    closed = true;
+    sender.close();
+  }
+}

@@ -1,0 +1,126 @@
+package io.batondb.core.partition.link;
+
+import io.batondb.core.partition.ShardContext;
+import io.batondb.core.partition.log.AppliedLog;
+import io.batondb.protocol.cluster.InboundLink;
+import io.batondb.protocol.cluster.PairStatus;
+import io.batondb.protocol.cluster.PairView;
+import io.batondb.protocol.cluster.TableBinding;
+import io.batondb.protocol.schema.Catalog;
+import io.batondb.protocol.schema.Table;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.ToLongFunction;
+
+/**
+ * One link of one source partition: a {@link TableLink} for each of its tables that both sides
+ * have.
+ */
+final class PartitionLink {
+  private final ShardContext context;
+  private final AppliedLog log;
+  private final LinkTarget target;
+  private final List<String> missingTableErrors = new ArrayList<>();
+  private final RollbackDetector rollbackDetector;
+  private Map<TableBinding, TableLink> tables = new LinkedHashMap<>();
+  private InboundLink link;
+  private long linksVersion;
+  private long sourceCatalogVersion;
+
+  /** 0 until the target has answered. */
+  private long targetCatalogVersion;
+
+  PartitionLink(
+      ShardContext context,
+      AppliedLog log,
+      RollbackDetector rollbackDetector,
+      LinkTarget target,
+      InboundLink link) {
+    this.rollbackDetector = rollbackDetector;
+    this.context = context;
+    this.log = log;
+    this.target = target;
+    this.link = link;
+  }
+
+  boolean hasTarget(LinkTarget other) {
+    return target.equals(other);
+  }
+
+  /** Matches the tables again if the links or either catalog has changed. */
+  void update(InboundLink next) {
+    Catalog sourceCatalog = context.getView().getCatalog();
+    PairView targetView = target.getRouter().getView();
+    long nextLinksVersion = context.getView().getLinksDocument().version();
+    boolean changed =
+        nextLinksVersion != linksVersion || sourceCatalog.version() != sourceCatalogVersion;
+    link = next;
+    if (targetView != null && (changed || targetView.catalog().version() != targetCatalogVersion)) {
+      linksVersion = nextLinksVersion;
+      sourceCatalogVersion = sourceCatalog.version();
+      targetCatalogVersion = targetView.catalog().version();
+      matchTables(sourceCatalog, targetView.catalog());
+    }
+  }
+
+  private void matchTables(Catalog sourceCatalog, Catalog targetCatalog) {
+    Map<TableBinding, TableLink> previous = tables;
+    tables = new LinkedHashMap<>();
+    for (Table source : sourceCatalog.tables()) {
+      Table targetTable =
+          link.includesTable(source.name()) ? targetCatalog.findTable(source.name()) : null;
+      if (targetTable != null) {
+        TableBinding binding =
+            target.getBinder().createBinding(link.targetPairId(), source, targetTable.id());
+        TableLink table =
+            Objects.requireNonNullElseGet(
+                previous.remove(binding),
+                () -> new TableLink(context, log, rollbackDetector, target, source, binding));
+        table.configure(link, source, targetTable);
+        tables.put(binding, table);
+      }
+    }
+    previous.values().forEach(TableLink::close);
+    missingTableErrors.clear();
+    for (String name : link.tables()) {
+      boolean inSource = sourceCatalog.findTable(name) != null;
+      if (!inSource || targetCatalog.findTable(name) == null) {
+        missingTableErrors.add(
+            "table=%s does not exist in the %s".formatted(name, inSource ? "target" : "source"));
+      }
+    }
+  }
+
+  void tick() {
+    tables.values().forEach(TableLink::tick);
+  }
+
+  /** Returns the lowest {@code getPosition} of any table, or 0 while the tables are unknown. */
+  long getMinimumPosition(ToLongFunction<TableLink> getPosition) {
+    return targetCatalogVersion == 0
+        ? 0
+        : tables.values().stream().mapToLong(getPosition).min().orElse(log.getHead().position());
+  }
+
+  PairStatus.LinkStatus getStatus() {
+    if (targetCatalogVersion == 0) {
+      String error =
+          "no server of targetPairId=%s has answered: %s"
+              .formatted(link.targetPairId(), target.getRouter().describeProblems());
+      return new PairStatus.LinkStatus(link.name(), link.paused(), null, 0, 0, List.of(error));
+    }
+    return tables.values().stream()
+        .map(table -> table.getStatus(link.name()))
+        .reduce(
+            new PairStatus.LinkStatus(
+                link.name(), link.paused(), 0L, 0, 0, List.copyOf(missingTableErrors)),
+            PairStatus.LinkStatus::merge);
+  }
+
+  void close() {
+    tables.values().forEach(TableLink::close);
+  }
+}

@@ -1,0 +1,53 @@
+package io.batondb.core.partition.link;
+
+import io.batondb.core.partition.ShardContext;
+import io.batondb.producer.Router;
+import io.batondb.protocol.cluster.InboundLink;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** A server's connections to the pairs that it is a client of. All partitions share them. */
+public final class RouterPool {
+  private final ShardContext context;
+  private final Map<List<String>, Router> routers = new HashMap<>();
+  private final List<LinkTarget> targets = new ArrayList<>();
+
+  public RouterPool(ShardContext context) {
+    this.context = context;
+  }
+
+  public Router getRouter(List<String> seeds) {
+    return routers.computeIfAbsent(
+        seeds,
+        key -> {
+          var router = new Router(seeds, context.scheduler(), context.transport());
+          router.start();
+          return router;
+        });
+  }
+
+  public LinkTarget getTarget(InboundLink link) {
+    for (LinkTarget target : targets) {
+      if (target.servesLink(link)) {
+        return target;
+      }
+    }
+    targets.add(new LinkTarget(context, link));
+    return targets.getLast();
+  }
+
+  /**
+   * Disconnects from the targets of dropped links. Every {@link PartitionLinks} must have seen the
+   * drop.
+   */
+  public void closeDroppedTargets() {
+    for (LinkTarget target : List.copyOf(targets)) {
+      if (context.getView().getLinks().stream().noneMatch(target::servesLink)) {
+        targets.remove(target);
+        target.getRouter().close();
+      }
+    }
+  }
+}

@@ -1,0 +1,177 @@
+package io.batondb.core.partition.link;
+
+import io.batondb.producer.PartitionWrite;
+import io.batondb.producer.ProducerPipeline;
+import io.batondb.producer.Router;
+import io.batondb.protocol.BatonException;
+import io.batondb.protocol.message.Batch;
+import io.batondb.protocol.message.LinkSequence;
+import io.batondb.protocol.message.ProducerId;
+import io.batondb.protocol.schema.RowBlock;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The pipelines from one source partition and table to its target partitions. It starts from their
+ * cursors, and is discarded after a gap or a failure.
+ */
+final class RowSender {
+  /** No more rows are read while this much is unconfirmed, over all target partitions. */
+  private static final long MAX_PENDING_BYTES = 4 << 20;
+
+  private final TargetRange range;
+  private final Listener listener;
+  private final List<TargetPartition> partitions = new ArrayList<>();
+  private TableMapping mapping;
+  private long progressTimeMillis;
+
+  /** Learns of the target's responses. */
+  interface Listener {
+    void onConfirmed();
+
+    /** A cursor is not where this sender left it. */
+    void onGap();
+
+    void onFailure(BatonException exception);
+  }
+
+  RowSender(
+      Router router,
+      ProducerId producer,
+      TargetRange range,
+      long[] cursors,
+      TableMapping mapping,
+      Listener listener) {
+    this.range = range;
+    this.mapping = mapping;
+    this.listener = listener;
+    for (int index = 0; index < cursors.length; index++) {
+      partitions.add(
+          new TargetPartition(
+              ProducerPipeline.forProducer(
+                  router,
+                  range.firstPartition() + index,
+                  producer,
+                  MAX_PENDING_BYTES,
+                  _ -> listener.onGap()),
+              cursors[index],
+              this::createWrite,
+              listener::onFailure));
+    }
+  }
+
+  /** Applies to later rows. Earlier ones stay valid, because columns are only added. */
+  void setMapping(TableMapping next) {
+    mapping = next;
+  }
+
+  /**
+   * Sets the source's stream time that has been read. Empty batches carry it, so that the target's
+   * horizon can follow.
+   */
+  void setProgressTime(long timeMillis) {
+    progressTimeMillis = timeMillis;
+  }
+
+  private PartitionWrite createWrite(RowBlock rows) {
+    long version = rows.rowCount() == 0 ? progressTimeMillis * 1000 : 0;
+    return new PartitionWrite(
+        mapping.target().id(),
+        mapping.catalogVersion(),
+        rows,
+        version,
+        0,
+        PartitionWrite.ANY_EPOCH);
+  }
+
+  /** Adds the rows of a batch of the log, if it is of this table. */
+  void addLogRows(Batch batch, long firstPosition) {
+    if (batch.tableId() == mapping.source().id()) {
+      long position = firstPosition;
+      for (RowBlock.Reader row = batch.rows().createReader(); row.advance(); position++) {
+        addRow(
+            getPartition(batch.rows(), row),
+            LinkSequence.forPosition(position),
+            batch.rows(),
+            row,
+            row.getVersion(batch.version()));
+      }
+    }
+  }
+
+  /** Sends one page of the snapshot at {@code position}. */
+  void sendSnapshotRows(RowBlock rows, long position) {
+    for (RowBlock.Reader row = rows.createReader(); row.advance(); ) {
+      TargetPartition partition = getPartition(rows, row);
+      addRow(
+          partition,
+          LinkSequence.forNextPage(position, partition.getCursor()),
+          rows,
+          row,
+          row.getVersion(RowBlock.NO_VERSION));
+    }
+    for (TargetPartition partition : partitions) {
+      partition.endRange(LinkSequence.forNextPage(position, partition.getCursor()), false);
+    }
+    sendRanges();
+  }
+
+  private TargetPartition getPartition(RowBlock rows, RowBlock.Reader row) {
+    return partitions.get(range.getIndex(rows.data(), row.getKeyOffset()));
+  }
+
+  private void addRow(
+      TargetPartition partition, long sequence, RowBlock rows, RowBlock.Reader row, long version) {
+    if (version >= mapping.minVersion()) {
+      partition.addRow(
+          sequence, output -> mapping.mapper().addMapped(rows.data(), row, version, output));
+    }
+  }
+
+  /**
+   * Marks every cursor as incomplete, which holds the target's horizon until a backfill has ended.
+   */
+  void announceBackfill() {
+    partitions.forEach(
+        partition -> partition.endRange(LinkSequence.forAnnouncement(partition.getCursor()), true));
+    sendRanges();
+  }
+
+  /**
+   * Sends the rows up to {@code position}. With {@code advanceIdle}, a partition without rows gets
+   * an empty batch.
+   */
+  void sendUpTo(long position, boolean advanceIdle) {
+    partitions.forEach(
+        partition -> partition.endRange(LinkSequence.forPosition(position), advanceIdle));
+    sendRanges();
+  }
+
+  private void sendRanges() {
+    partitions.forEach(partition -> partition.sendRanges(listener::onConfirmed));
+  }
+
+  /** Returns whether more rows may be read. */
+  boolean hasCapacity() {
+    return partitions.stream().noneMatch(TargetPartition::hasUnsentRanges)
+        && partitions.stream().mapToLong(TargetPartition::getPendingBytes).sum()
+            < MAX_PENDING_BYTES;
+  }
+
+  /** Returns whether the target has confirmed every batch. */
+  boolean isIdle() {
+    return partitions.stream().noneMatch(TargetPartition::hasUnconfirmedRanges);
+  }
+
+  /**
+   * Returns the position up to which the target has committed every row of the log that was added.
+   */
+  long getConfirmedPosition() {
+    return LinkSequence.getPosition(
+        partitions.stream().mapToLong(TargetPartition::getConfirmedSequence).min().orElseThrow());
+  }
+
+  void close() {
+    partitions.forEach(TargetPartition::close);
+  }
+}

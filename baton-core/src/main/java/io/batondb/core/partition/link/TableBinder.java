@@ -1,0 +1,138 @@
+package io.batondb.core.partition.link;
+
+import io.batondb.core.partition.ShardContext;
+import io.batondb.protocol.BatonException;
+import io.batondb.protocol.cluster.InboundLinks;
+import io.batondb.protocol.cluster.TableBinding;
+import io.batondb.protocol.schema.Catalog;
+import io.batondb.protocol.schema.Table;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Checks and stores the {@link TableBinding}s of one target. All partitions of a server share it.
+ */
+final class TableBinder {
+  /** Keeps the document within the role store's limit of 1 MB. */
+  private static final int MAX_BINDING_COUNT = 2048;
+
+  /** The watch needs a moment to deliver the result of a commit, or the cause of its conflict. */
+  private static final Duration RETRY_DELAY = Duration.ofMillis(100);
+
+  private final ShardContext context;
+  private final Supplier<Catalog> getTargetCatalog;
+
+  /** By table name, so the catalog bounds it. */
+  private final Map<String, TableBinding> requested = new LinkedHashMap<>();
+
+  private boolean committing;
+
+  TableBinder(ShardContext context, Supplier<Catalog> getTargetCatalog) {
+    this.context = context;
+    this.getTargetCatalog = getTargetCatalog;
+  }
+
+  /**
+   * Returns whether {@code binding} is stored, so that rows may be sent.
+   *
+   * @throws BatonException if the target's table has the rows of another source table
+   */
+  boolean isBound(TableBinding binding, String linkName) {
+    TableBinding stored = findBinding(context.getView().getLinksDocument().bindings(), binding);
+    if (stored == null || stored.targetTableId() != binding.targetTableId()) {
+      return false;
+    }
+    if (stored.sourceTableId() < binding.sourceTableId()) {
+      throw BatonException.conflict(
+          "the source table was dropped and created again (tableId=%d, was %d), but the target still has the dropped table's rows; drop the table in the target and create it again, or keep those rows with 'baton inbound resume %s --accept-stale-rows %s'",
+          binding.sourceTableId(), stored.sourceTableId(), linkName, binding.table());
+    }
+    if (stored.rolledBack()) {
+      throw BatonException.conflict(
+          "the source has lost rows that the target has received, as after a restore from a backup; drop the table in the target and create it again, or keep those rows and send the table again with 'baton inbound resume %s --accept-stale-rows %s'",
+          linkName, binding.table());
+    }
+    return stored.equals(binding);
+  }
+
+  /** Returns the binding under which {@code source} is sent, in its stored generation. */
+  TableBinding createBinding(String targetPairId, Table source, int targetTableId) {
+    var first = new TableBinding(targetPairId, source.name(), source.id(), targetTableId, false, 0);
+    TableBinding stored = findBinding(context.getView().getLinksDocument().bindings(), first);
+    return stored == null || stored.targetTableId() != targetTableId
+        ? first
+        : new TableBinding(
+            targetPairId, source.name(), source.id(), targetTableId, false, stored.generation());
+  }
+
+  private static @Nullable TableBinding findBinding(List<TableBinding> bindings, TableBinding key) {
+    return bindings.stream()
+        .filter(binding -> binding.hasName(key.targetPairId(), key.table()))
+        .findFirst()
+        .orElse(null);
+  }
+
+  /** Returns why no new binding can be stored at present, or null. */
+  @Nullable String findObstacle() {
+    if (!context.documents().isConnected()) {
+      return "its first rows wait for the source's role store, which is unreachable";
+    }
+    return context.getView().getLinksDocument().bindings().size() >= MAX_BINDING_COUNT
+        ? "the source has reached the limit of %d linked tables; drop unused ones in their target"
+            .formatted(MAX_BINDING_COUNT)
+        : null;
+  }
+
+  /** Tries once to store {@code binding}. The caller repeats this until {@link #isBound}. */
+  void requestBinding(TableBinding binding) {
+    requested.put(binding.table(), binding);
+    if (!committing && context.documents().isConnected()) {
+      committing = true;
+      // The other tables of this tick join the same transaction.
+      context.scheduler().execute(() -> commitBindings(binding.targetPairId()));
+    }
+  }
+
+  private void commitBindings(String targetPairId) {
+    InboundLinks stored = context.getView().getLinksDocument();
+    Catalog targetCatalog = getTargetCatalog.get();
+    var bindings = new ArrayList<>(stored.bindings());
+    bindings.removeIf(binding ->
+        binding.targetPairId().equals(targetPairId) && isDropped(binding, targetCatalog));
+    for (TableBinding binding : requested.values()) {
+      if (binding.rolledBack()) {
+        bindings.replaceAll(other -> other.markRolledBack().equals(binding) ? binding : other);
+      } else if (findBinding(bindings, binding) == null
+          && !isDropped(binding, targetCatalog)
+          && bindings.size() < MAX_BINDING_COUNT) {
+        bindings.add(binding);
+      }
+    }
+    requested.clear();
+    InboundLinks next = stored.withBindings(bindings);
+
+    if (next.version() == stored.version()) {
+      scheduleRetry();
+    } else {
+      context.documents().replaceLinks(stored.version(), next, () -> scheduleRetry());
+    }
+  }
+
+  private void scheduleRetry() {
+    context.scheduler().schedule(RETRY_DELAY, () -> committing = false);
+  }
+
+  /**
+   * Table ids are never reused, so even a stale catalog cannot mistake a new table for a dropped
+   * one.
+   */
+  private static boolean isDropped(TableBinding binding, Catalog targetCatalog) {
+    return binding.targetTableId() < targetCatalog.nextTableId()
+        && targetCatalog.findTable(binding.targetTableId()) == null;
+  }
+}

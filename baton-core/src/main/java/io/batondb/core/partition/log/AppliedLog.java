@@ -1,0 +1,508 @@
+package io.batondb.core.partition.log;
+
+import io.batondb.core.common.DiskIdentity;
+import io.batondb.core.message.Suspension;
+import io.batondb.core.partition.ShardContext;
+import io.batondb.core.partition.retention.Reclaimer;
+import io.batondb.core.partition.stream.PartitionState;
+import io.batondb.core.partition.stream.RepairStep;
+import io.batondb.core.partition.stream.StreamHead;
+import io.batondb.core.partition.stream.StreamRecord;
+import io.batondb.core.port.CodecPool;
+import io.batondb.core.port.RowBatch;
+import io.batondb.core.port.RowStore;
+import io.batondb.protocol.BatonException;
+import io.batondb.protocol.ErrorCode;
+import io.batondb.protocol.schema.RowBlock;
+import io.batondb.protocol.wire.WireFields;
+import io.batondb.raft.LogEntry;
+import io.batondb.raft.LogPoint;
+import io.batondb.raft.RaftNode;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The applied prefix of one partition's Raft log. It feeds committed records to the partition's
+ * state and the row store, and checkpoints that state.
+ */
+public final class AppliedLog {
+  private static final int STATE_FORMAT_VERSION = 1;
+  private static final int APPLY_BATCH_BYTES = 1 << 20;
+  private static final Duration OVERLOAD_RETRY_DELAY = Duration.ofMillis(2);
+
+  private final int groupId;
+  private final int partition;
+  private final RaftNode raft;
+  private final ShardContext context;
+  private final RowStore rowStore;
+  private final Listener listener;
+  private final Keyspaces keyspaces;
+  private final Reclaimer reclaimer;
+  private final PositionIndex positionIndex = new PositionIndex();
+
+  /**
+   * The end of the log at start-up, here or on the sender of a snapshot. The row store may have
+   * rows from beyond any checkpoint up to here, so those get no snapshot. A checkpoint is applied
+   * only once it is durable, so it cannot have rows from beyond a later one.
+   */
+  private long recoveredIndex;
+
+  private PartitionState state = new PartitionState();
+  private @Nullable Suspension suspension;
+  private long appliedIndex;
+  private long appliedTerm;
+  private long checkpointedIndex;
+  private long installCount;
+  private long checkpointedInstallCount;
+  private boolean applyPending;
+  private boolean paused;
+
+  private record DecodedEntry(LogEntry entry, List<StreamRecord> records) {}
+
+  /** Learns of applied records. */
+  public interface Listener {
+    /** Called with the state and the row store exactly at the position of a checkpoint record. */
+    void onCheckpoint(long position);
+
+    /** Called after each batch of entries. */
+    void onApplied();
+  }
+
+  /** Continues from the state that the row store has recovered. */
+  public AppliedLog(int groupId, RaftNode raft, ShardContext context, Listener listener) {
+    this.groupId = groupId;
+    partition = DiskIdentity.getPartition(groupId);
+    this.raft = raft;
+    this.context = context;
+    this.listener = listener;
+    rowStore = context.rowStore();
+    recoveredIndex = raft.getLastIndex();
+    keyspaces = new Keyspaces(partition, rowStore);
+    reclaimer =
+        new Reclaimer(
+            context.views(),
+            rowStore,
+            () -> context.clock().isConfirmed() ? context.getTimeMillis() : 0);
+    byte[] checkpointed = rowStore.getRecoveredState(groupId);
+    if (checkpointed != null) {
+      decodeState(Unpooled.wrappedBuffer(checkpointed));
+      raft.reportCommitted(new LogPoint(appliedIndex, appliedTerm));
+    }
+  }
+
+  public int getPartition() {
+    return partition;
+  }
+
+  /** Returns the keyspaces that {@code groupId} had at start-up. */
+  public static Keyspaces readCheckpointedKeyspaces(RowStore rowStore, int groupId) {
+    var keyspaces = new Keyspaces(DiskIdentity.getPartition(groupId), rowStore);
+    byte[] checkpointed = rowStore.getRecoveredState(groupId);
+    if (checkpointed != null) {
+      ByteBuf input = Unpooled.wrappedBuffer(checkpointed);
+      readHeader(input, DiskIdentity.getPartition(groupId));
+      keyspaces.readFrom(input);
+    }
+    return keyspaces;
+  }
+
+  /** Returns the index up to which the row store may be ahead of the applied entries. */
+  public long getRecoveredIndex() {
+    return recoveredIndex;
+  }
+
+  /** Returns whether no entries are being read, decoded or applied. */
+  public boolean isIdle() {
+    return !applyPending;
+  }
+
+  /** Returns whether rows are damaged or missing, so that only a snapshot makes them complete. */
+  public boolean isDamaged() {
+    return hasGap() || keyspaces.isDamaged();
+  }
+
+  /**
+   * Returns whether the live rows are behind the state, until an incremental snapshot is merged.
+   * Nothing is applied or read meanwhile.
+   */
+  public boolean isMerging() {
+    return keyspaces.isMerging();
+  }
+
+  /** Returns whether the rows end before the log begins, so that nothing can be applied. */
+  public boolean hasGap() {
+    return appliedIndex < raft.getBaseIndex();
+  }
+
+  /** Returns the retryable error of a read that has found damaged rows. */
+  public BatonException createDamageException() {
+    return new BatonException(
+        ErrorCode.UNAVAILABLE,
+        "the rows of partition=%d on server=%s are damaged; `baton status` shows their repair"
+            .formatted(partition, context.self().name()));
+  }
+
+  /** Stops or resumes applying, from the next batch. */
+  public void setPaused(boolean next) {
+    paused = next;
+  }
+
+  public Keyspaces getKeyspaces() {
+    return keyspaces;
+  }
+
+  /**
+   * Returns how often the stream has been replaced. Whatever was derived from it is obsolete after
+   * a change.
+   */
+  public long getInstallCount() {
+    return installCount;
+  }
+
+  /** Returns the position after which the log has every record. */
+  public long getFirstPosition() {
+    return positionIndex.getFirst().position();
+  }
+
+  public PartitionState getState() {
+    return state;
+  }
+
+  public StreamHead getHead() {
+    return state.getHead();
+  }
+
+  /** Returns the suspension that is in force, or null. */
+  public @Nullable Suspension findSuspension() {
+    return findSuspensionAt(getHead().position());
+  }
+
+  /** Returns the last suspension, unless the stream had passed its epoch at {@code position}. */
+  public @Nullable Suspension findSuspensionAt(long position) {
+    return suspension != null
+            && (suspension.epoch() >= getHead().role().epoch()
+                || state.getSharedLimit(suspension.epoch()) >= position)
+        ? suspension
+        : null;
+  }
+
+  public long getAppliedIndex() {
+    return appliedIndex;
+  }
+
+  public LogPoint getAppliedPoint() {
+    return new LogPoint(appliedIndex, appliedTerm);
+  }
+
+  long getCheckpointedIndex() {
+    return checkpointedIndex;
+  }
+
+  PositionIndex getPositionIndex() {
+    return positionIndex;
+  }
+
+  /**
+   * Returns whether an entry of the current term has been applied, and with it everything of
+   * earlier terms.
+   */
+  public boolean hasAppliedCurrentTerm() {
+    return appliedIndex > 0 && appliedTerm == raft.getTerm() && !isMerging();
+  }
+
+  /** Applies the next batch of committed entries, unless the row store is full. */
+  public void applyCommitted() {
+    if (isMerging()) {
+      mergeIncrement();
+      return;
+    }
+    if (applyPending || paused || hasGap() || appliedIndex >= raft.getCommitIndex()) {
+      return;
+    }
+    applyPending = true;
+    if (rowStore.isOverloaded() || !context.memory().tryStartApplyRead()) {
+      context.scheduler().schedule(OVERLOAD_RETRY_DELAY, this::resumeApplying);
+    } else {
+      long expectedInstallCount = installCount;
+      raft.readEntries(
+          appliedIndex + 1,
+          raft.getCommitIndex(),
+          APPLY_BATCH_BYTES,
+          entries -> decodeAndApply(expectedInstallCount, entries));
+    }
+  }
+
+  /** The live rows change only once a restart would repeat the merge. */
+  private void mergeIncrement() {
+    if (applyPending
+        || keyspaces.isDamaged()
+        || (keyspaces.isMergingRestore() && checkpointedInstallCount < installCount)) {
+      return;
+    }
+    applyPending = true;
+    if (rowStore.isBacklogged()) {
+      context.scheduler().schedule(OVERLOAD_RETRY_DELAY, this::resumeApplying);
+    } else {
+      keyspaces.mergeNextPage(
+          context.settings().getSnapshotPageRows(),
+          () -> {
+            resumeApplying();
+            notifyListener();
+          });
+    }
+  }
+
+  private void notifyListener() {
+    if (!isMerging()) {
+      listener.onApplied();
+    }
+  }
+
+  private void decodeAndApply(long expectedInstallCount, List<LogEntry> entries) {
+    CodecPool codecPool = context.codecPool();
+    codecPool.submit(
+        entries.stream().mapToInt(entry -> entry.payload().length).sum(),
+        () -> decodeEntries(entries),
+        decoded -> {
+          context.memory().finishApplyRead();
+          applyEntries(expectedInstallCount, decoded);
+        });
+  }
+
+  /** Runs on any thread. Each record keeps its decoded batches. */
+  private static List<DecodedEntry> decodeEntries(List<LogEntry> entries) {
+    var decoded = new ArrayList<DecodedEntry>(entries.size());
+    for (LogEntry entry : entries) {
+      List<StreamRecord> records = parseRecords(entry);
+      records.forEach(StreamRecord::getBatches);
+      decoded.add(new DecodedEntry(entry, records));
+    }
+    return decoded;
+  }
+
+  private void resumeApplying() {
+    applyPending = false;
+    applyCommitted();
+  }
+
+  private void applyEntries(long expectedInstallCount, List<DecodedEntry> entries) {
+    // A read that has found a damaged entry returns none, and pauses this log.
+    if (installCount != expectedInstallCount || entries.isEmpty()) {
+      resumeApplying();
+      return;
+    }
+    List<RowBatch> rows = new ArrayList<>();
+    boolean awaitsDisk = false;
+    for (DecodedEntry decoded : entries) {
+      LogEntry entry = decoded.entry();
+      List<StreamRecord> records = decoded.records();
+      awaitsDisk =
+          entry.index() > raft.getDurableIndex()
+              && records.stream().anyMatch(AppliedLog::isCheckpoint);
+      if (awaitsDisk || isMerging()) {
+        break;
+      }
+      appliedIndex = entry.index();
+      appliedTerm = entry.term();
+      if (LocalCommand.isLocal(entry)) {
+        rows = storeRows(rows);
+        applyLocal(LocalCommand.decode(entry.payload()));
+      }
+      for (StreamRecord record : records) {
+        keyspaces.cancelStaging();
+        if (record.getType() == StreamRecord.Type.REPAIR || state.getRepair().running()) {
+          rows = storeRows(rows);
+          applyDuringRepair(record);
+        } else {
+          state.applyRecord(record, rows);
+        }
+        if (isCheckpoint(record) && entry.index() > recoveredIndex) {
+          rows = storeRows(rows);
+          listener.onCheckpoint(record.getEndPosition());
+        }
+      }
+      positionIndex.addEntry(entry, getHead().position());
+    }
+    storeRows(rows);
+    if (isMerging() || (appliedIndex < raft.getCommitIndex() && !awaitsDisk)) {
+      // A new task, so that other partitions can run before the next batch.
+      context.scheduler().execute(this::resumeApplying);
+    } else {
+      applyPending = false;
+    }
+    notifyListener();
+  }
+
+  /** A stored row may have a version from the future, so each row replaces it unconditionally. */
+  private void applyDuringRepair(StreamRecord record) {
+    var batches = new ArrayList<RowBatch>();
+    state.applyRecord(record, batches);
+    for (RowBatch batch : batches) {
+      rowStore.removeKeys(keyspaces.getLive(), batch.tableId(), batch.rows());
+      rowStore.write(keyspaces.getLive(), List.of(batch));
+    }
+    if (record.getType() == StreamRecord.Type.REPAIR
+        && record.getRepairStep() instanceof RepairStep.ReplaceRows(int tableId, RowBlock rows)) {
+      keyspaces.replaceRows(tableId, rows, rows);
+    }
+  }
+
+  private static boolean isCheckpoint(StreamRecord record) {
+    return record.getType() == StreamRecord.Type.CHECKPOINT;
+  }
+
+  private void applyLocal(LocalCommand command) {
+    switch (command) {
+      case LocalCommand.BeginStaging _ -> keyspaces.beginStaging();
+      case LocalCommand.StageRows(int tableId, RowBlock rows) -> keyspaces.stageRows(tableId, rows);
+      case LocalCommand.ReplaceRows(int tableId, RowBlock keys, RowBlock rows) -> {
+        keyspaces.replaceRows(tableId, keys, rows);
+        // Until the rewind ends, the rows are not those of any position.
+        keyspaces.setCopiedPosition(Long.MAX_VALUE);
+      }
+      case LocalCommand.InstallIncrement(byte[] encodedState) -> {
+        installState(encodedState);
+        keyspaces.installStagedIncrement(getHead().position());
+      }
+      case LocalCommand.Suspend(Suspension next) -> suspension = next.mergeWith(findSuspension());
+      case LocalCommand.InstallState(boolean staged, byte[] encodedState) -> {
+        if (staged) {
+          keyspaces.installStaged();
+        }
+        installState(encodedState);
+        keyspaces.setCopiedPosition(getHead().position());
+      }
+    }
+  }
+
+  /**
+   * Continues at {@code point} with the state of the group's leader, whose rows {@link Keyspaces}
+   * has just installed.
+   */
+  public void restore(
+      LogPoint point,
+      long senderRecoveredIndex,
+      byte[] encodedState,
+      @Nullable Suspension senderSuspension) {
+    suspension = senderSuspension;
+    recoveredIndex = Math.max(recoveredIndex, senderRecoveredIndex);
+    appliedIndex = point.index();
+    appliedTerm = point.term();
+
+    installState(encodedState);
+  }
+
+  private void installState(byte[] encodedState) {
+    state = PartitionState.decode(encodedState);
+    discardPositions();
+  }
+
+  /** Resets the position index, because the log is about to discard the applied records. */
+  public void discardPositions() {
+    positionIndex.reset(appliedIndex, getHead().position());
+    installCount++;
+  }
+
+  /** Hands {@code rows} to the row store, and returns an empty list for the next rows. */
+  private List<RowBatch> storeRows(List<RowBatch> rows) {
+    if (rows.isEmpty()) {
+      return rows;
+    }
+    rowStore.write(keyspaces.getLive(), rows);
+    return new ArrayList<>();
+  }
+
+  static List<StreamRecord> parseRecords(LogEntry entry) {
+    return entry.type() == LogEntry.Type.COMMAND && !LocalCommand.isLocal(entry)
+        ? StreamRecord.parseAll(entry.payload())
+        : List.of();
+  }
+
+  /**
+   * Returns a reader of the records that end after {@code position}, or null if the log no longer
+   * has them.
+   */
+  public @Nullable StreamReader openReader(long position) {
+    PositionIndex.Sample sample = positionIndex.findFloor(position);
+    return sample.position() > position
+        ? null
+        : new StreamReader(this, raft, sample.index(), position);
+  }
+
+  /**
+   * Lets every replica discard the entries that end at or before {@code position}. Only the leader
+   * calls this.
+   */
+  public void releaseUpTo(long position) {
+    PositionIndex.Sample sample = positionIndex.findFloor(position);
+    // If this log begins after position, another replica's may still reach back to it.
+    raft.setRetentionLimit(sample.position() > position ? 0 : sample.index());
+  }
+
+  /**
+   * Adds the state to {@code states} if it has changed, and returns what to run once they are
+   * durable.
+   */
+  public Runnable prepareCheckpoint(Map<Integer, byte[]> states) {
+    long index = appliedIndex;
+    long checkpointedInstalls = installCount;
+    if (index > checkpointedIndex || installCount > checkpointedInstallCount) {
+      ByteBuf output =
+          Unpooled.buffer()
+              .writeByte(STATE_FORMAT_VERSION)
+              .writeLong(appliedIndex)
+              .writeLong(appliedTerm);
+      keyspaces.writeTo(output);
+      positionIndex.writeTo(output);
+      WireFields.writeBytes(state.encode(), output);
+      output.writeLong(recoveredIndex);
+      WireFields.writeNullable(suspension, output, Suspension::writeTo);
+      keyspaces.writeCopyState(output);
+      states.put(groupId, ByteBufUtil.getBytes(output));
+    }
+    Runnable reclaim = reclaimer.prepareCheckpoint(keyspaces.getLive(), state);
+    return () -> {
+      checkpointedIndex = index;
+      checkpointedInstallCount = checkpointedInstalls;
+      reclaim.run();
+    };
+  }
+
+  /** See {@link Reclaimer#reclaimSpace}. */
+  public void reclaimSpace() {
+    reclaimer.reclaimSpace(keyspaces.getLive());
+  }
+
+  private static LogPoint readHeader(ByteBuf input, int partition) {
+    int formatVersion = input.readUnsignedByte();
+    if (formatVersion != STATE_FORMAT_VERSION) {
+      throw new IllegalStateException(
+          "the state of partition=%d has formatVersion=%d, expected %d"
+              .formatted(partition, formatVersion, STATE_FORMAT_VERSION));
+    }
+    return new LogPoint(input.readLong(), input.readLong());
+  }
+
+  private void decodeState(ByteBuf input) {
+    LogPoint point = readHeader(input, partition);
+    appliedIndex = point.index();
+    appliedTerm = point.term();
+    checkpointedIndex = appliedIndex;
+    keyspaces.readFrom(input);
+    boolean hasPositions = positionIndex.readFrom(input, raft.getBaseIndex());
+    state = PartitionState.decode(WireFields.readBytes(input));
+    if (!hasPositions) {
+      positionIndex.reset(appliedIndex, getHead().position());
+    }
+    recoveredIndex = Math.max(recoveredIndex, input.readLong());
+    // Release 0.1.0 ends the state here.
+    suspension = input.isReadable() ? WireFields.readNullable(input, Suspension::readFrom) : null;
+    keyspaces.readCopyState(input, getHead().position());
+  }
+}

@@ -1,0 +1,85 @@
+package io.batondb.core.partition.log;
+
+import io.batondb.core.message.Suspension;
+import io.batondb.protocol.schema.RowBlock;
+import io.batondb.protocol.wire.WireFields;
+import io.batondb.raft.LogEntry;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+
+/**
+ * A Raft command that belongs to one cluster and not to the stream: a step of a snapshot's
+ * installation or of a rewind, or a suspension. Its first byte is above those of stream records.
+ */
+public sealed interface LocalCommand {
+  int BEGIN_STAGING = 0x40;
+  int STAGE_ROWS = 0x41;
+  int REPLACE_ROWS = 0x42;
+  int INSTALL_STATE = 0x43;
+  int SUSPEND = 0x44;
+  int INSTALL_INCREMENT = 0x45;
+
+  /** A command that replaces the partition's state, and with it the stream. */
+  sealed interface Install extends LocalCommand {
+    byte[] state();
+  }
+
+  /** Starts an empty keyspace beside the live one. Any stream record ends the staging. */
+  record BeginStaging() implements LocalCommand {}
+
+  /** Adds rows, each with its version, to the staged keyspace. */
+  record StageRows(int tableId, RowBlock rows) implements LocalCommand {}
+
+  /**
+   * Forgets every mutation of {@code keys} in the live keyspace, and stores {@code rows} instead.
+   */
+  record ReplaceRows(int tableId, RowBlock keys, RowBlock rows) implements LocalCommand {}
+
+  /** Replaces the partition's state, and if {@code staged}, its rows with the staged ones. */
+  record InstallState(boolean staged, byte[] state) implements Install {}
+
+  /** Replaces the partition's state, and merges the staged rows into the live ones. */
+  @SuppressWarnings("ArrayRecordComponent") // Never compared or hashed.
+  record InstallIncrement(byte[] state) implements Install {}
+
+  /** Stops the partition's stream in this cluster. */
+  record Suspend(Suspension suspension) implements LocalCommand {}
+
+  default byte[] encode() {
+    ByteBuf output = Unpooled.buffer();
+    switch (this) {
+      case BeginStaging _ -> output.writeByte(BEGIN_STAGING);
+      case StageRows(int tableId, RowBlock rows) ->
+          WireFields.writeRows(rows, output.writeByte(STAGE_ROWS).writeInt(tableId));
+      case ReplaceRows(int tableId, RowBlock keys, RowBlock rows) -> {
+        WireFields.writeRows(keys, output.writeByte(REPLACE_ROWS).writeInt(tableId));
+        WireFields.writeRows(rows, output);
+      }
+      case InstallIncrement(byte[] state) ->
+          WireFields.writeBytes(state, output.writeByte(INSTALL_INCREMENT));
+      case Suspend(Suspension suspension) -> suspension.writeTo(output.writeByte(SUSPEND));
+      case InstallState(boolean staged, byte[] state) ->
+          WireFields.writeBytes(state, output.writeByte(INSTALL_STATE).writeBoolean(staged));
+    }
+    return ByteBufUtil.getBytes(output);
+  }
+
+  static boolean isLocal(LogEntry entry) {
+    return entry.type() == LogEntry.Type.COMMAND && entry.payload()[0] >= BEGIN_STAGING;
+  }
+
+  static LocalCommand decode(byte[] payload) {
+    ByteBuf input = Unpooled.wrappedBuffer(payload);
+    return switch (input.readByte()) {
+      case BEGIN_STAGING -> new BeginStaging();
+      case STAGE_ROWS -> new StageRows(input.readInt(), WireFields.readRows(input));
+      case REPLACE_ROWS ->
+          new ReplaceRows(input.readInt(), WireFields.readRows(input), WireFields.readRows(input));
+      case INSTALL_INCREMENT -> new InstallIncrement(WireFields.readBytes(input));
+      case SUSPEND -> new Suspend(Suspension.readFrom(input));
+      case INSTALL_STATE -> new InstallState(input.readBoolean(), WireFields.readBytes(input));
+      default -> throw new IllegalArgumentException("unknown local command type=" + payload[0]);
+    };
+  }
+}

@@ -1,0 +1,97 @@
+package io.batondb.core.partition.log;
+
+import io.batondb.core.partition.ShardContext;
+import io.batondb.raft.RaftNode;
+
+/** Frees the memory and the disk space of one partition's log, behind its {@link AppliedLog}. */
+public final class LogTrimmer {
+  private static final int MAX_REWRITE_BYTES = 256 << 20;
+
+  private final ShardContext context;
+  private final RaftNode raft;
+  private final AppliedLog log;
+  private final PositionIndex positionIndex;
+  private long evictableIndex;
+  private long countedCacheBytes;
+  private boolean rewriting;
+
+  /** The base at which the log was too large to rewrite. */
+  private long oversizedBaseIndex = -1;
+
+  public LogTrimmer(ShardContext context, RaftNode raft, AppliedLog log) {
+    this.context = context;
+    this.raft = raft;
+    this.log = log;
+    positionIndex = log.getPositionIndex();
+  }
+
+  /**
+   * Evicts the entries that were applied before the previous call, or all if they exceed {@code
+   * cacheBytes}.
+   */
+  public void releaseMemory(long cacheBytes) {
+    raft.evictCache(raft.getCachedBytes() > cacheBytes ? raft.getLastIndex() : evictableIndex);
+    evictableIndex = log.getAppliedIndex();
+    countedCacheBytes = raft.getCachedBytes();
+  }
+
+  /** Returns by how much the cached entries have grown since the last call or eviction. */
+  public long takeCacheGrowth() {
+    long growthBytes = raft.getCachedBytes() - countedCacheBytes;
+    countedCacheBytes += growthBytes;
+    return growthBytes;
+  }
+
+  /**
+   * Truncates the entries that the leader has released, and all others up to {@code budgetIndex}.
+   *
+   * @return whether the state must be checkpointed before the log can be truncated that far
+   */
+  public boolean releaseDisk(long budgetIndex) {
+    long releasedIndex =
+        Math.max(
+            raft.getCompactableIndex(),
+            budgetIndex == 0 ? 0 : positionIndex.findCeilingIndex(budgetIndex));
+    long limit =
+        Math.min(
+            Math.min(log.getCheckpointedIndex(), releasedIndex),
+            Math.min(raft.getDurableIndex(), raft.getCommitIndex()));
+    long baseIndex = positionIndex.truncate(limit);
+    if (baseIndex > raft.getBaseIndex() && baseIndex <= limit) {
+      raft.compactLog(baseIndex);
+    }
+    return budgetIndex > 0
+        && log.getCheckpointedIndex()
+            < Math.min(log.getAppliedIndex(), Math.max(releasedIndex, budgetIndex));
+  }
+
+  /**
+   * Returns whether {@link #releaseDisk} cannot reach {@code budgetIndex} until the group commits
+   * again. The log is freed in the order of its writes, so the last entries of an idle or
+   * leaderless replica keep those of all others.
+   */
+  public boolean isPinning(long budgetIndex) {
+    return budgetIndex > raft.getBaseIndex()
+        && raft.getBaseIndex() < raft.getLastIndex()
+        && raft.getBaseIndex() != oversizedBaseIndex
+        && log.getAppliedIndex() >= raft.getCommitIndex()
+        && log.getCheckpointedIndex() >= Math.min(log.getAppliedIndex(), budgetIndex);
+  }
+
+  /** Moves the retained entries to the end of the server's log. */
+  public void rewriteEntries(Runnable onFinished) {
+    long baseIndex = raft.getBaseIndex();
+    rewriting = true;
+    raft.rewriteEntries(
+        (int) Math.min(context.settings().cacheBytes(), MAX_REWRITE_BYTES),
+        fitted -> {
+          rewriting = false;
+          oversizedBaseIndex = fitted ? -1 : baseIndex;
+          onFinished.run();
+        });
+  }
+
+  public boolean isRewriting() {
+    return rewriting;
+  }
+}

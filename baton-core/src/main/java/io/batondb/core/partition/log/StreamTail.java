@@ -1,0 +1,371 @@
+package io.batondb.core.partition.log;
+
+import io.batondb.core.message.RoleEntry;
+import io.batondb.core.message.Suspension;
+import io.batondb.core.partition.ShardContext;
+import io.batondb.core.partition.stream.HorizonChange;
+import io.batondb.core.partition.stream.PartitionState;
+import io.batondb.core.partition.stream.RepairStep;
+import io.batondb.core.partition.stream.StreamHead;
+import io.batondb.core.partition.stream.StreamRecord;
+import io.batondb.core.partition.stream.TableHorizon;
+import io.batondb.core.port.CodecPool;
+import io.batondb.protocol.cluster.Role;
+import io.batondb.protocol.message.Batch;
+import io.batondb.protocol.message.ProducerId;
+import io.batondb.raft.RaftNode;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The end of a leader's log, committed or not, and the only way to append to it. It exists for one
+ * term, from the moment that the leader has applied all earlier terms.
+ *
+ * <p>Batches collect in the open record until {@link #sealIfDue} closes it. Closed records are
+ * encoded on other threads, and proposed in order.
+ */
+public final class StreamTail {
+  private static final int MAX_RECORD_BYTES = 1 << 20;
+  private static final int MAX_PENDING_LOCAL_ENTRIES = 4;
+  private static final int MIN_UNDELAYED_RECORD_BYTES = 64 << 10;
+  private static final int MAX_UNCOMMITTED_SMALL_RECORDS = 3;
+
+  private final RaftNode raft;
+  private final AppliedLog log;
+  private final ShardContext context;
+  private final long term;
+  private final long installCount;
+
+  /** The last sequence of each producer that has batches which are appended and not yet applied. */
+  private final Map<ProducerId, Long> pendingSequences = new HashMap<>();
+
+  private final Deque<ClosedRecord> closedRecords = new ArrayDeque<>();
+  private List<Batch> openBatches = new ArrayList<>();
+
+  /** The last horizon record of this term, which may not be applied yet. */
+  private List<HorizonChange> horizonChanges = List.of();
+
+  private long horizonPosition;
+  private StreamHead head;
+  private int openBytes;
+  private long closedBytes;
+  private long position;
+  private long timeMillis;
+  private long clock;
+  private long receivedPosition;
+  private boolean replaced;
+  private @Nullable Suspension appendedSuspension;
+  private @Nullable String stopReason;
+
+  /** The position of the last record that has lowered the time, or 0. */
+  private long repairPosition;
+
+  private @Nullable Consumer<Batch> batchObserver;
+
+  private static final class ClosedRecord {
+    final Supplier<StreamRecord> encoder;
+    final int byteCount;
+    @Nullable StreamRecord encoded;
+
+    ClosedRecord(long timeMillis, List<Batch> batches, int byteCount) {
+      encoder = () -> StreamRecord.encodeRows(timeMillis, batches);
+      this.byteCount = byteCount;
+    }
+  }
+
+  public StreamTail(RaftNode raft, AppliedLog log, ShardContext context) {
+    this.raft = raft;
+    this.log = log;
+    this.context = context;
+    term = raft.getTerm();
+    installCount = log.getInstallCount();
+    head = log.getHead();
+    position = head.position();
+  }
+
+  public long getTerm() {
+    return term;
+  }
+
+  /**
+   * Returns whether this replica still leads the term, and has the stream, that the tail belongs
+   * to.
+   */
+  public boolean isCurrent() {
+    return raft.isLeader() && raft.getTerm() == term && log.getInstallCount() == installCount;
+  }
+
+  /**
+   * Returns false during a leadership transfer, after the term, and after an entry that replaces
+   * the stream, and until a record that lowers the time is applied.
+   */
+  public boolean canAppend() {
+    return !replaced
+        && repairPosition <= log.getHead().position()
+        && isCurrent()
+        && raft.canPropose();
+  }
+
+  /** Returns the suspension that is in force at the end of the log, or null. */
+  public @Nullable Suspension findSuspension() {
+    Suspension suspension = appendedSuspension != null ? appendedSuspension : log.findSuspension();
+    return suspension != null && suspension.epoch() >= head.role().epoch() ? suspension : null;
+  }
+
+  /** Returns why this leader must admit no write and answer no strong read, or null. */
+  public @Nullable String findStopReason() {
+    return stopReason;
+  }
+
+  public void setStopReason(@Nullable String reason) {
+    stopReason = reason;
+  }
+
+  /** Returns the partition's own role: the last role record in the log. */
+  public RoleEntry getRole() {
+    return head.role();
+  }
+
+  public long getPosition() {
+    return position;
+  }
+
+  /**
+   * Returns the end of the records that came from the other cluster in this term, which has
+   * committed them.
+   */
+  public long getReceivedPosition() {
+    return receivedPosition;
+  }
+
+  /** Returns the bytes that are appended and not yet applied. */
+  public long getPendingBytes() {
+    return head.byteCount() + closedBytes + openBytes - log.getHead().byteCount();
+  }
+
+  /** Returns the highest row version that has been appended. */
+  public long getClock() {
+    return Math.max(clock, log.getState().getClock());
+  }
+
+  /**
+   * Advances and returns the stream time that the next batch will have. It is constant while a
+   * record is open.
+   */
+  public long advanceTime() {
+    if (openBatches.isEmpty()) {
+      timeMillis = Math.max(Math.max(timeMillis, head.timeMillis()), context.getTimeMillis());
+    }
+    return timeMillis;
+  }
+
+  /**
+   * Returns the last appended sequence of {@code producer}, as of the last {@link #advanceTime}.
+   */
+  public long getSequence(ProducerId producer) {
+    Long pending = pendingSequences.get(producer);
+    return pending != null
+        ? pending
+        : log.getState().getCursors().getSequence(producer, timeMillis);
+  }
+
+  /** Appends {@code batch} in the open epoch, at the time of the last {@link #advanceTime}. */
+  public void appendBatch(Batch batch) {
+    openBatches.add(batch);
+    openBytes += batch.getEncodedSize();
+    position += batch.getPositionCount();
+    clock = Math.max(clock, batch.version());
+    pendingSequences.put(batch.producer(), batch.sequence());
+    if (batchObserver != null) {
+      batchObserver.accept(batch);
+    }
+    if (openBytes >= MAX_RECORD_BYTES) {
+      sealIfDue();
+    }
+  }
+
+  /** Passes each later {@link #appendBatch} to {@code observer}. */
+  public void setBatchObserver(@Nullable Consumer<Batch> observer) {
+    batchObserver = observer;
+  }
+
+  /** Returns the producers whose last batch is not acknowledged yet. */
+  public List<ProducerId> getPendingProducers() {
+    return List.copyOf(pendingSequences.keySet());
+  }
+
+  /** Frees the memory of {@code batch}, which has been applied. */
+  public void forgetBatch(Batch batch) {
+    pendingSequences.remove(batch.producer(), batch.sequence());
+  }
+
+  /**
+   * Starts to encode and propose the open record, unless it is small and enough earlier ones are
+   * uncommitted. Each of six replicas pays a fixed cost per record.
+   */
+  public void sealIfDue() {
+    long uncommittedCount = closedRecords.size() + raft.getLastIndex() - raft.getCommitIndex();
+    if (openBytes >= MIN_UNDELAYED_RECORD_BYTES
+        || (openBytes > 0 && uncommittedCount < MAX_UNCOMMITTED_SMALL_RECORDS)) {
+      ClosedRecord record = closeRecord();
+      CodecPool codecPool = context.codecPool();
+      codecPool.submit(record.byteCount, record.encoder, encoded -> onEncoded(record, encoded));
+    }
+  }
+
+  /** {@link #seal} may have proposed {@code record} meanwhile, or the term may have ended. */
+  private void onEncoded(ClosedRecord record, StreamRecord encoded) {
+    record.encoded = encoded;
+    while (isCurrent() && !closedRecords.isEmpty() && closedRecords.getFirst().encoded != null) {
+      proposeOldestClosed();
+    }
+  }
+
+  /**
+   * Proposes all batches inside this call, without waiting for other threads. It must precede any
+   * other entry, and a leadership transfer, during which Raft refuses proposals.
+   */
+  public void seal() {
+    if (openBytes > 0) {
+      closeRecord();
+    }
+    while (!closedRecords.isEmpty()) {
+      proposeOldestClosed();
+    }
+  }
+
+  private ClosedRecord closeRecord() {
+    closedRecords.add(new ClosedRecord(timeMillis, openBatches, openBytes));
+    closedBytes += openBytes;
+    openBatches = new ArrayList<>();
+    openBytes = 0;
+    return closedRecords.getLast();
+  }
+
+  private void proposeOldestClosed() {
+    ClosedRecord record = closedRecords.removeFirst();
+    closedBytes -= record.byteCount;
+    proposeRecords(
+        List.of(Objects.requireNonNullElseGet(record.encoded, record.encoder).linkTo(head)));
+  }
+
+  /**
+   * Appends a control record of this cluster if the partition's role allows it, and returns whether
+   * it did. A record from the other cluster must be applied first, because the tail does not track
+   * its cursors and versions.
+   */
+  public boolean appendControl(StreamRecord.Type type, long epoch) {
+    if (!canAppend()
+        || !context.clock().isSynchronized()
+        || !type.canFollow(head.role(), epoch)
+        || log.getHead().position() < receivedPosition) {
+      return false;
+    }
+    seal();
+    StreamRecord record;
+    if (type == StreamRecord.Type.ACTIVATE) {
+      long minClock = context.loads().raiseClock(0);
+      record =
+          StreamRecord.encodeActivation(head, epoch, advanceTime(), context.getCluster(), minClock);
+      clock = PartitionState.raiseClock(getClock(), record);
+    } else {
+      // A former Standby seals its side of a fork in an epoch that names the other cluster.
+      String owner =
+          epoch == head.role().epoch() && context.getRole() == Role.OFFLINE
+              ? head.role().cluster()
+              : context.getCluster();
+      record = StreamRecord.encodeControl(type, head, epoch, advanceTime(), owner);
+    }
+    proposeRecords(List.of(record));
+    return true;
+  }
+
+  /** Returns whether a horizon record is appended and not yet applied. */
+  public boolean hasPendingHorizon() {
+    return horizonPosition > log.getHead().position();
+  }
+
+  /** Returns the version below which {@code tableId} refuses rows at the end of the log. */
+  public long getHorizon(int tableId) {
+    if (hasPendingHorizon()) {
+      for (HorizonChange change : horizonChanges) {
+        TableHorizon horizon = change.horizon();
+        if (change.tableId() == tableId && horizon != null) {
+          return horizon.version();
+        }
+      }
+    }
+    return log.getState().getHorizon(tableId).version();
+  }
+
+  /** Appends a horizon record in the open epoch. None may be pending. */
+  public void appendHorizon(List<HorizonChange> changes) {
+    seal();
+    proposeRecords(List.of(StreamRecord.encodeHorizon(head, advanceTime(), changes)));
+    horizonChanges = changes;
+    horizonPosition = position;
+    changes.forEach(change -> clock = Math.max(clock, getHorizon(change.tableId())));
+  }
+
+  /** Appends {@code step} in the open epoch. */
+  public void appendRepair(RepairStep step) {
+    seal();
+    long stepTimeMillis =
+        step instanceof RepairStep.Begin ? context.getTimeMillis() : advanceTime();
+    proposeRecords(List.of(StreamRecord.encodeRepair(head, stepTimeMillis, step)));
+  }
+
+  /** Appends {@code command}, which needs {@link #canAppend}. */
+  public void appendLocal(LocalCommand command) {
+    seal();
+    replaced = command instanceof LocalCommand.Install;
+    if (command instanceof LocalCommand.Suspend(Suspension suspension)) {
+      appendedSuspension = suspension;
+      stopReason = "the partition is being suspended";
+    }
+    raft.propose(command.encode());
+  }
+
+  /**
+   * Returns whether few enough entries are unapplied for another {@link #appendLocal} with rows.
+   */
+  public boolean hasLocalCapacity() {
+    return raft.getLastIndex() - log.getAppliedIndex() < MAX_PENDING_LOCAL_ENTRIES;
+  }
+
+  /**
+   * Appends records of the other cluster if they continue this stream, and returns whether they do.
+   */
+  public boolean appendReceived(List<StreamRecord> records) {
+    seal();
+    if (!head.isContinuedBy(records.getFirst())) {
+      return false;
+    }
+    // The other cluster may advance a cursor past a batch that was never acknowledged here.
+    pendingSequences.clear();
+    proposeRecords(records);
+    receivedPosition = position;
+    return true;
+  }
+
+  private void proposeRecords(List<StreamRecord> records) {
+    for (StreamRecord record : records) {
+      head = head.advance(record);
+      if (record.beginsRepair()) {
+        repairPosition = head.position();
+        timeMillis = 0;
+        clock = 0;
+      }
+    }
+    position = Math.max(position, head.position());
+    raft.propose(StreamRecord.concatenate(records));
+  }
+}

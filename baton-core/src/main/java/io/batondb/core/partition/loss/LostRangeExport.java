@@ -1,0 +1,180 @@
+package io.batondb.core.partition.loss;
+
+import io.batondb.core.partition.ShardContext;
+import io.batondb.core.partition.link.TargetPartition;
+import io.batondb.core.partition.log.AppliedLog;
+import io.batondb.core.partition.log.StreamReader;
+import io.batondb.core.partition.stream.StreamRecord;
+import io.batondb.producer.Destination;
+import io.batondb.producer.PartitionWrite;
+import io.batondb.producer.ProducerPipeline;
+import io.batondb.producer.Router;
+import io.batondb.protocol.cluster.LossReport;
+import io.batondb.protocol.message.Consistency;
+import io.batondb.protocol.message.CursorRequest;
+import io.batondb.protocol.message.CursorResponse;
+import io.batondb.protocol.message.LostRow;
+import io.batondb.protocol.message.ProducerId;
+import io.batondb.protocol.runtime.Scheduler;
+import io.batondb.protocol.schema.RowBlock;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Counts the rows of one partition's lost tail, and saves them in the Active. It runs once; a
+ * failure needs a new one.
+ */
+final class LostRangeExport {
+  private static final int READ_BYTES = 1 << 20;
+  private static final long WINDOW_BYTES = 4 << 20;
+
+  private final ShardContext context;
+  private final AppliedLog log;
+  private final Router router;
+  private final int tableId;
+  private final long cutPosition;
+  private final @Nullable Long forkPosition;
+  private final boolean rolledBack;
+  private final StreamReader reader;
+  private final boolean complete;
+  private final Scheduler.Cancellable cursorCall;
+  private List<LossReport.Count> counts = List.of();
+  private @Nullable TargetPartition target;
+  private boolean failed;
+
+  /** {@code forkPosition} replaces the cut of {@code report} unless it is null. */
+  LostRangeExport(
+      ShardContext context,
+      AppliedLog log,
+      Router router,
+      LossReport report,
+      @Nullable Long forkPosition) {
+    this.forkPosition = forkPosition;
+    this.context = context;
+    this.log = log;
+    this.router = router;
+    tableId = LostRow.getExportTableId(report.epoch());
+    cutPosition =
+        forkPosition != null
+            ? forkPosition
+            : report.partitions().get(log.getPartition()).cutPosition();
+    // A stream that has gone back has lost rows that no log has any longer.
+    rolledBack =
+        forkPosition != null
+            || !log.getHead().role().cluster().equals(context.getCluster())
+            || log.findSuspensionAt(log.getHead().position() - 1) != null;
+    complete = log.getFirstPosition() <= cutPosition && cutPosition <= log.getHead().position();
+    reader = Objects.requireNonNull(log.openReader(Math.max(cutPosition, log.getFirstPosition())));
+    // The cursor of an export that began later than this one would hide the rows before its start.
+    ProducerId producer =
+        ProducerId.forInboundLink(
+            context.getView().getRoles().pairId(),
+            log.getPartition(),
+            Long.hashCode(reader.getPosition()),
+            tableId);
+    cursorCall =
+        router.call(
+            Destination.OWNER_LEADER,
+            new CursorRequest(log.getPartition(), producer, Consistency.STRONG),
+            CursorResponse.class,
+            Router.NO_DEADLINE,
+            response -> resumeAt(producer, response.sequence()),
+            failure -> close());
+  }
+
+  private void resumeAt(ProducerId producer, long cursor) {
+    target =
+        new TargetPartition(
+            ProducerPipeline.forProducer(
+                router, log.getPartition(), producer, WINDOW_BYTES, gapCursor -> close()),
+            cursor,
+            rows -> new PartitionWrite(tableId, 0, rows),
+            failure -> close());
+    readRows();
+  }
+
+  private void readRows() {
+    TargetPartition current = target;
+    if (current == null || current.hasUnsentRanges() || !reader.canRead()) {
+      return;
+    }
+    reader.read(
+        READ_BYTES,
+        records -> {
+          if (failed || reader.isTruncated()) {
+            close();
+            return;
+          }
+          List<LostRow> rows = LostRangeExport.collectRows(records);
+          counts =
+              LossReport.sumCounts(
+                  Stream.concat(
+                      counts.stream(),
+                      rows.stream()
+                          .map(row ->
+                              new LossReport.Count(
+                                  row.tableId(), LostRow.getPathName(row.kind()), 1))));
+          rows.forEach(row -> current.addRow(row.position(), row::addTo));
+          current.endRange(reader.getPosition(), false);
+          current.sendRanges(this::readRows);
+          context.scheduler().execute(this::readRows);
+        });
+  }
+
+  /**
+   * Returns null until the Active has saved every row. The seal, which is the last record, is not
+   * part of the tail.
+   */
+  LossReport.@Nullable Tail findResult() {
+    boolean finished =
+        target != null
+            && reader.getPosition() >= log.getHead().position()
+            && target.getConfirmedSequence() == Long.MAX_VALUE;
+    return finished
+        ? new LossReport.Tail(
+            rolledBack ? null : Math.max(cutPosition, log.getHead().position() - 1),
+            complete && !rolledBack,
+            counts,
+            complete && counts.isEmpty() ? null : forkPosition)
+        : null;
+  }
+
+  boolean hasFailed() {
+    return failed;
+  }
+
+  void close() {
+    failed = true;
+    cursorCall.cancel();
+    if (target != null) {
+      target.close();
+      target = null;
+    }
+  }
+
+  /** Returns the mutations of {@code records}, in order. */
+  static List<LostRow> collectRows(List<StreamRecord> records) {
+    var rows = new ArrayList<LostRow>();
+    records.forEach(record ->
+        record.forEachBatch((batch, firstPosition) -> {
+          long position = firstPosition;
+          boolean bulk = batch.producer().kind().isBulk();
+          for (RowBlock.Reader row = batch.rows().createReader(); row.advance(); position++) {
+            rows.add(
+                new LostRow(
+                    batch.tableId(),
+                    batch.producer().kind(),
+                    position,
+                    row.getVersion(batch.version()),
+                    row.copyKey(),
+                    row.copyValue(),
+                    bulk ? batch.producer() : null,
+                    bulk ? batch.sequence() : 0));
+          }
+        }));
+    return rows;
+  }
+}

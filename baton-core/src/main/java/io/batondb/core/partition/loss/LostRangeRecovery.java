@@ -1,0 +1,191 @@
+package io.batondb.core.partition.loss;
+
+import io.batondb.core.message.PartitionRecovery;
+import io.batondb.core.message.RoleEntry;
+import io.batondb.core.partition.ShardContext;
+import io.batondb.core.partition.link.RouterPool;
+import io.batondb.core.partition.log.AppliedLog;
+import io.batondb.core.partition.log.StreamTail;
+import io.batondb.core.partition.replication.StreamComparison;
+import io.batondb.core.partition.stream.StreamRecord;
+import io.batondb.producer.Router;
+import io.batondb.protocol.cluster.LossReport;
+import io.batondb.protocol.cluster.Role;
+import io.batondb.protocol.cluster.RoleRecord;
+import io.batondb.protocol.cluster.ServerInfo;
+import io.batondb.protocol.cluster.Transition;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a leader of the old cluster does after a forced failover: seal its stream, export the tail,
+ * and rewind.
+ */
+public final class LostRangeRecovery {
+  /** How long a leader whose log lacks the tail waits for a follower that has it. */
+  private static final long OFFER_TIMEOUT_MILLIS = 2000;
+
+  private final ShardContext context;
+  private final AppliedLog log;
+  private final StreamTail tail;
+  private final RouterPool routers;
+  private final StreamComparison comparison;
+  private @Nullable LostRangeExport export;
+  private @Nullable Rewind rewind;
+  private LossReport.@Nullable Tail emptyTail;
+  private long offeredAtNanos;
+  private boolean compared;
+
+  /** A position before the cut after which this stream differs from the Active's. */
+  private @Nullable Long forkPosition;
+
+  private boolean snapshotRequired;
+
+  public LostRangeRecovery(
+      ShardContext context,
+      AppliedLog log,
+      StreamTail tail,
+      StreamComparison comparison,
+      RouterPool routers) {
+    this.comparison = comparison;
+    this.context = context;
+    this.log = log;
+    this.tail = tail;
+    this.routers = routers;
+    offeredAtNanos = context.getNanoTime();
+  }
+
+  /**
+   * Returns the cut of a stream that has not been rewound since a failover, or null if there is
+   * none or it is not reported yet.
+   */
+  private static @Nullable Long findCutPosition(ShardContext context, AppliedLog log) {
+    RoleRecord roles = context.getView().getRoles();
+    LossReport report = context.getView().findAbandonmentReport();
+    return report != null
+            && context.getRole() == Role.OFFLINE
+            && roles.isAbandoned(context.getCluster(), log.getHead().role().epoch())
+            && report.partitions().get(log.getPartition()).isAffected()
+        ? report.partitions().get(log.getPartition()).cutPosition()
+        : null;
+  }
+
+  /**
+   * Returns whether {@code log} has the whole of a lost tail. One that was filled from a snapshot
+   * does not.
+   */
+  public static boolean hasLostRange(ShardContext context, AppliedLog log) {
+    Long cutPosition = findCutPosition(context, log);
+    return cutPosition != null && log.getFirstPosition() <= cutPosition;
+  }
+
+  /** Returns whether a follower that has the tail should lead instead. */
+  public boolean acceptOffer() {
+    offeredAtNanos = context.getNanoTime();
+    return findCutPosition(context, log) != null && !hasLostRange(context, log);
+  }
+
+  /** Runs on every tick. */
+  public void advance() {
+    RoleRecord roles = context.getView().getRoles();
+    RoleRecord.Abandonment abandonment = roles.abandonment();
+    if (abandonment == null
+        || context.getRole() != Role.OFFLINE
+        || !roles.isAbandoned(context.getCluster(), tail.getRole().epoch())
+        || abandonment.generation() != context.generation()) {
+      close();
+      return;
+    }
+    LossReport report = context.getView().findAbandonmentReport();
+    if (report == null
+        ? !roles.hasTransition(Transition.Kind.FAILOVER)
+        : !report.partitions().get(log.getPartition()).isAffected()) {
+      return;
+    }
+    if (isCatchingUp(report)) {
+      return;
+    }
+    // The seal is a fence, after which no leader can append to the epoch, whatever role record it
+    // has.
+    tail.appendControl(StreamRecord.Type.FENCE, abandonment.epoch());
+    RoleEntry role = log.getHead().role();
+    if (report == null || !role.fence() || role.epoch() != abandonment.epoch()) {
+
+      return;
+    }
+    long cutPosition = report.partitions().get(log.getPartition()).cutPosition();
+    if (!compared) {
+      comparison.compareUpToCut(
+          cutPosition,
+          position -> {
+            compared = true;
+            forkPosition = position;
+          });
+    } else if (forkPosition == null && log.getHead().position() == cutPosition) {
+      // The seal itself has reached the Active before the cut. There is no tail, and the Active's
+      // stream may continue this one at any moment.
+      emptyTail = new LossReport.Tail(cutPosition, true, List.of());
+    } else if (log.getFirstPosition() > cutPosition
+        && context.getElapsedMillis(offeredAtNanos) < OFFER_TIMEOUT_MILLIS) {
+      close();
+    } else if (!report.isFinal()) {
+      if (export == null || export.hasFailed()) {
+        export = new LostRangeExport(context, log, getActiveRouter(roles), report, forkPosition);
+      }
+    } else if (roles.hasTransition(Transition.Kind.REJOIN)) {
+      advanceRewind(roles, cutPosition);
+    }
+  }
+
+  /**
+   * After a fork, this cluster also lacks rows from before the cut, which no rewind would bring.
+   */
+  private void advanceRewind(RoleRecord roles, long cutPosition) {
+    snapshotRequired = forkPosition != null;
+    if (!snapshotRequired) {
+      if (rewind == null) {
+        rewind = new Rewind(log, tail, getActiveRouter(roles), cutPosition);
+      }
+      rewind.advance();
+    }
+  }
+
+  /** A recovered group may be behind the cut, where a seal would fork the stream. */
+  private boolean isCatchingUp(@Nullable LossReport report) {
+    PartitionRecovery recovery =
+        context.getView().findRecovery(context.getCluster(), log.getPartition());
+    return recovery != null
+        && recovery.epoch() >= tail.getRole().epoch()
+        && (report == null
+            || tail.getPosition() < report.partitions().get(log.getPartition()).cutPosition());
+  }
+
+  private Router getActiveRouter(RoleRecord roles) {
+    return routers.getRouter(
+        context.getView().getTopology().getServers(roles.getOwner()).stream()
+            .map(ServerInfo::address)
+            .toList());
+  }
+
+  public LossReport.@Nullable Tail findLostRange() {
+    return export == null ? emptyTail : export.findResult();
+  }
+
+  /** Returns whether the tail has been reported, and a snapshot must replace it. */
+  public boolean needsSnapshot() {
+    return snapshotRequired || (rewind != null && rewind.isImpossible());
+  }
+
+  public void close() {
+    emptyTail = null;
+    snapshotRequired = false;
+    if (export != null) {
+      export.close();
+      export = null;
+    }
+    if (rewind != null) {
+      rewind.close();
+      rewind = null;
+    }
+  }
+}

@@ -1,0 +1,151 @@
+package io.batondb.core.partition.loss;
+
+import io.batondb.core.partition.log.AppliedLog;
+import io.batondb.core.partition.log.LocalCommand;
+import io.batondb.core.partition.log.StreamReader;
+import io.batondb.core.partition.log.StreamTail;
+import io.batondb.core.partition.stream.PartitionState;
+import io.batondb.producer.Destination;
+import io.batondb.producer.Router;
+import io.batondb.protocol.Message;
+import io.batondb.protocol.message.CutStateRequest;
+import io.batondb.protocol.message.LookupRequest;
+import io.batondb.protocol.message.LookupResponse;
+import io.batondb.protocol.message.PartitionRequest;
+import io.batondb.protocol.runtime.Scheduler;
+import io.batondb.protocol.schema.RowBlock;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Takes one partition of the old cluster back to the cut. Each key that the tail touched gets the
+ * Active's current row, and one last entry installs the Active's state at the cut. The cost follows
+ * the tail, not the data. Every step can be repeated, so a new leader starts again.
+ */
+final class Rewind {
+  private static final int READ_BYTES = 1 << 20;
+
+  private final AppliedLog log;
+  private final StreamTail tail;
+  private final Router router;
+  private final long cutPosition;
+  private final @Nullable StreamReader reader;
+  private final NavigableMap<Integer, List<byte[]>> keysByTable = new TreeMap<>();
+  private Scheduler.@Nullable Cancellable call;
+  private boolean impossible;
+  private boolean closed;
+
+  Rewind(AppliedLog log, StreamTail tail, Router router, long cutPosition) {
+    this.log = log;
+    this.tail = tail;
+    this.router = router;
+    this.cutPosition = cutPosition;
+    reader = cutPosition < log.getHead().position() ? log.openReader(cutPosition) : null;
+  }
+
+  /**
+   * Returns whether the tail is not in the log or rows of the cut are reclaimed, so that only a
+   * snapshot can replace it.
+   */
+  boolean isImpossible() {
+    return impossible || reader == null || reader.isTruncated();
+  }
+
+  void advance() {
+    if (reader == null
+        || isImpossible()
+        || closed
+        || call != null
+        || !tail.canAppend()
+        || !tail.hasLocalCapacity()) {
+      return;
+    }
+    if (!keysByTable.isEmpty()) {
+      replaceRows(keysByTable.firstKey(), keysByTable.firstEntry().getValue());
+    } else if (reader.canRead()) {
+      reader.read(
+          READ_BYTES,
+          records -> {
+            var seen = new HashSet<Map.Entry<Integer, ByteBuffer>>();
+            LostRangeExport.collectRows(records).stream()
+                .filter(row -> seen.add(Map.entry(row.tableId(), ByteBuffer.wrap(row.key()))))
+                .forEach(row ->
+                    keysByTable
+                        .computeIfAbsent(row.tableId(), tableId -> new ArrayList<>())
+                        .add(row.key()));
+            router.getScheduler().execute(this::advance);
+          });
+    } else if (reader.getPosition() == log.getHead().position()) {
+      callActive(
+          new CutStateRequest(log.getPartition()),
+          CutStateRequest.Response.class,
+          this::installState);
+    }
+  }
+
+  private void replaceRows(int tableId, List<byte[]> pendingKeys) {
+    var request =
+        new LookupRequest(
+            log.getPartition(),
+            tableId,
+            List.copyOf(
+                pendingKeys.subList(0, Math.min(pendingKeys.size(), LookupRequest.MAX_KEYS))));
+    callActive(
+        request,
+        LookupResponse.class,
+        response -> {
+          var keys = new RowBlock.Builder();
+          List<byte[]> returnedKeys = pendingKeys.subList(0, response.keyCount());
+          returnedKeys.forEach(key -> keys.add(key, null, RowBlock.NO_VERSION));
+          returnedKeys.clear();
+          if (pendingKeys.isEmpty()) {
+            keysByTable.remove(tableId);
+          }
+          tail.appendLocal(new LocalCommand.ReplaceRows(tableId, keys.build(), response.rows()));
+          advance();
+        });
+  }
+
+  private void installState(CutStateRequest.Response response) {
+    byte[] state = response.state();
+    PartitionState cutState = state == null ? null : PartitionState.decode(state);
+    impossible =
+        cutState == null
+            || cutState.getHead().position() != cutPosition + 1
+            || log.getState().hasReclaimedBeyond(cutState);
+    if (state != null && !impossible) {
+      tail.appendLocal(new LocalCommand.InstallState(false, state));
+    }
+  }
+
+  private <T extends Message> void callActive(
+      PartitionRequest request, Class<T> type, Consumer<T> onResponse) {
+    call =
+        router.call(
+            Destination.OWNER_LEADER,
+            request,
+            type,
+            Router.NO_DEADLINE,
+            response -> {
+              call = null;
+              if (tail.canAppend()) {
+                onResponse.accept(response);
+              }
+            },
+            failure -> call = null);
+  }
+
+  void close() {
+    closed = true;
+    if (call != null) {
+      call.cancel();
+    }
+  }
+}

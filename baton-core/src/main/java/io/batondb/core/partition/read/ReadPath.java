@@ -1,0 +1,328 @@
+package io.batondb.core.partition.read;
+
+import io.batondb.core.common.ClusterView;
+import io.batondb.core.common.Responder;
+import io.batondb.core.message.RoleEntry;
+import io.batondb.core.message.Suspension;
+import io.batondb.core.partition.ShardContext;
+import io.batondb.core.partition.log.AppliedLog;
+import io.batondb.core.partition.stream.PartitionState;
+import io.batondb.core.port.Retention;
+import io.batondb.core.port.RowQuery;
+import io.batondb.protocol.BatonException;
+import io.batondb.protocol.ErrorCode;
+import io.batondb.protocol.Limits;
+import io.batondb.protocol.cluster.Role;
+import io.batondb.protocol.message.Consistency;
+import io.batondb.protocol.message.CursorRequest;
+import io.batondb.protocol.message.CursorResponse;
+import io.batondb.protocol.message.CutStateRequest;
+import io.batondb.protocol.message.LookupRequest;
+import io.batondb.protocol.message.LostRow;
+import io.batondb.protocol.message.ReadRequest;
+import io.batondb.protocol.message.ReadResponse;
+import io.batondb.protocol.message.ReplayCheckRequest;
+import io.batondb.protocol.schema.ExpiryRule;
+import io.batondb.protocol.schema.RowRange;
+import io.batondb.raft.RaftNode;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Answers one partition's reads of rows and cursors, strong or stale. */
+public final class ReadPath {
+  private static final int MAX_PENDING_READS = 8192;
+
+  private final ShardContext context;
+  private final RaftNode raft;
+  private final AppliedLog log;
+  private final RoleRecordCheck roleRecordCheck;
+  private final BooleanSupplier isCaughtUp;
+  private final Supplier<@Nullable String> findStopReason;
+  private final Deque<WaitingRead> waitingReads = new ArrayDeque<>();
+  private int pendingReadCount;
+  private boolean closed;
+
+  /** A strong read that continues once the entry at {@code index} is applied. */
+  private record WaitingRead(long index, Read read) {}
+
+  /** An accepted read. It counts as pending until {@code responder} has sent the response. */
+  private record Read(Responder responder, Consumer<Responder> respond) {
+    void sendResponse() {
+      try {
+        respond.accept(responder);
+      } catch (BatonException exception) {
+        responder.fail(exception);
+      }
+    }
+  }
+
+  public ReadPath(
+      ShardContext context,
+      RaftNode raft,
+      AppliedLog log,
+      RoleRecordCheck roleRecordCheck,
+      BooleanSupplier isCaughtUp,
+      Supplier<@Nullable String> findStopReason) {
+    this.findStopReason = findStopReason;
+    this.isCaughtUp = isCaughtUp;
+    this.context = context;
+    this.raft = raft;
+    this.log = log;
+    this.roleRecordCheck = roleRecordCheck;
+  }
+
+  public void handleRead(ReadRequest request, Responder responder) {
+    if (request.catalogVersion() > context.getView().getCatalog().version()) {
+      throw new BatonException(
+          ErrorCode.UNAVAILABLE,
+          "this server does not have catalogVersion=" + request.catalogVersion() + " yet");
+    }
+    RowQuery query =
+        createQuery(context.getView(), request.tableId(), request.range(), request.limit(), false);
+    ExpiryRule rule = context.getView().findExpiryRule(request.tableId());
+    startRead(
+        request.consistency(),
+        responder,
+        counted -> {
+          long stalenessMillis =
+              request.consistency() == Consistency.STRONG
+                  ? 0
+                  : context.clock().computeStalenessMillis(log.getHead().timeMillis());
+          readRows(
+              query.withRetention(new Retention(rule, log.getHead().timeMillis() * 1000, 0)),
+              stalenessMillis,
+              counted);
+        });
+  }
+
+  /**
+   * The row store may serve a read after a later drop of its keyspace, by a snapshot or the
+   * replica's deletion.
+   */
+  private void readRows(RowQuery query, long stalenessMillis, Responder responder) {
+    int keyspace = log.getKeyspaces().getLive();
+    context
+        .rowStore()
+        .read(
+            keyspace,
+            query,
+            page -> {
+              if (context.getView().isDropped(query.tableId())) {
+                responder.fail(ClusterView.createDroppedError(query.tableId()));
+              } else if (closed || keyspace != log.getKeyspaces().getLive() || log.isMerging()) {
+                responder.fail(createReplacedException());
+              } else {
+                responder.respond(new ReadResponse(page, stalenessMillis));
+              }
+            },
+            () -> responder.fail(log.createDamageException()));
+  }
+
+  private BatonException createReplacedException() {
+    return new BatonException(
+        ErrorCode.UNAVAILABLE,
+        "the rows of partition=" + log.getPartition() + " were replaced during the read");
+  }
+
+  public void handleLookup(LookupRequest request, Responder responder) {
+    KeyLookup.validate(request);
+    startRead(
+        Consistency.STRONG,
+        responder,
+        counted ->
+            new KeyLookup(
+                    context.rowStore(),
+                    log,
+                    request,
+                    log.getState()
+                        .getHorizon(request.tableId())
+                        .getReclaimable(context.getView().findExpiryRule(request.tableId())),
+                    counted::respond,
+                    () ->
+                        counted.fail(
+                            log.isDamaged()
+                                ? log.createDamageException()
+                                : createReplacedException()))
+                .readNextKeys());
+  }
+
+  public void handleReplayCheck(ReplayCheckRequest request, Responder responder) {
+    startRead(
+        Consistency.STRONG,
+        responder,
+        counted ->
+            counted.respond(
+                new ReplayCheckRequest.Response(
+                    OvertakenBatches.findInState(request, log.getState()))));
+  }
+
+  public void handleCutStateRead(Responder responder) {
+    startRead(
+        Consistency.STRONG,
+        responder,
+        counted -> counted.respond(new CutStateRequest.Response(log.getState().findCutState())));
+  }
+
+  /** A cursor in a forked Standby does not show that a producer's rows are replicated. */
+  public void handleCursorRead(CursorRequest request, Responder responder) {
+    Suspension suspension = log.findSuspension();
+    if (suspension != null && suspension.isFork() && request.consistency() == Consistency.STALE) {
+      throw new BatonException(
+          ErrorCode.UNAVAILABLE,
+          "the stream of partition=" + log.getPartition() + " has forked; see 'baton status'");
+    }
+    startRead(
+        request.consistency(),
+        responder,
+        counted -> {
+          PartitionState state = log.getState();
+          counted.respond(
+              new CursorResponse(
+                  state.getCursors().getSequence(request.producer(), state.getHead().timeMillis()),
+                  Math.max(
+                      context.loads().raiseClock(state.getClock()),
+                      context.clock().requireTimeMicros())));
+        });
+  }
+
+  /**
+   * Returns the query for a request's arguments.
+   *
+   * @throws BatonException if they are malformed
+   */
+  static RowQuery createQuery(
+      ClusterView view, int tableId, RowRange range, int limit, boolean includeTombstones) {
+    if (!LostRow.isExportTable(tableId)) {
+      view.getCodec(tableId);
+    }
+    if (limit < 1 || limit > Limits.MAX_PAGE_ROWS) {
+      throw BatonException.invalid("limit=%d must be from 1 to %d", limit, Limits.MAX_PAGE_ROWS);
+    }
+    range.validate();
+    return new RowQuery(tableId, range, limit, includeTombstones);
+  }
+
+  private void startRead(
+      Consistency consistency, Responder responder, Consumer<Responder> respond) {
+    if (pendingReadCount >= MAX_PENDING_READS) {
+      responder.fail(
+          ErrorCode.OVERLOADED,
+          "partition=" + log.getPartition() + " has " + pendingReadCount + " reads in progress");
+      return;
+    }
+    if (log.hasGap()) {
+      responder.fail(log.createDamageException());
+      return;
+    }
+    var read = new Read(countPending(responder), respond);
+    if (consistency == Consistency.STALE) {
+      startStaleRead(read);
+    } else if (!context.getRole().isOwner()) {
+      read.responder().failNotActive(context.getCluster());
+    } else {
+      raft.requestReadIndex(index -> awaitIndex(index, read));
+    }
+  }
+
+  /** Counts a read until the returned responder has sent its response. */
+  private Responder countPending(Responder responder) {
+    pendingReadCount++;
+    return responder.mapResponse(response -> {
+      pendingReadCount--;
+      return response;
+    });
+  }
+
+  private void startStaleRead(Read read) {
+    if (context.getRole() == Role.OFFLINE) {
+      read.responder().failNotActive(context.getCluster());
+    } else if (isCaughtUp.getAsBoolean()
+        && log.getHead().position() > 0
+        && !context
+            .getView()
+            .getRoles()
+            .isAbandoned(context.getCluster(), log.getHead().role().epoch())) {
+      read.sendResponse();
+    } else {
+      read.responder()
+          .fail(
+              ErrorCode.UNAVAILABLE,
+              "this replica of partition=" + log.getPartition() + " has not caught up");
+    }
+  }
+
+  private void awaitIndex(long index, Read read) {
+    if (index < 0) {
+      read.responder().failNotLeader(log.getPartition(), raft.getLeaderId());
+    } else if (index > log.getAppliedIndex()) {
+      waitingReads.add(new WaitingRead(index, read));
+    } else {
+      checkRoleAndRespond(read);
+    }
+  }
+
+  /** Fails the reads of a replica that applies nothing more. */
+  public void close() {
+    closed = true;
+    waitingReads.forEach(
+        waiting -> waiting.read().responder().failNotLeader(log.getPartition(), 0));
+    waitingReads.clear();
+  }
+
+  /** Continues the reads whose index has been applied. */
+  public void continueReads() {
+    while (!waitingReads.isEmpty() && waitingReads.getFirst().index() <= log.getAppliedIndex()) {
+      checkRoleAndRespond(waitingReads.removeFirst().read());
+    }
+  }
+
+  /**
+   * Answers a read whose ReadIndex is applied. Without a fence in the log and under a lease, the
+   * other cluster cannot have been promoted. After a fence, only the role store can tell.
+   */
+  private void checkRoleAndRespond(Read read) {
+    RoleEntry role = log.getHead().role();
+    boolean owned = role.cluster().equals(context.getCluster());
+    String stopReason = findStopReason.get();
+    if (log.isMerging()) {
+      read.responder().fail(createReplacedException());
+    } else if (stopReason != null) {
+      read.responder().fail(ErrorCode.UNAVAILABLE, stopReason);
+    } else if (owned && !role.fence() && context.isAuthoritative(role.epoch())) {
+      read.sendResponse();
+    } else if (!context.hasLease()) {
+      read.responder().failWithoutLease();
+    } else if (owned && role.fence() && context.getRole() == Role.ACTIVE_TO_STANDBY) {
+      roleRecordCheck.confirmFenced(
+          role.epoch(),
+          confirmed -> {
+            if (confirmed) {
+              read.sendResponse();
+            } else {
+              refuseRead(read);
+            }
+          });
+    } else if (context.getRole() == Role.ACTIVE
+        && raft.isLeader()
+        && raft.getLastIndex() > log.getAppliedIndex()) {
+      // The uncommitted end of the log probably has the activation.
+      raft.requestReadIndex(index -> awaitIndex(index, read));
+    } else {
+      refuseRead(read);
+    }
+  }
+
+  private void refuseRead(Read read) {
+    read.responder()
+        .fail(
+            ErrorCode.NOT_ACTIVE,
+            "partition="
+                + log.getPartition()
+                + " is not active in cluster="
+                + context.getCluster());
+  }
+}

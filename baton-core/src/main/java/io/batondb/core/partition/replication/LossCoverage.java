@@ -1,0 +1,75 @@
+package io.batondb.core.partition.replication;
+
+import io.batondb.core.common.ClusterView;
+import io.batondb.core.message.StreamPoint;
+import io.batondb.core.message.Suspension;
+import io.batondb.protocol.cluster.LossReport;
+import io.batondb.protocol.cluster.Role;
+import io.batondb.protocol.cluster.RoleRecord;
+import java.util.Objects;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+
+/** What the role record and the loss reports already say about the streams of one partition. */
+record LossCoverage(Supplier<ClusterView> views, int partition) {
+  /**
+   * Returns whether the stream of {@code cluster} that ends at {@code point} must be a prefix or a
+   * continuation of the other cluster's. It need not if it has a tail that is reported as lost, or
+   * if this server's role record is older than the stream.
+   */
+  boolean isComparable(String cluster, StreamPoint point) {
+    RoleRecord roles = views.get().getRoles();
+    if (point.epoch() > roles.epoch()) {
+      return false;
+    }
+    if (roles.getRole(cluster) == Role.OFFLINE
+        && roles.isAbandoned(cluster, point.epoch())
+        && !isOutsideAbandonment()) {
+      return false;
+    }
+    return !hasDiscardedTail(cluster, point);
+  }
+
+  /**
+   * Returns whether {@code cluster} has a tail that is reported, and that no rewind will remove: it
+   * is a Standby whose disks have been restored, or it is Offline, and a second fork has been
+   * resolved since.
+   */
+  boolean hasDiscardedTail(String cluster, StreamPoint point) {
+    Role role = views.get().getRoles().getRole(cluster);
+    return (role == Role.STANDBY
+            || (role == Role.OFFLINE
+                && views.get().getRoles().isAbandoned(cluster, point.epoch())
+                && isOutsideAbandonment()))
+        && streamReportsAfter(point.epoch())
+            .anyMatch(report ->
+                report.isFinal()
+                    && report.cluster().equals(cluster)
+                    && point.position() > report.partitions().get(partition).cutPosition());
+  }
+
+  private boolean isOutsideAbandonment() {
+    LossReport report = views.get().findAbandonmentReport();
+    return report != null && !report.partitions().get(partition).isAffected();
+  }
+
+  boolean isReported(Suspension suspension) {
+    return streamReportsAfter(suspension.epoch())
+        .anyMatch(report -> suspension.isCoveredBy(report, partition));
+  }
+
+  /**
+   * Returns whether this server has every report that its role record lists after {@code epoch}.
+   */
+  boolean hasAllReportsAfter(long epoch) {
+    return views.get().getRoles().lossEpochs().stream()
+        .allMatch(lossEpoch -> lossEpoch <= epoch || views.get().findLossReport(lossEpoch) != null);
+  }
+
+  private Stream<LossReport> streamReportsAfter(long epoch) {
+    return views.get().getRoles().lossEpochs().reversed().stream()
+        .takeWhile(lossEpoch -> lossEpoch > epoch)
+        .map(lossEpoch -> views.get().findLossReport(lossEpoch))
+        .filter(Objects::nonNull);
+  }
+}

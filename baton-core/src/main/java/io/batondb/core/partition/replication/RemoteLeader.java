@@ -1,0 +1,95 @@
+package io.batondb.core.partition.replication;
+
+import io.batondb.core.message.PeerMessage;
+import io.batondb.core.message.StreamPoint;
+import io.batondb.core.partition.ShardContext;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a replica last heard from its partition's leader in the other cluster. Followers keep it
+ * too, to take over at once.
+ */
+public final class RemoteLeader {
+  private static final long RESPONSE_TIMEOUT_MILLIS = 1000;
+
+  private final ShardContext context;
+  private PeerMessage.@Nullable StreamProgress progress;
+  private int serverId;
+  private long heardAtNanos;
+  private final long startNanos;
+  private @Nullable Long firstLeadershipNanos;
+
+  /** The latest point that the other cluster has ever reported as applied. */
+  private StreamPoint witnessed = StreamPoint.ORIGIN;
+
+  public RemoteLeader(ShardContext context) {
+    this.context = context;
+    startNanos = context.getNanoTime();
+  }
+
+  /**
+   * Records {@code next} unless a leader of a later term is still reporting, and returns whether it
+   * did.
+   */
+  public boolean recordProgress(int fromServerId, PeerMessage.StreamProgress next) {
+    witnessed = witnessed.selectLater(next.applied());
+    if (progress != null && next.term() < progress.term() && !isUnresponsive()) {
+      return false;
+    }
+    progress = next;
+    serverId = fromServerId;
+    heardAtNanos = context.getNanoTime();
+    return true;
+  }
+
+  /** Returns the position that the other cluster last reported as applied, or null. */
+  public @Nullable Long findPosition() {
+    return progress == null ? null : progress.applied().position();
+  }
+
+  /**
+   * Returns the position that the other cluster last reported as applied if its stream had not
+   * reached {@code epoch}, else 0.
+   */
+  public long getPositionBefore(long epoch) {
+    return progress == null || progress.roleEpoch() >= epoch ? 0 : progress.applied().position();
+  }
+
+  /** Returns the highest position that the other cluster has applied, or has seen applied here. */
+  long getKnownPosition() {
+    return progress == null
+        ? 0
+        : Math.max(progress.applied().position(), progress.witnessed().position());
+  }
+
+  StreamPoint getWitnessedPoint() {
+    return witnessed;
+  }
+
+  void recordLeadership() {
+    if (firstLeadershipNanos == null) {
+      firstLeadershipNanos = context.getNanoTime();
+    }
+  }
+
+  long getMillisSinceFirstLeadership() {
+    return context.getElapsedMillis(Objects.requireNonNull(firstLeadershipNanos));
+  }
+
+  long getMillisSinceStart() {
+    return context.getElapsedMillis(startNanos);
+  }
+
+  PeerMessage.@Nullable StreamProgress findProgress() {
+    return progress;
+  }
+
+  int getServerId() {
+    return serverId;
+  }
+
+  boolean isUnresponsive() {
+    return progress == null || context.getElapsedMillis(heardAtNanos) > RESPONSE_TIMEOUT_MILLIS;
+  }
+}

@@ -1,0 +1,300 @@
+package io.batondb.core.partition.replication;
+
+import io.batondb.core.message.BranchHistory;
+import io.batondb.core.message.PeerMessage;
+import io.batondb.core.message.StreamPoint;
+import io.batondb.core.message.Suspension;
+import io.batondb.core.partition.ShardContext;
+import io.batondb.core.partition.log.AppliedLog;
+import io.batondb.core.partition.log.LocalCommand;
+import io.batondb.core.partition.log.StreamTail;
+import io.batondb.core.partition.stream.StreamHead;
+import io.batondb.protocol.cluster.LossReport;
+import io.batondb.protocol.cluster.Problem;
+import io.batondb.protocol.cluster.Role;
+import io.batondb.protocol.cluster.RoleRecord;
+import io.batondb.protocol.cluster.SuspensionStatus;
+import io.batondb.protocol.cluster.SuspensionStatus.State;
+import io.batondb.protocol.cluster.Transition;
+import io.batondb.protocol.message.ProducerId;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Checks a leader's stream against what the other cluster has seen of it, and stops the leader's
+ * {@link StreamTail} while committed records are missing or the two streams have forked. See
+ * journal/stream-forks.md.
+ */
+public final class StreamWitness {
+  /** At least the gap of a branch, so that a stream that continues unconfirmed has one. */
+  private static final long STANDBY_TIMEOUT_MILLIS = BranchHistory.MIN_GAP_MILLIS;
+
+  private final ShardContext context;
+  private final AppliedLog log;
+  private final StreamTail tail;
+  private final RemoteLeader remote;
+  private final StreamComparison comparison;
+  private final LossCoverage coverage;
+  private final @Nullable String otherCluster;
+  private final long startNanos;
+  private @Nullable State state;
+
+  /** Whether this leader has appended a suspension, after which its group must leave its terms. */
+  private boolean eraDue;
+
+  public StreamWitness(
+      ShardContext context,
+      AppliedLog log,
+      StreamTail tail,
+      RemoteLeader remote,
+      StreamComparison comparison) {
+    this.context = context;
+    this.log = log;
+    this.tail = tail;
+    this.remote = remote;
+    this.comparison = comparison;
+    coverage = new LossCoverage(context.views(), log.getPartition());
+    otherCluster = context.getView().getRoles().getPeer(context.getCluster());
+    startNanos = context.getNanoTime();
+    remote.recordLeadership();
+  }
+
+  /** Runs before the leader's first append, after each progress report, and on every tick. */
+  public void updateState() {
+    StreamPoint missing = findMissingPoint();
+    Suspension suspension = tail.findSuspension();
+    // A deposed leader sees the commits of its successor, but cannot commit this entry.
+    if (missing != null && (suspension == null || suspension.epoch() < missing.epoch())) {
+      suspend(Suspension.Kind.POSSIBLE_LOSS, 0, Objects.requireNonNull(remote.findPosition()));
+      suspension = tail.findSuspension();
+    }
+    if (suspension != null) {
+      state = findState(suspension);
+    } else if (missing != null) {
+      state = State.FETCHING;
+    } else {
+      state = isAwaitingStandby() ? State.AWAITING_STANDBY : null;
+    }
+    tail.setStopReason(state == null ? null : describeState(state));
+  }
+
+  /** Returns a committed point beyond this log, if this cluster owns the stream. */
+  private @Nullable StreamPoint findMissingPoint() {
+    PeerMessage.StreamProgress progress = remote.findProgress();
+    if (progress == null || !context.getRole().isOwner()) {
+      return null;
+    }
+    StreamPoint committed = progress.applied().selectLater(progress.witnessed());
+    return committed.isAfter(tail.getRole().epoch(), tail.getPosition())
+            && committed.epoch() <= context.getView().getRoles().epoch()
+            && isComparable(progress.applied())
+        ? committed
+        : null;
+  }
+
+  private boolean isComparable(StreamPoint remoteHead) {
+    return otherCluster != null
+        && coverage.isComparable(otherCluster, remoteHead)
+        && coverage.isComparable(context.getCluster(), log.getHead().getPoint());
+  }
+
+  private void suspend(Suspension.Kind kind, long sharedPosition, long remotePosition) {
+    if (tail.canAppend()) {
+      long epoch = context.getView().getRoles().epoch();
+      eraDue = context.getRole().isOwner();
+      tail.appendLocal(
+          new LocalCommand.Suspend(
+              new Suspension(kind, epoch, sharedPosition, remotePosition)
+                  .mergeWith(tail.findSuspension())));
+    }
+  }
+
+  private @Nullable State findState(Suspension suspension) {
+    RoleRecord roles = context.getView().getRoles();
+    boolean owner = context.getRole().isOwner();
+    if (owner
+        && roles.hasTransition(Transition.Kind.FAILOVER)
+        && tail.getRole().epoch() < roles.epoch()) {
+      // The failover's report follows the activation, and covers the suspension.
+      return null;
+    }
+    boolean reported = coverage.isReported(suspension);
+    if (suspension.isFork()) {
+      return reported ? null : State.FORKED;
+    }
+    if (owner && isBehindOtherCluster(suspension, reported)) {
+      return State.FETCHING;
+    }
+    return owner && !reported ? State.AWAITING_REPORT : null;
+  }
+
+  /** A silent Standby is awaited without a timeout only for records that it is known to have. */
+  private boolean isBehindOtherCluster(Suspension suspension, boolean reported) {
+    if (otherCluster == null) {
+      return false;
+    }
+    long position = log.getHead().position();
+    PeerMessage.StreamProgress progress = remote.findProgress();
+    if (progress != null && !remote.isUnresponsive()) {
+      return isComparable(progress.applied()) && position < progress.tailPosition();
+    }
+    return !reported
+        && (context.getElapsedMillis(startNanos) < STANDBY_TIMEOUT_MILLIS
+            || (hasStandby() && position < suspension.remotePosition()));
+  }
+
+  private boolean hasStandby() {
+    return otherCluster != null
+        && context.getView().getRoles().getRole(otherCluster) == Role.STANDBY;
+  }
+
+  /** A record from after this replica's start shows that an earlier leader has done the waiting. */
+  private boolean isAwaitingStandby() {
+    return remote.findProgress() == null
+        && context.getRole().isOwner()
+        && hasStandby()
+        && remote.getMillisSinceFirstLeadership() <= STANDBY_TIMEOUT_MILLIS
+        && log.getHead().timeMillis() < context.getTimeMillis() - remote.getMillisSinceStart();
+  }
+
+  /**
+   * Returns whether a rollback is committed, so that an absent member may have used this term too.
+   */
+  public boolean isEraDue() {
+    Suspension applied = log.findSuspension();
+    return eraDue && applied != null && applied.equals(tail.findSuspension()) && tail.canAppend();
+  }
+
+  /** Compares the two streams if {@code unconfirmed}, or if either cluster is suspended. */
+  public void checkForFork(boolean unconfirmed) {
+    PeerMessage.StreamProgress progress = remote.findProgress();
+    if (progress != null
+        && !isForked()
+        && (unconfirmed || progress.forked() || state == State.FETCHING)
+        && isComparable(progress.applied())) {
+      comparison.requestSummary(this::compareSummary);
+    }
+  }
+
+  private void compareSummary(PeerMessage.StreamSummary summary) {
+    StreamPoint head = summary.head();
+    Suspension other = summary.suspension();
+    if (other != null
+        && other.isFork()
+        && other.epoch() >= tail.getRole().epoch()
+        && !coverage.isReported(other)
+        && coverage.hasAllReportsAfter(other.epoch())) {
+      recordFork(head, other.sharedPosition());
+    } else {
+      comparison.findFork(
+          summary.branches(), head.position(), head.checksum(), shared -> recordFork(head, shared));
+    }
+  }
+
+  private void recordFork(StreamPoint remoteHead, @Nullable Long sharedPosition) {
+    if (sharedPosition != null && !isForked() && isComparable(remoteHead)) {
+      suspend(Suspension.Kind.FORK, sharedPosition, remoteHead.position());
+      updateState();
+    }
+  }
+
+  /** Returns whether the log has a fork that its stream has not passed. */
+  public boolean isForked() {
+    Suspension suspension = tail.findSuspension();
+    return suspension != null && suspension.isFork();
+  }
+
+  /** Returns whether the other cluster must send its records to this one, the owner. */
+  public boolean isFetching() {
+    return state == State.FETCHING && !eraDue;
+  }
+
+  public boolean isAwaitingReport() {
+    return state == State.AWAITING_REPORT;
+  }
+
+  /** Returns whether only a snapshot can replace this Standby's stream. */
+  public boolean needsSnapshot() {
+    return coverage.hasDiscardedTail(context.getCluster(), log.getHead().getPoint());
+  }
+
+  /** Returns the position after which the log must be kept for an export. */
+  public long getRetainedPosition() {
+    Suspension suspension = tail.findSuspension();
+    return suspension != null && suspension.isFork() ? suspension.sharedPosition() : Long.MAX_VALUE;
+  }
+
+  public @Nullable SuspensionStatus findStatus() {
+    if (state == null) {
+      return null;
+    }
+    Suspension applied = log.findSuspension();
+    Suspension suspension = tail.findSuspension();
+    boolean settled =
+        applied != null
+            && applied.equals(suspension)
+            && coverage.hasAllReportsAfter(applied.epoch());
+    StreamHead head = log.getHead();
+    var range =
+        new LossReport.Range(
+            log.getPartition(),
+            suspension == null ? head.position() : suspension.limitCut(head.position()),
+            head.timeMillis(),
+            Math.max(head.position(), remote.getKnownPosition()),
+            log.getState().getMinActivationVersion(),
+            log.getState().getCursors().getCount(ProducerId.Kind.INBOUND) > 0,
+            null,
+            // A lost group may have activated the same epoch at a lower position.
+            !head.role().fence() && head.role().position() == head.position()
+                ? log.getState().getActivation().previousClock()
+                : null);
+    return new SuspensionStatus(
+        state == State.AWAITING_REPORT && !settled ? State.FETCHING : state,
+        context.getView().getRoles().epoch(),
+        range);
+  }
+
+  /** A suspension that is not committed may be the mistake of a deposed leader. */
+  public void collectProblems(List<Problem> problems) {
+    if (state != null && log.findSuspension() != null) {
+      problems.add(
+          new Problem(
+              state == State.FORKED ? Problem.Kind.STREAM_FORK : Problem.Kind.STREAM_ROLLBACK,
+              context.getCluster(),
+              null,
+              log.getPartition(),
+              describeState(state)));
+    }
+  }
+
+  private String describeState(State current) {
+    Suspension suspension = tail.findSuspension();
+    String subject =
+        "partition=%d of cluster=%s".formatted(log.getPartition(), context.getCluster());
+    return switch (current) {
+      case AWAITING_STANDBY ->
+          "%s waits up to timeoutMillis=%d after a restart for the Standby to confirm its stream"
+              .formatted(subject, STANDBY_TIMEOUT_MILLIS);
+      case FETCHING ->
+          "%s may have lost committed records, as after a restore from a backup: its log ends at position=%d, and position=%d was committed. It fetches what cluster=%s has, and then continues. If that cluster is gone, run 'baton recover fork --keep %s'"
+              .formatted(
+                  subject,
+                  tail.getPosition(),
+                  Math.max(tail.getPosition(), remote.getKnownPosition()),
+                  otherCluster,
+                  context.getCluster());
+      case AWAITING_REPORT ->
+          "%s may have lost the writes after position=%d, and continues once the role store has the loss report"
+              .formatted(subject, tail.getPosition());
+      case FORKED ->
+          "%s is stopped, because the clusters have different records after position=%d: its stream ends at position=%d, and that of cluster=%s at position=%d. Run 'baton recover fork' to choose the stream to keep"
+              .formatted(
+                  subject,
+                  Objects.requireNonNull(suspension).sharedPosition(),
+                  tail.getPosition(),
+                  otherCluster,
+                  suspension.remotePosition());
+    };
+  }
+}

@@ -1,0 +1,137 @@
+package io.batondb.core.partition.shard;
+
+import io.batondb.core.message.PartitionRecovery;
+import io.batondb.core.message.PartitionRecovery.Stage;
+import io.batondb.core.message.ReplicaCopy;
+import io.batondb.core.message.Suspension;
+import io.batondb.core.partition.ShardContext;
+import io.batondb.core.partition.log.AppliedLog;
+import io.batondb.core.partition.log.LocalCommand;
+import io.batondb.core.partition.snapshot.SnapshotFetcher;
+import io.batondb.raft.Incarnations;
+import io.batondb.raft.LogPoint;
+import io.batondb.raft.RaftNode;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Carries out the operator's recovery of a partition on one replica. A replica of an earlier
+ * incarnation stops at once, and then founds the new group if it is the seed. Any other one keeps
+ * its data until that group has had a leader. See journal/last-resorts.md.
+ */
+final class GroupIncarnation {
+  private static final Logger LOGGER = LoggerFactory.getLogger(GroupIncarnation.class);
+
+  private final ShardContext context;
+  private final RaftNode raft;
+  private final AppliedLog log;
+  private final GroupMembers members;
+  private final SnapshotFetcher snapshotFetcher;
+  private final Consumer<Runnable> requestCheckpoint;
+  private boolean checkpointing;
+
+  /** The version of the recoveries that has asked nothing of this replica. */
+  private long settledVersion;
+
+  GroupIncarnation(
+      ShardContext context,
+      RaftNode raft,
+      AppliedLog log,
+      GroupMembers members,
+      SnapshotFetcher snapshotFetcher,
+      Consumer<Runnable> requestCheckpoint) {
+    this.context = context;
+    this.raft = raft;
+    this.log = log;
+    this.members = members;
+    this.snapshotFetcher = snapshotFetcher;
+    this.requestCheckpoint = requestCheckpoint;
+  }
+
+  /** Runs before the replica sends anything under a new role record, and on every tick. */
+  void reconcile() {
+    long version = context.getView().recoveries().version();
+    if (version == settledVersion) {
+      return;
+    }
+    PartitionRecovery recovery =
+        context.getView().findRecovery(context.getCluster(), log.getPartition());
+    if (recovery == null || Incarnations.getIncarnation(raft.getTerm()) >= recovery.incarnation()) {
+      settledVersion = version;
+      return;
+    }
+    raft.leaveGroup();
+    if (checkpointing
+        || context.getView().getRoles().recoveryVersion() < version
+        || snapshotFetcher.isInstalling()
+        || members.isRemoved()) {
+      return;
+    }
+    PartitionRecovery.Seed seed = recovery.seed();
+    boolean established = recovery.stage() == Stage.ESTABLISHED;
+    boolean mustBeBlank =
+        established || (seed.memberId() == 0 && seed.serverId() == context.self().id());
+    if (mustBeBlank && !describeCopy(false, false).isBlank()) {
+      members.retire();
+    } else if (established) {
+      raft.enterIncarnation(recovery.incarnation());
+    } else if (recovery.stage() == Stage.SEEDING && seed.memberId() == raft.getSelfId()) {
+      foundGroup(recovery);
+    }
+  }
+
+  private void foundGroup(PartitionRecovery recovery) {
+    LogPoint applied = log.getAppliedPoint();
+    if (raft.isMissing(applied)) {
+      // The rows were checkpointed ahead of the log before a crash, so the log continues after
+      // them.
+      checkpointing = true;
+      log.discardPositions();
+      requestCheckpoint.accept(
+          () -> raft.restoreSnapshot(applied, raft.getMembership(), () -> checkpointing = false));
+      return;
+    }
+    LOGGER.warn(
+        "partition={}: founding incarnation={} at position={}",
+        log.getPartition(),
+        recovery.incarnation(),
+        log.getHead().position());
+    raft.foundGroup(
+        recovery.incarnation(),
+        recovery.seed().lastIndex(),
+        recovery.owner() ? new LocalCommand.Suspend(createSuspension(recovery)).encode() : null);
+  }
+
+  /**
+   * A report that was committed during the fencing may describe the old group, and must not count.
+   */
+  private Suspension createSuspension(PartitionRecovery recovery) {
+    PartitionRecovery.Seed seed = recovery.seed();
+    long epoch =
+        context.getRole().isOwner() ? context.getView().getRoles().epoch() : recovery.epoch();
+    return seed.verifiedPosition() == PartitionRecovery.UNLIMITED
+        ? new Suspension(Suspension.Kind.POSSIBLE_LOSS, epoch, 0, seed.remotePosition())
+        : new Suspension(
+            Suspension.Kind.UNVERIFIED_TAIL, epoch, seed.verifiedPosition(), seed.remotePosition());
+  }
+
+  /** {@code leads} is whether the replica leads with a quorum. */
+  ReplicaCopy describeCopy(boolean leads, boolean damaged) {
+    LogPoint applied = log.getAppliedPoint();
+    long verifiedIndex = Math.max(applied.index(), raft.getCommitIndex());
+    return new ReplicaCopy(
+        log.getPartition(),
+        raft.getSelfId(),
+        Incarnations.getIncarnation(raft.getTerm()),
+        leads && !damaged,
+        !members.isRemoved() && !damaged,
+        raft.getMembership().voters(),
+        raft.isMissing(applied) ? applied : raft.getLogPoint(raft.getLastIndex()),
+        verifiedIndex,
+        verifiedIndex >= log.getRecoveredIndex(),
+        log.getHead().position(),
+        log.getHead().timeMillis(),
+        log.getHead().role());
+  }
+}

@@ -1,0 +1,299 @@
+package io.batondb.core.partition.shard;
+
+import io.batondb.core.message.MemberIds;
+import io.batondb.core.message.PeerMessage;
+import io.batondb.core.partition.ShardContext;
+import io.batondb.core.partition.log.AppliedLog;
+import io.batondb.core.partition.loss.LostRangeRecovery;
+import io.batondb.core.partition.snapshot.DamagedMembers;
+import io.batondb.protocol.cluster.ServerInfo;
+import io.batondb.protocol.runtime.Lane;
+import io.batondb.raft.Membership;
+import io.batondb.raft.RaftNode;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Brings a Raft group's members in line with its placement, one step at a time. A new replica joins
+ * as a learner, and replaces an older member only once it has caught up.
+ */
+final class GroupMembers {
+  private static final Logger LOGGER = LoggerFactory.getLogger(GroupMembers.class);
+
+  private final ShardContext context;
+  private final int partition;
+  private final RaftNode raft;
+  private final DamagedMembers damaged;
+  private boolean removed;
+
+  /** How many of this replica's new member ids are not durable yet. */
+  private int pendingRenewalCount;
+
+  private boolean retired;
+
+  GroupMembers(ShardContext context, int partition, RaftNode raft) {
+    this.context = context;
+    this.partition = partition;
+    this.raft = raft;
+    damaged = new DamagedMembers(context);
+  }
+
+  /** Returns the servers that should have a replica, preferred leader first. */
+  List<Integer> getPlacement() {
+    return context.getView().getTopology().getReplicas(context.getCluster(), partition);
+  }
+
+  DamagedMembers getDamaged() {
+    return damaged;
+  }
+
+  /** Returns the other servers that have a member or should have one. */
+  List<Integer> listPeerServerIds() {
+    return Stream.concat(
+            getPlacement().stream(),
+            raft.getMembership().getMembers().stream().map(MemberIds::getServerId))
+        .distinct()
+        .filter(serverId -> serverId != context.self().id())
+        .toList();
+  }
+
+  boolean isVoter() {
+    return raft.getMembership().isVoter(raft.getSelfId());
+  }
+
+  /**
+   * Returns whether this server's earlier replica still counts as a voter, so that the group
+   * tolerates no further failure.
+   */
+  boolean hasPredecessor() {
+    return getVoters(context.self().id()).anyMatch(memberId -> memberId != raft.getSelfId());
+  }
+
+  boolean isPlaced() {
+    return getPlacement().contains(context.self().id());
+  }
+
+  /**
+   * Continues as the new member {@code memberId}, and returns what to run once that id is durable.
+   */
+  Runnable renewMember(long memberId) {
+    raft.changeSelfId(memberId);
+    pendingRenewalCount++;
+    return () -> pendingRenewalCount--;
+  }
+
+  /** Keeps a renewed member from joining the group, so that it can be deleted. */
+  void retire() {
+    retired = true;
+  }
+
+  /** Returns whether this replica takes the messages for {@code memberId}. */
+  boolean isRecipient(long memberId) {
+    return memberId == raft.getSelfId() && isParticipating();
+  }
+
+  private boolean isParticipating() {
+    return pendingRenewalCount == 0 && !retired && !raft.hasLeftGroup();
+  }
+
+  boolean isRemoved() {
+    return (removed || retired) && !raft.isLeader();
+  }
+
+  void handleRemoval(PeerMessage.MemberRemoval removal) {
+    removed |=
+        removal.memberId() == raft.getSelfId()
+            && removal.term() >= raft.getTerm()
+            && !raft.hasLeftGroup()
+            && !isPlaced();
+  }
+
+  void reconcile() {
+    if (!isParticipating()) {
+      return;
+    }
+    if (!raft.isLeader() && (!isVoter() || !isPlaced() || raft.getLeaderId() == 0)) {
+      listPossibleLeaders().stream()
+          .filter(serverId -> serverId != context.self().id())
+          .forEach(serverId ->
+              context
+                  .peers()
+                  .send(
+                      serverId,
+                      Lane.CONTROL,
+                      new PeerMessage.JoinRequest(partition, raft.getSelfId())));
+    } else if (raft.canPropose() && !raft.hasPendingMembershipChange()) {
+      findNextMembership().ifPresent(this::changeMembership);
+    }
+  }
+
+  /** A partition's only replica has no placed peer while it moves, so it asks every server. */
+  private List<Integer> listPossibleLeaders() {
+    return getPlacement().equals(List.of(context.self().id()))
+        ? context.getView().getTopology().getServers(context.getCluster()).stream()
+            .map(ServerInfo::id)
+            .toList()
+        : getPlacement();
+  }
+
+  /** Tells the leader if this follower could export a lost tail. */
+  void offerLostRange(AppliedLog log) {
+    if (isVoter() && !log.isDamaged() && LostRangeRecovery.hasLostRange(context, log)) {
+      context
+          .peers()
+          .send(
+              MemberIds.getServerId(raft.getLeaderId()),
+              Lane.CONTROL,
+              new PeerMessage.LostRangeOffer(partition, raft.getSelfId()));
+    }
+  }
+
+  private Optional<Membership> findNextMembership() {
+    Membership members = raft.getMembership();
+    return members.learners().stream()
+        .filter(learner -> !isPlaced(learner))
+        .findFirst()
+        .map(members::withoutMember)
+        .or(() ->
+            members.learners().stream()
+                .filter(raft::isCaughtUp)
+                .findFirst()
+                .map(members::withVoter))
+        .or(() ->
+            members.voters().stream()
+                .filter(this::isSurplus)
+                .findFirst()
+                .map(members::withoutMember))
+        .or(() ->
+            members.voters().stream()
+                .filter(this::isReplaced)
+                .findFirst()
+                .map(members::withoutMember));
+  }
+
+  private boolean isPlaced(long memberId) {
+    return getPlacement().contains(MemberIds.getServerId(memberId));
+  }
+
+  /**
+   * A voter outside the placement leaves once every placed server votes, and a majority of those
+   * has caught up.
+   */
+  private boolean isSurplus(long memberId) {
+    List<Integer> placement = getPlacement();
+    return memberId != raft.getSelfId()
+        && !isPlaced(memberId)
+        && placement.stream().allMatch(serverId -> getVoters(serverId).findAny().isPresent())
+        && placement.stream()
+                .filter(serverId -> getVoters(serverId).anyMatch(this::isCaughtUp))
+                .count()
+            > placement.size() / 2;
+  }
+
+  /** Returns the server of each voter, or with {@code caughtUp}, of each one that has caught up. */
+  List<Integer> getVoterServerIds(boolean caughtUp) {
+    return raft.getMembership().voters().stream()
+        .filter(memberId -> !caughtUp || isCaughtUp(memberId))
+        .map(MemberIds::getServerId)
+        .toList();
+  }
+
+  /**
+   * A server runs one replica of a partition at a time, so a silent member beside a responding one
+   * is its predecessor.
+   */
+  private boolean isReplaced(long memberId) {
+    return !isCaughtUp(memberId)
+        && !raft.hasRecentResponse(memberId)
+        && getVoters(MemberIds.getServerId(memberId)).anyMatch(this::isCaughtUp);
+  }
+
+  private boolean isCaughtUp(long memberId) {
+    return memberId == raft.getSelfId()
+        || (raft.isCaughtUp(memberId) && !damaged.contains(memberId));
+  }
+
+  private Stream<Long> getVoters(int serverId) {
+    return raft.getMembership().voters().stream()
+        .filter(memberId -> MemberIds.getServerId(memberId) == serverId);
+  }
+
+  /** A late request of an earlier replica may displace a learner, which then asks again. */
+  void handleJoin(long memberId) {
+    Membership members = raft.getMembership();
+    int serverId = MemberIds.getServerId(memberId);
+    if (!raft.isLeader() || members.contains(memberId) || raft.hasPendingMembershipChange()) {
+      return;
+    }
+    if (isPlaced(memberId)) {
+      changeMembership(
+          new Membership(
+              members.voters(),
+              Stream.concat(
+                      members.learners().stream()
+                          .filter(learner -> MemberIds.getServerId(learner) != serverId),
+                      Stream.of(memberId))
+                  .toList()));
+    } else {
+      context
+          .peers()
+          .send(
+              serverId,
+              Lane.CONTROL,
+              new PeerMessage.MemberRemoval(partition, memberId, raft.getTerm()));
+    }
+  }
+
+  private void changeMembership(Membership next) {
+    if (raft.changeMembership(next)) {
+      LOGGER.info(
+          "partition={}: voters on serverIds={}, learners on serverIds={}",
+          partition,
+          next.voters().stream().map(MemberIds::getServerId).toList(),
+          next.learners().stream().map(MemberIds::getServerId).toList());
+    }
+  }
+
+  /** Returns the first caught-up voter on one of {@code serverIds} that accepts the leadership. */
+  Optional<Long> findSuccessor(List<Integer> serverIds) {
+    return serverIds.stream()
+        .filter(serverId -> isEligibleSuccessor(serverId) || isFallbackSuccessor(serverId))
+        .flatMap(this::getVoters)
+        .filter(this::isCaughtUp)
+        .findFirst();
+  }
+
+  /** Returns another caught-up voter, whether its server accepts leaderships or not. */
+  Optional<Long> findIntactVoter() {
+    return raft.getMembership().voters().stream()
+        .filter(memberId -> memberId != raft.getSelfId() && isCaughtUp(memberId))
+        .findFirst();
+  }
+
+  /** Returns whether another server of the placement accepts the leadership. */
+  boolean hasEligibleSuccessor() {
+    return getPlacement().stream().anyMatch(this::isEligibleSuccessor);
+  }
+
+  private boolean isEligibleSuccessor(int serverId) {
+    return serverId != context.self().id() && context.peers().acceptsLeadership(serverId);
+  }
+
+  /**
+   * A leader that has lost its lease with the heartbeats answers nothing, so any voter is better.
+   */
+  private boolean isFallbackSuccessor(int serverId) {
+    return serverId != context.self().id()
+        && !context.hasLease()
+        && !context.peers().isAlive(serverId);
+  }
+
+  void reportUnreachable(int serverId) {
+    raft.getMembership().getMembers().stream()
+        .filter(memberId -> MemberIds.getServerId(memberId) == serverId)
+        .forEach(raft::reportUnreachable);
+  }
+}

@@ -1,0 +1,61 @@
+package io.batondb.core.partition.shard;
+
+import io.batondb.core.message.MemberIds;
+import io.batondb.core.message.PeerMessage;
+import io.batondb.core.message.Suspension;
+import io.batondb.core.partition.ShardContext;
+import io.batondb.core.partition.log.LocalCommand;
+import io.batondb.protocol.runtime.Lane;
+import io.batondb.raft.RaftHost;
+import io.batondb.raft.RaftMessage;
+import java.time.Duration;
+import java.util.function.LongSupplier;
+import java.util.random.RandomGenerator;
+
+/** Connects one Raft member to the server's clock and peer network. */
+public record PeerRaftHost(
+    ShardContext context, int partition, LongSupplier memberId, Runnable onFlushRequested)
+    implements RaftHost {
+  private static final Duration CONGESTION_RETRY_DELAY = Duration.ofMillis(2);
+
+  @Override
+  public long getNanoTime() {
+    return context.getNanoTime();
+  }
+
+  @Override
+  public RandomGenerator getRandom() {
+    return context.scheduler().getRandom();
+  }
+
+  @Override
+  public void sendMessage(long toMemberId, RaftMessage message) {
+    long durableSequence = context.logStore().getDurableSequence();
+    var envelope =
+        new PeerMessage.RaftEnvelope(
+            partition, memberId.getAsLong(), toMemberId, durableSequence, message);
+    context.peers().send(MemberIds.getServerId(toMemberId), Lane.RAFT, envelope);
+  }
+
+  @Override
+  public boolean isCongested(long toMemberId) {
+    return context.peers().isCongested(MemberIds.getServerId(toMemberId), Lane.RAFT);
+  }
+
+  @Override
+  public void scheduleRetry(Runnable retry) {
+    context.scheduler().schedule(CONGESTION_RETRY_DELAY, retry);
+  }
+
+  @Override
+  public void requestFlush() {
+    onFlushRequested.run();
+  }
+
+  @Override
+  public byte[] createPossibleLossCommand() {
+    return new LocalCommand.Suspend(
+            Suspension.forPossibleLoss(context.getView().getRoles().epoch()))
+        .encode();
+  }
+}

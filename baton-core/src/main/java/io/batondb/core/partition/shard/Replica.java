@@ -1,0 +1,552 @@
+package io.batondb.core.partition.shard;
+
+import io.batondb.core.common.DiskIdentity;
+import io.batondb.core.common.ProblemSource;
+import io.batondb.core.common.Responder;
+import io.batondb.core.message.PeerMessage;
+import io.batondb.core.message.ReplicaCopy;
+import io.batondb.core.message.WriteObstacle;
+import io.batondb.core.partition.ShardContext;
+import io.batondb.core.partition.admission.WritePath;
+import io.batondb.core.partition.log.AppliedLog;
+import io.batondb.core.partition.log.Keyspaces;
+import io.batondb.core.partition.log.LogTrimmer;
+import io.batondb.core.partition.read.CheckpointSnapshots;
+import io.batondb.core.partition.read.ReadPath;
+import io.batondb.core.partition.replication.RemoteLeader;
+import io.batondb.core.partition.snapshot.SnapshotFetcher;
+import io.batondb.core.partition.snapshot.SnapshotSender;
+import io.batondb.protocol.cluster.PairStatus;
+import io.batondb.protocol.cluster.Problem;
+import io.batondb.protocol.message.CheckpointRead;
+import io.batondb.protocol.message.CheckpointRequest;
+import io.batondb.protocol.message.CursorRequest;
+import io.batondb.protocol.message.CutStateRequest;
+import io.batondb.protocol.message.LookupRequest;
+import io.batondb.protocol.message.PartitionRequest;
+import io.batondb.protocol.message.ReadRequest;
+import io.batondb.protocol.message.ReplayCheckRequest;
+import io.batondb.protocol.message.ReplayRequest;
+import io.batondb.protocol.message.RestoreRowsRequest;
+import io.batondb.protocol.message.TimeRepairRequest;
+import io.batondb.protocol.message.WriteRequest;
+import io.batondb.raft.Membership;
+import io.batondb.raft.RaftNode;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One server's replica of one partition. It connects the Raft group to the write path, the read
+ * path and replication.
+ */
+public final class Replica implements PendingCheckpoint.Source {
+  /** A replica with more committed entries left to apply answers no reads. */
+  private static final int MAX_READABLE_APPLY_LAG = 1000;
+
+  private final int partition;
+  private final ShardContext context;
+  private final ReplicaHost host;
+  private final RaftNode raft;
+  private final AppliedLog log;
+  private final LogTrimmer trimmer;
+  private final WritePath writePath;
+  private final ReadPath readPath;
+  private final CheckpointSnapshots checkpoints;
+  private final RemoteLeader remoteLeader;
+
+  private final int groupId;
+  private final GroupMembers members;
+  private final DamageRepair damageRepair;
+  private final GroupIncarnation incarnation;
+  private final SnapshotSender snapshotSender;
+  private final SnapshotFetcher snapshotFetcher;
+  private final List<ProblemSource> problemSources = new ArrayList<>();
+  private final ApplyMonitor applyMonitor = new ApplyMonitor();
+  private @Nullable Leadership leadership;
+  private boolean flushRequested;
+  private boolean closed;
+  private long announcedTerm;
+
+  Replica(int partition, DiskIdentity.Member member, ShardContext context, ReplicaHost host) {
+    this.partition = partition;
+    this.context = context;
+    this.host = host;
+
+    groupId = member.groupId();
+    raft =
+        new RaftNode(
+            groupId,
+            member.id(),
+            new Membership(member.initialVoters(), List.of()),
+            context.settings().raft(),
+            context.logStore(),
+            new PeerRaftHost(context, partition, this::getMemberId, this::requestFlush));
+    log = new AppliedLog(groupId, raft, context, new LogListener());
+    trimmer = new LogTrimmer(context, raft, log);
+    writePath = new WritePath(context, raft, log, this::requestFlush);
+    readPath =
+        new ReadPath(
+            context, raft, log, host.getRoleRecordCheck(), this::isReadable, this::findStopReason);
+    checkpoints = new CheckpointSnapshots(context, log);
+    remoteLeader = new RemoteLeader(context);
+    members = new GroupMembers(context, partition, raft);
+    damageRepair = new DamageRepair(context, raft, log, members, host);
+    problemSources.add(damageRepair);
+    snapshotSender =
+        new SnapshotSender(context, raft, log, host.getSnapshotSlots(), members.getDamaged());
+    snapshotFetcher = SnapshotFetcher.forFollower(context, raft, log, host::requestCheckpoint);
+    incarnation =
+        new GroupIncarnation(context, raft, log, members, snapshotFetcher, host::requestCheckpoint);
+    problemSources.add(problems -> {
+      if (leadership != null) {
+        leadership.getWitness().collectProblems(problems);
+      }
+    });
+    problemSources.add(writePath::collectRepairProblems);
+  }
+
+  /** Starts an election at once if this is the preferred leader. */
+  public void start() {
+    incarnation.reconcile();
+    if (members.getPlacement().getFirst() == context.self().id()) {
+      raft.campaign();
+    }
+    requestFlush();
+  }
+
+  public void handleRequest(PartitionRequest request, Responder responder) {
+    updateLeadership();
+    switch (request) {
+      case WriteRequest write -> writePath.handleWrite(write, responder, context.getNanoTime());
+      case CheckpointRequest checkpoint -> writePath.handleCheckpoint(checkpoint, responder);
+      case TimeRepairRequest _ ->
+          writePath.handleRepair(responder, repair -> repair.handleStart(responder));
+      case RestoreRowsRequest restore ->
+          writePath.handleRepair(responder, repair -> repair.handleRestore(restore, responder));
+      case ReadRequest read -> readPath.handleRead(read, responder);
+      case CursorRequest cursor -> readPath.handleCursorRead(cursor, responder);
+      case CheckpointRead read -> checkpoints.handleRead(read, responder);
+      case ReplayRequest replay -> writePath.handleReplay(replay, responder);
+      case ReplayCheckRequest check -> readPath.handleReplayCheck(check, responder);
+      case LookupRequest lookup -> readPath.handleLookup(lookup, responder);
+      case CutStateRequest _ -> readPath.handleCutStateRead(responder);
+    }
+    requestFlush();
+  }
+
+  public void receive(int serverId, PeerMessage.ForPartition message) {
+    switch (message) {
+      case PeerMessage.RaftEnvelope envelope -> {
+        if (members.isRecipient(envelope.toMemberId())
+            && context.memory().canReceive(envelope.message())) {
+          raft.receive(envelope.fromMemberId(), envelope.message());
+        }
+      }
+      case PeerMessage.StreamPush push -> {
+        if (leadership != null) {
+          leadership.receivePush(serverId, push);
+        }
+      }
+      case PeerMessage.StreamProgress progress -> {
+        if (remoteLeader.recordProgress(serverId, progress) && leadership != null) {
+          leadership.onRemoteProgress(progress);
+        }
+      }
+      case PeerMessage.StreamQuery query -> {
+        if (leadership != null) {
+          leadership.getComparison().respondToQuery(serverId, query);
+        }
+      }
+      case PeerMessage.StreamSummary summary -> {
+        if (leadership != null) {
+          leadership.getComparison().receiveSummary(summary);
+        }
+      }
+      case PeerMessage.JoinRequest join -> members.handleJoin(join.memberId());
+      case PeerMessage.LostRangeOffer offer -> {
+        if (leadership != null) {
+          leadership.receiveLostRangeOffer(offer.memberId());
+        }
+      }
+      case PeerMessage.DamageNotice notice -> members.getDamaged().recordNotice(notice);
+      case PeerMessage.MemberRemoval removal -> members.handleRemoval(removal);
+      case PeerMessage.SnapshotOffer offer -> receiveOffer(serverId, offer);
+      case PeerMessage.SnapshotRequest request -> snapshotSender.handleRequest(request);
+      case PeerMessage.SnapshotProbe probe -> {
+        snapshotFetcher.receiveProbe(probe);
+        if (leadership != null) {
+          leadership.getSnapshotFetcher().receiveProbe(probe);
+        }
+      }
+      case PeerMessage.SnapshotPage page -> {
+        snapshotFetcher.receivePage(page);
+        if (leadership != null) {
+          leadership.getSnapshotFetcher().receivePage(page);
+        }
+      }
+    }
+  }
+
+  private void receiveOffer(int serverId, PeerMessage.SnapshotOffer offer) {
+    if (members.isRecipient(offer.memberId()) && !raft.isDiverged()) {
+      damageRepair.recordOffer();
+      snapshotFetcher.receiveOffer(serverId, offer);
+    } else if (offer.memberId() == 0 && leadership != null) {
+      leadership.getSnapshotFetcher().receiveOffer(serverId, offer);
+    }
+  }
+
+  public void reportUnreachable(int serverId) {
+    members.reportUnreachable(serverId);
+  }
+
+  /** Reacts to a new role record or catalog. */
+  public void onViewChanged() {
+    updateLeadership();
+    followView();
+  }
+
+  private void followView() {
+    if (leadership != null) {
+      leadership.reconcileRole();
+      leadership.updateLinks();
+    }
+    writePath.retryHeldWrites();
+    requestFlush();
+  }
+
+  private void reconcileRole() {
+    incarnation.reconcile();
+    updateLeadership();
+    if (leadership != null) {
+      leadership.reconcileRole();
+    }
+  }
+
+  private void requestFlush() {
+    if (!flushRequested) {
+      flushRequested = true;
+      host.requestFlush(this);
+    }
+  }
+
+  /**
+   * Seals the open record if it is due, lets Raft write and send, and applies what has been
+   * committed.
+   */
+  public void flush() {
+    if (closed) {
+      return;
+    }
+    flushRequested = false;
+    sealIfDue();
+    raft.flush();
+    // A commit may have made the open record due.
+    sealIfDue();
+    log.applyCommitted();
+    writePath.acknowledgeApplied();
+  }
+
+  private void sealIfDue() {
+    updateLeadership();
+    if (leadership != null) {
+      leadership.getTail().sealIfDue();
+    }
+  }
+
+  private void updateLeadership() {
+    if (leadership != null && !leadership.getTail().isCurrent()) {
+      leadership.close();
+      leadership = null;
+      writePath.setTail(null);
+      writePath.retryHeldWrites();
+    }
+    if (raft.isLeader() && announcedTerm != raft.getTerm()) {
+      announcedTerm = raft.getTerm();
+      host.getOutbox().addElection(partition, announcedTerm);
+    }
+    if (leadership == null && raft.isLeader() && log.hasAppliedCurrentTerm()) {
+      leadership = new Leadership(context, raft, log, members, remoteLeader, host);
+      writePath.setTail(leadership.getTail());
+      leadership.announceProgress();
+      followView();
+    }
+  }
+
+  private void onApplied() {
+    updateLeadership();
+    writePath.acknowledgeApplied();
+    readPath.continueReads();
+    if (leadership != null) {
+      leadership.onApplied();
+    }
+  }
+
+  public void shipRecords() {
+    if (leadership != null) {
+      leadership.shipRecords();
+    }
+  }
+
+  /** Runs every 50 ms. */
+  public void tick() {
+    raft.tick();
+    applyMonitor.recordTick(raft, log, leadership == null ? null : leadership.getTail());
+    reconcileRole();
+    writePath.retryHeldWritesIfDue();
+    requestFlush();
+    snapshotFetcher.advance();
+    if (leadership != null) {
+      writePath.checkDisks();
+      writePath.advanceRepair();
+      leadership.tick();
+    }
+  }
+
+  /**
+   * Runs every 200 ms. {@code cacheBytes} is this replica's share of the memory for log entries.
+   * The disk's budget needs the log truncated up to {@code budgetIndex}.
+   */
+  public void runMaintenance(long cacheBytes, long budgetIndex) {
+    updateLeadership();
+    if (leadership != null) {
+      leadership.runMaintenance();
+    }
+    members.reconcile();
+    damageRepair.advance(budgetIndex);
+    if (raft.canPropose() && (isDamaged() || (applyMonitor.isTransferDue() && hasSuccessor()))) {
+      transferToIntactReplica();
+    }
+    if (raft.isLeader()) {
+      snapshotSender.offerSnapshots(leadership == null ? 0 : leadership.getSnapshotReceiverId());
+    } else {
+      snapshotSender.close();
+      members.offerLostRange(log);
+    }
+    trimmer.releaseMemory(cacheBytes);
+    if (trimmer.releaseDisk(budgetIndex)) {
+      host.requestCheckpoint(() -> {});
+    }
+    checkpoints.releaseIdleSnapshots();
+  }
+
+  /**
+   * Runs every second, for all replicas of a server together, so that their heartbeat records share
+   * one fsync.
+   */
+  public void runPerSecondTasks() {
+    writePath.appendHeartbeat();
+    if (leadership != null) {
+      writePath.appendHorizon(leadership.getDeliveredPosition());
+    }
+    log.reclaimSpace();
+  }
+
+  /** A leader that applies nothing takes any successor; another one still serves writes. */
+  private void transferToIntactReplica() {
+    if (leadership == null) {
+      members
+          .findSuccessor(members.getPlacement())
+          .or(members::findIntactVoter)
+          .ifPresent(raft::transferLeadership);
+    } else {
+      leadership.transferIfDue(true);
+    }
+  }
+
+  /** Returns whether the replica waits for a snapshot to replace damaged data. */
+  public boolean isDamaged() {
+    return damageRepair.needsSnapshot();
+  }
+
+  /** Returns whether every voter of the group is damaged. */
+  public boolean isBeyondRepair() {
+    return isDamaged() && !damageRepair.hasIntactPeer();
+  }
+
+  public ReplicaCopy describeCopy() {
+    return incarnation.describeCopy(
+        raft.hasRecentQuorum() && log.hasAppliedCurrentTerm(), isDamaged());
+  }
+
+  DamageRepair getDamageRepair() {
+    return damageRepair;
+  }
+
+  /** See {@link RaftNode#markUncertain}. */
+  void markUncertain() {
+    raft.markUncertain();
+  }
+
+  /** Returns whether the replica must be retired; see {@link RaftNode#isDiverged}. */
+  boolean isDiverged() {
+    return raft.isDiverged() && !members.isRemoved();
+  }
+
+  /** See {@link Leadership#transferIfDue}. */
+  public void balanceLeadership(boolean resigning) {
+    if (leadership != null) {
+      leadership.transferIfDue(resigning);
+    }
+  }
+
+  /** Returns whether this replica leads, and another one could take over. */
+  public boolean hasSuccessor() {
+    return raft.isLeader() && members.hasEligibleSuccessor();
+  }
+
+  /** See {@link AppliedLog#prepareCheckpoint}. */
+  @Override
+  public Runnable prepareCheckpoint(Map<Integer, byte[]> states) {
+    return log.prepareCheckpoint(states);
+  }
+
+  @Override
+  public long getDropCount() {
+    return log.getKeyspaces().getDropCount();
+  }
+
+  public int getPartition() {
+    return partition;
+  }
+
+  private long getMemberId() {
+    return raft.getSelfId();
+  }
+
+  /** See {@link GroupMembers#renewMember}. */
+  Runnable renewMember(long memberId) {
+    Runnable activation = members.renewMember(memberId);
+    updateLeadership();
+    return activation;
+  }
+
+  void retire() {
+    members.retire();
+  }
+
+  int getGroupId() {
+    return groupId;
+  }
+
+  /**
+   * Returns whether the group no longer needs this replica, and it has nothing in progress that
+   * would write later.
+   */
+  boolean isRemoved() {
+    return members.isRemoved()
+        && leadership == null
+        && log.isIdle()
+        && !trimmer.isRewriting()
+        && !damageRepair.isTruncating()
+        && !snapshotFetcher.isInstalling();
+  }
+
+  /** Stops a removed replica, and returns the keyspaces that are left to drop. */
+  Keyspaces close() {
+    // Fails the reads that have arrived in this iteration.
+    raft.flush();
+    readPath.close();
+    writePath.retryHeldWrites();
+    closed = true;
+    snapshotSender.close();
+    checkpoints.releaseAll();
+    return log.getKeyspaces();
+  }
+
+  public AppliedLog getLog() {
+    return log;
+  }
+
+  LogTrimmer getTrimmer() {
+    return trimmer;
+  }
+
+  public boolean isLeader() {
+    return raft.isLeader();
+  }
+
+  public long getTerm() {
+    return raft.getTerm();
+  }
+
+  /**
+   * Returns whether the replica follows a leader, and has applied nearly everything that it knows
+   * to be committed.
+   */
+  public boolean isCaughtUp() {
+    return !members.isPlaced()
+        || (hasLeader() && isReadable() && !applyMonitor.isStalled() && !members.hasPredecessor());
+  }
+
+  public boolean isPlaced() {
+    return members.isPlaced();
+  }
+
+  public boolean isVoter() {
+    return members.isVoter();
+  }
+
+  public boolean hasLeader() {
+    return raft.getLeaderId() != 0;
+  }
+
+  private @Nullable String findStopReason() {
+    return leadership == null ? null : leadership.getTail().findStopReason();
+  }
+
+  /** Returns whether this replica leads a repaired partition that needs its loss report. */
+  public boolean isAwaitingLossReport() {
+    return leadership != null && leadership.getWitness().isAwaitingReport();
+  }
+
+  public boolean leadsWithQuorum() {
+    return leadership != null && leadership.getTail().isCurrent() && raft.hasRecentQuorum();
+  }
+
+  /** Returns null if there is none, or if this replica is not an elected leader with a quorum. */
+  public @Nullable WriteObstacle findWriteObstacle() {
+    if (!raft.hasRecentQuorum()) {
+      return null;
+    }
+    return applyMonitor.isStalled() ? WriteObstacle.APPLY_STALLED : writePath.findWriteObstacle();
+  }
+
+  private boolean isReadable() {
+    return members.isVoter()
+        && members.isPlaced()
+        && !isDamaged()
+        && log.hasAppliedCurrentTerm()
+        && raft.getCommitIndex() - log.getAppliedIndex() < MAX_READABLE_APPLY_LAG;
+  }
+
+  /**
+   * Adds the status of the partition and its inbound links if this replica leads and has a quorum.
+   */
+  public void collectStatus(
+      List<PairStatus.PartitionStatus> partitions, List<PairStatus.LinkStatus> links) {
+    if (leadership != null && leadsWithQuorum()) {
+      partitions.add(leadership.getStatus());
+      links.addAll(leadership.getLinkStatuses());
+    }
+  }
+
+  /** Adds the problems of this replica, whether it leads, follows or has no leader. */
+  public void collectProblems(List<Problem> problems) {
+    problemSources.forEach(source -> source.collectProblems(problems));
+  }
+
+  private final class LogListener implements AppliedLog.Listener {
+    @Override
+    public void onCheckpoint(long position) {
+      checkpoints.openSnapshot(position);
+    }
+
+    @Override
+    public void onApplied() {
+      Replica.this.onApplied();
+    }
+  }
+}

@@ -1,0 +1,188 @@
+package io.batondb.core.partition.shard;
+
+import io.batondb.core.common.DiskIdentity;
+import io.batondb.core.common.IdentityStore;
+import io.batondb.core.partition.ShardContext;
+import io.batondb.core.partition.log.AppliedLog;
+import io.batondb.core.partition.log.Keyspaces;
+import io.batondb.core.port.ServerLog;
+import io.batondb.protocol.cluster.Topology;
+import io.batondb.raft.LogPoint;
+import io.batondb.raft.LogWrite;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Creates a server's replicas as the placement asks for them, and deletes those that their group
+ * has removed.
+ */
+final class ReplicaDirectory {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaDirectory.class);
+  private static final byte[] NO_STATE = {};
+
+  private final ShardContext context;
+  private final ReplicaHost host;
+  private final IdentityStore identities;
+  private final @Nullable Replica[] replicasByPartition;
+  private final Set<Integer> deletedStateKeys = new TreeSet<>();
+  private List<Replica> replicas = List.of();
+  private List<Integer> placedPartitions = List.of();
+  private long topologyVersion;
+
+  ReplicaDirectory(ShardContext context, ReplicaHost host, IdentityStore identities) {
+    this.context = context;
+    this.host = host;
+    this.identities = identities;
+    replicasByPartition = new Replica[context.getView().getTopology().partitionCount()];
+  }
+
+  void start() {
+    DiskIdentity identity = identities.getIdentity();
+    identity
+        .retiredGroupIds()
+        .forEach(groupId ->
+            deleteGroup(
+                groupId, AppliedLog.readCheckpointedKeyspaces(context.rowStore(), groupId)));
+    identity.members().keySet().forEach(this::startReplica);
+    watchLogDamage();
+    reconcile();
+  }
+
+  private void watchLogDamage() {
+    ServerLog log = context.logStore();
+    if (log.hasTornBatch()) {
+      replicas.forEach(Replica::markUncertain);
+      log.write(new LogWrite(ServerLog.TORN_BATCH_GROUP_ID, null, List.of(), NO_STATE), () -> {});
+    }
+    log.setDamageListener((groupId, index) ->
+        replicas.stream()
+            .filter(replica -> replica.getGroupId() == groupId)
+            .forEach(replica -> replica.getDamageRepair().recordDamagedEntry(index)));
+  }
+
+  /** Returns a list that never changes. */
+  List<Replica> getReplicas() {
+    return replicas;
+  }
+
+  @Nullable Replica findReplica(int partition) {
+    return partition >= 0 && partition < replicasByPartition.length
+        ? replicasByPartition[partition]
+        : null;
+  }
+
+  /** Returns whether every partition that is placed on this server has a replica. */
+  boolean isComplete() {
+    return placedPartitions.stream().allMatch(partition -> findReplica(partition) != null);
+  }
+
+  void reconcile() {
+    replicas.stream()
+        .filter(Replica::isDiverged)
+        .map(Replica::getPartition)
+        .forEach(this::retireReplica);
+    replicas.stream().filter(Replica::isRemoved).forEach(this::removeReplica);
+    Topology topology = context.getView().getTopology();
+    if (topology.version() != topologyVersion) {
+      topologyVersion = topology.version();
+      placedPartitions = topology.getPartitions(context.self());
+    }
+    // A new replica reuses the keyspaces of the partition's retired one, so it waits until those
+    // are dropped.
+    List<Integer> missing =
+        placedPartitions.stream()
+            .filter(partition ->
+                findReplica(partition) == null
+                    && identities.getIdentity().retiredGroupIds().stream()
+                        .noneMatch(groupId -> DiskIdentity.getPartition(groupId) == partition))
+            .toList();
+    if (!missing.isEmpty()) {
+      DiskIdentity identity = identities.getIdentity();
+      for (int partition : missing) {
+        identity = identity.withMember(partition, context.scheduler().getRandom());
+      }
+      identities.updateIdentity(identity, () -> {});
+      missing.forEach(this::startReplica);
+    }
+  }
+
+  /** Makes the replica of {@code partition}, if there is one, a new member that keeps its data. */
+  void renewReplica(int partition) {
+    Replica replica = findReplica(partition);
+    if (replica != null) {
+      renewMembers(
+          List.of(replica),
+          identities.getIdentity().withRenewedMember(partition, context.scheduler().getRandom()));
+    }
+  }
+
+  /** Makes every replica a new member that keeps its data, on a disk with a new id. */
+  void renewDisk(String reason) {
+    renewMembers(
+        replicas,
+        identities.getIdentity().withRenewedDisk(reason, context.scheduler().getRandom()));
+  }
+
+  private void renewMembers(List<Replica> renewed, DiskIdentity identity) {
+    List<Runnable> activations =
+        renewed.stream()
+            .map(replica -> replica.renewMember(getMember(identity, replica.getPartition()).id()))
+            .toList();
+    identities.updateIdentity(identity, () -> activations.forEach(Runnable::run));
+  }
+
+  /**
+   * Takes the replica of {@code partition}, if there is one, out of its group. It is deleted once
+   * it is idle, and an empty one takes its place.
+   */
+  void retireReplica(int partition) {
+    Replica replica = findReplica(partition);
+    if (replica != null) {
+      renewReplica(partition);
+      replica.retire();
+    }
+  }
+
+  private static DiskIdentity.Member getMember(DiskIdentity identity, int partition) {
+    return Objects.requireNonNull(identity.members().get(partition));
+  }
+
+  private void startReplica(int partition) {
+    var replica =
+        new Replica(partition, getMember(identities.getIdentity(), partition), context, host);
+    replicasByPartition[partition] = replica;
+    replicas = Stream.concat(replicas.stream(), Stream.of(replica)).toList();
+    replica.start();
+  }
+
+  private void removeReplica(Replica replica) {
+    LOGGER.info("deleting the replica of partition={}", replica.getPartition());
+    Keyspaces keyspaces = replica.close();
+    replicasByPartition[replica.getPartition()] = null;
+    replicas = replicas.stream().filter(other -> !other.equals(replica)).toList();
+    identities.updateIdentity(
+        identities.getIdentity().withoutMember(replica.getPartition()),
+        () -> deleteGroup(replica.getGroupId(), keyspaces));
+  }
+
+  private void deleteGroup(int groupId, Keyspaces keyspaces) {
+    context.logStore().write(new LogWrite(groupId, LogPoint.ORIGIN, List.of(), NO_STATE), () -> {});
+    keyspaces.dropAll();
+    deletedStateKeys.add(groupId);
+    host.requestCheckpoint(() ->
+        identities.updateIdentity(identities.getIdentity().withoutRetiredGroup(groupId), () -> {}));
+  }
+
+  /** Adds the deletions of states that the next checkpoint must make. */
+  void prepareCheckpoint(Map<Integer, byte[]> states) {
+    deletedStateKeys.forEach(groupId -> states.put(groupId, NO_STATE));
+    deletedStateKeys.clear();
+  }
+}

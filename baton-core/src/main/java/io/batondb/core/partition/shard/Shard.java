@@ -1,0 +1,285 @@
+package io.batondb.core.partition.shard;
+
+import io.batondb.core.common.IdentityStore;
+import io.batondb.core.common.Responder;
+import io.batondb.core.partition.ShardContext;
+import io.batondb.core.partition.link.RouterPool;
+import io.batondb.core.partition.read.RoleRecordCheck;
+import io.batondb.core.partition.snapshot.SnapshotSlots;
+import io.batondb.core.port.ServerLog;
+import io.batondb.protocol.message.LeaderUpdate;
+import io.batondb.protocol.message.PartitionRequest;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The replicas that share one scheduler. It batches their work per event loop iteration, and
+ * checkpoints their state together.
+ */
+public final class Shard implements ReplicaHost {
+  private static final long MIN_CACHE_GROWTH_BYTES = 4 << 20;
+  private static final long MAX_CHECKPOINT_TASK_BYTES = 1 << 20;
+  private static final Duration CHECKPOINT_TASK_INTERVAL = Duration.ofMillis(2);
+
+  private final ShardContext context;
+  private final Consumer<ShardReport> receiver;
+  private final ShardOutbox outbox;
+  private final RoleRecordCheck roleRecordCheck;
+  private final RouterPool routers;
+  private final ReplicaDirectory directory;
+  private List<Replica> unflushedReplicas = new ArrayList<>();
+  private boolean flushScheduled;
+  private boolean shippingScheduled;
+  private boolean checkpointing;
+  private boolean rewriting;
+  private final SnapshotSlots snapshotSlots = new SnapshotSlots();
+  private final List<Runnable> checkpointRequests = new ArrayList<>();
+  private long checkpointedAtNanos;
+  private long cacheGrowthBytes;
+
+  public Shard(ShardContext context, IdentityStore identities, Consumer<ShardReport> receiver) {
+    this.context = context;
+    this.receiver = receiver;
+    outbox = new ShardOutbox(context.self().id(), this::scheduleFlush);
+    roleRecordCheck = new RoleRecordCheck(context);
+    routers = new RouterPool(context);
+    directory = new ReplicaDirectory(context, this, identities);
+    checkpointedAtNanos = context.getNanoTime();
+  }
+
+  public void start() {
+    directory.start();
+  }
+
+  /**
+   * Returns whether every partition that is placed on this server has a replica that has caught up.
+   */
+  public boolean isCaughtUp() {
+    return directory.isComplete() && getReplicas().stream().allMatch(Replica::isCaughtUp);
+  }
+
+  /** Returns the number of replicas that know of no leader. */
+  public long countLeaderless() {
+    return getReplicas().stream().filter(replica -> !replica.hasLeader()).count();
+  }
+
+  /** Returns the latest time in the replicas' streams, or 0. */
+  public long getLastStreamTimeMillis() {
+    return getReplicas().stream()
+        .mapToLong(replica -> replica.getLog().getHead().timeMillis())
+        .max()
+        .orElse(0);
+  }
+
+  public @Nullable Replica findReplica(int partition) {
+    return directory.findReplica(partition);
+  }
+
+  public List<Replica> getReplicas() {
+    return directory.getReplicas();
+  }
+
+  /** See {@link ReplicaDirectory#renewReplica}. */
+  public void renewReplica(int partition) {
+    directory.renewReplica(partition);
+  }
+
+  /** See {@link ReplicaDirectory#retireReplica}. */
+  public void retireReplica(int partition) {
+    directory.retireReplica(partition);
+  }
+
+  /** See {@link ReplicaDirectory#renewDisk}. */
+  public void renewDisk(String reason) {
+    directory.renewDisk(reason);
+  }
+
+  public void handleRequest(PartitionRequest request, Responder responder) {
+    Replica replica = findReplica(request.partition());
+    if (replica != null) {
+      replica.handleRequest(request, responder);
+    } else {
+      context.getView().getTopology().requirePartition(request.partition());
+      responder.failNotLeader(request.partition(), 0);
+    }
+  }
+
+  /** Returns the partitions that this server leads. */
+  public LeaderUpdate getLeaderships() {
+    return new LeaderUpdate(
+        context.self().id(),
+        getReplicas().stream()
+            .filter(Replica::isLeader)
+            .map(replica -> new LeaderUpdate.Leadership(replica.getPartition(), replica.getTerm()))
+            .toList());
+  }
+
+  public void tick() {
+    getReplicas().forEach(Replica::tick);
+    routers.closeDroppedTargets();
+    checkpointStatesIfDue();
+  }
+
+  public void runMaintenance() {
+    directory.reconcile();
+    cacheGrowthBytes = 0;
+    ServerLog logStore = context.logStore();
+    long budgetBytes = context.getLogBudgetBytes();
+    Map<Integer, Long> targets =
+        logStore.getSizeBytes() > budgetBytes
+            ? logStore.findCompactionTargets(budgetBytes)
+            : Map.of();
+    getReplicas()
+        .forEach(replica ->
+            replica.runMaintenance(
+                getCacheShare(), targets.getOrDefault(replica.getGroupId(), 0L)));
+    if (!rewriting && !targets.isEmpty()) {
+      rewritePinningLogs(new HashMap<>(targets));
+    }
+  }
+
+  /**
+   * Rewrites one log at a time, which bounds the memory, and removes its entry from {@code
+   * targets}.
+   */
+  private void rewritePinningLogs(Map<Integer, Long> targets) {
+    Optional<Replica> next =
+        getReplicas().stream()
+            .filter(replica ->
+                replica.getTrimmer().isPinning(targets.getOrDefault(replica.getGroupId(), 0L)))
+            .findFirst();
+    rewriting = next.isPresent();
+    next.ifPresent(replica -> {
+      targets.remove(replica.getGroupId());
+      replica
+          .getTrimmer()
+          .rewriteEntries(() -> context.scheduler().execute(() -> rewritePinningLogs(targets)));
+    });
+  }
+
+  private long getCacheShare() {
+    return context.settings().cacheBytes() / getReplicas().size();
+  }
+
+  private void checkpointStatesIfDue() {
+    if (!checkpointing
+        && (!checkpointRequests.isEmpty()
+            || context.rowStore().isCheckpointDue()
+            || context.getElapsedMillis(checkpointedAtNanos)
+                >= context.settings().checkpointInterval().toMillis())) {
+      checkpointing = true;
+      // A request that arrives during the encoding needs a later state, and so the next checkpoint.
+      List<Runnable> requests = List.copyOf(checkpointRequests);
+      checkpointRequests.clear();
+      continueCheckpoint(new PendingCheckpoint(), requests);
+    }
+  }
+
+  private void continueCheckpoint(PendingCheckpoint checkpoint, List<Runnable> requests) {
+    long maxBytes = Math.clamp(context.settings().cacheBytes() / 64, 1, MAX_CHECKPOINT_TASK_BYTES);
+    if (!checkpoint.encodeStates(getReplicas(), maxBytes)) {
+      context
+          .scheduler()
+          .schedule(CHECKPOINT_TASK_INTERVAL, () -> continueCheckpoint(checkpoint, requests));
+      return;
+    }
+    var states = new TreeMap<Integer, byte[]>();
+    directory.prepareCheckpoint(states);
+    List<Runnable> callbacks = checkpoint.collectStates(getReplicas(), states);
+    context
+        .rowStore()
+        .checkpointStates(
+            states,
+            () -> {
+              checkpointing = false;
+              checkpointedAtNanos = context.getNanoTime();
+              callbacks.forEach(Runnable::run);
+              requests.forEach(Runnable::run);
+            });
+  }
+
+  @Override
+  public void requestFlush(Replica replica) {
+    unflushedReplicas.add(replica);
+    scheduleFlush();
+  }
+
+  private void scheduleFlush() {
+    if (!flushScheduled) {
+      flushScheduled = true;
+      context.scheduler().execute(this::flushReplicas);
+    }
+  }
+
+  private void flushReplicas() {
+    flushScheduled = false;
+    List<Replica> batch = unflushedReplicas;
+    unflushedReplicas = new ArrayList<>();
+    for (Replica replica : batch) {
+      replica.flush();
+      cacheGrowthBytes += replica.getTrimmer().takeCacheGrowth();
+    }
+    // Large rows can fill a small heap between two runs of the maintenance.
+    if (cacheGrowthBytes > Math.max(MIN_CACHE_GROWTH_BYTES, context.settings().cacheBytes() / 2)) {
+      cacheGrowthBytes = 0;
+      getReplicas().forEach(replica -> replica.getTrimmer().releaseMemory(getCacheShare()));
+    }
+    outbox.takeReports(context.getView().getRoles().recoveryVersion()).forEach(receiver);
+  }
+
+  @Override
+  public void requestShipping() {
+    if (!shippingScheduled) {
+      shippingScheduled = true;
+      context
+          .scheduler()
+          .schedule(
+              context.settings().shipInterval(),
+              () -> {
+                shippingScheduled = false;
+                shipRecords();
+              });
+    }
+  }
+
+  /** The partitions share connections, so the one that goes first changes with each round. */
+  private void shipRecords() {
+    List<Replica> replicas = getReplicas();
+    int first = context.scheduler().getRandom().nextInt(replicas.size() + 1);
+    for (int index = 0; index < replicas.size(); index++) {
+      replicas.get((first + index) % replicas.size()).shipRecords();
+    }
+  }
+
+  @Override
+  public ShardOutbox getOutbox() {
+    return outbox;
+  }
+
+  @Override
+  public RoleRecordCheck getRoleRecordCheck() {
+    return roleRecordCheck;
+  }
+
+  @Override
+  public RouterPool getRouterPool() {
+    return routers;
+  }
+
+  @Override
+  public SnapshotSlots getSnapshotSlots() {
+    return snapshotSlots;
+  }
+
+  @Override
+  public void requestCheckpoint(Runnable onCheckpointed) {
+    checkpointRequests.add(onCheckpointed);
+  }
+}

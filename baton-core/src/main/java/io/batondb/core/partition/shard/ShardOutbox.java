@@ -1,0 +1,51 @@
+package io.batondb.core.partition.shard;
+
+import io.batondb.core.message.PeerMessage;
+import io.batondb.protocol.cluster.RoleChange;
+import io.batondb.protocol.message.LeaderUpdate;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** Collects the events of one iteration, so that no receiver runs inside a replica's call. */
+final class ShardOutbox {
+  private final int serverId;
+  private final Runnable scheduleFlush;
+  private final List<LeaderUpdate.Leadership> elections = new ArrayList<>();
+  private final Map<Long, List<RoleChange.Watermark>> drainsByEpoch = new TreeMap<>();
+
+  ShardOutbox(int serverId, Runnable scheduleFlush) {
+    this.serverId = serverId;
+    this.scheduleFlush = scheduleFlush;
+  }
+
+  void addElection(int partition, long term) {
+    elections.add(new LeaderUpdate.Leadership(partition, term));
+    scheduleFlush.run();
+  }
+
+  /**
+   * Called when a leader of the Standby has applied the fence of {@code epoch}, and again while it
+   * may matter.
+   */
+  void addDrain(long epoch, RoleChange.Watermark watermark) {
+    drainsByEpoch.computeIfAbsent(epoch, _ -> new ArrayList<>()).add(watermark);
+    scheduleFlush.run();
+  }
+
+  /** Returns and forgets the collected events. */
+  List<ShardReport> takeReports(long recoveryVersion) {
+    var reports = new ArrayList<ShardReport>();
+    if (!elections.isEmpty()) {
+      reports.add(new ShardReport.Elected(new LeaderUpdate(serverId, List.copyOf(elections))));
+      elections.clear();
+    }
+    drainsByEpoch.forEach((epoch, watermarks) ->
+        reports.add(
+            new ShardReport.Drained(
+                new PeerMessage.DrainNotice(epoch, recoveryVersion, watermarks))));
+    drainsByEpoch.clear();
+    return reports;
+  }
+}

@@ -1,0 +1,218 @@
+package io.batondb.core.partition.snapshot;
+
+import io.batondb.core.control.peer.SnapshotCursor;
+import io.batondb.core.message.PeerMessage;
+import io.batondb.core.partition.ShardContext;
+import io.batondb.core.partition.log.AppliedLog;
+import io.batondb.core.partition.log.StreamTail;
+import io.batondb.protocol.Json;
+import io.batondb.protocol.Limits;
+import io.batondb.protocol.runtime.Lane;
+import io.batondb.protocol.schema.RowPage;
+import io.batondb.raft.RaftNode;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Receives an offered snapshot, and lets its sender run a window ahead of the {@link Sink}. */
+public final class SnapshotFetcher {
+  /** Up to 8 MiB, which is 120 MB/s at a round trip of 70 ms. */
+  private static final int MAX_WINDOW_PAGES = 8;
+
+  private static final int MIN_WINDOW_PAGES = 2;
+
+  /** The sender repeats its offer until it has seen that the snapshot is installed. */
+  private static final long OFFER_TIMEOUT_MILLIS = 2000;
+
+  private final ShardContext context;
+  private final int partition;
+  private final Sink sink;
+  private @Nullable Transfer transfer;
+  private @Nullable Transfer finished;
+
+  /** Where a snapshot goes. */
+  interface Sink {
+    /** Returns whether the snapshot is accepted. */
+    boolean begin(SnapshotHeader header);
+
+    /** Returns whether the snapshot that has begun may still be installed. */
+    boolean isValid();
+
+    boolean hasCapacity();
+
+    /** Returns whether a finished snapshot is still being made durable. */
+    default boolean isInstalling() {
+      return false;
+    }
+
+    /**
+     * Returns whether the installed rows are damaged, so that the same snapshot is needed again.
+     */
+    default boolean isDamaged() {
+      return false;
+    }
+
+    /** Returns the lowest position of the rows that are needed of the snapshot that has begun. */
+    long getMinPosition();
+
+    void addRows(boolean staged, int tableId, RowPage page);
+
+    void finish(SnapshotHeader header);
+  }
+
+  private static final class Transfer {
+    final int serverId;
+    final long id;
+    @Nullable SnapshotHeader header;
+    SnapshotCursor cursor = SnapshotCursor.HEADER;
+    long attemptId;
+    long pageLimit;
+    long offeredAtNanos;
+
+    Transfer(int serverId, long id) {
+      this.serverId = serverId;
+      this.id = id;
+    }
+  }
+
+  private SnapshotFetcher(ShardContext context, int partition, Sink sink) {
+    this.context = context;
+    this.partition = partition;
+    this.sink = sink;
+  }
+
+  /**
+   * Returns a fetcher of snapshots from the group's leader. {@code requestCheckpoint} must
+   * checkpoint the state and then run its argument.
+   */
+  public static SnapshotFetcher forFollower(
+      ShardContext context, RaftNode raft, AppliedLog log, Consumer<Runnable> requestCheckpoint) {
+    return new SnapshotFetcher(
+        context, log.getPartition(), new FollowerSink(context, raft, log, requestCheckpoint));
+  }
+
+  /** Returns a leader's fetcher of snapshots from the other cluster. */
+  public static SnapshotFetcher forStandby(
+      ShardContext context,
+      AppliedLog log,
+      StreamTail tail,
+      BooleanSupplier isLostRangeDiscardable) {
+    return new SnapshotFetcher(
+        context, log.getPartition(), new StandbySink(context, log, tail, isLostRangeDiscardable));
+  }
+
+  public boolean isInstalling() {
+    return sink.isInstalling();
+  }
+
+  private boolean isFetching() {
+    return transfer != null
+        && context.getElapsedMillis(transfer.offeredAtNanos) < OFFER_TIMEOUT_MILLIS;
+  }
+
+  /** Each offer is answered, which repeats a lost request and keeps the sender's session open. */
+  public void receiveOffer(int serverId, PeerMessage.SnapshotOffer offer) {
+    if (finished != null && finished.id == offer.snapshotId() && !sink.isDamaged()) {
+      sendRequest(finished);
+      return;
+    }
+    if (transfer == null
+        || (transfer.id != offer.snapshotId()
+            && (transfer.serverId == serverId || !isFetching()))) {
+      transfer = new Transfer(serverId, offer.snapshotId());
+      startAttempt(transfer);
+    }
+    if (transfer.id == offer.snapshotId()) {
+      transfer.offeredAtNanos = context.getNanoTime();
+      tryExtendWindow(transfer);
+      sendRequest(transfer);
+    }
+  }
+
+  public void receivePage(PeerMessage.SnapshotPage page) {
+    Transfer current = transfer;
+    if (current == null || current.attemptId != page.attemptId()) {
+      return;
+    }
+    if (!current.cursor.isSameAs(page.cursor())) {
+      startAttempt(current);
+      sendRequest(current);
+      return;
+    }
+    SnapshotHeader header =
+        current.header != null ? current.header : Json.decode(page.header(), SnapshotHeader.class);
+    if (current.header == null ? !sink.begin(header) : !sink.isValid()) {
+      transfer = null;
+      return;
+    }
+    if (current.header == null) {
+      current.header = header;
+      // An attempt has one minPosition, which is known only now.
+      startAttempt(current);
+    } else if (page.page().rows().rowCount() > 0) {
+      int segment = current.cursor.segment();
+      sink.addRows(header.isStaged(segment), header.getTableId(segment), page.page());
+    }
+    current.cursor = current.cursor.skipPage(page.page());
+    if (header.isEnd(current.cursor)) {
+      transfer = null;
+      finished = current;
+      current.header = null;
+      sink.finish(header);
+      sendRequest(current);
+    } else {
+      advance();
+    }
+  }
+
+  /** Asks again for the pages that were sent before {@code probe} and have not arrived. */
+  public void receiveProbe(PeerMessage.SnapshotProbe probe) {
+    if (transfer != null
+        && transfer.attemptId == probe.attemptId()
+        && transfer.cursor.pageNumber() < probe.nextPageNumber()) {
+      startAttempt(transfer);
+      sendRequest(transfer);
+    }
+  }
+
+  /** Allows more pages if the sink has capacity. */
+  public void advance() {
+    if (transfer != null && isFetching() && tryExtendWindow(transfer)) {
+      sendRequest(transfer);
+    }
+  }
+
+  private void startAttempt(Transfer current) {
+    current.attemptId = context.scheduler().getRandom().nextLong();
+  }
+
+  private boolean tryExtendWindow(Transfer current) {
+    // A window takes at most an eighth of the memory for log entries.
+    int windowPages =
+        Math.clamp(
+            context.settings().cacheBytes() / 8 / Limits.MAX_PAGE_BYTES,
+            MIN_WINDOW_PAGES,
+            MAX_WINDOW_PAGES);
+    long pageLimit = current.cursor.pageNumber() + (current.header == null ? 1 : windowPages);
+    if (pageLimit <= current.pageLimit || !sink.hasCapacity()) {
+      return false;
+    }
+    current.pageLimit = pageLimit;
+    return true;
+  }
+
+  private void sendRequest(Transfer current) {
+    context
+        .peers()
+        .send(
+            current.serverId,
+            Lane.CONTROL,
+            new PeerMessage.SnapshotRequest(
+                partition,
+                current.id,
+                current.attemptId,
+                sink.getMinPosition(),
+                current.cursor,
+                current.pageLimit));
+  }
+}

@@ -1,0 +1,89 @@
+package io.batondb.core.partition.snapshot;
+
+import io.batondb.core.partition.ShardContext;
+import io.batondb.core.partition.log.AppliedLog;
+import io.batondb.core.partition.log.LocalCommand;
+import io.batondb.core.partition.log.StreamTail;
+import io.batondb.core.partition.stream.PartitionState;
+import io.batondb.protocol.schema.RowPage;
+import java.util.function.BooleanSupplier;
+
+/**
+ * Stages a snapshot from the other cluster through this cluster's Raft log, and installs it with
+ * one entry.
+ */
+final class StandbySink implements SnapshotFetcher.Sink {
+
+  private final ShardContext context;
+  private final AppliedLog log;
+  private final StreamTail tail;
+  private final BooleanSupplier isLostRangeDiscardable;
+  private long startPosition;
+  private long minPosition;
+
+  StandbySink(
+      ShardContext context,
+      AppliedLog log,
+      StreamTail tail,
+      BooleanSupplier isLostRangeDiscardable) {
+    this.context = context;
+    this.log = log;
+    this.tail = tail;
+    this.isLostRangeDiscardable = isLostRangeDiscardable;
+  }
+
+  /** A snapshot never erases a newer epoch, or a tail that has not been reported. */
+  @Override
+  public boolean begin(SnapshotHeader header) {
+    PartitionState state = PartitionState.decode(header.state());
+    startPosition = log.getHead().position();
+    boolean accepted =
+        isValid()
+            && !context
+                .getView()
+                .hasGivenUp(
+                    context.getCluster(),
+                    log.getPartition(),
+                    state.getHead().role().epoch(),
+                    state.getHead().position())
+            && (state.isContinuationOf(log.getState())
+                || (isLostRangeDiscardable.getAsBoolean()
+                    && state.getHead().role().epoch() > log.getHead().role().epoch()));
+    if (accepted) {
+      minPosition =
+          isLostRangeDiscardable.getAsBoolean()
+              ? 0
+              : IncrementRules.computeMinPosition(state, header.copiedPosition(), log.getState());
+      tail.appendLocal(new LocalCommand.BeginStaging());
+    }
+    return accepted;
+  }
+
+  @Override
+  public boolean isValid() {
+    return tail.canAppend() && tail.getPosition() == startPosition;
+  }
+
+  @Override
+  public boolean hasCapacity() {
+    return tail.hasLocalCapacity() && !context.isDiskFull(log.getPartition());
+  }
+
+  @Override
+  public long getMinPosition() {
+    return minPosition;
+  }
+
+  @Override
+  public void addRows(boolean staged, int tableId, RowPage page) {
+    tail.appendLocal(new LocalCommand.StageRows(tableId, page.rows()));
+  }
+
+  @Override
+  public void finish(SnapshotHeader header) {
+    tail.appendLocal(
+        minPosition > 0
+            ? new LocalCommand.InstallIncrement(header.state())
+            : new LocalCommand.InstallState(true, header.state()));
+  }
+}

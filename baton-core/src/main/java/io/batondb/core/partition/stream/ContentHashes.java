@@ -1,0 +1,61 @@
+package io.batondb.core.partition.stream;
+
+import io.batondb.protocol.Limits;
+import io.batondb.protocol.message.Batch;
+import io.batondb.protocol.message.ProducerId;
+import java.util.Arrays;
+
+/**
+ * Operations on the array that holds the content hashes of one cursor.
+ *
+ * <p>A load's array is indexed by sequence, and covers every chunk. A named producer skips
+ * sequences, so its array has pairs of a sequence and a hash, the oldest first, for its last {@link
+ * Limits#PRODUCER_WINDOW} batches.
+ */
+final class ContentHashes {
+  static final long[] EMPTY = {};
+
+  /** The hash of a batch that has none, or whose hash is no longer kept. */
+  static final long UNKNOWN = 0;
+
+  private static final int PAIR_LONGS = 2;
+
+  private ContentHashes() {}
+
+  /** Returns the hash that the sequence of {@code batch} was saved with, or {@link #UNKNOWN}. */
+  static long findHash(long[] hashes, Batch batch) {
+    if (batch.producer().kind() != ProducerId.Kind.NAMED) {
+      return batch.sequence() < hashes.length ? hashes[(int) batch.sequence()] : UNKNOWN;
+    }
+    for (int offset = 0; offset < hashes.length; offset += PAIR_LONGS) {
+      if (hashes[offset] == batch.sequence()) {
+        return hashes[offset + 1];
+      }
+    }
+    return UNKNOWN;
+  }
+
+  /** Adds the hash of {@code batch}, and returns {@code hashes} or a longer copy. */
+  static long[] addHash(long[] hashes, Batch batch) {
+    if (batch.producer().kind() == ProducerId.Kind.NAMED) {
+      return addPair(hashes, batch);
+    }
+    int sequence = Math.toIntExact(batch.sequence());
+    long[] result =
+        sequence < hashes.length ? hashes : Arrays.copyOf(hashes, sequence + sequence / 4 + 1);
+    result[sequence] = batch.contentHash();
+    return result;
+  }
+
+  private static long[] addPair(long[] pairs, Batch batch) {
+    long[] result = pairs;
+    if (pairs.length < Limits.PRODUCER_WINDOW * PAIR_LONGS) {
+      result = Arrays.copyOf(pairs, pairs.length + PAIR_LONGS);
+    } else {
+      System.arraycopy(pairs, PAIR_LONGS, result, 0, pairs.length - PAIR_LONGS);
+    }
+    result[result.length - PAIR_LONGS] = batch.sequence();
+    result[result.length - 1] = batch.contentHash();
+    return result;
+  }
+}

@@ -1,0 +1,302 @@
+package io.batondb.core.partition.stream;
+
+import io.batondb.core.message.BranchHistory;
+import io.batondb.core.message.RoleEntry;
+import io.batondb.core.port.RowBatch;
+import io.batondb.protocol.message.Batch;
+import io.batondb.protocol.wire.WireFields;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Everything but the rows that a partition derives from its stream. It is equal on all replicas of
+ * both clusters.
+ */
+public final class PartitionState {
+  private static final long SWEEP_INTERVAL_MILLIS = 60_000;
+
+  private StreamHead head = StreamHead.EMPTY;
+  private long clock;
+  private RepairState repair = RepairState.NONE;
+  private Activation activation = new Activation(0, 0, null);
+  private BranchHistory branches = BranchHistory.startAt(0);
+
+  /**
+   * The encoded state just after the last role record, if that is an activation with no drain
+   * before it.
+   */
+  private byte @Nullable [] cutState;
+
+  private final List<RoleEntry> roleHistory = new ArrayList<>(List.of(RoleEntry.NONE));
+  private final CursorTable cursors = new CursorTable();
+  private final Map<Integer, TableState> tables = new TreeMap<>();
+
+  /**
+   * The time of the record before the last activation, and the version to which the activation
+   * raised the clock.
+   *
+   * @param previousClock null if release 0.1.0 has applied the activation
+   */
+  public record Activation(long previousTimeMillis, long version, @Nullable Long previousClock) {}
+
+  /**
+   * Returns the clock after {@code activation}. It leaves a version for the replay of a lost row.
+   */
+  public static long raiseClock(long clock, StreamRecord activation) {
+    return raiseClock(Math.max(clock, activation.getMinClock()), activation.getTimeMillis());
+  }
+
+  private static long raiseClock(long clock, long timeMillis) {
+    return Math.max(clock + 3, timeMillis * 1000);
+  }
+
+  /** Returns the lowest version to which an activation after the head would raise the clock. */
+  public long getMinActivationVersion() {
+    return raiseClock(clock, head.timeMillis());
+  }
+
+  public RepairState getRepair() {
+    return repair;
+  }
+
+  public BranchHistory getBranches() {
+    return branches;
+  }
+
+  public Activation getActivation() {
+    return activation;
+  }
+
+  public byte @Nullable [] findCutState() {
+    return cutState;
+  }
+
+  /** Returns the tables that have rows, in ascending order. */
+  public Set<Integer> getTableIds() {
+    return tables.keySet();
+  }
+
+  public Map<Integer, TableState> getTables() {
+    return Collections.unmodifiableMap(tables);
+  }
+
+  public TableHorizon getHorizon(int tableId) {
+    TableState table = tables.get(tableId);
+    return table == null ? TableHorizon.NONE : table.getHorizon();
+  }
+
+  public Horizons copyHorizons() {
+    var horizons = new HashMap<Integer, TableHorizon>();
+    tables.forEach((tableId, table) -> horizons.put(tableId, table.getHorizon()));
+    return new Horizons(head.timeMillis(), horizons);
+  }
+
+  /**
+   * Returns whether rows that are visible in {@code target} may have been reclaimed or repaired
+   * under this state.
+   */
+  public boolean hasReclaimedBeyond(PartitionState target) {
+    return repair.position() >= target.head.position()
+        || target.getTableIds().stream()
+            .anyMatch(tableId ->
+                getHorizon(tableId).reclaimTimeMillis() > target.head.timeMillis()
+                    || getHorizon(tableId).reclaimVersion() > target.getHorizon(tableId).version());
+  }
+
+  /**
+   * Returns the last position that this stream can share with one whose last role record has {@code
+   * otherEpoch}.
+   */
+  public long getSharedLimit(long otherEpoch) {
+    for (RoleEntry role : roleHistory) {
+      if (role.epoch() > otherEpoch) {
+        return role.position() - 1;
+      }
+    }
+    return otherEpoch > head.role().epoch() ? -1 : Long.MAX_VALUE;
+  }
+
+  /**
+   * Returns whether this stream is longer than that of {@code other}, and has the same role records
+   * up to its end.
+   */
+  public boolean isContinuationOf(PartitionState other) {
+    return head.position() > other.head.position()
+        && roleHistory.stream()
+            .filter(role -> role.position() <= other.head.position())
+            .toList()
+            .equals(other.roleHistory)
+        && branches.findForkPosition(other.branches, other.head.position()) == null;
+  }
+
+  public StreamHead getHead() {
+    return head;
+  }
+
+  /** Returns the highest row version in the partition. */
+  public long getClock() {
+    return clock;
+  }
+
+  public CursorTable getCursors() {
+    return cursors;
+  }
+
+  /** Returns the position of the first row of {@code tableId}, or 0 if it has none. */
+  public long getFirstPosition(int tableId) {
+    TableState table = tables.get(tableId);
+    return table == null ? 0 : table.getFirstPosition();
+  }
+
+  /**
+   * Applies the next committed record, and adds its rows to {@code rows}. It repeats the role and
+   * sequence checks of admission.
+   *
+   * @throws IllegalStateException if the record should never have been admitted
+   */
+  public void applyRecord(StreamRecord record, List<RowBatch> rows) {
+    StreamHead previous = head;
+    head = previous.advance(record);
+    branches = previous.advanceBranches(branches, head);
+    if (head.role().position() == head.position()) {
+      applyRole(record, previous);
+    } else if (record.getType() == StreamRecord.Type.HORIZON) {
+      record.getHorizonChanges().forEach(this::applyHorizon);
+    } else if (record.getType() == StreamRecord.Type.REPAIR) {
+      applyRepair(record.getRepairStep(), previous);
+    }
+    cursors.prefetchCursors(record.getBatches());
+    record.forEachBatch((batch, position) -> {
+      cursors.advance(batch, record.getEpoch(), position, head.timeMillis());
+      applyRows(batch, position, rows);
+    });
+    if (head.timeMillis() / SWEEP_INTERVAL_MILLIS
+        != previous.timeMillis() / SWEEP_INTERVAL_MILLIS) {
+      cursors.removeExpired(head.timeMillis());
+    }
+  }
+
+  private void applyRepair(RepairStep step, StreamHead previous) {
+    repair = repair.advance(step, head);
+    if (step instanceof RepairStep.Begin) {
+      // A cursor that has expired must not return with the earlier time.
+      cursors.removeExpired(previous.timeMillis());
+      clock = repair.version();
+      tables.values().forEach(table -> table.limitTime(head.timeMillis(), head.position()));
+    }
+  }
+
+  private void applyRows(Batch batch, long position, List<RowBatch> rows) {
+    if (batch.producer().kind().isBulk() ? repair.running() : batch.version() <= clock) {
+      throw new IllegalStateException(
+          "version=%d of %s at position=%d cannot follow clock=%d and %s"
+              .formatted(batch.version(), batch.producer(), position, clock, repair));
+    }
+    clock = Math.max(clock, batch.version());
+    if (batch.rows().rowCount() > 0) {
+      TableState table = tables.get(batch.tableId());
+      if (table == null) {
+        table = new TableState(position);
+        tables.put(batch.tableId(), table);
+      }
+      table.applyBatch(batch, position);
+      rows.add(new RowBatch(batch.tableId(), position, batch.version(), batch.rows()));
+    }
+  }
+
+  private void applyHorizon(HorizonChange change) {
+    TableHorizon horizon = change.horizon();
+    if (horizon == null) {
+      tables.remove(change.tableId());
+    } else {
+      Objects.requireNonNull(tables.get(change.tableId())).applyHorizon(horizon, head.position());
+      clock = Math.max(clock, horizon.version());
+    }
+  }
+
+  private void applyRole(StreamRecord record, StreamHead previous) {
+    RoleEntry role = head.role();
+    roleHistory.add(role);
+    // An epoch that follows a repair must not end the rewind of an earlier failover.
+    boolean sameOwner =
+        !previous.role().fence() && previous.role().cluster().equals(role.cluster());
+    if (role.fence() || !sameOwner) {
+      cutState = null;
+    }
+    if (!role.fence()) {
+      long previousClock = clock;
+      clock = raiseClock(clock, record);
+      activation = new Activation(previous.timeMillis(), clock, previousClock);
+      if (!sameOwner && (!previous.role().fence() || previous.role().epoch() != role.epoch() - 1)) {
+        cutState = encode();
+      }
+    }
+  }
+
+  public byte[] encode() {
+    ByteBuf output = Unpooled.buffer().writeInt(roleHistory.size());
+    roleHistory.forEach(role -> StateEncoding.writeRole(output, role));
+    output
+        .writeLong(head.position())
+        .writeLong(head.checksum())
+        .writeLong(head.byteCount())
+        .writeLong(head.timeMillis());
+    output.writeLong(clock).writeInt(tables.size());
+    tables.forEach((tableId, table) -> table.writeTo(output.writeInt(tableId)));
+    cursors.writeTo(output);
+    WireFields.writeNullable(
+        cutState,
+        output.writeLong(activation.previousTimeMillis()).writeLong(activation.version()),
+        WireFields::writeBytes);
+    repair.writeTo(output);
+    branches.writeTo(output);
+    WireFields.writeNullable(
+        activation.previousClock(), output, (value, buffer) -> buffer.writeLong(value));
+    return ByteBufUtil.getBytes(output);
+  }
+
+  public static PartitionState decode(byte[] data) {
+    ByteBuf input = Unpooled.wrappedBuffer(data);
+    var state = new PartitionState();
+    state.roleHistory.clear();
+    for (int count = input.readInt(); count > 0; count--) {
+      state.roleHistory.add(StateEncoding.readRole(input));
+    }
+    state.head =
+        new StreamHead(
+            input.readLong(),
+            input.readLong(),
+            input.readLong(),
+            input.readLong(),
+            state.roleHistory.getLast());
+    state.clock = input.readLong();
+    for (int count = input.readInt(); count > 0; count--) {
+      state.tables.put(input.readInt(), TableState.readFrom(input));
+    }
+    state.cursors.readFrom(input);
+    long previousTimeMillis = input.readLong();
+    long activationVersion = input.readLong();
+    state.cutState = WireFields.readNullable(input, WireFields::readBytes);
+    // Release 0.1.0 ends the state here.
+    state.repair = input.isReadable() ? RepairState.readFrom(input) : RepairState.NONE;
+    boolean hasBranches = input.isReadable();
+    state.branches =
+        hasBranches ? BranchHistory.readFrom(input) : BranchHistory.startAt(state.head.position());
+    state.activation =
+        new Activation(
+            previousTimeMillis,
+            activationVersion,
+            hasBranches ? WireFields.readNullable(input, ByteBuf::readLong) : null);
+    return state;
+  }
+}

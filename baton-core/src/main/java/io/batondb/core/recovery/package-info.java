@@ -1,8 +1,0 @@
-/**
- * The operator's last resorts: a new group for a partition, and the promotion of an Offline
- * cluster.
- */
-@NullMarked
-package io.batondb.core.recovery;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,8 +1,0 @@
-/**
- * Time to live, tombstone collection and the space of dropped tables. {@code docs/retention.md} has
- * the rules.
- */
-@NullMarked
-package io.batondb.core.retention;
-
-import org.jspecify.annotations.NullMarked;

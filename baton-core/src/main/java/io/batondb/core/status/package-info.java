@@ -1,5 +1,0 @@
-/** The evaluation behind the status, the health checks, the metrics and the console. */
-@NullMarked
-package io.batondb.core.status;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,215 @@
+package io.batondb.producer.load;
+
+import io.batondb.producer.PartitionWrite;
+import io.batondb.producer.ProducerPipeline;
+import io.batondb.producer.Router;
+import io.batondb.protocol.BatonException;
+import io.batondb.protocol.ErrorCode;
+import io.batondb.protocol.Limits;
+import io.batondb.protocol.cluster.LoadRecord;
+import io.batondb.protocol.message.ProducerId;
+import io.batondb.protocol.message.WriteResponse;
+import io.batondb.protocol.schema.RowBlock;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.function.LongSupplier;
+
+/**
+ * Writes consecutive chunks of a load in one epoch, starting from cursors that were read in that
+ * epoch.
+ *
+ * <p>The anchor partition gets each chunk first, with its content hash, and the other partitions
+ * get it only after the anchor's acknowledgement. So a chunk number with other content is refused
+ * before any of it is applied.
+ */
+final class ChunkWriter {
+  /** No pipeline then holds more writes than a partition keeps receipts for. */
+  static final int MAX_PENDING_CHUNKS = Limits.PRODUCER_WINDOW;
+
+  /** Receives the outcomes. Nothing follows {@link #onFailure}. */
+  interface Listener {
+    default void onPartCommitted(long chunkNumber, WriteResponse response) {}
+
+    void onChunkCommitted(long chunkNumber, LoadChunk chunk);
+
+    /**
+     * {@code exception} is a {@link ChunkGapException} if a partition's cursor is lower than
+     * expected.
+     */
+    void onFailure(BatonException exception);
+  }
+
+  private static final class PendingChunk {
+    final long number;
+    final LoadChunk chunk;
+    int uncommittedPartCount;
+
+    PendingChunk(long number, LoadChunk chunk) {
+      this.number = number;
+      this.chunk = chunk;
+      uncommittedPartCount = chunk.blocks().size();
+    }
+  }
+
+  private final LoadTarget target;
+  private final LoadRecord load;
+  private final LoadCursors cursors;
+  private final LongSupplier deadlines;
+  private final Listener listener;
+  private final int anchorPartition;
+  private final List<ProducerPipeline> pipelines = new ArrayList<>();
+  private final Deque<PendingChunk> uncommittedChunks = new ArrayDeque<>();
+  private final Deque<PendingChunk> unsentChunks = new ArrayDeque<>();
+
+  /**
+   * Whether the anchor has appended a chunk of this writer, so that no later chunk can be a
+   * mismatch.
+   */
+  private boolean hasAppended;
+
+  private boolean closed;
+
+  ChunkWriter(
+      Router router,
+      LoadTarget target,
+      LoadRecord load,
+      LoadCursors cursors,
+      LongSupplier deadlines,
+      Listener listener) {
+    this.target = target;
+    this.load = load;
+    this.cursors = cursors;
+    this.deadlines = deadlines;
+    this.listener = listener;
+    int partitionCount = cursors.partitions().size();
+    anchorPartition = target.getAnchorPartition(partitionCount);
+    ProducerId producer = target.getProducer();
+    for (int partition = 0; partition < partitionCount; partition++) {
+      pipelines.add(
+          ProducerPipeline.forProducer(
+              router,
+              partition,
+              producer,
+              Long.MAX_VALUE,
+              cursor -> failLoad(new ChunkGapException(target.loadId(), Math.max(1, cursor)))));
+    }
+  }
+
+  /** Writes the empty chunk 0. */
+  void writeOpeningChunk() {
+    writeChunk(0, LoadChunk.split(RowBlock.EMPTY, pipelines.size()));
+  }
+
+  /**
+   * Writes the chunk that follows the previous one. Fewer than {@link #MAX_PENDING_CHUNKS} may be
+   * uncommitted.
+   */
+  void writeChunk(long chunkNumber, LoadChunk chunk) {
+    if (chunk.blocks().size() != pipelines.size()) {
+      throw new IllegalArgumentException(
+          "chunk=%d has %d blocks, expected partitionCount=%d"
+              .formatted(chunkNumber, chunk.blocks().size(), pipelines.size()));
+    }
+    try {
+      load.requireAccepted(chunkNumber);
+    } catch (BatonException exception) {
+      failLoad(exception);
+      return;
+    }
+    if (chunkNumber > Limits.MAX_CHUNK_COUNT) {
+      failLoad(
+          new BatonException(
+              ErrorCode.TOO_LARGE,
+              "chunk=%d exceeds the limit of %d chunks per load"
+                  .formatted(chunkNumber, Limits.MAX_CHUNK_COUNT)));
+    } else if (!closed) {
+      var pending = new PendingChunk(chunkNumber, chunk);
+      uncommittedChunks.add(pending);
+      unsentChunks.add(pending);
+      sendToAnchor();
+    }
+  }
+
+  /** Drops all chunks without a callback. Parts that were sent may still be applied. */
+  void close() {
+    closed = true;
+    pipelines.forEach(ProducerPipeline::clear);
+  }
+
+  /**
+   * A chunk that the anchor may append must not be in flight behind one that may turn out to be a
+   * mismatch.
+   */
+  private void sendToAnchor() {
+    while (!closed
+        && !unsentChunks.isEmpty()
+        && (hasAppended
+            || isCommitted(unsentChunks.getFirst(), anchorPartition)
+            || pipelines.get(anchorPartition).isEmpty())) {
+      sendPart(unsentChunks.removeFirst(), anchorPartition);
+    }
+  }
+
+  private boolean isCommitted(PendingChunk pending, int partition) {
+    return pending.number < cursors.getCursor(partition);
+  }
+
+  private void sendPart(PendingChunk pending, int partition) {
+    long contentHash = partition == anchorPartition ? pending.chunk.contentHash() : 0;
+    var write =
+        new PartitionWrite(
+            target.tableId(),
+            target.catalogVersion(),
+            pending.chunk.blocks().get(partition),
+            load.rowVersion(),
+            contentHash,
+            cursors.epoch());
+    pipelines
+        .get(partition)
+        .submit(
+            pending.number,
+            pending.number + 1,
+            write,
+            deadlines.getAsLong(),
+            response -> handleAcknowledgement(pending, partition, response),
+            this::failLoad);
+  }
+
+  private void handleAcknowledgement(PendingChunk pending, int partition, WriteResponse response) {
+    pending.uncommittedPartCount--;
+    if (partition == anchorPartition) {
+      hasAppended |= !response.duplicate();
+      sendToOtherPartitions(pending);
+      sendToAnchor();
+    }
+    listener.onPartCommitted(pending.number, response);
+    while (!closed
+        && !uncommittedChunks.isEmpty()
+        && uncommittedChunks.getFirst().uncommittedPartCount == 0) {
+      PendingChunk committed = uncommittedChunks.removeFirst();
+      listener.onChunkCommitted(committed.number, committed.chunk);
+    }
+  }
+
+  private void sendToOtherPartitions(PendingChunk pending) {
+    for (int partition = 0; partition < pipelines.size() && !closed; partition++) {
+      if (partition == anchorPartition) {
+        continue;
+      }
+      if (isCommitted(pending, partition)) {
+        pending.uncommittedPartCount--;
+      } else {
+        sendPart(pending, partition);
+      }
+    }
+  }
+
+  private void failLoad(BatonException exception) {
+    if (!closed) {
+      close();
+      listener.onFailure(exception);
+    }
+  }
+}

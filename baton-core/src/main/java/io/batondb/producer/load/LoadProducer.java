@@ -1,0 +1,326 @@
+package io.batondb.producer.load;
+
+import io.batondb.producer.Destination;
+import io.batondb.producer.Router;
+import io.batondb.protocol.BatonException;
+import io.batondb.protocol.ErrorCode;
+import io.batondb.protocol.cluster.LoadRecord;
+import io.batondb.protocol.cluster.PairView;
+import io.batondb.protocol.message.WriteResponse;
+import io.batondb.protocol.runtime.Scheduler;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs one load from its opening to its completion, with several chunks in flight. All methods run
+ * on the router's owner thread, and the router must not be pinned to a cluster.
+ *
+ * <p>An acknowledgement holds only for its epoch, because a forced failover can move cursors back.
+ * So on every epoch change, and on a gap, the producer reads its cursors again and continues from
+ * the first chunk that a partition lacks. A resumed load starts at chunk 1, so that the anchor
+ * partition compares every committed chunk.
+ */
+public final class LoadProducer {
+  private static final Duration STANDBY_POLL_INTERVAL = Duration.ofSeconds(1);
+  private static final Duration FINAL_STANDBY_POLL_INTERVAL = Duration.ofMillis(50);
+
+  private final Router router;
+  private final LoadTarget target;
+  private final LoadSettings settings;
+  private final ChunkSource source;
+  private final LoadListener listener;
+  private final LoadCalls requests;
+  private final LoadCalls standbyRequests;
+
+  /** The chunks from {@link #firstUncommittedChunk} that have been read. */
+  private final Deque<LoadChunk> window = new ArrayDeque<>();
+
+  private long windowBytes;
+  private long firstUncommittedChunk = 1;
+
+  /** Known once the source has ended. */
+  private @Nullable Long chunkCount;
+
+  private @Nullable Long replicatedChunk;
+  private long standbyDeadlineNanos;
+  private long epoch;
+  private boolean announced;
+  private boolean reading;
+  private boolean stopped;
+  private @Nullable LoadRecord load;
+  private @Nullable Session session;
+  private Scheduler.@Nullable Cancellable viewSubscription;
+  private Scheduler.@Nullable Cancellable standbyTimer;
+
+  /** Creates a producer. The constructor may run on any thread. */
+  public LoadProducer(
+      Router router,
+      LoadTarget target,
+      LoadSettings settings,
+      ChunkSource source,
+      LoadListener listener) {
+    this.router = router;
+    this.target = target;
+    this.settings = settings;
+    this.source = source;
+    this.listener = listener;
+    requests = new LoadCalls(router, target, this::computeDeadline, this::failLoad);
+    standbyRequests = new LoadCalls(router, target, this::computeDeadline, this::failLoad);
+  }
+
+  /** Opens or resumes the load. */
+  public void start() {
+    router.awaitView(
+        computeDeadline(),
+        _ -> {
+          if (!stopped) {
+            viewSubscription = router.addViewListener(this::handleView);
+            restartSession();
+          }
+        },
+        this::failLoad);
+  }
+
+  /** Stops without a callback, and leaves the load open. */
+  public void stop() {
+    stopped = true;
+    closeSession();
+    if (viewSubscription != null) {
+      viewSubscription.cancel();
+    }
+  }
+
+  /** Returns the progress that this producer has confirmed. The Standby's is up to a second old. */
+  public LoadProgress getProgress() {
+    return new LoadProgress(firstUncommittedChunk, replicatedChunk);
+  }
+
+  private long computeDeadline() {
+    return router.computeDeadline(settings.timeout());
+  }
+
+  private void handleView(PairView view) {
+    if (!stopped && view.roles().epoch() != epoch) {
+      restartSession();
+    }
+  }
+
+  private void closeSession() {
+    requests.cancelAll();
+    cancelStandbyPoll();
+    if (session != null) {
+      session.writer.close();
+      session = null;
+    }
+  }
+
+  private void restartSession() {
+    closeSession();
+    replicatedChunk = null;
+    epoch = Objects.requireNonNull(router.getView()).roles().epoch();
+    requests.readCursors(
+        Destination.OWNER_LEADER,
+        cursors -> {
+          if (load != null) {
+            startSession(load, cursors);
+          } else {
+            requests.openLoad(cursors, opened -> startSession(opened, cursors));
+          }
+        });
+  }
+
+  private void startSession(LoadRecord opened, LoadCursors cursors) {
+    load = opened;
+    if (cursors.getNextChunk() < firstUncommittedChunk) {
+      firstUncommittedChunk = cursors.getNextChunk();
+      window.clear();
+      windowBytes = 0;
+    }
+    session = new Session(opened, cursors);
+    if (cursors.getMinCursor() == 0) {
+      session.writer.writeOpeningChunk();
+    } else {
+      session.beginRows();
+    }
+  }
+
+  /**
+   * Requests the next chunk if the window has capacity, or starts the wait for the Standby after
+   * the last.
+   */
+  private void advanceLoad() {
+    if (session == null || !session.acceptsRows || reading) {
+      return;
+    }
+    long chunkNumber = firstUncommittedChunk + window.size();
+    if (chunkCount != null && chunkNumber > chunkCount) {
+      if (window.isEmpty()) {
+        session.awaitStandby(chunkCount);
+      }
+    } else if (window.size() < ChunkWriter.MAX_PENDING_CHUNKS
+        && windowBytes < settings.maxWindowBytes()) {
+      reading = true;
+      Scheduler scheduler = router.getScheduler();
+      source.readChunk(
+          chunkNumber,
+          chunk -> scheduler.execute(() -> receiveChunk(chunkNumber, chunk)),
+          exception -> scheduler.execute(() -> failLoad(exception)));
+    }
+  }
+
+  private void receiveChunk(long chunkNumber, @Nullable LoadChunk chunk) {
+    reading = false;
+    if (chunk == null && chunkCount != null) {
+      failLoad(
+          new BatonException(
+              ErrorCode.CHUNK_MISMATCH,
+              "the input of loadId=%s had chunkCount=%d, but now lacks chunk=%d"
+                  .formatted(target.loadId(), chunkCount, chunkNumber)));
+    } else if (chunk == null) {
+      chunkCount = chunkNumber - 1;
+    } else if (chunkNumber == firstUncommittedChunk + window.size()) {
+      window.add(chunk);
+      windowBytes += chunk.byteCount();
+      if (session != null && session.acceptsRows) {
+        session.writer.writeChunk(chunkNumber, chunk);
+      }
+    }
+    advanceLoad();
+  }
+
+  private void pollStandby() {
+    cancelStandbyPoll();
+    standbyRequests.readReplicatedChunk(chunkNumber -> {
+      updateReplicatedChunk(chunkNumber);
+      boolean isFinal = session != null && session.awaitsStandby;
+      if (isFinal && isStandbyWaitOver()) {
+        requests.completeLoad(
+            firstUncommittedChunk - 1,
+            _ -> {
+              stop();
+              listener.onCompleted(getProgress());
+            });
+      } else {
+        Duration interval = isFinal ? FINAL_STANDBY_POLL_INTERVAL : STANDBY_POLL_INTERVAL;
+        standbyTimer = router.getScheduler().schedule(interval, this::pollStandby);
+      }
+    });
+  }
+
+  /**
+   * Replicas differ in how far they have applied, but a cluster loses nothing while it is the
+   * Standby.
+   */
+  private void updateReplicatedChunk(@Nullable Long chunkNumber) {
+    if (!requests.hasStandby()) {
+      replicatedChunk = null;
+    } else if (chunkNumber != null && (replicatedChunk == null || chunkNumber > replicatedChunk)) {
+      replicatedChunk = chunkNumber;
+      standbyDeadlineNanos = router.computeDeadline(settings.standbyTimeout());
+    }
+  }
+
+  private boolean isStandbyWaitOver() {
+    if (getProgress().hasStandbyCaughtUp()) {
+      return true;
+    }
+    long overdueNanos = router.getScheduler().getNanoTime() - standbyDeadlineNanos;
+    if (Objects.requireNonNull(router.getView()).roles().getActive() == null) {
+      // This may be a forced failover, after which the lost chunks can be sent again.
+      return Duration.ofNanos(overdueNanos).compareTo(settings.timeout()) >= 0;
+    }
+    return overdueNanos >= 0 || !requests.hasStandby();
+  }
+
+  private void cancelStandbyPoll() {
+    standbyRequests.cancelAll();
+    if (standbyTimer != null) {
+      standbyTimer.cancel();
+    }
+  }
+
+  private void failLoad(BatonException exception) {
+    if (!stopped) {
+      stop();
+      listener.onFailure(exception);
+    }
+  }
+
+  /** The writes that follow one reading of the cursors. */
+  private final class Session implements ChunkWriter.Listener {
+    final LoadRecord record;
+    final LoadCursors cursors;
+    final ChunkWriter writer;
+
+    /** Whether every partition has chunk 0. */
+    boolean acceptsRows;
+
+    boolean awaitsStandby;
+
+    Session(LoadRecord record, LoadCursors cursors) {
+      this.record = record;
+      this.cursors = cursors;
+      writer =
+          new ChunkWriter(
+              router, target, record, cursors, LoadProducer.this::computeDeadline, this);
+    }
+
+    void beginRows() {
+      acceptsRows = true;
+      pollStandby();
+      if (!announced) {
+        announced = true;
+        listener.onOpened(record, cursors.getNextChunk());
+      }
+      long chunkNumber = firstUncommittedChunk;
+      for (LoadChunk chunk : window) {
+        writer.writeChunk(chunkNumber++, chunk);
+      }
+      advanceLoad();
+    }
+
+    void awaitStandby(long inputChunkCount) {
+      long committedChunkCount = cursors.getCommittedChunkCount(record);
+      if (committedChunkCount > inputChunkCount) {
+        failLoad(
+            new BatonException(
+                ErrorCode.CHUNK_MISMATCH,
+                "loadId=%s was saved with %d chunks, but this input has %d"
+                    .formatted(target.loadId(), committedChunkCount, inputChunkCount)));
+      } else if (!awaitsStandby) {
+        awaitsStandby = true;
+        standbyDeadlineNanos = router.computeDeadline(settings.standbyTimeout());
+        pollStandby();
+      }
+    }
+
+    @Override
+    public void onPartCommitted(long chunkNumber, WriteResponse response) {
+      listener.onPartCommitted(chunkNumber, response);
+    }
+
+    @Override
+    public void onChunkCommitted(long chunkNumber, LoadChunk chunk) {
+      if (chunkNumber == 0) {
+        beginRows();
+        return;
+      }
+      windowBytes -= window.removeFirst().byteCount();
+      firstUncommittedChunk = chunkNumber + 1;
+      listener.onChunkCommitted(chunkNumber, chunk);
+      advanceLoad();
+    }
+
+    @Override
+    public void onFailure(BatonException exception) {
+      if (exception instanceof ChunkGapException) {
+        restartSession();
+      } else {
+        failLoad(exception);
+      }
+    }
+  }
+}

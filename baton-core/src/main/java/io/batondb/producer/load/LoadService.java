@@ -1,0 +1,163 @@
+package io.batondb.producer.load;
+
+import io.batondb.producer.Destination;
+import io.batondb.producer.PartitionWrite;
+import io.batondb.producer.Router;
+import io.batondb.protocol.BatonException;
+import io.batondb.protocol.ErrorCode;
+import io.batondb.protocol.Limits;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The load operations of the HTTP API. It keeps no state but a cache, so each request may go to
+ * another server. All methods run on the router's owner thread, once the router has a view. Each
+ * calls exactly one of its callbacks, possibly before it returns.
+ */
+public final class LoadService {
+  private final Router router;
+  private final LoadRecordCache records = new LoadRecordCache();
+
+  /** Creates the service. With a pinned {@code router}, chunks never go to the other cluster. */
+  public LoadService(Router router) {
+    this.router = router;
+  }
+
+  /**
+   * Saves a chunk in every partition, and opens the load if necessary. After a retryable failure, a
+   * part of the chunk may be committed, and it must be sent again.
+   *
+   * @param requiredEpoch see {@link PartitionWrite#requiredEpoch}
+   * @param onCommitted gets the load's next chunk
+   * @param onFailure gets a {@link ChunkGapException} if an earlier chunk is missing
+   */
+  public void putChunk(
+      LoadTarget target,
+      long chunkNumber,
+      LoadChunk chunk,
+      long requiredEpoch,
+      long deadlineNanos,
+      LongConsumer onCommitted,
+      Consumer<? super BatonException> onFailure) {
+    BatonException refusal =
+        chunkNumber < 1 || chunkNumber > Limits.MAX_CHUNK_COUNT
+            ? BatonException.invalid(
+                "chunk=%d must be from 1 to %d", chunkNumber, Limits.MAX_CHUNK_COUNT)
+            : router.findWriteRefusal(requiredEpoch);
+    if (refusal != null) {
+      onFailure.accept(refusal);
+      return;
+    }
+    var requests = new LoadCalls(router, target, () -> deadlineNanos, onFailure);
+    requests.readCursors(
+        Destination.OWNER_LEADER,
+        cursors -> {
+          if (chunkNumber > cursors.getNextChunk()) {
+            onFailure.accept(new ChunkGapException(target.loadId(), cursors.getNextChunk()));
+            return;
+          }
+          records.openLoad(
+              target,
+              requests,
+              cursors,
+              load -> {
+                var writer =
+                    new ChunkWriter(
+                        router,
+                        target,
+                        load,
+                        cursors,
+                        () -> deadlineNanos,
+                        new ChunkWriter.Listener() {
+                          @Override
+                          public void onChunkCommitted(long committedNumber, LoadChunk committed) {
+                            if (committedNumber == chunkNumber) {
+                              onCommitted.accept(Math.max(chunkNumber + 1, cursors.getNextChunk()));
+                            }
+                          }
+
+                          @Override
+                          public void onFailure(BatonException exception) {
+                            if (exception.getCode() == ErrorCode.UNAVAILABLE) {
+                              records.invalidateRecord(target);
+                            }
+                            onFailure.accept(exception);
+                          }
+                        });
+                if (cursors.getMinCursor() == 0) {
+                  writer.writeOpeningChunk();
+                }
+                writer.writeChunk(chunkNumber, chunk);
+              });
+        });
+  }
+
+  /**
+   * Reads the progress of a load, on a server of either cluster. It fails with NOT_FOUND if the
+   * load was never opened.
+   */
+  public void getProgress(
+      LoadTarget target,
+      long deadlineNanos,
+      Consumer<LoadProgress> onProgress,
+      Consumer<? super BatonException> onFailure) {
+    var requests = new LoadCalls(router, target, () -> deadlineNanos, onFailure);
+    var owner = new Destination.Leader(Objects.requireNonNull(router.getView()).roles().getOwner());
+    requests.readCursors(
+        owner,
+        cursors -> {
+          if (cursors.getMaxCursor() > 0) {
+            reportProgress(requests, cursors, onProgress);
+          } else {
+            requests.getLoad(_ -> reportProgress(requests, cursors, onProgress));
+          }
+        });
+  }
+
+  /**
+   * Closes a load, so that every later chunk is refused. It does not wait for the Standby.
+   *
+   * @param expectedChunkCount the number of chunks that the caller has sent, or null for as many as
+   *     are committed
+   * @param onFailure gets a {@link ChunkGapException} if a chunk is missing or only partly
+   *     committed
+   */
+  public void completeLoad(
+      LoadTarget target,
+      @Nullable Long expectedChunkCount,
+      long deadlineNanos,
+      Consumer<LoadProgress> onProgress,
+      Consumer<? super BatonException> onFailure) {
+    var requests = new LoadCalls(router, target, () -> deadlineNanos, onFailure);
+    requests.readCursors(
+        Destination.OWNER_LEADER,
+        cursors ->
+            requests.getLoad(load -> {
+              long committedCount = cursors.getCommittedChunkCount(load);
+              long chunkCount = Objects.requireNonNullElse(expectedChunkCount, committedCount);
+              if (chunkCount < committedCount) {
+                onFailure.accept(
+                    BatonException.conflict(
+                        "loadId=%s has %d chunks, not chunkCount=%d",
+                        target.loadId(), committedCount, chunkCount));
+              } else if (cursors.getNextChunk() <= chunkCount) {
+                onFailure.accept(new ChunkGapException(target.loadId(), cursors.getNextChunk()));
+              } else {
+                requests.completeLoad(
+                    chunkCount, _ -> reportProgress(requests, cursors, onProgress));
+              }
+            }));
+  }
+
+  private static void reportProgress(
+      LoadCalls requests, LoadCursors cursors, Consumer<LoadProgress> onProgress) {
+    long nextChunk = cursors.getNextChunk();
+    requests.readReplicatedChunk(replicatedChunk ->
+        onProgress.accept(
+            new LoadProgress(
+                nextChunk,
+                replicatedChunk == null ? null : Math.min(replicatedChunk, nextChunk - 1))));
+  }
+}

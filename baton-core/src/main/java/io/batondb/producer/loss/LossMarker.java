@@ -1,0 +1,209 @@
+package io.batondb.producer.loss;
+
+import io.batondb.protocol.message.LookupRequest;
+import io.batondb.protocol.message.LookupResponse;
+import io.batondb.protocol.message.LostBatch;
+import io.batondb.protocol.message.LostRow;
+import io.batondb.protocol.message.ProducerId;
+import io.batondb.protocol.message.ReplayCheckRequest;
+import io.batondb.protocol.schema.ExpiryRule;
+import io.batondb.protocol.schema.RowBlock;
+import io.batondb.protocol.schema.RowCodec;
+import io.batondb.protocol.schema.Table;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Compares lost keys of one table with the Active's rows.
+ *
+ * <p>The rule: a lost row is missing unless the stored row is newer. A client write that followed
+ * the failover is newer. Otherwise the higher version is, and of equal versions the row that came
+ * later from its producer.
+ */
+final class LossMarker {
+  private final ActivePartition partition;
+  private final int tableId;
+  private final @Nullable Table table;
+  private final @Nullable ExpiryRule expiryRule;
+  private final List<LostKey> keys;
+  private final Consumer<List<MarkedRow>> onRows;
+  private final List<MarkedRow> markedRows = new ArrayList<>();
+  private int pendingCount;
+
+  private record StoredRow(long version, byte @Nullable [] value) {}
+
+  /** A lost key whose stored row a replay would replace, if that is older. */
+  private record Comparison(LostKey key, StoredRow stored) {}
+
+  private LossMarker(
+      ActivePartition partition, List<LostKey> keys, Consumer<List<MarkedRow>> onRows) {
+    this.partition = partition;
+    this.keys = keys;
+    this.onRows = onRows;
+    tableId = keys.getFirst().getWinner().tableId();
+    table = partition.catalog().findTable(tableId);
+    expiryRule = table == null ? null : new RowCodec(table.schema()).findExpiryRule();
+  }
+
+  /**
+   * Passes the marked winner of each of {@code keys}, which are of one table, to {@code onRows}.
+   */
+  static void markKeys(
+      ActivePartition partition, List<LostKey> keys, Consumer<List<MarkedRow>> onRows) {
+    new LossMarker(partition, keys, onRows).lookUpNextKeys();
+  }
+
+  private void lookUpNextKeys() {
+    if (markedRows.size() == keys.size()) {
+      onRows.accept(markedRows);
+      return;
+    }
+    List<LostKey> nextKeys =
+        keys.stream().skip(markedRows.size()).limit(LookupRequest.MAX_KEYS).toList();
+    partition.callLeader(
+        new LookupRequest(
+            partition.range().partition(),
+            tableId,
+            nextKeys.stream().map(key -> key.getWinner().key()).toList()),
+        LookupResponse.class,
+        response -> compareRows(nextKeys.subList(0, response.keyCount()), response.rows()));
+  }
+
+  private void compareRows(List<LostKey> returnedKeys, RowBlock storedRows) {
+    var ties = new ArrayList<Comparison>();
+    RowBlock.Reader reader = storedRows.createReader();
+    boolean hasRow = reader.advance();
+    for (LostKey key : returnedKeys) {
+      if (hasRow && Arrays.equals(reader.copyKey(), key.getWinner().key())) {
+        var comparison =
+            new Comparison(
+                key, new StoredRow(reader.getVersion(RowBlock.NO_VERSION), reader.copyValue()));
+        if (!tryMarkByVersion(comparison)) {
+          ties.add(comparison);
+        }
+        hasRow = reader.advance();
+      } else {
+        markMissing(key, null);
+      }
+    }
+    checkProducers(ties);
+  }
+
+  /** Returns false if the stored row may be another row of the lost row's version. */
+  private boolean tryMarkByVersion(Comparison comparison) {
+    LostKey key = comparison.key();
+    LostRow row = key.getWinner();
+    StoredRow stored = comparison.stored();
+    boolean sameVersion = stored.version() == row.version();
+    if (stored.version() < key.getSafeVersion()) {
+      markMissing(key, stored);
+    } else if (Arrays.equals(stored.value(), row.value())) {
+      markRow(row, MarkedRow.State.RECOVERED, 0);
+    } else if (stored.version() > key.getSafeVersion()
+        && !key.isOutrankedRow(stored.version(), stored.value())
+        && !(sameVersion && row.version() < partition.range().activationVersion())) {
+      markRow(row, MarkedRow.State.SUPERSEDED, 0);
+    } else if (sameVersion && !hasCursor(row)) {
+      markRow(row, MarkedRow.State.SUPERSEDED, 0);
+    } else if (row.kind().isBulk()) {
+      return false;
+    } else {
+      markMissing(key, stored);
+    }
+    return true;
+  }
+
+  /** Returns whether the partition's cursors still show what has followed {@code row}. */
+  private boolean hasCursor(LostRow row) {
+    return (row.producer() != null || row.kind() == ProducerId.Kind.LOAD)
+        && partition.streamTimeMillis() - partition.range().cutTimeMillis()
+            < row.kind().getRetentionMillis();
+  }
+
+  /** The check follows the look-up, so a batch that is not overtaken now was not overtaken then. */
+  private void checkProducers(List<Comparison> ties) {
+    List<LostBatch> batches =
+        ties.stream()
+            .filter(LossMarker::hasSameVersion)
+            .map(tie -> tie.key().getWinner().getBatch())
+            .distinct()
+            .toList();
+    if (batches.isEmpty()) {
+      checkOtherExports(ties, Set.of());
+      return;
+    }
+    partition.callLeader(
+        new ReplayCheckRequest(
+            partition.range().partition(), tableId, partition.range().cutPosition(), batches),
+        ReplayCheckRequest.Response.class,
+        response -> checkOtherExports(ties, Set.copyOf(response.overtakenBatches())));
+  }
+
+  private static boolean hasSameVersion(Comparison tie) {
+    return tie.stored().version() == tie.key().getWinner().version();
+  }
+
+  private void checkOtherExports(List<Comparison> ties, Set<LostBatch> overtakenBatches) {
+    pendingCount = ties.size() + 1;
+    for (Comparison tie : ties) {
+      LostRow row = tie.key().getWinner();
+      if (hasSameVersion(tie) && overtakenBatches.contains(row.getBatch())) {
+        markTie(tie, true);
+      } else {
+        OtherExports.findNewerMutation(
+            partition, row, tie.stored().value(), newer -> markTie(tie, newer));
+      }
+    }
+    finishPending();
+  }
+
+  private void markTie(Comparison tie, boolean storedRowIsNewer) {
+    if (storedRowIsNewer) {
+      markRow(tie.key().getWinner(), MarkedRow.State.SUPERSEDED, 0);
+    } else {
+      markMissing(tie.key(), tie.stored());
+    }
+    finishPending();
+  }
+
+  private void finishPending() {
+    if (--pendingCount == 0) {
+      lookUpNextKeys();
+    }
+  }
+
+  /**
+   * Marks a key whose {@code stored} row is older or absent. The row store lets an equal version
+   * win, and every later client write is above the stored row, so its version is enough to replace
+   * it.
+   */
+  private void markMissing(LostKey key, @Nullable StoredRow stored) {
+    LostRow row = key.getWinner();
+    long version = Math.max(key.getSafeVersion(), stored == null ? 1 : stored.version());
+    // An expired row still acts as a delete, so it is missing while an older row is visible.
+    boolean hidesRow =
+        stored != null
+            && stored.value() != null
+            && !hasExpired(stored.version(), row.key(), stored.value());
+    if (!hidesRow && hasExpired(version, row.key(), row.value())) {
+      markRow(row, MarkedRow.State.EXPIRED, 0);
+    } else {
+      markRow(row, MarkedRow.State.MISSING, version);
+    }
+  }
+
+  private boolean hasExpired(long version, byte[] key, byte @Nullable [] value) {
+    byte[] data = value == null ? new byte[0] : value;
+    return expiryRule != null
+        && expiryRule.getExpiryMicros(version, key, 0, data, 0, data.length)
+            <= partition.streamTimeMillis() * 1000;
+  }
+
+  private void markRow(LostRow row, MarkedRow.State state, long replayVersion) {
+    markedRows.add(new MarkedRow(partition.range().partition(), table, row, state, replayVersion));
+  }
+}

@@ -1,0 +1,62 @@
+package io.batondb.producer.loss;
+
+import io.batondb.protocol.message.LostRow;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The lost mutations of one key in one report. Only the one that the old Active stored can be
+ * missing.
+ */
+final class LostKey {
+  private final long activationVersion;
+  private final Set<Fingerprint> outrankedRows = new HashSet<>();
+  private LostRow winner;
+
+  private record Fingerprint(long version, int valueHash) {}
+
+  LostKey(LostRow first, long activationVersion) {
+    winner = first;
+    this.activationVersion = activationVersion;
+  }
+
+  boolean hasKeyOf(LostRow row) {
+    return row.tableId() == winner.tableId() && Arrays.equals(row.key(), winner.key());
+  }
+
+  /** Adds the key's next mutation by position, and returns the one that loses. */
+  LostRow addRow(LostRow row) {
+    LostRow loser = row.version() >= winner.version() ? winner : row;
+    if (row.version() >= winner.version()) {
+      winner = row;
+    }
+    if (loser.kind().isBulk() && loser.version() >= activationVersion - 1) {
+      outrankedRows.add(new Fingerprint(loser.version(), Arrays.hashCode(loser.value())));
+    }
+    return loser;
+  }
+
+  /** Returns the mutation with the highest version, and among equal versions the last. */
+  LostRow getWinner() {
+    return winner;
+  }
+
+  /**
+   * Returns the version that replaces only rows which are older than the winner, whatever is
+   * written meanwhile: it is below the winner's own, and below every client write since the
+   * failover.
+   */
+  long getSafeVersion() {
+    return Math.min(winner.version(), activationVersion - 1) - 1;
+  }
+
+  /**
+   * Returns whether a stored row is an outranked mutation that its load or link has sent again.
+   * Only those that are not below the activation are known, because their version does not show it.
+   */
+  boolean isOutrankedRow(long version, byte @Nullable [] value) {
+    return outrankedRows.contains(new Fingerprint(version, Arrays.hashCode(value)));
+  }
+}

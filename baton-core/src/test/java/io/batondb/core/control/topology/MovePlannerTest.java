@@ -1,0 +1,128 @@
+package io.batondb.core.control.topology;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.batondb.protocol.cluster.ServerInfo;
+import io.batondb.protocol.cluster.Topology;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.IntSummaryStatistics;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class MovePlannerTest {
+  private static final String CLUSTER = "east";
+
+  private static List<ServerInfo> createServers(int count, int zoneCount) {
+    return IntStream.rangeClosed(1, count)
+        .mapToObj(id ->
+            new ServerInfo(
+                id, "s" + id, CLUSTER, "z" + id % zoneCount, "host:" + id, "http://host"))
+        .toList();
+  }
+
+  private static Topology planUntilStable(Topology start, Set<Integer> vacated, Set<Integer> hot) {
+    List<Integer> usable =
+        start.servers().stream().map(ServerInfo::id).filter(id -> !vacated.contains(id)).toList();
+    Topology topology = start;
+    for (int round = 0; round < 2000; round++) {
+      List<List<Integer>> next =
+          MovePlanner.planPlacement(
+              topology, CLUSTER, new MovePlanner.Conditions(usable, vacated, Map.of(), hot));
+      if (next.equals(topology.getPlacement(CLUSTER))) {
+        return topology;
+      }
+      var newReplicaCounts = new HashMap<Integer, Integer>();
+      for (int partition = 0; partition < next.size(); partition++) {
+        var added = new HashSet<>(next.get(partition));
+        assertThat(added).hasSize(3);
+        topology.getReplicas(CLUSTER, partition).forEach(added::remove);
+        assertThat(added).hasSizeLessThanOrEqualTo(1);
+        added.forEach(serverId -> newReplicaCounts.merge(serverId, 1, Integer::sum));
+      }
+      assertThat(newReplicaCounts.values()).allMatch(count -> count <= 2);
+      topology = topology.withPlacement(CLUSTER, next);
+    }
+    throw new AssertionError("the placement keeps changing");
+  }
+
+  private static IntSummaryStatistics countReplicas(Topology topology, Set<Integer> vacated) {
+    return topology.servers().stream()
+        .filter(server -> !vacated.contains(server.id()))
+        .mapToInt(server -> topology.getPartitions(server).size())
+        .summaryStatistics();
+  }
+
+  static IntStream generateSeeds() {
+    return IntStream.range(0, 60);
+  }
+
+  @ParameterizedTest(name = "seed={0}")
+  @MethodSource("generateSeeds")
+  void growthAndDrainConvergeToAnEvenPlacement(int seed) {
+    var random = new SplittableRandom(seed);
+    int finalCount = random.nextInt(5, 14);
+    List<ServerInfo> servers = createServers(finalCount, finalCount);
+    Topology small =
+        Placement.createTopology(
+            "pair", servers.subList(0, random.nextInt(3, finalCount)), 1 << random.nextInt(0, 8));
+    Set<Integer> vacated = Set.of(random.nextInt(1, finalCount + 1));
+
+    Topology result =
+        planUntilStable(small.withServers(servers, List.copyOf(vacated)), vacated, Set.of());
+
+    assertThat(result.getPlacement(CLUSTER))
+        .allSatisfy(replicas -> assertThat(replicas).doesNotContainAnyElementsOf(vacated));
+    IntSummaryStatistics counts = countReplicas(result, vacated);
+    assertThat(counts.getMax() - counts.getMin()).isLessThanOrEqualTo(1);
+  }
+
+  @ParameterizedTest(name = "serverCount={0}")
+  @ValueSource(ints = {3, 4, 5, 7, 40})
+  void everyPartitionSpansThreeZones(int serverCount) {
+    Topology topology = Placement.createTopology("pair", createServers(serverCount, 3), 256);
+
+    assertThat(topology.getPlacement(CLUSTER))
+        .allSatisfy(
+            replicas -> assertThat(replicas.stream().map(id -> id % 3).distinct()).hasSize(3));
+  }
+
+  @Test
+  void hotPartitionsEndOnDifferentServers() {
+    Topology topology = Placement.createTopology("pair", createServers(9, 3), 64);
+    Set<Integer> hot = Set.of(0, 9, 18);
+    assertThat(
+            hot.stream()
+                .flatMap(partition -> topology.getReplicas(CLUSTER, partition).stream())
+                .distinct())
+        .hasSizeLessThan(9);
+
+    Topology result = planUntilStable(topology, Set.of(), hot);
+
+    assertThat(hot.stream().flatMap(partition -> result.getReplicas(CLUSTER, partition).stream()))
+        .doesNotHaveDuplicates();
+  }
+
+  @Test
+  void partitionInMotionDoesNotMoveAgain() {
+    Topology topology =
+        Placement.createTopology("pair", createServers(3, 9), 1)
+            .withServers(createServers(5, 9), List.of());
+
+    List<List<Integer>> next =
+        MovePlanner.planPlacement(
+            topology,
+            CLUSTER,
+            new MovePlanner.Conditions(
+                List.of(2, 3, 4, 5), Set.of(1), Map.of(0, List.of(3)), Set.of()));
+
+    assertThat(next).isEqualTo(topology.getPlacement(CLUSTER));
+  }
+}

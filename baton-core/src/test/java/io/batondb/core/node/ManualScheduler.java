@@ -1,0 +1,61 @@
+package io.batondb.core.node;
+
+import io.batondb.protocol.runtime.Scheduler;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
+
+/** Clocks and a task queue that move only when a test says so. Timers never fire. */
+public final class ManualScheduler implements Scheduler {
+  private static final long ORIGIN_MICROS = 1_800_000_000_000_000L;
+
+  private final RandomGenerator random = new SplittableRandom(1);
+  private final Queue<Runnable> tasks = new ArrayDeque<>();
+  private long nanoTime = Duration.ofHours(1).toNanos();
+  private long wallErrorMicros;
+
+  public void advanceTime(Duration duration) {
+    nanoTime += duration.toNanos();
+  }
+
+  public void stepWallClock(Duration step) {
+    wallErrorMicros += step.toNanos() / 1000;
+  }
+
+  public void runTasks() {
+    while (!tasks.isEmpty()) {
+      tasks.remove().run();
+    }
+  }
+
+  public long getTrueMicros() {
+    return ORIGIN_MICROS + nanoTime / 1000;
+  }
+
+  @Override
+  public long getNanoTime() {
+    return nanoTime;
+  }
+
+  @Override
+  public long getWallMicros() {
+    return getTrueMicros() + wallErrorMicros;
+  }
+
+  @Override
+  public RandomGenerator getRandom() {
+    return random;
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    tasks.add(task);
+  }
+
+  @Override
+  public Cancellable schedule(Duration delay, Runnable task) {
+    return () -> {};
+  }
+}

@@ -1,0 +1,192 @@
+package io.batondb.producer;
+
+import io.batondb.protocol.BatonException;
+import io.batondb.protocol.ErrorCode;
+import io.batondb.protocol.Message;
+import io.batondb.protocol.cluster.PairView;
+import io.batondb.protocol.message.AdminRequest;
+import io.batondb.protocol.message.Failure;
+import io.batondb.protocol.runtime.Scheduler;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An idempotent request that is retried until it succeeds, fails permanently or reaches its
+ * deadline.
+ */
+final class Call<T extends Message> implements Operation, Scheduler.Cancellable {
+  /** What to send where, and how to deliver the result. */
+  record Specification<T>(
+      Destination destination,
+      Function<PairView, ? extends Message> createRequest,
+      Class<T> responseType,
+      long deadlineNanos,
+      Consumer<? super T> onResponse,
+      Consumer<? super BatonException> onFailure) {}
+
+  private final Router router;
+  private final Specification<T> specification;
+  private final Backoff backoff;
+  private final Set<ServerConnection> failedConnections = new LinkedHashSet<>();
+  private @Nullable Message request;
+  private @Nullable Route route;
+  private @Nullable Failure lastFailure;
+  private int attemptCount;
+  private int indeterminateCount;
+  private boolean inFlight;
+  private boolean finished;
+
+  Call(Router router, Specification<T> specification) {
+    this.router = router;
+    this.specification = specification;
+    backoff = Backoff.forRequests(router.getScheduler());
+  }
+
+  void start() {
+    router.getOperations().add(this, getDeadlineNanos());
+    onRouteChange();
+  }
+
+  @Override
+  public void onRouteChange() {
+    Route next = findRoute();
+    if (next != null && (route == null || isWorthResending(route, next))) {
+      sendAttempt(next);
+    }
+  }
+
+  private @Nullable Route findRoute() {
+    PairView view = router.getView();
+    if (finished || view == null) {
+      return null;
+    }
+    request = specification.createRequest().apply(view);
+    try {
+      return router.findRoute(view, specification.destination(), request, failedConnections);
+    } catch (BatonException e) {
+      router.getScheduler().execute(() -> failCall(e));
+      return null;
+    }
+  }
+
+  private boolean isWorthResending(Route current, Route next) {
+    if (!inFlight) {
+      return !backoff.isWaiting() || !next.equals(current);
+    }
+    if (next.hasSameServer(current)) {
+      return false;
+    }
+    Destination destination = specification.destination();
+    boolean hasChoice =
+        destination instanceof Destination.Replica || destination instanceof Destination.AnyServer;
+    return !hasChoice || (!current.connection().isResponsive() && next.connection().isResponsive());
+  }
+
+  private void sendAttempt(Route next) {
+    backoff.cancel();
+    route = next;
+    inFlight = true;
+    indeterminateCount++;
+    int attemptNumber = ++attemptCount;
+    router.sendAttempt(
+        next,
+        Objects.requireNonNull(request),
+        response -> receiveResponse(attemptNumber, next, response));
+  }
+
+  private void receiveResponse(int attemptNumber, Route attemptRoute, Message response) {
+    if (finished) {
+      return;
+    }
+    Failure failure = findFailure(attemptRoute, response);
+    if (failure == null) {
+      cancel();
+      specification.onResponse().accept(specification.responseType().cast(response));
+      return;
+    }
+    if (failure.code() != ErrorCode.OUTCOME_UNKNOWN) {
+      indeterminateCount--;
+    }
+    if (attemptNumber != attemptCount) {
+      return;
+    }
+    if (failure.code().isRetryable()) {
+      retryAfterFailure(attemptRoute, failure);
+    } else {
+      failCall(failure.toException());
+    }
+  }
+
+  /**
+   * Also rejects the status of a server that has missed a role change, unless its cluster was asked
+   * for.
+   */
+  private @Nullable Failure findFailure(Route attemptRoute, Message response) {
+    long epoch = attemptRoute.roles().epoch();
+    if (response instanceof AdminRequest.StatusResponse reply
+        && reply.status().epoch() < epoch
+        && !(specification.destination() instanceof Destination.AnyServer server
+            && server.cluster() != null)) {
+      String message =
+          "the server has epoch=%d, expected epoch=%d".formatted(reply.status().epoch(), epoch);
+      return new Failure(ErrorCode.UNAVAILABLE, message, reply.status().epoch(), 0);
+    }
+    return response instanceof Failure failure ? failure : null;
+  }
+
+  private void retryAfterFailure(Route failedRoute, Failure failure) {
+    inFlight = false;
+    lastFailure = failure;
+    if (!failedConnections.add(failedRoute.connection())) {
+      // Every candidate has failed once, so the next round begins.
+      failedConnections.retainAll(List.of(failedRoute.connection()));
+    }
+    Route next = findRoute();
+    if (next != null
+        && (next.isNewerThan(failedRoute)
+            || (!next.hasSameServer(failedRoute) && backoff.tryImmediateRetry()))) {
+      sendAttempt(next);
+    } else {
+      backoff.scheduleRetry(this::onRouteChange);
+    }
+  }
+
+  @Override
+  public long getDeadlineNanos() {
+    return specification.deadlineNanos();
+  }
+
+  @Override
+  public void expire(long nowNanos) {
+    if (nowNanos >= getDeadlineNanos()) {
+      BatonException cause = router.createTimeoutException(lastFailure);
+      failCall(
+          indeterminateCount > 0 && isMutation(request)
+              ? RoutingErrors.createOutcomeUnknown(cause)
+              : cause);
+    }
+  }
+
+  private static boolean isMutation(@Nullable Message message) {
+    return message instanceof AdminRequest && !(message instanceof AdminRequest.Query);
+  }
+
+  private void failCall(BatonException exception) {
+    if (!finished) {
+      cancel();
+      specification.onFailure().accept(exception);
+    }
+  }
+
+  @Override
+  public void cancel() {
+    finished = true;
+    backoff.cancel();
+    router.getOperations().remove(this);
+  }
+}

@@ -1,0 +1,13 @@
+package io.batondb.producer;
+
+/** Work that waits for a route or a response, until a deadline. */
+interface Operation {
+  /** Called after a push, or a change of a connection's state, that may have changed a route. */
+  void onRouteChange();
+
+  /** Fails the work whose deadline is at or before {@code nowNanos}. */
+  void expire(long nowNanos);
+
+  /** Returns the earliest deadline of the remaining work. */
+  long getDeadlineNanos();
+}

@@ -1,0 +1,399 @@
+package io.batondb.producer;
+
+import io.batondb.protocol.BatonException;
+import io.batondb.protocol.ErrorCode;
+import io.batondb.protocol.Limits;
+import io.batondb.protocol.Message;
+import io.batondb.protocol.message.Batch;
+import io.batondb.protocol.message.Failure;
+import io.batondb.protocol.message.ProducerId;
+import io.batondb.protocol.message.WriteRequest;
+import io.batondb.protocol.message.WriteResponse;
+import io.batondb.protocol.runtime.Scheduler;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One producer's ordered window of writes to one partition. It sends them to the Active's leader
+ * without waiting for each other, and resends them in order across leaders and epochs.
+ *
+ * <p>Acknowledgements are delivered in the order of submission. A failure has the code
+ * OUTCOME_UNKNOWN unless every attempt was refused. The exception is a load's or link's error that
+ * is not retryable, which keeps its code. A write has left the window when its callback runs, so
+ * the callback may submit the next.
+ *
+ * <p>A server treats every sequence up to the cursor as a duplicate, so the cursor must never pass
+ * a write that still waits for its answer. Therefore {@code previous} never skips a write of the
+ * window: a later write is stored only after all those before it.
+ */
+public final class ProducerPipeline {
+  private final Router router;
+  private final int partition;
+  private final long maxBytes;
+
+  /** Null if the pipeline assigns the sequences itself. */
+  private final @Nullable LongConsumer onGap;
+
+  private final Backoff backoff;
+  private final Operation operation = new WindowOperation();
+  private final List<InFlightWrite> window = new ArrayList<>();
+  private ProducerId producer;
+  private long windowBytes;
+  private long lastSequence;
+  private long knownCursor;
+  private long attemptCount;
+
+  /**
+   * Whether a role change can make a write fail. Otherwise no role needs to be checked per write.
+   */
+  private boolean mayBeRefused;
+
+  /** How many writes may be in flight. OVERLOADED sets it to 1, and each acknowledgement adds 1. */
+  private int sendLimit = Limits.PRODUCER_WINDOW;
+
+  private @Nullable Route route;
+  private @Nullable Route cachedRoute;
+  private long cachedRouteVersion = -1;
+  private @Nullable Failure lastFailure;
+
+  private ProducerPipeline(
+      Router router,
+      int partition,
+      ProducerId producer,
+      long maxBytes,
+      @Nullable LongConsumer onGap) {
+    this.router = router;
+    this.partition = partition;
+    this.producer = producer;
+    this.maxBytes = maxBytes;
+    this.onGap = onGap;
+    backoff = Backoff.forRequests(router.getScheduler());
+  }
+
+  /**
+   * Returns a pipeline that has a CLIENT producer id of its own and assigns the sequences. A failed
+   * write does not affect later ones, and an expired id is replaced.
+   *
+   * @param maxBytes the window is full once its rows reach this size
+   */
+  public static ProducerPipeline forClient(Router router, int partition, long maxBytes) {
+    Scheduler scheduler = router.getScheduler();
+    ProducerId producer = ProducerId.forClient(scheduler.getWallMillis(), scheduler.getRandom());
+    return new ProducerPipeline(router, partition, producer, maxBytes, null);
+  }
+
+  /**
+   * Returns a pipeline for a producer that supplies its own sequences.
+   *
+   * @param onGap gets the partition's cursor if the oldest write does not continue it. The window
+   *     has then been cleared as by {@link #clear}. The cursor may not be committed yet.
+   */
+  public static ProducerPipeline forProducer(
+      Router router, int partition, ProducerId producer, long maxBytes, LongConsumer onGap) {
+    return new ProducerPipeline(router, partition, producer, maxBytes, onGap);
+  }
+
+  /** Returns whether a write of any size may be submitted. */
+  public boolean hasCapacity() {
+    if (window.isEmpty()) {
+      return true;
+    }
+    // A client's abandoned write may be stored, and then takes up a receipt on the server.
+    long usedCount = onGap == null ? lastSequence - window.get(0).sequence + 1 : window.size();
+    return usedCount < Limits.PRODUCER_WINDOW && windowBytes < maxBytes;
+  }
+
+  public boolean isEmpty() {
+    return window.isEmpty();
+  }
+
+  /** Submits a write to a pipeline from {@link #forClient}. Requires {@link #hasCapacity}. */
+  public void submit(
+      PartitionWrite write,
+      long deadlineNanos,
+      Consumer<? super WriteResponse> onResponse,
+      Consumer<? super BatonException> onFailure) {
+    if (onGap != null) {
+      throw new IllegalStateException("producer=%s must supply its sequences".formatted(producer));
+    }
+    addWrite(new InFlightWrite(0, lastSequence + 1, write, deadlineNanos, onResponse, onFailure));
+  }
+
+  /**
+   * Submits a write to a pipeline from {@link #forProducer}. Requires {@link #hasCapacity}.
+   *
+   * @param previous see {@link Batch#previous}; unless the window is empty, at least the last
+   *     submitted sequence
+   * @param deadlineNanos may be {@link Router#NO_DEADLINE}
+   */
+  public void submit(
+      long previous,
+      long sequence,
+      PartitionWrite write,
+      long deadlineNanos,
+      Consumer<? super WriteResponse> onResponse,
+      Consumer<? super BatonException> onFailure) {
+    if (onGap == null
+        || sequence <= previous
+        || (!window.isEmpty() && previous < window.get(window.size() - 1).sequence)) {
+      throw new IllegalStateException(
+          "previous=%d, sequence=%d do not follow lastSequence=%d of producer=%s"
+              .formatted(previous, sequence, lastSequence, producer));
+    }
+    addWrite(new InFlightWrite(previous, sequence, write, deadlineNanos, onResponse, onFailure));
+  }
+
+  /** Drops every write without a callback. Those already sent may still be applied. */
+  public void clear() {
+    while (!window.isEmpty()) {
+      removeWrite(window.size() - 1);
+    }
+  }
+
+  private void addWrite(InFlightWrite pending) {
+    if (!hasCapacity()) {
+      throw new IllegalStateException(
+          "the window of partition=%d is full: writeCount=%d, byteCount=%d"
+              .formatted(partition, window.size(), windowBytes));
+    }
+    mayBeRefused |= router.isPinned() || pending.write.requiredEpoch() != PartitionWrite.ANY_EPOCH;
+    lastSequence = pending.sequence;
+    window.add(pending);
+    windowBytes += pending.write.rows().length();
+    router.getOperations().add(operation, pending.deadlineNanos);
+    if (findRefusal(pending) != null) {
+      router.getScheduler().execute(this::advanceWindow);
+    } else {
+      sendWrites();
+    }
+  }
+
+  private InFlightWrite removeWrite(int index) {
+    InFlightWrite pending = window.remove(index);
+    windowBytes -= pending.write.rows().length();
+    if (window.isEmpty()) {
+      // The next write must not inherit the delay that these writes' failures have built up.
+      backoff.cancel();
+      backoff.reset();
+      router.getOperations().remove(operation);
+    }
+    return pending;
+  }
+
+  private @Nullable BatonException findRefusal(InFlightWrite pending) {
+    return mayBeRefused ? router.findWriteRefusal(pending.write.requiredEpoch()) : null;
+  }
+
+  private void advanceWindow() {
+    deliverAcknowledgements();
+    if (mayBeRefused) {
+      // A pinned cluster that has just been fenced still answers the writes that it was sent.
+      failWrites(pending ->
+          pending.inFlightCount > 0 && router.findWriteRoute(partition) == null
+              ? null
+              : findRefusal(pending));
+    }
+    sendWrites();
+  }
+
+  private void deliverAcknowledgements() {
+    while (!window.isEmpty() && window.get(0).response != null) {
+      InFlightWrite head = removeWrite(0);
+      knownCursor = head.sequence;
+      head.onResponse.accept(Objects.requireNonNull(head.response));
+    }
+  }
+
+  /** Fails each unacknowledged write for which {@code findCause} returns an exception. */
+  private void failWrites(Function<InFlightWrite, @Nullable BatonException> findCause) {
+    if (window.isEmpty()) {
+      return;
+    }
+    // Callbacks change the window.
+    for (InFlightWrite pending : List.copyOf(window)) {
+      BatonException cause = pending.response == null ? findCause.apply(pending) : null;
+      if (cause != null && window.contains(pending)) {
+        failWrite(pending, pending.qualifyFailure(cause));
+      }
+    }
+  }
+
+  private void failWrite(InFlightWrite pending, BatonException exception) {
+    removeWrite(window.indexOf(pending));
+    pending.onFailure.accept(exception);
+    deliverAcknowledgements();
+  }
+
+  private void sendWrites() {
+    Route next = window.isEmpty() || backoff.isWaiting() ? null : findRoute();
+    if (next == null) {
+      return;
+    }
+    if (route != null && !next.hasSameServer(route) && isAwaitingResponse(route, next)) {
+      next = route;
+    }
+    if (route != null && (!next.hasSameServer(route) || next.writeEpoch() != route.writeEpoch())) {
+      supersedeAttempts(0);
+      sendLimit = Limits.PRODUCER_WINDOW;
+    }
+    route = next;
+    for (int index = 0; index < Math.min(window.size(), sendLimit); index++) {
+      InFlightWrite pending = window.get(index);
+      if (pending.currentAttemptId == 0 && pending.response == null) {
+        if (findRefusal(pending) != null
+            || !pending.write.allowsEpoch(next.writeEpoch())
+            || pending.deadlineNanos <= router.getScheduler().getNanoTime()) {
+          return; // It is about to fail, and the writes behind it must not be linked to it.
+        }
+        sendAttempt(next, index);
+      }
+    }
+  }
+
+  /**
+   * Returns whether the window stays with the server of {@code current} until that refuses it. Only
+   * a push or silence moves a window in flight. Hints must not: each refusal carries one, so
+   * servers with contradictory hints would cause a resend of the whole window per refusal, without
+   * a backoff.
+   */
+  private boolean isAwaitingResponse(Route current, Route next) {
+    return !next.isNewerThan(current)
+        && current.connection().isResponsive()
+        && window.stream()
+            .anyMatch(pending -> pending.currentAttemptId != 0 && pending.response == null);
+  }
+
+  private @Nullable Route findRoute() {
+    if (cachedRouteVersion != router.getRouteVersion()) {
+      cachedRouteVersion = router.getRouteVersion();
+      cachedRoute = router.findWriteRoute(partition);
+    }
+    return cachedRoute;
+  }
+
+  private void supersedeAttempts(int fromIndex) {
+    window.subList(fromIndex, window.size()).forEach(pending -> pending.currentAttemptId = 0);
+  }
+
+  private void sendAttempt(Route attemptRoute, int index) {
+    InFlightWrite pending = window.get(index);
+    long previous =
+        onGap != null
+            ? pending.previous
+            : index == 0 ? knownCursor : window.get(index - 1).sequence;
+    // A NAMED producer never says which receipts it has, and may ask for an earlier one again.
+    long confirmed = producer.kind() == ProducerId.Kind.NAMED ? 0 : window.get(0).sequence - 1;
+    var attempt = new Attempt(pending, ++attemptCount, attemptRoute, index == 0);
+    pending.recordAttempt(attempt.id(), attemptRoute);
+    router.sendAttempt(
+        attemptRoute,
+        new WriteRequest(
+            partition,
+            attemptRoute.writeEpoch(),
+            pending.write.catalogVersion(),
+            pending.createBatch(producer, previous, confirmed)),
+        response -> receiveResponse(attempt, response));
+  }
+
+  private void receiveResponse(Attempt attempt, Message response) {
+    InFlightWrite pending = attempt.pending();
+    pending.inFlightCount--;
+    if (pending.response != null || !window.contains(pending)) {
+      return;
+    }
+    if (response instanceof Failure failure) {
+      pending.indeterminate |= failure.code() == ErrorCode.OUTCOME_UNKNOWN;
+      if (pending.currentAttemptId == attempt.id()) {
+        handleFailure(attempt, failure);
+      }
+    } else {
+      pending.response = (WriteResponse) response;
+      lastFailure = null;
+      backoff.reset();
+      sendLimit = Math.min(sendLimit + 1, Limits.PRODUCER_WINDOW);
+    }
+    advanceWindow();
+  }
+
+  private void handleFailure(Attempt attempt, Failure failure) {
+    InFlightWrite pending = attempt.pending();
+    ErrorCode code = failure.code();
+    boolean isExpiredId = code == ErrorCode.UNKNOWN_PRODUCER && onGap == null;
+    boolean isFinal =
+        !code.isRetryable() && (producer.kind().isBulk() || !pending.isAwaitingOutcome());
+    if (code == ErrorCode.SEQUENCE_GAP && attempt.isHead() && onGap != null) {
+      clear();
+      onGap.accept(failure.detail());
+    } else if (isExpiredId ? attempt.isHead() && pending.mayBeApplied() : isFinal) {
+      BatonException cause = failure.toException();
+      failWrite(pending, producer.kind().isBulk() ? cause : pending.qualifyFailure(cause));
+    } else {
+      supersedeAttempts(window.indexOf(pending));
+      if (code == ErrorCode.OVERLOADED) {
+        sendLimit = 1;
+      } else if (code == ErrorCode.SEQUENCE_GAP && attempt.isHead()) {
+        knownCursor = failure.detail();
+      } else if (isExpiredId && attempt.isHead()) {
+        replaceProducer(failure.detail());
+      }
+      delayRetry(attempt.route(), failure);
+    }
+  }
+
+  /** The head is certainly not stored under the old id, so neither is any write linked to it. */
+  private void replaceProducer(long partitionMillis) {
+    producer = ProducerId.forClient(partitionMillis, router.getScheduler().getRandom());
+    knownCursor = 0;
+    window.replaceAll(InFlightWrite::copyWithoutAttempts);
+  }
+
+  /** Starts the backoff, unless there is a reason to expect that a resend succeeds at once. */
+  private void delayRetry(Route failedRoute, Failure failure) {
+    lastFailure = failure;
+    Route next = router.findWriteRoute(partition);
+    if (next != null && next.isNewerThan(failedRoute)) {
+      return;
+    }
+    boolean isCorrected =
+        failure.code() == ErrorCode.SEQUENCE_GAP
+            || failure.code() == ErrorCode.UNKNOWN_PRODUCER
+            || (next != null && !next.hasSameServer(failedRoute));
+    if (!isCorrected || !backoff.tryImmediateRetry()) {
+      backoff.scheduleRetry(this::advanceWindow);
+    }
+  }
+
+  /** One transmission. {@code isHead} says whether the write was the first in the window. */
+  private record Attempt(InFlightWrite pending, long id, Route route, boolean isHead) {}
+
+  private final class WindowOperation implements Operation {
+    @Override
+    public void onRouteChange() {
+      if (!Objects.equals(route, router.findWriteRoute(partition))) {
+        backoff.cancel();
+      }
+      advanceWindow();
+    }
+
+    @Override
+    public void expire(long nowNanos) {
+      failWrites(pending ->
+          pending.deadlineNanos <= nowNanos ? router.createTimeoutException(lastFailure) : null);
+      sendWrites();
+    }
+
+    @Override
+    public long getDeadlineNanos() {
+      return window.stream()
+          .filter(pending -> pending.response == null)
+          .mapToLong(pending -> pending.deadlineNanos)
+          .min()
+          .orElse(Router.NO_DEADLINE);
+    }
+  }
+}

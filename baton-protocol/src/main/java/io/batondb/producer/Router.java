@@ -1,0 +1,383 @@
+package io.batondb.producer;
+
+import io.batondb.protocol.BatonException;
+import io.batondb.protocol.ErrorCode;
+import io.batondb.protocol.Message;
+import io.batondb.protocol.cluster.PairView;
+import io.batondb.protocol.cluster.RoleRecord;
+import io.batondb.protocol.cluster.ServerInfo;
+import io.batondb.protocol.cluster.Topology;
+import io.batondb.protocol.message.AdminRequest;
+import io.batondb.protocol.message.CatalogNotice;
+import io.batondb.protocol.message.Failure;
+import io.batondb.protocol.message.LeaderUpdate;
+import io.batondb.protocol.message.PartitionRequest;
+import io.batondb.protocol.message.Subscribe;
+import io.batondb.protocol.runtime.Scheduler;
+import io.batondb.protocol.runtime.Transport;
+import io.batondb.protocol.schema.Catalog;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends requests to the right server of a pair. It subscribes to every server of both clusters, so
+ * a role change or a new leader reaches it as a push, and the connections to the Standby are open
+ * before a switchover.
+ *
+ * <p>Deadlines are values of {@link Scheduler#getNanoTime}. Writes go through a {@link
+ * ProducerPipeline}.
+ */
+public final class Router {
+  public static final long NO_DEADLINE = Long.MAX_VALUE;
+
+  private List<String> seeds;
+  private final RoutingRules rules;
+  private final Scheduler scheduler;
+  private final ViewTracker viewTracker = new ViewTracker();
+  private final RoutingTable routingTable;
+  private final OperationSet operations;
+  private final List<Consumer<PairView>> viewListeners = new CopyOnWriteArrayList<>();
+  private Scheduler.@Nullable Cancellable tickTimer;
+  private long routeVersion;
+  private boolean closed;
+
+  /** Creates a router that follows the Active. {@code seeds} are {@code host:port} addresses. */
+  public Router(List<String> seeds, Scheduler scheduler, Transport transport) {
+    this(seeds, null, scheduler, transport);
+  }
+
+  /**
+   * Creates a router. The constructor may run on any thread.
+   *
+   * @param pinnedCluster if not null, a request reaches the other cluster only if its {@link
+   *     Destination} names it, and writes and strong reads fail with NOT_ACTIVE instead of
+   *     following the Active
+   */
+  public Router(
+      List<String> seeds,
+      @Nullable String pinnedCluster,
+      Scheduler scheduler,
+      Transport transport) {
+    if (seeds.isEmpty()) {
+      throw BatonException.invalid("seeds is empty; expected at least one host:port");
+    }
+    this.seeds = List.copyOf(seeds);
+    rules = new RoutingRules(pinnedCluster);
+    this.scheduler = scheduler;
+    operations = new OperationSet(scheduler);
+    var host = new ConnectionHost();
+    routingTable =
+        new RoutingTable(
+            pinnedCluster,
+            scheduler,
+            address -> new ServerConnection(address, scheduler, transport, host));
+  }
+
+  /**
+   * Refuses the servers of every other pair. Without this call before {@link #start}, the first
+   * answer decides.
+   */
+  public void requirePair(String pairId) {
+    viewTracker.requirePair(pairId);
+  }
+
+  /** Returns what is wrong with the connections that are down. */
+  public List<String> describeProblems() {
+    return routingTable.describeProblems();
+  }
+
+  /** Replaces the seeds. They are dialed whenever no server is connected. */
+  public void setSeeds(List<String> nextSeeds) {
+    seeds = List.copyOf(nextSeeds);
+  }
+
+  /** Connects to the seeds. */
+  public void start() {
+    seeds.forEach(routingTable::ensureConnection);
+    scheduleTick();
+  }
+
+  /**
+   * Closes all connections, and fails unfinished and later requests as if their deadline had
+   * passed.
+   */
+  public void close() {
+    closed = true;
+    routeVersion++;
+    if (tickTimer != null) {
+      tickTimer.cancel();
+    }
+    operations.close();
+    routingTable.getConnections().forEach(ServerConnection::close);
+  }
+
+  public Scheduler getScheduler() {
+    return scheduler;
+  }
+
+  /** Returns the deadline that is {@code timeout} from now. */
+  public long computeDeadline(Duration timeout) {
+    long nowNanos = scheduler.getNanoTime();
+    return nowNanos + Math.min(TimeUnit.NANOSECONDS.convert(timeout), NO_DEADLINE - nowNanos);
+  }
+
+  /**
+   * Returns the newest view, or null until a server has answered. No version in it ever decreases.
+   */
+  public @Nullable PairView getView() {
+    return viewTracker.getView();
+  }
+
+  /** Passes the view to {@code onView} as soon as there is one, or fails with UNAVAILABLE. */
+  public void awaitView(
+      long deadlineNanos,
+      Consumer<? super PairView> onView,
+      Consumer<? super BatonException> onFailure) {
+    var wait = new ViewWait(this, deadlineNanos, onView, onFailure);
+    operations.add(wait, deadlineNanos);
+    scheduler.execute(wait::onRouteChange);
+  }
+
+  /** Passes every later view to {@code listener}, before any request is resent because of it. */
+  public Scheduler.Cancellable addViewListener(Consumer<PairView> listener) {
+    viewListeners.add(listener);
+    return () -> viewListeners.remove(listener);
+  }
+
+  /**
+   * Returns the connected server that most likely leads {@code partition} in {@code cluster}, or
+   * null.
+   */
+  public @Nullable ServerInfo findLeader(String cluster, int partition) {
+    PairView view = getView();
+    return view == null
+        ? null
+        : view.topology()
+            .findServer(
+                routingTable.getLeaderTable(cluster).selectLeaderId(view.topology(), partition));
+  }
+
+  /**
+   * Makes one attempt. {@code onResponse} gets the response, or a {@link Failure}: the server's;
+   * UNAVAILABLE if no server of {@code destination} is connected; OUTCOME_UNKNOWN if the connection
+   * closes, as a silent one does after some seconds.
+   */
+  public void send(Destination destination, Message request, Consumer<Message> onResponse) {
+    PairView view = getView();
+    try {
+      Route route = view == null ? null : findRoute(view, destination, request, List.of());
+      if (route == null) {
+        throw new BatonException(
+            ErrorCode.UNAVAILABLE,
+            "no connection to %s: %s".formatted(destination, routingTable.describeProblems()));
+      }
+      sendAttempt(route, request, onResponse);
+    } catch (BatonException e) {
+      scheduler.execute(() -> onResponse.accept(Failure.fromException(e)));
+    }
+  }
+
+  /**
+   * Sends an idempotent {@code request} until it gets a response or an error that is not retryable.
+   * A new role record or leader causes an immediate resend, also while an attempt is unanswered. A
+   * {@link Catalog} response is part of the view by the time it is delivered.
+   *
+   * <p>At the deadline it fails with NOT_ACTIVE, OVERLOADED or UNAVAILABLE, or with OUTCOME_UNKNOWN
+   * if an {@link AdminRequest} may have changed something.
+   *
+   * @return stops the retries and suppresses both callbacks
+   */
+  public <T extends Message> Scheduler.Cancellable call(
+      Destination destination,
+      Message request,
+      Class<T> responseType,
+      long deadlineNanos,
+      Consumer<? super T> onResponse,
+      Consumer<? super BatonException> onFailure) {
+    return callWithView(
+        destination, view -> request, responseType, deadlineNanos, onResponse, onFailure);
+  }
+
+  /**
+   * Like {@link #call}, for a request that depends on the current view, such as one with an epoch.
+   */
+  public <T extends Message> Scheduler.Cancellable callWithView(
+      Destination destination,
+      Function<PairView, ? extends Message> createRequest,
+      Class<T> responseType,
+      long deadlineNanos,
+      Consumer<? super T> onResponse,
+      Consumer<? super BatonException> onFailure) {
+    var call =
+        new Call<>(
+            this,
+            new Call.Specification<>(
+                destination, createRequest, responseType, deadlineNanos, onResponse, onFailure));
+    call.start();
+    return call;
+  }
+
+  /**
+   * Returns why a write must fail instead of being sent or waiting for a route, or null.
+   *
+   * @param requiredEpoch see {@link PartitionWrite#requiredEpoch}
+   */
+  public @Nullable BatonException findWriteRefusal(long requiredEpoch) {
+    PairView view = getView();
+    return view == null ? null : rules.findWriteRefusal(view.roles(), requiredEpoch);
+  }
+
+  boolean isPinned() {
+    return rules.pinnedCluster() != null;
+  }
+
+  /** Returns a number that changes whenever {@link #findWriteRoute} may give another result. */
+  long getRouteVersion() {
+    return routeVersion;
+  }
+
+  OperationSet getOperations() {
+    return operations;
+  }
+
+  /**
+   * Returns null while no server of {@code destination} is connected.
+   *
+   * @throws BatonException if the request cannot be routed at all
+   */
+  @Nullable Route findRoute(
+      PairView view,
+      Destination destination,
+      Message request,
+      Collection<ServerConnection> avoided) {
+    int partition = getPartition(request);
+    rules.validateDestination(view, destination, partition);
+    return closed ? null : routingTable.findRoute(view, destination, partition, avoided);
+  }
+
+  /**
+   * Returns null if a write has nowhere to go at present. See {@link
+   * RoutingRules#findWriteDestination}.
+   */
+  @Nullable Route findWriteRoute(int partition) {
+    PairView view = getView();
+    if (closed || view == null) {
+      return null;
+    }
+    Destination destination = rules.findWriteDestination(view.roles());
+    return destination == null
+        ? null
+        : routingTable.findRoute(view, destination, partition, List.of());
+  }
+
+  private static int getPartition(Message request) {
+    return request instanceof PartitionRequest addressed ? addressed.partition() : 0;
+  }
+
+  void sendAttempt(Route route, Message request, Consumer<Message> onResponse) {
+    int partition = getPartition(request);
+    route
+        .connection()
+        .send(
+            request,
+            response -> {
+              if (response instanceof Failure failure && failure.code() == ErrorCode.NOT_LEADER) {
+                routeVersion++;
+                routingTable.applyHint(
+                    Objects.requireNonNull(getView()).topology(),
+                    partition,
+                    route.connection(),
+                    (int) failure.detail());
+              }
+              onResponse.accept(
+                  response instanceof CatalogNotice notice ? resolveCatalog(notice) : response);
+            });
+  }
+
+  /** The changes up to {@code notice} have preceded it on the connection. */
+  private Message resolveCatalog(CatalogNotice notice) {
+    Catalog catalog = Objects.requireNonNull(getView()).catalog();
+    return catalog.version() >= notice.version()
+        ? catalog
+        : new Failure(
+            ErrorCode.UNAVAILABLE,
+            "the client has not received catalogVersion=" + notice.version());
+  }
+
+  /** Returns the error for a request that had no effect by its deadline. */
+  public BatonException createTimeoutException(@Nullable Failure lastFailure) {
+    return closed
+        ? new BatonException(ErrorCode.UNAVAILABLE, "the client is closed")
+        : RoutingErrors.createTimeout(lastFailure, getView(), describeProblems());
+  }
+
+  private void scheduleTick() {
+    tickTimer =
+        scheduler.schedule(
+            ServerConnection.TICK_INTERVAL,
+            () -> {
+              scheduleTick();
+              routingTable.getConnections().forEach(ServerConnection::checkResponsiveness);
+              // Every server may have moved, and a seed's name may lead to a new address.
+              if (routingTable.getConnections().stream()
+                  .noneMatch(ServerConnection::isEstablished)) {
+                seeds.forEach(routingTable::ensureConnection);
+              }
+              PairView view = getView();
+              if (view != null) {
+                routingTable.fetchNewerDocuments(view);
+              }
+            });
+  }
+
+  private final class ConnectionHost implements ServerConnection.Host {
+    @Override
+    public Subscribe createSubscription(boolean deferRoles) {
+      return viewTracker.createSubscription(deferRoles);
+    }
+
+    @Override
+    public @Nullable String findMismatch(Message message) {
+      return viewTracker.findMismatch(message);
+    }
+
+    @Override
+    public void onPush(Message message) {
+      PairView previous = getView();
+      if (message instanceof LeaderUpdate update && previous != null) {
+        routingTable.applyAnnouncement(previous.topology(), update);
+        onStateChange();
+      } else if (viewTracker.mergeDocument(message)) {
+        PairView view = Objects.requireNonNull(getView());
+        if (previous == null || message instanceof Topology) {
+          routingTable.applyTopology(view.topology());
+        } else if (message instanceof RoleRecord) {
+          routingTable.getConnections().forEach(ServerConnection::expediteReconnect);
+        }
+        routeVersion++;
+        viewListeners.forEach(listener -> listener.accept(view));
+        onStateChange();
+      }
+    }
+
+    @Override
+    public void onDisconnect() {
+      routeVersion++;
+    }
+
+    @Override
+    public void onStateChange() {
+      routeVersion++;
+      if (!closed) {
+        operations.notifyRouteChange();
+      }
+    }
+  }
+}

@@ -1,0 +1,297 @@
+package io.batondb.producer;
+
+import io.batondb.protocol.ErrorCode;
+import io.batondb.protocol.Message;
+import io.batondb.protocol.cluster.PairView;
+import io.batondb.protocol.message.CatalogNotice;
+import io.batondb.protocol.message.Envelope;
+import io.batondb.protocol.message.Failure;
+import io.batondb.protocol.message.LeaderUpdate;
+import io.batondb.protocol.message.Ping;
+import io.batondb.protocol.message.Subscribe;
+import io.batondb.protocol.message.TopologyNotice;
+import io.batondb.protocol.runtime.Connection;
+import io.batondb.protocol.runtime.ConnectionListener;
+import io.batondb.protocol.runtime.Lane;
+import io.batondb.protocol.runtime.Scheduler;
+import io.batondb.protocol.runtime.StallDetector;
+import io.batondb.protocol.runtime.Transport;
+import io.batondb.protocol.schema.Catalog;
+import io.batondb.protocol.schema.CatalogDelta;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A subscribed connection to one address, which reconnects by itself and pairs responses with
+ * requests.
+ *
+ * <p>Silence has two stages. After about two seconds the server is <em>unresponsive</em>, and
+ * requests that have a choice avoid it. The connection is replaced only when its {@link
+ * StallDetector} has seen no byte for {@link #STALL_TIMEOUT}.
+ */
+final class ServerConnection implements ConnectionListener {
+  static final Duration TICK_INTERVAL = Duration.ofMillis(500);
+
+  private static final int BUSY_PING_TICKS = 2;
+  private static final int IDLE_PING_TICKS = 20;
+  private static final int UNRESPONSIVE_TICKS = 2;
+  private static final Duration STALL_TIMEOUT = Duration.ofSeconds(8);
+  private static final Duration MIN_RECONNECT_DELAY = Duration.ofMillis(100);
+  private static final Duration MAX_RECONNECT_DELAY = Duration.ofSeconds(2);
+  private static final long MIN_DIAL_INTERVAL_NANOS = Duration.ofMillis(200).toNanos();
+  private static final Ping PING = new Ping();
+
+  /** The owner of the connection. */
+  interface Host {
+    Subscribe createSubscription(boolean deferRoles);
+
+    /** Returns why {@code message} shows that the server belongs to another pair, or null. */
+    @Nullable String findMismatch(Message message);
+
+    /** Receives a push, or a catalog that came as a response. */
+    void onPush(Message message);
+
+    /** Called when the connection is established or lost, or its responsiveness changes. */
+    void onStateChange();
+
+    /** Called when the connection is lost, before its requests fail. */
+    void onDisconnect();
+  }
+
+  private final String address;
+  private final Scheduler scheduler;
+  private final Transport transport;
+  private final Host host;
+  private final Backoff reconnectBackoff;
+  private final StallDetector stallDetector;
+  private final Map<Long, Consumer<Message>> attempts = new LinkedHashMap<>();
+  private @Nullable Connection connection;
+  private boolean established;
+  private boolean closed;
+  private int sessionCount;
+  private long nextRequestId;
+  private long dialNanos;
+  private long roundTripNanos = Long.MAX_VALUE;
+  private boolean pingInFlight;
+  private int unresponsiveTicks;
+  private int pingUnresponsiveTicks;
+  private int timeoutDoublingCount;
+  private long noticedTopologyVersion;
+  private long noticedCatalogVersion;
+  private boolean deferRoles;
+  private String problem = "has not answered";
+
+  ServerConnection(String address, Scheduler scheduler, Transport transport, Host host) {
+    this.address = address;
+    this.scheduler = scheduler;
+    this.transport = transport;
+    this.host = host;
+    stallDetector = new StallDetector(scheduler, STALL_TIMEOUT);
+    reconnectBackoff = new Backoff(scheduler, MIN_RECONNECT_DELAY, MAX_RECONNECT_DELAY);
+  }
+
+  /** Returns whether the server has accepted the subscription. Only then are requests sent. */
+  boolean isEstablished() {
+    return established;
+  }
+
+  boolean isResponsive() {
+    return established && pingUnresponsiveTicks < UNRESPONSIVE_TICKS;
+  }
+
+  int getSessionCount() {
+    return sessionCount;
+  }
+
+  /** Returns the shortest round trip so far, or {@link Long#MAX_VALUE}. */
+  long getRoundTripNanos() {
+    return roundTripNanos;
+  }
+
+  /** Returns why the connection is not responsive. */
+  String describeProblem() {
+    return "address=%s %s".formatted(address, established ? "is silent" : problem);
+  }
+
+  void connect() {
+    reconnectBackoff.cancel();
+    dialNanos = scheduler.getNanoTime();
+    unresponsiveTicks = 0;
+    pingUnresponsiveTicks = 0;
+    stallDetector.restartTimeout();
+    connection = transport.connect(address, Lane.CLIENT, this);
+    noticedTopologyVersion = 0;
+    noticedCatalogVersion = 0;
+    subscribe();
+  }
+
+  /** See {@link Subscribe#deferRoles}. */
+  void setDeferRoles(boolean next) {
+    if (deferRoles != next) {
+      deferRoles = next;
+      if (connection != null) {
+        subscribe();
+      }
+    }
+  }
+
+  /** Asks for the documents that the host lacks. */
+  void subscribe() {
+    Objects.requireNonNull(connection).send(host.createSubscription(deferRoles));
+  }
+
+  /**
+   * Returns whether the server is responsive, and has announced a document that {@code view} lacks.
+   */
+  boolean hasDocumentAfter(PairView view) {
+    return (noticedTopologyVersion > view.topology().version()
+            || noticedCatalogVersion > view.catalog().version())
+        && isResponsive();
+  }
+
+  /** Skips the reconnect backoff, because there is evidence that the server is up. */
+  void expediteReconnect() {
+    if (reconnectBackoff.isWaiting()
+        && scheduler.getNanoTime() - dialNanos >= MIN_DIAL_INTERVAL_NANOS) {
+      connect();
+    }
+  }
+
+  /** Sends {@code request}. If the connection is lost, the response is OUTCOME_UNKNOWN. */
+  void send(Message request, Consumer<Message> onResponse) {
+    if (connection == null || !established) {
+      throw new IllegalStateException("cannot send: " + describeProblem());
+    }
+    if (attempts.isEmpty()) {
+      unresponsiveTicks = 0;
+    }
+    attempts.put(++nextRequestId, onResponse);
+    connection.send(new Envelope(nextRequestId, request));
+  }
+
+  /** Must be called every {@link #TICK_INTERVAL}. */
+  void checkResponsiveness() {
+    if (connection == null) {
+      return;
+    }
+    unresponsiveTicks++;
+    if (established && !pingInFlight) {
+      reconnectBackoff.reset();
+      stallDetector.restartTimeout();
+      if (unresponsiveTicks >= (attempts.isEmpty() ? IDLE_PING_TICKS : BUSY_PING_TICKS)) {
+        sendPing();
+      }
+    } else if (stallDetector.detectStall(connection.getProgressCount())) {
+      disconnect("was silent for %d ms".formatted(STALL_TIMEOUT.toMillis()));
+    } else if (established && ++pingUnresponsiveTicks == UNRESPONSIVE_TICKS) {
+      host.onStateChange();
+    }
+  }
+
+  private void sendPing() {
+    pingInFlight = true;
+    long sendNanos = scheduler.getNanoTime();
+    send(
+        PING,
+        response -> {
+          pingInFlight = false;
+          if (response instanceof Ping) {
+            roundTripNanos = Math.min(roundTripNanos, scheduler.getNanoTime() - sendNanos);
+          }
+        });
+  }
+
+  @Override
+  public void onMessage(Connection source, Message message) {
+    if (!source.equals(connection)) {
+      return;
+    }
+    boolean wasResponsive = isResponsive();
+    unresponsiveTicks = 0;
+    pingUnresponsiveTicks = 0;
+    if (message instanceof Envelope envelope) {
+      receiveResponse(envelope);
+    } else if (message instanceof Failure failure) {
+      disconnect("refused the connection: " + failure.message());
+    } else if (message instanceof TopologyNotice notice) {
+      noticedTopologyVersion = notice.version();
+    } else if (message instanceof CatalogNotice notice) {
+      noticedCatalogVersion = notice.version();
+    } else if (message instanceof CatalogDelta delta) {
+      noticedCatalogVersion = delta.version();
+      receivePush(delta);
+    } else {
+      receivePush(message);
+    }
+    if (!wasResponsive && isResponsive()) {
+      host.onStateChange();
+    }
+  }
+
+  private void receiveResponse(Envelope envelope) {
+    if (envelope.body() instanceof Catalog) {
+      // The view must have the catalog before the caller acts on the response.
+      receivePush(envelope.body());
+    }
+    Consumer<Message> attempt = attempts.remove(envelope.requestId());
+    if (attempt != null) {
+      attempt.accept(envelope.body());
+    }
+  }
+
+  private void receivePush(Message message) {
+    // The LeaderUpdate is the last part of the answer to Subscribe.
+    if (!established && message instanceof LeaderUpdate) {
+      established = true;
+      sessionCount++;
+      sendPing();
+    }
+    String mismatch = host.findMismatch(message);
+    if (mismatch == null) {
+      host.onPush(message);
+    } else {
+      disconnect(mismatch);
+    }
+  }
+
+  @Override
+  public void onClose(Connection source) {
+    if (source.equals(connection)) {
+      disconnect(established ? "closed the connection" : "is unreachable");
+    }
+  }
+
+  /** Disconnects and does not reconnect. */
+  void close() {
+    closed = true;
+    reconnectBackoff.cancel();
+    disconnect("is no longer used");
+  }
+
+  private void disconnect(String reason) {
+    if (connection == null) {
+      return;
+    }
+    connection.close();
+    connection = null;
+    problem = reason;
+    boolean wasEstablished = established;
+    established = false;
+    if (!closed) {
+      reconnectBackoff.scheduleRetry(this::connect);
+    }
+    host.onDisconnect();
+    List<Consumer<Message>> lostAttempts = List.copyOf(attempts.values());
+    attempts.clear();
+    var failure = new Failure(ErrorCode.OUTCOME_UNKNOWN, describeProblem());
+    lostAttempts.forEach(attempt -> attempt.accept(failure));
+    if (wasEstablished) {
+      host.onStateChange();
+    }
+  }
+}

@@ -1,0 +1,135 @@
+package io.batondb.protocol.message;
+
+import io.batondb.protocol.BatonException;
+import io.batondb.protocol.cluster.LossReport;
+import io.batondb.protocol.schema.RowBlock;
+import io.batondb.protocol.schema.RowKeys;
+import io.batondb.protocol.schema.RowRange;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One mutation of a lost tail. It is exported to a hidden table of the Active, where it is as
+ * durable as any row. There it has the partition key of the original, and the mutations of one key
+ * are adjacent and ordered by position.
+ *
+ * @param value null for a delete
+ * @param producer the load or link; null for other kinds, and in an export of release 0.1.0
+ * @param sequence the sequence of the batch of {@code producer}, or 0
+ */
+public record LostRow(
+    int tableId,
+    ProducerId.Kind kind,
+    long position,
+    long version,
+    byte[] key,
+    byte @Nullable [] value,
+    @Nullable ProducerId producer,
+    long sequence) {
+  private static final int FIRST_TABLE_ID = 1 << 30;
+  private static final long EXPORT_VERSION = 1;
+  private static final int KEY_FIELD_BYTES = Integer.BYTES + Short.BYTES + Long.BYTES;
+  private static final int VALUE_FIELD_BYTES = 2 + Long.BYTES;
+  private static final int PRODUCER_FIELD_BYTES = 3 * Long.BYTES;
+  private static final int DELETE_FLAG = 1;
+  private static final int PRODUCER_FLAG = 2;
+
+  /** Returns the id of the hidden table of the {@link LossReport} of {@code epoch}. */
+  public static int getExportTableId(long epoch) {
+    return FIRST_TABLE_ID + Math.toIntExact(epoch);
+  }
+
+  public static boolean isExportTable(int tableId) {
+    return tableId >= FIRST_TABLE_ID;
+  }
+
+  /** Returns the name of the write path of {@code kind} in reports. */
+  public static String getPathName(ProducerId.Kind kind) {
+    return switch (kind) {
+      case CLIENT, NAMED -> "client";
+      case LOAD -> "load";
+      case INBOUND -> "inbound";
+    };
+  }
+
+  public LostBatch getBatch() {
+    return new LostBatch(version, producer, sequence);
+  }
+
+  /** Returns the range of an export table that holds all mutations of this key. */
+  public RowRange getExportRange() {
+    return new RowRange(
+        RowRange.forKey(key).prefix(), encodeExportKey(0), encodeExportKey(Long.MAX_VALUE), false);
+  }
+
+  private byte[] encodeExportKey(long mutationPosition) {
+    int prefixLength = RowKeys.getPrefixLength(key, 0);
+    return ByteBuffer.allocate(key.length + KEY_FIELD_BYTES)
+        .put(key, 0, prefixLength)
+        .putInt(tableId)
+        .putShort((short) key.length)
+        .put(key, prefixLength, key.length - prefixLength)
+        .putLong(mutationPosition)
+        .array();
+  }
+
+  public void addTo(RowBlock.Builder rows) {
+    ByteBuffer exportValue =
+        ByteBuffer.allocate(
+                VALUE_FIELD_BYTES
+                    + (producer == null ? 0 : PRODUCER_FIELD_BYTES)
+                    + (value == null ? 0 : value.length))
+            .put((byte) kind.ordinal())
+            .put(
+                (byte) ((value == null ? DELETE_FLAG : 0) | (producer == null ? 0 : PRODUCER_FLAG)))
+            .putLong(version);
+    if (producer != null) {
+      exportValue.putLong(producer.high()).putLong(producer.low()).putLong(sequence);
+    }
+    rows.add(
+        encodeExportKey(position),
+        (value == null ? exportValue : exportValue.put(value)).array(),
+        EXPORT_VERSION);
+  }
+
+  /** Decodes the row of an export table at {@code reader}. */
+  public static LostRow decode(RowBlock.Reader reader) {
+    ByteBuffer exportKey = ByteBuffer.wrap(reader.copyKey());
+    int prefixLength = RowKeys.getPrefixLength(exportKey.array(), 0);
+    var key = new byte[exportKey.capacity() - KEY_FIELD_BYTES];
+    int tableId = exportKey.get(key, 0, prefixLength).getInt();
+    long position =
+        exportKey
+            .position(exportKey.position() + Short.BYTES)
+            .get(key, prefixLength, key.length - prefixLength)
+            .getLong();
+    ByteBuffer exportValue = ByteBuffer.wrap(Objects.requireNonNull(reader.copyValue()));
+    ProducerId.Kind kind = ProducerId.Kind.values()[exportValue.get()];
+    int flags = exportValue.get();
+    long version = exportValue.getLong();
+    ProducerId producer =
+        (flags & PRODUCER_FLAG) == 0
+            ? null
+            : new ProducerId(kind, exportValue.getLong(), exportValue.getLong());
+    long sequence = producer == null ? 0 : exportValue.getLong();
+    byte[] value =
+        (flags & DELETE_FLAG) != 0
+            ? null
+            : Arrays.copyOfRange(
+                exportValue.array(), exportValue.position(), exportValue.capacity());
+    return new LostRow(tableId, kind, position, version, key, value, producer, sequence);
+  }
+
+  /**
+   * @throws BatonException if the mutation at {@code reader} is not a row of an export table
+   */
+  public static void validate(RowBlock.Reader reader) {
+    try {
+      decode(reader);
+    } catch (RuntimeException exception) {
+      throw BatonException.invalid("malformed lost row: %s", exception);
+    }
+  }
+}

@@ -1,5 +1,0 @@
-/** Permissions, and the certificates that carry them. See docs/security.md. */
-@NullMarked
-package io.batondb.protocol.security;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,345 @@
+package io.batondb.transport;
+
+import io.batondb.protocol.BatonException;
+import io.batondb.protocol.ErrorCode;
+import io.batondb.protocol.Message;
+import io.batondb.protocol.message.Failure;
+import io.batondb.protocol.runtime.Lane;
+import io.batondb.transport.security.RefusalLog;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.socket.SocketChannel;
+import io.netty.handler.codec.ByteToMessageDecoder;
+import io.netty.handler.codec.DecoderException;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The socket's side of a connection: it decodes frames for the owner and writes the owner's output.
+ * Confined to its worker's loop, except for the counts of queued bytes and of reads.
+ */
+final class FrameChannel extends ByteToMessageDecoder {
+  private static final Logger LOGGER = LoggerFactory.getLogger(FrameChannel.class);
+
+  /** How long a closed connection may take to send its queue and see the peer's end of stream. */
+  private static final long LINGER_SECONDS = 5;
+
+  /**
+   * What the owner sent in one iteration: either encoded {@code frames} or {@code messages}.
+   *
+   * @param bytes what the owner has added to the count of queued bytes
+   * @param last whether the owner has closed the connection
+   */
+  record Output(@Nullable ByteBuf frames, List<Message> messages, long bytes, boolean last) {}
+
+  private final NettyConnection connection;
+  private final Lane lane;
+  private final boolean accepted;
+  private final IoWorker worker;
+  private final FrameCodec frames;
+  private final FrameGate gate;
+  private final Keepalive keepalive;
+  private final AtomicLong queuedBytes = new AtomicLong();
+  private final AtomicLong readCount = new AtomicLong();
+  private @Nullable SocketChannel socket;
+  private int writesInFlight;
+  private boolean paused;
+  private boolean closing;
+
+  FrameChannel(
+      NettyConnection connection, Lane lane, boolean accepted, IoWorker worker, FrameCodec frames) {
+    this.connection = connection;
+    this.lane = lane;
+    this.accepted = accepted;
+    this.worker = worker;
+    this.frames = frames;
+    keepalive = new Keepalive(lane, accepted);
+    gate =
+        new FrameGate(
+            worker.getFrameBudget(), worker.getLoop(), this::updateAutoRead, this::handleError);
+  }
+
+  /** Returns whether messages on {@code lane} bypass the I/O loops and the inbox. */
+  static boolean isOwnerLane(Lane lane) {
+    return lane == Lane.RAFT || lane == Lane.CONTROL;
+  }
+
+  long getQueuedBytes() {
+    return queuedBytes.get();
+  }
+
+  long getReadCount() {
+    return readCount.get();
+  }
+
+  long addQueuedBytes(long bytes) {
+    return queuedBytes.addAndGet(bytes);
+  }
+
+  /** Queues the preface on {@code newSocket}, which is registered but may not be connected yet. */
+  void startWriting(SocketChannel newSocket) {
+    socket = newSocket;
+    if (Keepalive.isNeeded(lane, accepted)) {
+      worker.startKeepalives(this);
+    }
+    newSocket
+        .closeFuture()
+        .addListener(future -> {
+          closing = true;
+          gate.releaseFrame();
+          worker.stopKeepalives(this);
+          // TLS closes the socket first, and then reports the reason.
+          worker.getLoop().executeUnlessShutDown(this::reportClose);
+        });
+    newSocket.write(Preface.encode(lane));
+    if (lane == Lane.STREAM) {
+      Compression.addEncoder(newSocket.pipeline());
+    }
+  }
+
+  /** Decodes what follows the peer's preface, which named {@code peerLane}. */
+  void startReading(SocketChannel newSocket, Lane peerLane) {
+    if (peerLane == Lane.STREAM) {
+      Compression.addDecoder(newSocket.pipeline());
+    }
+    newSocket.pipeline().addLast(this);
+    updateAutoRead();
+  }
+
+  void writeOutput(Output output) {
+    ByteBuf buffer = output.frames();
+    if (!output.messages().isEmpty()) {
+      buffer = ByteBufAllocator.DEFAULT.ioBuffer();
+      long available = NettyConnection.MAX_QUEUED_BYTES - getQueuedBytes() + output.bytes();
+      for (Message message : output.messages()) {
+        if (buffer.readableBytes() > available) {
+          LOGGER.warn(
+              "closing the {}: its send queue exceeds limit={}",
+              connection,
+              NettyConnection.MAX_QUEUED_BYTES);
+          closeAfterWrites();
+          break;
+        }
+        frames.encode(message, buffer);
+      }
+      addQueuedBytes(buffer.readableBytes() - output.bytes());
+    }
+    if (buffer != null) {
+      writeBuffer(buffer);
+    }
+    if (output.last()) {
+      closeAfterWrites();
+    }
+  }
+
+  /** Output that is still in flight shows the same progress once it arrives. */
+  void sendKeepaliveIfDue() {
+    if (keepalive.advanceTick(paused || gate.isWaiting()) && writesInFlight == 0) {
+      ByteBuf frame = FrameCodec.encodeKeepalive(ByteBufAllocator.DEFAULT.ioBuffer());
+      addQueuedBytes(frame.readableBytes());
+      writeBuffer(frame);
+    }
+  }
+
+  private void writeBuffer(ByteBuf buffer) {
+    SocketChannel target = socket;
+    if (target == null || closing) {
+      buffer.release();
+      return;
+    }
+    int bytes = buffer.readableBytes();
+    writesInFlight++;
+    keepalive.recordWrite();
+    target
+        .write(buffer)
+        .addListener(future -> {
+          addQueuedBytes(-bytes);
+          writesInFlight--;
+          if (!future.isSuccess()) {
+            closeSocket();
+          } else if (closing && writesInFlight == 0) {
+            target.shutdownOutput();
+          }
+        });
+    if (target.isActive()) {
+      target.flush();
+    }
+  }
+
+  /**
+   * Sends the queue and then the end of the stream. Input is read and discarded meanwhile, because
+   * closing a socket with unread input resets it, which can drop the last messages.
+   */
+  private void closeAfterWrites() {
+    if (closing) {
+      return;
+    }
+    closing = true;
+    gate.releaseFrame();
+    reportClose();
+    if (socket == null
+        || (writesInFlight == 0 && !socket.isActive())
+        || worker.getLoop().isShuttingDown()) {
+      closeSocket();
+      return;
+    }
+    var timer = worker.getLoop().schedule(this::closeSocket, LINGER_SECONDS, TimeUnit.SECONDS);
+    socket.closeFuture().addListener(future -> timer.cancel(false));
+    updateAutoRead();
+    if (writesInFlight == 0) {
+      socket.shutdownOutput();
+    }
+  }
+
+  void closeSocket() {
+    if (socket == null) {
+      reportClose();
+    } else if (socket.isOpen()) {
+      // Starting at the head of the pipeline skips the LZ4 trailer, which would wait for the peer.
+      var first = socket.pipeline().firstContext();
+      (first == null ? socket : first).close();
+    }
+  }
+
+  /** Tells the listener of a dialed connection why it is about to close. */
+  void reportTlsFailure(BatonException failure) {
+    RefusalLog.logRefusal("closing the %s: %s".formatted(connection, failure.getMessage()));
+    deliverMessage(new Failure(failure.getCode(), failure.getMessage()), 0);
+  }
+
+  /**
+   * Responses that the owner reads itself do not wait in the inbox: a client that falls behind must
+   * not keep sending instead.
+   */
+  private boolean bypassesInbox() {
+    return isOwnerLane(lane) || (!accepted && lane == Lane.CLIENT && worker.isOwnerLoop());
+  }
+
+  private void reportClose() {
+    if (bypassesInbox()) {
+      worker.getOwner().execute(connection::close);
+    } else {
+      worker.addEvent(new Inbox.Event(connection, null), 0);
+    }
+  }
+
+  @Override
+  protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> unused) {
+    while (!closing) {
+      int start = input.readerIndex();
+      Message message = frames.decode(input, lane, isFromClient());
+      if (message == null) {
+        reserveFrame(FrameCodec.peekLength(input));
+        return;
+      }
+      deliverMessage(message, input.readerIndex() - start);
+      if (!paused) {
+        releaseFrame();
+      }
+    }
+    input.skipBytes(input.readableBytes());
+  }
+
+  private boolean isFromClient() {
+    return accepted && lane == Lane.CLIENT;
+  }
+
+  private void reserveFrame(long frameBytes) {
+    if (isFromClient() && !paused) {
+      gate.reserveFrame(frameBytes);
+      if (gate.isWaiting()) {
+        updateAutoRead();
+      }
+    }
+  }
+
+  /** A decoded frame keeps its reservation until the inbox has capacity for it. */
+  private void releaseFrame() {
+    boolean wasWaiting = gate.isWaiting();
+    gate.releaseFrame();
+    if (wasWaiting) {
+      updateAutoRead();
+    }
+  }
+
+  private void deliverMessage(Message message, int frameBytes) {
+    if (bypassesInbox()) {
+      connection.deliverEvent(message);
+      return;
+    }
+    worker.addEvent(
+        new Inbox.Event(connection, message),
+        isFromClient() ? FrameCodec.estimateDecodedBytes(message, frameBytes) : frameBytes);
+    if (!paused && worker.isInboxFull()) {
+      paused = true;
+      updateAutoRead();
+      worker.resumeWhenInboxDrains(this);
+    }
+  }
+
+  void resumeReading() {
+    paused = false;
+    gate.releaseFrame();
+    updateAutoRead();
+  }
+
+  @Override
+  public void channelReadComplete(ChannelHandlerContext context) {
+    // TLS and LZ4 pass this event on even if they have only a part of a record or block.
+    readCount.lazySet(readCount.get() + 1);
+    keepalive.recordRead();
+    // The superclass would also request another read, which defeats backpressure.
+    discardSomeReadBytes();
+  }
+
+  @Override
+  public void channelWritabilityChanged(ChannelHandlerContext context) {
+    updateAutoRead();
+  }
+
+  private void updateAutoRead() {
+    // After the end of the stream, Netty's epoll transport fails a read by closing the socket.
+    if (socket != null && !socket.isInputShutdown()) {
+      // A client that does not read its responses gets no more requests served. Only one side of
+      // a connection may apply this rule, or both could wait for each other.
+      boolean clientBehind = isFromClient() && !socket.isWritable();
+      socket.config().setAutoRead(closing || !(paused || clientBehind || gate.isWaiting()));
+    }
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable error) {
+    handleError(error);
+  }
+
+  /** Closes the connection. If its input was malformed, the side that dialed is told why. */
+  void handleError(Throwable error) {
+    Throwable cause =
+        error instanceof DecoderException && error.getCause() != null ? error.getCause() : error;
+    if (cause instanceof Error) {
+      worker.getOwner().reportFatal(cause);
+    }
+    if (!(error instanceof DecoderException || error instanceof BatonException)) {
+      LOGGER.debug("the {} failed: {}", connection, error.toString());
+      closeSocket();
+    } else if (!closing) {
+      ErrorCode code =
+          cause instanceof BatonException known ? known.getCode() : ErrorCode.INVALID_REQUEST;
+      var failure =
+          new Failure(code, Objects.requireNonNullElse(cause.getMessage(), cause.toString()));
+      RefusalLog.logRefusal("closing the %s: %s".formatted(connection, failure.message()));
+      if (accepted) {
+        writeOutput(new Output(null, List.of(failure), 0, false));
+      } else {
+        deliverMessage(failure, 0);
+      }
+      closeAfterWrites();
+    }
+  }
+}

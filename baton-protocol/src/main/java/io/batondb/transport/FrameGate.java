@@ -1,0 +1,92 @@
+package io.batondb.transport;
+
+import io.batondb.protocol.BatonException;
+import io.batondb.protocol.ErrorCode;
+import java.time.Duration;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One client socket's use of the {@link FrameBudget}. Confined to the socket's loop. */
+final class FrameGate {
+  /** How long a frame may take to arrive while other sockets wait for its reservation. */
+  private static final Duration TIMEOUT = Duration.ofSeconds(5);
+
+  private final FrameBudget budget;
+  private final Loop loop;
+  private final Runnable onOpened;
+  private final Consumer<BatonException> onTimeout;
+  private FrameBudget.@Nullable Reservation reservation;
+  private @Nullable Future<?> timer;
+  private boolean waiting;
+  private long frameNumber;
+
+  FrameGate(FrameBudget budget, Loop loop, Runnable onOpened, Consumer<BatonException> onTimeout) {
+    this.budget = budget;
+    this.loop = loop;
+    this.onOpened = onOpened;
+    this.onTimeout = onTimeout;
+  }
+
+  /** Returns whether the socket must not read, until {@code onOpened} runs. */
+  boolean isWaiting() {
+    return waiting;
+  }
+
+  /**
+   * Reserves {@code frameBytes} for the frame that is incomplete, unless it is small or has a
+   * reservation.
+   */
+  void reserveFrame(long frameBytes) {
+    if (frameBytes <= FrameBudget.MAX_UNRESERVED_BYTES || reservation != null) {
+      return;
+    }
+    long number = frameNumber;
+    reservation =
+        new FrameBudget.Reservation(
+            frameBytes,
+            () ->
+                loop.executeUnlessShutDown(() -> {
+                  if (number == frameNumber) {
+                    waiting = false;
+                    startTimer(frameBytes);
+                    onOpened.run();
+                  }
+                }));
+    waiting = !budget.acquire(reservation);
+    if (!waiting) {
+      startTimer(frameBytes);
+    }
+  }
+
+  private void startTimer(long frameBytes) {
+    timer =
+        loop.schedule(() -> checkTimeout(frameBytes), TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
+  }
+
+  private void checkTimeout(long frameBytes) {
+    if (budget.hasWaiters()) {
+      onTimeout.accept(
+          new BatonException(
+              ErrorCode.OVERLOADED,
+              "a frame of length=%d has not arrived within %d s, and other clients wait for its memory"
+                  .formatted(frameBytes, TIMEOUT.toSeconds())));
+    } else {
+      startTimer(frameBytes);
+    }
+  }
+
+  /** Ends the reservation, if there is one. */
+  void releaseFrame() {
+    if (reservation != null) {
+      budget.release(reservation);
+      reservation = null;
+      waiting = false;
+      frameNumber++;
+      if (timer != null) {
+        timer.cancel(false);
+      }
+    }
+  }
+}

@@ -1,0 +1,126 @@
+package io.batondb.transport;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * The link between the owner and one loop that serves sockets, which may be the owner loop itself.
+ * Each side collects the work of one iteration and hands it over as one batch, because waking a
+ * thread costs more than serving a request.
+ */
+final class IoWorker {
+  private final Loop loop;
+  private final LoopScheduler owner;
+  private final Inbox inbox;
+
+  // Confined to the owner thread.
+  private final List<NettyConnection> connectionsToFlush = new ArrayList<>();
+
+  // Confined to the thread of loop.
+  private final List<FrameChannel> pausedChannels = new ArrayList<>();
+  private final Set<FrameChannel> keepaliveChannels = new LinkedHashSet<>();
+  private boolean keepaliveTimerStarted;
+  private ArrayDeque<Inbox.Event> events = new ArrayDeque<>();
+  private long eventBytes;
+
+  IoWorker(Loop loop, LoopScheduler owner, Inbox inbox) {
+    this.loop = loop;
+    this.owner = owner;
+    this.inbox = inbox;
+  }
+
+  Loop getLoop() {
+    return loop;
+  }
+
+  LoopScheduler getOwner() {
+    return owner;
+  }
+
+  FrameBudget getFrameBudget() {
+    return inbox.getFrameBudget();
+  }
+
+  boolean isOwnerLoop() {
+    return loop.equals(owner.getLoop());
+  }
+
+  /** On the owner: writes the output of {@code connection} after this iteration. */
+  void requestFlush(NettyConnection connection) {
+    if (connectionsToFlush.isEmpty()) {
+      owner.getLoop().runAfterIteration(this::flushConnections);
+    }
+    connectionsToFlush.add(connection);
+  }
+
+  private void flushConnections() {
+    var writes = new ArrayList<Runnable>(connectionsToFlush.size());
+    connectionsToFlush.forEach(connection -> writes.add(connection.takeOutput()));
+    connectionsToFlush.clear();
+    loop.runInLoop(() -> writes.forEach(owner::runTask));
+  }
+
+  /** On the loop: passes {@code event} to the owner after this iteration. */
+  void addEvent(Inbox.Event event, long decodedBytes) {
+    if (events.isEmpty()) {
+      loop.runAfterIteration(this::handOverEvents);
+    }
+    events.add(event);
+    if (!isOwnerLoop()) {
+      loop.countMessage();
+    }
+    eventBytes += decodedBytes + Inbox.MESSAGE_OVERHEAD_BYTES;
+  }
+
+  private void handOverEvents() {
+    inbox.addEvents(events, eventBytes);
+    events = new ArrayDeque<>();
+    eventBytes = 0;
+  }
+
+  /** On the loop: returns whether the owner is too far behind to read more. */
+  boolean isInboxFull() {
+    return !inbox.hasCapacity(eventBytes);
+  }
+
+  /** On the loop: resumes {@code channel} once the owner has caught up. */
+  void resumeWhenInboxDrains(FrameChannel channel) {
+    if (pausedChannels.isEmpty()) {
+      inbox.addCapacityListener(() -> loop.executeUnlessShutDown(this::resumeChannels));
+    }
+    pausedChannels.add(channel);
+  }
+
+  /** On the loop: one timer serves all channels, so idle connections cause no wake-ups. */
+  void startKeepalives(FrameChannel channel) {
+    keepaliveChannels.add(channel);
+    if (!keepaliveTimerStarted) {
+      keepaliveTimerStarted = true;
+      long intervalMillis = Keepalive.TICK_INTERVAL.toMillis();
+      loop.scheduleWithFixedDelay(
+          () -> owner.runTask(this::sendKeepalives),
+          intervalMillis,
+          intervalMillis,
+          TimeUnit.MILLISECONDS);
+    }
+  }
+
+  void stopKeepalives(FrameChannel channel) {
+    keepaliveChannels.remove(channel);
+  }
+
+  private void sendKeepalives() {
+    // A failed write closes its channel at once.
+    List.copyOf(keepaliveChannels).forEach(FrameChannel::sendKeepaliveIfDue);
+  }
+
+  private void resumeChannels() {
+    List<FrameChannel> channels = List.copyOf(pausedChannels);
+    pausedChannels.clear();
+    channels.forEach(FrameChannel::resumeReading);
+  }
+}

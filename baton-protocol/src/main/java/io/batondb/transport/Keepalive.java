@@ -1,0 +1,46 @@
+package io.batondb.transport;
+
+import io.batondb.protocol.runtime.Lane;
+import java.time.Duration;
+
+/**
+ * Decides when one end of a connection sends a keepalive frame. Confined to the socket's loop.
+ *
+ * <p>The accepting end sends one if it has received bytes, or has chosen not to read, and has
+ * written nothing since. Between servers, the dialing end sends one at every tick. Silence towards
+ * the dialing end therefore means that one of the two directions has stalled.
+ */
+final class Keepalive {
+  static final Duration TICK_INTERVAL = Duration.ofMillis(500);
+
+  private final boolean accepted;
+  private final int delayTicks;
+  private boolean hasUnacknowledgedInput;
+  private int pendingTicks;
+
+  Keepalive(Lane lane, boolean accepted) {
+    this.accepted = accepted;
+    // A client whose responses take less than a tick never gets a keepalive.
+    delayTicks = lane == Lane.CLIENT ? 2 : 1;
+  }
+
+  /** A client sends none: it pings at its own, lower rate. */
+  static boolean isNeeded(Lane lane, boolean accepted) {
+    return accepted || lane != Lane.CLIENT;
+  }
+
+  void recordRead() {
+    hasUnacknowledgedInput = true;
+  }
+
+  void recordWrite() {
+    hasUnacknowledgedInput = false;
+    pendingTicks = 0;
+  }
+
+  /** Returns whether a keepalive is due at this tick. */
+  boolean advanceTick(boolean readingSuspended) {
+    return (!accepted || hasUnacknowledgedInput || readingSuspended)
+        && ++pendingTicks >= delayTicks;
+  }
+}

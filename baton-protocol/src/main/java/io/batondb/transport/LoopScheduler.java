@@ -1,0 +1,84 @@
+package io.batondb.transport;
+
+import io.batondb.protocol.runtime.Scheduler;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.SplittableRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The owner loop as a {@link Scheduler}. It reports what a task throws to the fatal handler. */
+final class LoopScheduler implements Scheduler {
+  private static final Logger LOGGER = LoggerFactory.getLogger(LoopScheduler.class);
+
+  private final Loop loop;
+  private final long originNanos = System.nanoTime();
+  private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
+  private volatile Consumer<Throwable> fatalHandler =
+      error -> LOGGER.error("an event loop task failed", error);
+
+  LoopScheduler(Loop loop) {
+    this.loop = loop;
+  }
+
+  Loop getLoop() {
+    return loop;
+  }
+
+  void setFatalHandler(Consumer<Throwable> handler) {
+    fatalHandler = handler;
+  }
+
+  void reportFatal(Throwable error) {
+    fatalHandler.accept(error);
+  }
+
+  @Override
+  public long getNanoTime() {
+    return System.nanoTime() - originNanos;
+  }
+
+  @Override
+  public long getWallMicros() {
+    Instant now = Instant.now();
+    return TimeUnit.SECONDS.toMicros(now.getEpochSecond()) + now.getNano() / 1000;
+  }
+
+  @Override
+  public long getWallMillis() {
+    return System.currentTimeMillis();
+  }
+
+  @Override
+  public RandomGenerator getRandom() {
+    return random;
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    loop.executeUnlessShutDown(() -> runTask(task));
+  }
+
+  @Override
+  public Cancellable schedule(Duration delay, Runnable task) {
+    if (loop.isShuttingDown()) {
+      return () -> {};
+    }
+    var future =
+        loop.schedule(
+            () -> runTask(task), TimeUnit.NANOSECONDS.convert(delay), TimeUnit.NANOSECONDS);
+    return () -> future.cancel(false);
+  }
+
+  void runTask(Runnable task) {
+    try {
+      task.run();
+    } catch (Throwable e) {
+      reportFatal(e);
+    }
+  }
+}

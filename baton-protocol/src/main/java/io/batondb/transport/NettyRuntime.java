@@ -1,0 +1,268 @@
+package io.batondb.transport;
+
+import io.batondb.protocol.Address;
+import io.batondb.protocol.BatonException;
+import io.batondb.protocol.Caller;
+import io.batondb.protocol.ErrorCode;
+import io.batondb.protocol.Permission;
+import io.batondb.protocol.runtime.Connection;
+import io.batondb.protocol.runtime.ConnectionListener;
+import io.batondb.protocol.runtime.Lane;
+import io.batondb.protocol.runtime.Scheduler;
+import io.batondb.protocol.runtime.Transport;
+import io.batondb.protocol.wire.MessageCodec;
+import io.batondb.transport.security.RefusalLog;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandler;
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.socket.SocketChannel;
+import io.netty.util.NetUtil;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.Stream;
+
+/**
+ * An owner thread with its {@link Scheduler} and its {@link Transport}. All threads are daemons.
+ *
+ * <p>RAFT and CONTROL sockets are served by the owner loop. CLIENT and STREAM sockets are served by
+ * the I/O loops if there are any, and their messages wait in a bounded inbox.
+ */
+public final class NettyRuntime implements AutoCloseable {
+  private static final long SHUTDOWN_TIMEOUT_SECONDS = 10;
+
+  /** Each client connection has buffers of its own, so their number follows the heap. */
+  public static final long MAX_CLIENT_CONNECTION_COUNT =
+      Runtime.getRuntime().maxMemory() / (32 << 10);
+
+  private final AtomicInteger clientConnectionCount = new AtomicInteger();
+  private final FrameCodec frames;
+  private final TransportSecurity security;
+  private final LoopScheduler scheduler;
+  private final IoWorker ownerWorker;
+  private final List<IoWorker> ioWorkers = new ArrayList<>();
+  private final EventLoopGroup ioGroup;
+  private final AtomicInteger nextWorkerIndex = new AtomicInteger();
+  private final Dialer dialer;
+
+  private NettyRuntime(
+      String threadName,
+      MessageCodec codec,
+      int ioThreadCount,
+      Map<String, String> addressMap,
+      TransportSecurity security) {
+    this.security = security;
+    frames = new FrameCodec(codec);
+    scheduler = new LoopScheduler(new Loop(threadName));
+    var inbox = new Inbox(scheduler);
+    ownerWorker = new IoWorker(scheduler.getLoop(), scheduler, inbox);
+    if (ioThreadCount == 0) {
+      ioGroup = scheduler.getLoop();
+      ioWorkers.add(ownerWorker);
+    } else {
+      ioGroup = Loop.createGroup(threadName + "-io", ioThreadCount);
+      ioGroup.forEach(loop -> ioWorkers.add(new IoWorker((Loop) loop, scheduler, inbox)));
+    }
+    dialer = new Dialer(threadName, addressMap, security);
+  }
+
+  /** Creates a runtime without TLS, which dials only loopback addresses. */
+  public static NettyRuntime create(
+      String threadName, MessageCodec codec, int ioThreadCount, Map<String, String> addressMap) {
+    return create(threadName, codec, ioThreadCount, addressMap, TransportSecurity.LOOPBACK_ONLY);
+  }
+
+  /**
+   * Creates a runtime.
+   *
+   * @param ioThreadCount the number of I/O loops; 0 serves all sockets on the owner thread
+   * @param addressMap replaces an address before it is dialed
+   */
+  public static NettyRuntime create(
+      String threadName,
+      MessageCodec codec,
+      int ioThreadCount,
+      Map<String, String> addressMap,
+      TransportSecurity security) {
+    if (ioThreadCount < 0) {
+      throw BatonException.invalid("ioThreadCount=%d must not be negative", ioThreadCount);
+    }
+    return new NettyRuntime(threadName, codec, ioThreadCount, addressMap, security);
+  }
+
+  /** Returns the owner's scheduler. It drops tasks once the runtime is closed. */
+  public Scheduler getScheduler() {
+    return scheduler;
+  }
+
+  public Transport getTransport() {
+    return this::connect;
+  }
+
+  public TransportSecurity getSecurity() {
+    return security;
+  }
+
+  public EventLoop getOwnerLoop() {
+    return scheduler.getLoop();
+  }
+
+  /** Sets who receives what escapes an owner task or a listener. The default logs it. */
+  public void setFatalHandler(Consumer<Throwable> handler) {
+    scheduler.setFatalHandler(handler);
+  }
+
+  /**
+   * Accepts connections of the binary protocol on {@code address} until the runtime is closed.
+   *
+   * @throws UncheckedIOException if {@code address} cannot be bound
+   */
+  public void listen(String address, ConnectionListener listener) {
+    bind(address, Sockets.createInitializer(socket -> initializeAccepted(socket, listener)));
+  }
+
+  /** Like {@link #listen}, on a free loopback port. Returns its address. */
+  public String listenOnLoopback(ConnectionListener listener) {
+    Channel channel =
+        bind(
+            "127.0.0.1:0",
+            new InetSocketAddress(NetUtil.LOCALHOST4, 0),
+            Sockets.createInitializer(socket -> initializeAccepted(socket, listener)));
+    return NetUtil.toSocketAddressString((InetSocketAddress) channel.localAddress());
+  }
+
+  /**
+   * Binds {@code address} for any protocol and serves its sockets on the I/O loops, or on the owner
+   * loop if there are none. Blocks, so it must not be called on one of the runtime's threads.
+   *
+   * @param initializer the sharable handler that every accepted socket starts with
+   * @throws UncheckedIOException if {@code address} cannot be bound
+   */
+  public Channel bind(String address, ChannelHandler initializer) {
+    return bind(address, Address.parse("address", address).resolve(), initializer);
+  }
+
+  private Channel bind(String address, InetSocketAddress resolved, ChannelHandler initializer) {
+    ChannelFuture binding =
+        Sockets.createServerBootstrap()
+            .group(ioWorkers.get(0).getLoop(), ioGroup)
+            .childHandler(initializer)
+            .bind(resolved)
+            .awaitUninterruptibly();
+    if (!binding.isSuccess()) {
+      throw new UncheckedIOException(
+          "cannot listen on address=%s: %s".formatted(address, binding.cause().getMessage()),
+          new IOException(binding.cause()));
+    }
+    return binding.channel();
+  }
+
+  private void initializeAccepted(SocketChannel socket, ConnectionListener listener) {
+    IoWorker current =
+        ioWorkers.stream()
+            .filter(worker -> worker.getLoop().inEventLoop())
+            .findFirst()
+            .orElseThrow();
+    Function<Lane, IoWorker> selectWorker =
+        lane -> FrameChannel.isOwnerLane(lane) ? ownerWorker : current;
+    String address = String.valueOf(socket.remoteAddress());
+    security.secureAccepted(socket, true);
+    socket
+        .pipeline()
+        .addLast(
+            new PrefaceHandler(
+                new PrefaceHandler.Host() {
+                  private Caller caller = Caller.ANONYMOUS;
+
+                  @Override
+                  public Loop admitLane(Lane lane) {
+                    caller = security.authenticate(socket);
+                    // The other lanes have larger frames, a decompressor, and direct access to the
+                    // owner thread.
+                    Permission required =
+                        lane == Lane.CLIENT ? Permission.MONITOR : Permission.SERVER;
+                    if (!caller.hasPermission(required)) {
+                      throw caller.createRefusal(required, "lane=" + lane);
+                    }
+                    if (lane == Lane.CLIENT) {
+                      admitClient(socket);
+                    }
+                    return selectWorker.apply(lane).getLoop();
+                  }
+
+                  @Override
+                  public FrameChannel openChannel(Lane lane) {
+                    FrameChannel channel =
+                        new NettyConnection(
+                                address, lane, caller, selectWorker.apply(lane), frames, listener)
+                            .getChannel();
+                    channel.startWriting(socket);
+                    return channel;
+                  }
+
+                  @Override
+                  public void onTlsFailure(BatonException failure) {
+                    RefusalLog.logRefusal(
+                        "closing the connection from address=%s: %s"
+                            .formatted(address, failure.getMessage()));
+                  }
+                }));
+  }
+
+  private void admitClient(SocketChannel socket) {
+    int count = clientConnectionCount.incrementAndGet();
+    socket.closeFuture().addListener(future -> clientConnectionCount.decrementAndGet());
+    if (count > MAX_CLIENT_CONNECTION_COUNT) {
+      throw new BatonException(
+          ErrorCode.OVERLOADED,
+          "the server has reached its limit of %d client connections; share one client in each process, or give the server a larger heap"
+              .formatted(MAX_CLIENT_CONNECTION_COUNT));
+    }
+  }
+
+  public int getClientConnectionCount() {
+    return clientConnectionCount.get();
+  }
+
+  private Connection connect(String address, Lane lane, ConnectionListener listener) {
+    IoWorker worker =
+        FrameChannel.isOwnerLane(lane)
+            ? ownerWorker
+            : ioWorkers.get(Math.floorMod(nextWorkerIndex.getAndIncrement(), ioWorkers.size()));
+    var connection = new NettyConnection(address, lane, null, worker, frames, listener);
+    worker
+        .getLoop()
+        .runInLoop(() -> dialer.dial(address, worker.getLoop(), connection.getChannel()));
+    return connection;
+  }
+
+  /** Closes all sockets and stops the threads. Waits for them, unless called on one of them. */
+  @Override
+  public void close() {
+    dialer.close();
+    List<Loop> loops =
+        Stream.concat(Stream.of(ownerWorker), ioWorkers.stream())
+            .map(IoWorker::getLoop)
+            .distinct()
+            .toList();
+    boolean blocking = loops.stream().noneMatch(Loop::inEventLoop);
+    // The owner stops first, so that the I/O loops still write its last output.
+    for (Loop loop : loops) {
+      loop.executeUnlessShutDown(() ->
+          loop.runAfterIteration(
+              () -> loop.shutdownGracefully(0, SHUTDOWN_TIMEOUT_SECONDS, TimeUnit.SECONDS)));
+      if (blocking) {
+        loop.terminationFuture().awaitUninterruptibly(SHUTDOWN_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+      }
+    }
+  }
+}

@@ -1,0 +1,48 @@
+package io.batondb.transport;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+
+class LoopPacerTest {
+  private static final long ITERATION_NANOS = Duration.ofMillis(1).toNanos() / 10;
+
+  private final LoopPacer pacer = new LoopPacer(0);
+  private long nowNanos;
+
+  @Test
+  void pacesWhenTheRateDoesNotDependOnIt() {
+    assertThat(measureSleepFraction(20_000, 20_000)).isGreaterThan(0.8);
+  }
+
+  @Test
+  void doesNotPaceAtALowRate() {
+    assertThat(measureSleepFraction(1000, 1000)).isZero();
+  }
+
+  @Test
+  void stopsPacingOnceItSlowsTheCallers() {
+    measureSleepFraction(20_000, 20_000);
+
+    assertThat(measureSleepFraction(20_000, 30_000)).isLessThan(0.15);
+  }
+
+  /** Runs the loop for 20 s, and returns the fraction of that time for which it slept. */
+  private double measureSleepFraction(double pacedRate, double unpacedRate) {
+    long durationNanos = Duration.ofSeconds(20).toNanos();
+    long totalSleepNanos = 0;
+    double dueEventCount = 0;
+    for (long endNanos = nowNanos + durationNanos; nowNanos < endNanos; ) {
+      long sleepNanos = pacer.startIteration(nowNanos);
+      totalSleepNanos += sleepNanos;
+      nowNanos += sleepNanos + ITERATION_NANOS;
+      dueEventCount +=
+          (sleepNanos > 0 ? pacedRate : unpacedRate) * (sleepNanos + ITERATION_NANOS) / 1e9;
+      for (; dueEventCount >= 1; dueEventCount--) {
+        pacer.countEvent();
+      }
+    }
+    return (double) totalSleepNanos / durationNanos;
+  }
+}
