@@ -40,7 +40,9 @@ running servers.
 - The first version repaired the stream and forgot the Raft log below it. When east-1 returned with the lost entries, the
   restored majority had used its terms again, the logs matched by index and term, and east-1 halted on a record that could
   not follow its head. A leader that commits a suspension now begins a new era of terms, in which the returning member finds
-  itself diverged and is rebuilt.
+  itself diverged and is rebuilt. After a fork the reused term can be longer than the member's log, which then matches by index
+  and term even so; a record of an earlier era whose checksum does not follow marks it as diverged too. Before the
+  Standby has revealed the fork there is no new era, and the returning server still halts.
 - A former Standby sealed its branch with a fence in its own name, which the check "an epoch names one cluster" refused.
 - A link compared the target's cursor with the source's current position, so its error cleared once new writes had passed
   the cursor, and those writes were skipped. It now compares with the position at the leader's election, and stores the stall.

@@ -103,6 +103,15 @@ public final class RaftNode {
     roles.beginEra();
   }
 
+  /**
+   * Reports that an entry of {@code term} does not continue the applied state. Returns whether a
+   * later era explains that: a restored majority may have used the term twice. The node is then
+   * {@link #isDiverged}.
+   */
+  public boolean markDiverged(long term) {
+    return roles.markDiverged(term);
+  }
+
   /** Checks the timeouts. The host calls it twice per heartbeat interval. */
   public void tick() {
     roles.tick();

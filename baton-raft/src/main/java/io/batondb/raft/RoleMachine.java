@@ -93,6 +93,12 @@ final class RoleMachine {
     startElection(VoteKind.TRANSFER);
   }
 
+  /** See {@link RaftNode#markDiverged}. */
+  boolean markDiverged(long term) {
+    diverged |= leader == null && Eras.isInLaterEra(state.getTerm(), term);
+    return diverged;
+  }
+
   boolean isDiverged() {
     return diverged;
   }

@@ -1,5 +1,8 @@
 package io.batondb.verification.process;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.batondb.cli.ExitStatus;
 import io.batondb.cli.local.ProcessKind;
 import io.batondb.cli.local.ProcessStatus;
 import io.batondb.cli.local.Site;
@@ -11,9 +14,63 @@ import org.junit.jupiter.api.Test;
 class RestoredDiskProcessTest extends ProcessTestBase {
   @Test
   void activeFetchesItsLostWritesFromTheStandby() throws Exception {
-    var client = RecordingClient.create(deployment, Site.EAST, "writer");
-    var keys = RowKey.listKeysByPartition(deployment.getTable().partitionCount());
-    keys.forEach(client::put);
+    restoreOldDisk();
+    faults.start(faults.listServers(Site.WEST));
+    faults.findLeader(WEST, 0);
+    faults.start("east-2", "east-3");
+
+    deployment.waitForStatus(
+        "east had reported its repair", status -> status.epoch() > 1 && status.writable());
+    writeHop(2);
+    faults.start("east-1");
+    deployment.waitUntilHealthy();
+    switchOver(WEST);
+    new Audit(deployment).verify();
+  }
+
+  @Test
+  void forkWithoutTheStandbyIsResolvedByTheRunbook() throws Exception {
+    int partitionCount = deployment.getTable().partitionCount();
+    restoreOldDisk();
+    faults.start("east-2", "east-3");
+    writeHop(2);
+    faults.start(faults.listServers(Site.WEST));
+    deployment.waitForStatus(
+        "every partition had stopped in both clusters",
+        status ->
+            status.clusters().values().stream()
+                    .flatMap(cluster -> cluster.partitions().stream())
+                    .filter(partition ->
+                        partition.suspension() != null && partition.suspension().isResolvable())
+                    .count()
+                == 2L * partitionCount);
+
+    commands.run("recover fork").requireStatus(ExitStatus.ROLES_UNCHANGED);
+    commands.run("recover fork --keep east --accept-data-loss").requireStatus(ExitStatus.OK);
+
+    assertThat(
+            commands
+                .run("loss-report --wait 3m --replay")
+                .requireStatus(ExitStatus.OK)
+                .parseJson()
+                .get("replayedRowCount")
+                .asInt())
+        .isEqualTo(partitionCount);
+    faults.start("east-1");
+    commands.run("rejoin west").requireStatus(ExitStatus.OK);
+    deployment.waitUntilHealthy();
+    commands.run("verify").requireStatus(ExitStatus.OK);
+  }
+
+  private void writeHop(int hop) throws Exception {
+    var client = RecordingClient.create(deployment, Site.EAST, "writer-" + hop);
+    RowKey.listKeysByPartition(deployment.getTable().partitionCount())
+        .forEach(key -> client.put(new RowKey(key.parcel(), hop)));
+  }
+
+  /** Leaves all servers down, and east-2 and east-3 without the writes of hop 1. */
+  private void restoreOldDisk() throws Exception {
+    writeHop(0);
     String[] roleStoreMembers =
         deployment.getProcesses().list().stream()
             .filter(process -> process.kind() == ProcessKind.ROLE_STORE)
@@ -26,8 +83,7 @@ class RestoredDiskProcessTest extends ProcessTestBase {
     faults.pause("east-2");
     disk.createBackup();
     faults.resume("east-2");
-    var lostKeys = keys.stream().map(key -> new RowKey(key.parcel(), 1)).toList();
-    lostKeys.forEach(client::put);
+    writeHop(1);
     deployment.waitForStatus(
         "west had every write", status -> status.lagMillis() != null && status.lagMillis() == 0);
 
@@ -36,16 +92,5 @@ class RestoredDiskProcessTest extends ProcessTestBase {
     faults.kill(westServers);
     disk.restoreBackup();
     faults.start(roleStoreMembers);
-    faults.start(westServers);
-    faults.findLeader(WEST, 0);
-    faults.start("east-2", "east-3");
-
-    deployment.waitForStatus(
-        "east had reported its repair", status -> status.epoch() > 1 && status.writable());
-    keys.forEach(client::put);
-    faults.start("east-1");
-    deployment.waitUntilHealthy();
-    switchOver(WEST);
-    new Audit(deployment).verify();
   }
 }

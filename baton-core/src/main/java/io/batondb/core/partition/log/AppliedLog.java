@@ -222,7 +222,11 @@ public final class AppliedLog {
       mergeIncrement();
       return;
     }
-    if (applyPending || paused || hasGap() || appliedIndex >= raft.getCommitIndex()) {
+    if (applyPending
+        || paused
+        || hasGap()
+        || raft.isDiverged()
+        || appliedIndex >= raft.getCommitIndex()) {
       return;
     }
     applyPending = true;
@@ -306,6 +310,11 @@ public final class AppliedLog {
           entry.index() > raft.getDurableIndex()
               && records.stream().anyMatch(AppliedLog::isCheckpoint);
       if (awaitsDisk || isMerging()) {
+        break;
+      }
+      if (!records.isEmpty()
+          && !getHead().isContinuedBy(records.getFirst())
+          && raft.markDiverged(entry.term())) {
         break;
       }
       appliedIndex = entry.index();
