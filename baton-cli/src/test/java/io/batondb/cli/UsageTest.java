@@ -2,6 +2,7 @@ package io.batondb.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.batondb.cli.main.Main;
 import io.batondb.protocol.Json;
 import java.io.IOException;
 import java.io.PrintWriter;

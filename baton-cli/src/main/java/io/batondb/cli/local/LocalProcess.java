@@ -1,6 +1,5 @@
 package io.batondb.cli.local;
 
-import io.batondb.cli.Main;
 import io.batondb.cli.StartException;
 import io.batondb.cli.proxy.NetworkConditions;
 import io.batondb.cli.proxy.ProxyProcess;
@@ -114,7 +113,10 @@ final class LocalProcess {
             ? List.of(
                 ProxyProcess.class.getName(), configFile.toString(), linkSettingsFile.toString())
             : List.of(
-                Main.class.getName(), plan.kind().toString(), "--config", configFile.toString()));
+                "io.batondb.cli.main.Main",
+                plan.kind().toString(),
+                "--config",
+                configFile.toString()));
     launchLogOffset = logFile.toFile().length();
     Process process =
         new ProcessBuilder(command)

@@ -3,7 +3,7 @@ package io.batondb.cli.admin;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.batondb.cli.ExitStatus;
-import io.batondb.cli.Main;
+import io.batondb.cli.main.Main;
 import io.batondb.core.control.topology.Placement;
 import io.batondb.core.message.PeerMessages;
 import io.batondb.protocol.Message;

@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.batondb.cli.ExitStatus;
-import io.batondb.cli.Main;
 import io.batondb.cli.Polling;
+import io.batondb.cli.main.Main;
 import io.batondb.client.BatonClient;
 import io.batondb.protocol.Caller;
 import io.batondb.protocol.Permission;

@@ -1,8 +1,8 @@
 package io.batondb.verification.process;
 
-import io.batondb.cli.Main;
 import io.batondb.cli.local.ProcessIdentity;
 import io.batondb.cli.local.ProcessWatchdog;
+import io.batondb.cli.main.Main;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

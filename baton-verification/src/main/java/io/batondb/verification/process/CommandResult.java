@@ -1,6 +1,6 @@
 package io.batondb.verification.process;
 
-import io.batondb.cli.Main;
+import io.batondb.cli.main.Main;
 import io.batondb.protocol.Json;
 import java.io.PrintWriter;
 import java.io.StringWriter;

@@ -3,7 +3,7 @@ package io.batondb.verification.commands;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.batondb.cli.ExitStatus;
-import io.batondb.cli.Main;
+import io.batondb.cli.main.Main;
 import io.batondb.verification.process.PortRange;
 import java.io.PrintWriter;
 import java.io.StringWriter;

@@ -1,5 +1,6 @@
-package io.batondb.cli;
+package io.batondb.cli.main;
 
+import io.batondb.cli.ClientConfig;
 import io.batondb.protocol.Json;
 import io.batondb.protocol.cluster.RoleRecord;
 import io.batondb.protocol.cluster.Topology;

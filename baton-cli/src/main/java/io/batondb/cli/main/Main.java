@@ -1,5 +1,9 @@
-package io.batondb.cli;
+package io.batondb.cli.main;
 
+import io.batondb.cli.Durations;
+import io.batondb.cli.ExitStatus;
+import io.batondb.cli.Failures;
+import io.batondb.cli.Subcommand;
 import io.batondb.cli.admin.AcceptTimeCommand;
 import io.batondb.cli.admin.FailoverCommand;
 import io.batondb.cli.admin.HistoryCommand;
