@@ -88,3 +88,7 @@ interval of 4, 5.22 and 90; a fixed cache entry size 5.21 and 99. Only the block
 - **A look-up probes each of 9 windows**, for up to 8 µs each. Four windows would halve that, and double the expired rows
   on disk. At 1,500 look-ups/s per server, a tenth of a core is cheaper than another eighth of the disk.
 - Nothing was measured above 1.2 GB. The bounds on space, memory and restart time at 2.25 TB follow from the design.
+
+## Later changes
+
+Only large tables keep these windows; see [shared-windows.md](shared-windows.md) and [space-amplification.md](space-amplification.md).
