@@ -60,4 +60,5 @@ server's disk would close that gap.
   checks receipts, strong reads and the equality of all replicas, but not the history of loads and links.
 - Random runs found that an Active recovered from empty took the old Active's lost tail, and acknowledged writes that a report called lost. It now stops at the cut.
 - They also showed that a group recovered during a failover can activate the epoch a second time, at a higher position. Its report now has a version bound, which covers the first group's client writes.
-- The checks have no model of a stream that has kept a replaced entry. Such a run ends with writable partitions and equal clusters, and a scripted scenario checks the cut.
+- The checks have no model of a stream that has kept a replaced entry, or has forked after its recovery. Such a run ends with writable partitions and equal clusters, and a scripted scenario checks the cut.
+- One seed in 1,100 reported a suspension twice: a leader's cached state still awaited the report that had just arrived. The second report called new writes lost.

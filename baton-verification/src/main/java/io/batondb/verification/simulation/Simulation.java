@@ -224,9 +224,8 @@ public final class Simulation {
     stopWorkloads();
     finishSideWorkloads();
     requireWritablePartitions();
-    if (pair.getLogs().hasRevivedEntry()) {
-      events.logEvent(
-          "a recovery has kept records that were never committed, so no model has the stream");
+    if (pair.getLogs().hasRevivedEntry() || lossCheck.hasForkedAfterRecovery()) {
+      events.logEvent("a recovery has given one position two records, so no model has the stream");
       runUntil(
           "the pair's clusters were equal",
           () ->

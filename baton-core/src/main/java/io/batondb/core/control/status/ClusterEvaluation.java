@@ -150,7 +150,7 @@ final class ClusterEvaluation {
           null,
           "too many replicas are down or have an untrusted disk in "
               + describePartitions(affected)
-              + "; start their servers on their own disks");
+              + "; start their servers on their own disks, or if those are lost, run 'baton recover'");
     }
   }
 

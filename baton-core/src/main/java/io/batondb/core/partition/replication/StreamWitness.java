@@ -234,7 +234,9 @@ public final class StreamWitness {
     boolean settled =
         applied != null
             && applied.equals(suspension)
-            && coverage.hasAllReportsAfter(applied.epoch());
+            && coverage.hasAllReportsAfter(applied.epoch())
+            // A report may have arrived since the last update of the state.
+            && !coverage.isReported(applied);
     StreamHead head = log.getHead();
     var range =
         new LossReport.Range(

@@ -50,6 +50,7 @@ public final class LossCheck {
 
   private final Map<Long, List<Long>> cutsByEpoch = new HashMap<>();
   private boolean hadOfflineCluster;
+  private boolean forkedAfterRecovery;
 
   /**
    * The epochs of the reports whose rows were discarded, or may have left the log for a good
@@ -93,6 +94,10 @@ public final class LossCheck {
     }
     history.recordFailover(report, promotedAt, lateCutTimes.getOrDefault(promotedAt, promotedAt));
     if (suspensionEpochs.contains(report.epoch())) {
+      forkedAfterRecovery |=
+          !report.isFinal()
+              && pair.hasRecovery(
+                  recovery -> report.partitions().get(recovery.partition()).isAffected());
       truncatedEpochs.add(report.epoch());
     } else if (!report.isFinal()) {
       report.partitions().forEach(range -> checkCut(report, range));
@@ -202,6 +207,14 @@ public final class LossCheck {
       }
     }
     checkReads();
+  }
+
+  /**
+   * Returns whether a fork of a recovered partition has been resolved. Its report covers surviving
+   * rows too.
+   */
+  public boolean hasForkedAfterRecovery() {
+    return forkedAfterRecovery;
   }
 
   private void checkReads() {

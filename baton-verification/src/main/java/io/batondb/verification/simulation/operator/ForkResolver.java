@@ -2,6 +2,7 @@ package io.batondb.verification.simulation.operator;
 
 import io.batondb.core.message.Suspension;
 import io.batondb.core.partition.log.AppliedLog;
+import io.batondb.protocol.cluster.Transition;
 import io.batondb.verification.history.History;
 import io.batondb.verification.simulation.cluster.Deployment;
 import io.batondb.verification.simulation.cluster.SimulatedPair;
@@ -35,7 +36,12 @@ public final class ForkResolver {
       if (operator == null) {
         operator = new Operator(pair, deployment.addClientMachine("operator", SITE), history);
       }
-      request = operator.resolveFork(pair.getRoles().getOwner());
+      Transition transition = pair.getRoles().transition();
+      // A rejoin waits for the forked partition, and the command asks for its abort.
+      request =
+          transition != null && transition.kind() == Transition.Kind.REJOIN
+              ? operator.abortTransition(transition.id())
+              : operator.resolveFork(pair.getRoles().getOwner());
     }
     deployment.getEvents().schedule(POLL_INTERVAL, this::start);
   }
