@@ -1,6 +1,5 @@
 package io.batondb.core.message;
 
-import io.batondb.core.control.peer.SnapshotCursor;
 import io.batondb.protocol.Message;
 import io.batondb.protocol.cluster.PairStatus;
 import io.batondb.protocol.cluster.Problem;

@@ -1,6 +1,5 @@
 package io.batondb.core.message;
 
-import io.batondb.core.control.peer.SnapshotCursor;
 import io.batondb.core.message.PeerMessage.DiskQuery;
 import io.batondb.core.message.PeerMessage.DiskResponse;
 import io.batondb.core.message.PeerMessage.DrainNotice;

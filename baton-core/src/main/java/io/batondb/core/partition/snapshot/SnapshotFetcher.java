@@ -1,7 +1,7 @@
 package io.batondb.core.partition.snapshot;
 
-import io.batondb.core.control.peer.SnapshotCursor;
 import io.batondb.core.message.PeerMessage;
+import io.batondb.core.message.SnapshotCursor;
 import io.batondb.core.partition.ShardContext;
 import io.batondb.core.partition.log.AppliedLog;
 import io.batondb.core.partition.log.StreamTail;

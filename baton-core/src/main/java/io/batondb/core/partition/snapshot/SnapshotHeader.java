@@ -1,6 +1,6 @@
 package io.batondb.core.partition.snapshot;
 
-import io.batondb.core.control.peer.SnapshotCursor;
+import io.batondb.core.message.SnapshotCursor;
 import io.batondb.core.message.Suspension;
 import io.batondb.core.partition.log.AppliedLog;
 import io.batondb.core.partition.log.Keyspaces;

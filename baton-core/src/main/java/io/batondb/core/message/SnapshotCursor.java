@@ -1,4 +1,4 @@
-package io.batondb.core.control.peer;
+package io.batondb.core.message;
 
 import io.batondb.protocol.schema.RowPage;
 import io.batondb.protocol.schema.RowRange;
