@@ -80,7 +80,6 @@ final class ServerConnection implements ConnectionListener {
   private boolean pingInFlight;
   private int unresponsiveTicks;
   private int pingUnresponsiveTicks;
-  private int timeoutDoublingCount;
   private long noticedTopologyVersion;
   private long noticedCatalogVersion;
   private boolean deferRoles;

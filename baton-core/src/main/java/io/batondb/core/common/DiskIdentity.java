@@ -50,7 +50,7 @@ public record DiskIdentity(
    *
    * @param groupId the key of its log and of its saved state; a later replica of the partition has
    *     another one
-   * @param initial voters empty unless it has founded the group
+   * @param initialVoters empty unless it has founded the group
    */
   public record Member(long id, int groupId, @JsonProperty("founders") List<Long> initialVoters) {}
 

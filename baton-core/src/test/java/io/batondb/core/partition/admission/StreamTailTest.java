@@ -8,18 +8,22 @@ import io.batondb.core.partition.log.LocalCommand;
 import io.batondb.core.partition.log.StreamTail;
 import io.batondb.core.partition.stream.StreamHead;
 import io.batondb.core.partition.stream.StreamRecord;
-import io.batondb.core.partition.stream.StreamRecord.Type;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class StreamTailTest extends LeaderTestBase {
   @Test
   void uncommittedFenceAllowsOnlyALaterEpoch() {
-    assertThat(tail.appendControl(Type.FENCE, 1)).isTrue();
+    assertThat(tail.appendControl(StreamRecord.Type.FENCE, 1)).isTrue();
 
-    assertThat(List.of(Type.HEARTBEAT, Type.CHECKPOINT, Type.FENCE, Type.ACTIVATE))
+    assertThat(
+            List.of(
+                StreamRecord.Type.HEARTBEAT,
+                StreamRecord.Type.CHECKPOINT,
+                StreamRecord.Type.FENCE,
+                StreamRecord.Type.ACTIVATE))
         .noneMatch(type -> tail.appendControl(type, 1));
-    assertThat(tail.appendControl(Type.ACTIVATE, 2)).isTrue();
+    assertThat(tail.appendControl(StreamRecord.Type.ACTIVATE, 2)).isTrue();
     assertThat(tail.getPendingBytes()).isPositive();
     applyTail();
     assertThat(tail.getPendingBytes()).isZero();
@@ -41,9 +45,9 @@ class StreamTailTest extends LeaderTestBase {
                 List.of(StreamRecord.encodeActivation(head, 2, head.timeMillis(), WEST, 0))))
         .isTrue();
 
-    assertThat(tail.appendControl(Type.ACTIVATE, 3)).isFalse();
+    assertThat(tail.appendControl(StreamRecord.Type.ACTIVATE, 3)).isFalse();
     applyTail();
-    assertThat(tail.appendControl(Type.ACTIVATE, 3)).isTrue();
+    assertThat(tail.appendControl(StreamRecord.Type.ACTIVATE, 3)).isTrue();
   }
 
   @Test
@@ -52,9 +56,9 @@ class StreamTailTest extends LeaderTestBase {
     tail.appendLocal(new LocalCommand.Suspend(suspension));
     assertThat(tail.findStopReason()).isNotNull();
 
-    tail.appendControl(Type.ACTIVATE, 2);
+    tail.appendControl(StreamRecord.Type.ACTIVATE, 2);
     assertThat(tail.findSuspension()).isEqualTo(suspension);
-    tail.appendControl(Type.ACTIVATE, 3);
+    tail.appendControl(StreamRecord.Type.ACTIVATE, 3);
     assertThat(tail.findSuspension()).isNull();
   }
 

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
 import io.batondb.core.message.BranchHistory;
-import io.batondb.core.partition.stream.StreamRecord.Type;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.util.List;
@@ -16,9 +15,10 @@ class StreamInvariantsTest {
 
   private record Stream(StreamHead head, BranchHistory branches) {
     static final Stream OPEN =
-        new Stream(StreamHead.EMPTY, BranchHistory.startAt(0)).appendRecord(Type.ACTIVATE, 1, 1000);
+        new Stream(StreamHead.EMPTY, BranchHistory.startAt(0))
+            .appendRecord(StreamRecord.Type.ACTIVATE, 1, 1000);
 
-    Stream appendRecord(Type type, long epoch, long gapMillis) {
+    Stream appendRecord(StreamRecord.Type type, long epoch, long gapMillis) {
       StreamHead next =
           head.advance(
               StreamRecord.encodeControl(type, head, epoch, head.timeMillis() + gapMillis, "east"));
@@ -30,7 +30,7 @@ class StreamInvariantsTest {
       for (int count = random.nextInt(maxCount); count > 0; count--) {
         stream =
             stream.appendRecord(
-                Type.HEARTBEAT, 1, random.nextLong(2 * BranchHistory.MIN_GAP_MILLIS));
+                StreamRecord.Type.HEARTBEAT, 1, random.nextLong(2 * BranchHistory.MIN_GAP_MILLIS));
       }
       return stream;
     }
@@ -38,19 +38,23 @@ class StreamInvariantsTest {
 
   @Test
   void headRefusesEveryRecordThatCannotFollowIt() {
-    StreamHead head = Stream.OPEN.appendRecord(Type.HEARTBEAT, 1, 10).head();
-    StreamHead sibling = Stream.OPEN.appendRecord(Type.HEARTBEAT, 1, 5).head();
+    StreamHead head = Stream.OPEN.appendRecord(StreamRecord.Type.HEARTBEAT, 1, 10).head();
+    StreamHead sibling = Stream.OPEN.appendRecord(StreamRecord.Type.HEARTBEAT, 1, 5).head();
     long timeMillis = head.timeMillis();
 
     assertThat(
             List.of(
                 StreamRecord.encodeControl(
-                    Type.HEARTBEAT, Stream.OPEN.head(), 1, timeMillis, "east"),
-                StreamRecord.encodeControl(Type.HEARTBEAT, sibling, 1, timeMillis, "east"),
-                StreamRecord.encodeControl(Type.HEARTBEAT, head, 1, timeMillis - 1, "east"),
-                StreamRecord.encodeControl(Type.HEARTBEAT, head, 2, timeMillis, "east"),
-                StreamRecord.encodeControl(Type.FENCE, head, 1, timeMillis, "west"),
-                StreamRecord.encodeControl(Type.ACTIVATE, head, 1, timeMillis, "east")))
+                    StreamRecord.Type.HEARTBEAT, Stream.OPEN.head(), 1, timeMillis, "east"),
+                StreamRecord.encodeControl(
+                    StreamRecord.Type.HEARTBEAT, sibling, 1, timeMillis, "east"),
+                StreamRecord.encodeControl(
+                    StreamRecord.Type.HEARTBEAT, head, 1, timeMillis - 1, "east"),
+                StreamRecord.encodeControl(
+                    StreamRecord.Type.HEARTBEAT, head, 2, timeMillis, "east"),
+                StreamRecord.encodeControl(StreamRecord.Type.FENCE, head, 1, timeMillis, "west"),
+                StreamRecord.encodeControl(
+                    StreamRecord.Type.ACTIVATE, head, 1, timeMillis, "east")))
         .allSatisfy(
             record -> assertThatIllegalStateException().isThrownBy(() -> head.advance(record)));
   }
@@ -67,7 +71,8 @@ class StreamInvariantsTest {
     state.applyRecord(StreamRecord.encodeActivation(state.getHead(), 1, 0, "east", 0), List.of());
     for (long timeMillis : heartbeatTimesMillis) {
       state.applyRecord(
-          StreamRecord.encodeControl(Type.HEARTBEAT, state.getHead(), 1, timeMillis, "east"),
+          StreamRecord.encodeControl(
+              StreamRecord.Type.HEARTBEAT, state.getHead(), 1, timeMillis, "east"),
           List.of());
     }
     return PartitionState.decode(state.encode());
@@ -100,10 +105,11 @@ class StreamInvariantsTest {
     for (int seed = 0; seed < SEED_COUNT; seed++) {
       var random = new SplittableRandom(seed);
       Stream shared = Stream.OPEN.appendHeartbeats(random, 400);
-      Stream original = shared.appendRecord(Type.HEARTBEAT, 1, 1000).appendHeartbeats(random, 100);
+      Stream original =
+          shared.appendRecord(StreamRecord.Type.HEARTBEAT, 1, 1000).appendHeartbeats(random, 100);
       Stream restored =
           shared
-              .appendRecord(Type.HEARTBEAT, 1, BranchHistory.MIN_GAP_MILLIS)
+              .appendRecord(StreamRecord.Type.HEARTBEAT, 1, BranchHistory.MIN_GAP_MILLIS)
               .appendHeartbeats(random, 100);
       long endPosition = Math.min(original.head().position(), restored.head().position());
 
