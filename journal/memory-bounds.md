@@ -43,3 +43,17 @@ check of the row store's buffers. These reads now have a limit too, of 4 in the 
 
 A small write adds two additions and three comparisons on the owner thread, and a small read one wrapper and one volatile
 read. Only frames over 64 KiB take a lock. The limits were added together, and the test was not run with each one removed.
+
+## Decoded sizes
+
+The HTTP budget charged three times the body. An absent column takes a byte, so 3 MB of JSON for a table of 1,024 columns
+became 100 MB of rows and ended a server with 256 MiB. A fixed limit on the encoded size would have refused requests that
+large heaps take. A request therefore reserves each row, each page's cells and each part of its response as it goes. That
+request now gets 413 in under a second, and 24 of them at once, or 300 wide pages, end no server.
+
+Two first versions were wrong. With one limit for admission and growth, new uploads could keep every admitted request from
+finishing; growth now has 48 MiB of its own. Charging every response like a page would have refused `/metrics` during one
+large upload; responses now have a margin.
+
+On the wire, a token of JSON or an element of a list can take over ten times its size in the heap. Requests have a limit of
+tokens, and only rows and keys may exceed 1 MiB.
