@@ -18,7 +18,8 @@ import java.util.function.Consumer;
  * <p>A partition knows only the sequences that it has committed. So each sequence is first reserved
  * in the producer's home partition, by a batch that has the hash of the content and no rows. A
  * partition accepts a duplicate only if it has the same hash for that sequence. A write to the home
- * partition is its own reservation.
+ * partition is its own reservation. The other partitions forget what the home partition has
+ * forgotten.
  */
 public final class NamedWrite {
   /** A partition's sequences start at 1, and a caller's at 0. */
@@ -31,6 +32,7 @@ public final class NamedWrite {
   private final long contentHash;
   private final long deadlineNanos;
   private final CompletableFuture<Receipt> result = new CompletableFuture<>();
+  private long obsoleteSequence;
 
   /** Prepares {@code write} under the caller's {@code sequence}. */
   public NamedWrite(
@@ -81,7 +83,8 @@ public final class NamedWrite {
       RowBlock rows,
       Consumer<Receipt> onCommitted,
       Consumer<BatonException> onFailure) {
-    ProducerPipeline.forProducer(
+    ProducerPipeline pipeline =
+        ProducerPipeline.forProducer(
             router,
             partition,
             producer,
@@ -89,19 +92,18 @@ public final class NamedWrite {
             cursor ->
                 result.completeExceptionally(
                     new IllegalStateException(
-                        "a write that may follow any sequence got a gap at cursor=" + cursor)))
-        .submit(
-            Batch.ANY_PREVIOUS,
-            sequence,
-            new PartitionWrite(
-                write.tableId(),
-                write.catalogVersion(),
-                rows,
-                0,
-                contentHash,
-                write.requiredEpoch()),
-            deadlineNanos,
-            response -> onCommitted.accept(response.receipt()),
-            onFailure);
+                        "a write that may follow any sequence got a gap at cursor=" + cursor)));
+    pipeline.setObsoleteSequence(obsoleteSequence);
+    pipeline.submit(
+        Batch.ANY_PREVIOUS,
+        sequence,
+        new PartitionWrite(
+            write.tableId(), write.catalogVersion(), rows, 0, contentHash, write.requiredEpoch()),
+        deadlineNanos,
+        response -> {
+          obsoleteSequence = response.obsoleteSequence();
+          onCommitted.accept(response.receipt());
+        },
+        onFailure);
   }
 }

@@ -46,6 +46,7 @@ public final class ProducerPipeline {
   private long windowBytes;
   private long lastSequence;
   private long knownCursor;
+  private long obsoleteSequence;
   private long attemptCount;
 
   /**
@@ -106,6 +107,11 @@ public final class ProducerPipeline {
     // A client's abandoned write may be stored, and then takes up a receipt on the server.
     long usedCount = onGap == null ? lastSequence - window.get(0).sequence + 1 : window.size();
     return usedCount < Limits.PRODUCER_WINDOW && windowBytes < maxBytes;
+  }
+
+  /** Lets the partition forget a named producer's receipts up to {@code sequence}. */
+  void setObsoleteSequence(long sequence) {
+    obsoleteSequence = sequence;
   }
 
   public boolean isEmpty() {
@@ -287,7 +293,8 @@ public final class ProducerPipeline {
             ? pending.previous
             : index == 0 ? knownCursor : window.get(index - 1).sequence;
     // A NAMED producer never says which receipts it has, and may ask for an earlier one again.
-    long confirmed = producer.kind() == ProducerId.Kind.NAMED ? 0 : window.get(0).sequence - 1;
+    long confirmed =
+        producer.kind() == ProducerId.Kind.NAMED ? obsoleteSequence : window.get(0).sequence - 1;
     var attempt = new Attempt(pending, ++attemptCount, attemptRoute, index == 0);
     pending.recordAttempt(attempt.id(), attemptRoute);
     router.sendAttempt(
@@ -329,7 +336,9 @@ public final class ProducerPipeline {
     if (code == ErrorCode.SEQUENCE_GAP && attempt.isHead() && onGap != null) {
       clear();
       onGap.accept(failure.detail());
-    } else if (isExpiredId ? attempt.isHead() && pending.mayBeApplied() : isFinal) {
+    } else if (isExpiredId
+        ? attempt.isHead() && pending.mayBeApplied() && !pending.isAwaitingOutcome()
+        : isFinal) {
       BatonException cause = failure.toException();
       failWrite(pending, producer.kind().isBulk() ? cause : pending.qualifyFailure(cause));
     } else {
@@ -338,7 +347,7 @@ public final class ProducerPipeline {
         sendLimit = 1;
       } else if (code == ErrorCode.SEQUENCE_GAP && attempt.isHead()) {
         knownCursor = failure.detail();
-      } else if (isExpiredId && attempt.isHead()) {
+      } else if (isExpiredId && attempt.isHead() && !pending.mayBeApplied()) {
         replaceProducer(failure.detail());
       }
       delayRetry(attempt.route(), failure);

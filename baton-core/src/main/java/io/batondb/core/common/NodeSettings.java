@@ -34,7 +34,8 @@ public record NodeSettings(
     long diskReserveBytes,
     Duration rebuildDelay,
     Duration tombstoneGrace,
-    long snapshotBytesPerSecond) {
+    long snapshotBytesPerSecond,
+    CursorSettings cursors) {
   public static final NodeSettings DEFAULT = forHeap(1L << 30);
 
   public static NodeSettings forHeap(long heapBytes) {
@@ -49,7 +50,29 @@ public record NodeSettings(
         512 << 20,
         Duration.ofMinutes(10),
         Duration.ofDays(7),
-        64 << 20);
+        64 << 20,
+        CursorSettings.forHeap(heapBytes));
+  }
+
+  /** Returns the size of the pages in which a partition's state is transferred. */
+  public int getStatePageBytes() {
+    return 8 * maxPushBytes;
+  }
+
+  public NodeSettings withCursors(CursorSettings next) {
+    return new NodeSettings(
+        raft,
+        checkpointInterval,
+        cacheBytes,
+        shipInterval,
+        maxPushBytes,
+        streamWindowBytes,
+        logBudgetBytes,
+        diskReserveBytes,
+        rebuildDelay,
+        tombstoneGrace,
+        snapshotBytesPerSecond,
+        next);
   }
 
   /** Returns the most rows in a page of a snapshot, which is 4,096 by default. */
@@ -69,7 +92,8 @@ public record NodeSettings(
         reserveBytes,
         rebuildDelay,
         tombstoneGrace,
-        snapshotBytesPerSecond);
+        snapshotBytesPerSecond,
+        cursors);
   }
 
   public NodeSettings withRebuildDelay(Duration delay) {
@@ -84,7 +108,8 @@ public record NodeSettings(
         diskReserveBytes,
         delay,
         tombstoneGrace,
-        snapshotBytesPerSecond);
+        snapshotBytesPerSecond,
+        cursors);
   }
 
   public NodeSettings withTombstoneGrace(Duration grace) {
@@ -99,7 +124,8 @@ public record NodeSettings(
         diskReserveBytes,
         rebuildDelay,
         grace,
-        snapshotBytesPerSecond);
+        snapshotBytesPerSecond,
+        cursors);
   }
 
   public NodeSettings withSnapshotRate(long bytesPerSecond) {
@@ -114,6 +140,7 @@ public record NodeSettings(
         diskReserveBytes,
         rebuildDelay,
         tombstoneGrace,
-        bytesPerSecond);
+        bytesPerSecond,
+        cursors);
   }
 }

@@ -17,6 +17,11 @@ public interface PeerChannels {
 
   boolean isDiskFull(int serverId);
 
+  /**
+   * Returns the lowest budget per replica. An unresponsive peer counts, because it has to catch up.
+   */
+  long getMinCursorBudgetBytes();
+
   boolean acceptsLeadership(int serverId);
 
   boolean isAlive(int serverId);

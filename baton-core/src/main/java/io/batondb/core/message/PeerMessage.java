@@ -30,6 +30,7 @@ public sealed interface PeerMessage extends Message {
    *
    * @param acceptsLeadership whether the sender has caught up, has a lease and is not stopping
    * @param diskFull whether the sender's disk has reached its reserve
+   * @param cursorBudgetBytes the sender's heap for cursors, per replica
    * @param servingPartitions those that the sender leads with a quorum and no write obstacle; empty
    *     for the other cluster
    * @param echo the last {@code stamp} from the receiver, which proves that this heartbeat is newer
@@ -43,6 +44,7 @@ public sealed interface PeerMessage extends Message {
       boolean roleStoreConnected,
       boolean acceptsLeadership,
       boolean diskFull,
+      long cursorBudgetBytes,
       BitSet servingPartitions,
       long durableSequence,
       Stamp stamp,

@@ -71,7 +71,7 @@ public final class PeerMessages {
     output.writeLong(heartbeat.roleVersion()).writeLong(heartbeat.topologyVersion());
     heartbeat.definitions().writeTo(output);
     output.writeBoolean(heartbeat.roleStoreConnected()).writeBoolean(heartbeat.acceptsLeadership());
-    output.writeBoolean(heartbeat.diskFull());
+    output.writeBoolean(heartbeat.diskFull()).writeLong(heartbeat.cursorBudgetBytes());
     WireFields.writeBytes(heartbeat.servingPartitions().toByteArray(), output);
     output.writeLong(heartbeat.durableSequence());
     output.writeLong(heartbeat.stamp().runId()).writeLong(heartbeat.stamp().nanos());
@@ -95,6 +95,7 @@ public final class PeerMessages {
         input.readBoolean(),
         input.readBoolean(),
         input.readBoolean(),
+        input.readLong(),
         BitSet.valueOf(WireFields.readBytes(input)),
         input.readLong(),
         new Stamp(input.readLong(), input.readLong()),

@@ -48,6 +48,7 @@ public final class LeaderPolicy {
         .sendHeartbeats(
             acceptsLeadership(),
             shardContext.isDiskFull(),
+            shardContext.memory().getCursors().getReplicaBudgetBytes(),
             sampleServingPartitions.get(),
             context.clock().createStamp());
   }

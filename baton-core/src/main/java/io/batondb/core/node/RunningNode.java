@@ -52,6 +52,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
@@ -407,7 +408,10 @@ final class RunningNode {
         shard.getReplicas().size(),
         shard.countLeaderless(),
         context.peers().countStalledConnections(),
-        context.metadata().listResourceUsage(),
+        Stream.concat(
+                context.metadata().listResourceUsage().stream(),
+                shardContext.memory().getCursors().streamUsage())
+            .toList(),
         environment.rowStore().getMetrics(),
         new NodeMetrics.Log(
             log.getSizeBytes(),

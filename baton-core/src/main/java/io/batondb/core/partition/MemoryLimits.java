@@ -1,6 +1,7 @@
 package io.batondb.core.partition;
 
 import io.batondb.core.common.NodeSettings;
+import io.batondb.core.partition.stream.CursorMemory;
 import io.batondb.protocol.message.Batch;
 import io.batondb.raft.LogStore;
 import io.batondb.raft.RaftMessage;
@@ -23,6 +24,7 @@ public final class MemoryLimits {
   private static final int APPLY_READ_BYTES = 4 << 20;
 
   private final LogStore logStore;
+  private final CursorMemory cursors;
   private final long writeLimitBytes;
   private long pendingBytes;
   private long heldBytes;
@@ -31,6 +33,11 @@ public final class MemoryLimits {
   public MemoryLimits(NodeSettings settings, LogStore logStore) {
     this.logStore = logStore;
     writeLimitBytes = Math.max(MIN_WRITE_BYTES, settings.cacheBytes() / 2);
+    cursors = new CursorMemory(settings.cursors());
+  }
+
+  public CursorMemory getCursors() {
+    return cursors;
   }
 
   /** Returns the size under which a request with {@code batch} is counted. */

@@ -27,6 +27,9 @@ public interface RowStore {
    */
   byte @Nullable [] getRecoveredState(int stateKey);
 
+  /** Lets the store free a recovered state, which the caller does not ask for again. */
+  void releaseRecoveredState(int stateKey);
+
   /** Returns the keys that {@link #getRecoveredState} has a state for. */
   Set<Integer> getRecoveredStateKeys();
 

@@ -145,6 +145,7 @@ public final class ServerFixture {
             true,
             true,
             false,
+            Long.MAX_VALUE,
             new BitSet(),
             0,
             PeerMessage.Stamp.NONE,

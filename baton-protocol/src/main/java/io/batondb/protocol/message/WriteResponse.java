@@ -8,5 +8,12 @@ import io.batondb.protocol.Receipt;
  *
  * @param receipt for a duplicate, the original's receipt; its position and version are 0 if the
  *     producer had confirmed it or it has left the producer's window
+ * @param obsoleteSequence for a named producer, the sequence up to which this partition accepts no
+ *     retry; else 0
  */
-public record WriteResponse(Receipt receipt, boolean duplicate) implements Message {}
+public record WriteResponse(Receipt receipt, boolean duplicate, long obsoleteSequence)
+    implements Message {
+  public WriteResponse(Receipt receipt, boolean duplicate) {
+    this(receipt, duplicate, 0);
+  }
+}

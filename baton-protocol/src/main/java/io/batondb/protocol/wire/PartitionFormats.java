@@ -60,12 +60,17 @@ final class PartitionFormats {
     Receipt receipt = response.receipt();
     buffer.writeLong(receipt.epoch()).writeInt(receipt.partition()).writeLong(receipt.position());
     buffer.writeLong(receipt.version()).writeBoolean(response.duplicate());
+    buffer.writeBoolean(response.obsoleteSequence() != 0);
+    if (response.obsoleteSequence() != 0) {
+      buffer.writeLong(response.obsoleteSequence());
+    }
   }
 
   static WriteResponse readWriteResponse(ByteBuf buffer) {
     var receipt =
         new Receipt(buffer.readLong(), buffer.readInt(), buffer.readLong(), buffer.readLong());
-    return new WriteResponse(receipt, buffer.readBoolean());
+    return new WriteResponse(
+        receipt, buffer.readBoolean(), buffer.readBoolean() ? buffer.readLong() : 0);
   }
 
   static void writeReadRequest(ReadRequest request, ByteBuf buffer) {

@@ -125,6 +125,11 @@ public final class RocksRowStore implements RowStore, AutoCloseable {
   }
 
   @Override
+  public void releaseRecoveredState(int stateKey) {
+    recovered.states().remove(stateKey);
+  }
+
+  @Override
   public Set<Integer> getRecoveredStateKeys() {
     return Collections.unmodifiableSet(recovered.states().keySet());
   }

@@ -1,5 +1,6 @@
 package io.batondb.verification.simulation;
 
+import io.batondb.core.common.CursorSettings;
 import io.batondb.core.common.LeaseGrant;
 import io.batondb.protocol.cluster.FailoverPolicy;
 import io.batondb.protocol.cluster.RoleChange;
@@ -8,6 +9,7 @@ import io.batondb.protocol.runtime.Scheduler;
 import io.batondb.verification.history.History;
 import io.batondb.verification.history.Write;
 import io.batondb.verification.simulation.check.TimeCheck;
+import io.batondb.verification.simulation.cluster.Deployment;
 import io.batondb.verification.simulation.cluster.DeploymentSettings;
 import io.batondb.verification.simulation.fault.Fault;
 import io.batondb.verification.simulation.fault.FaultInjector;
@@ -38,6 +40,12 @@ public final class RandomScenario {
    */
   private static final int FLUSH_BACKLOG_SEED_DIVISOR = 9;
 
+  /** Seeds from here on have client churn. It would change the schedule of the regression seeds. */
+  static final long FIRST_CHURN_SEED = 1_000_000_000;
+
+  /** A few hundred clients reach the size at which cursors are released. */
+  static final CursorSettings CHURN_SETTINGS = new CursorSettings(96 << 10, Duration.ofSeconds(2));
+
   /**
    * What a run has done.
    *
@@ -66,7 +74,7 @@ public final class RandomScenario {
   public static Result runSeed(long seed, List<Fault> accidents) {
     var events = new EventQueue(seed);
     try {
-      return runPhases(events, seed % FLUSH_BACKLOG_SEED_DIVISOR == 0, accidents);
+      return runPhases(events, seed, accidents);
     } catch (AssertionError | RuntimeException e) {
       events.logEvent("failed");
       throw new AssertionError(
@@ -74,8 +82,19 @@ public final class RandomScenario {
     }
   }
 
-  private static Result runPhases(EventQueue events, boolean flushBacklogs, List<Fault> accidents) {
-    var simulation = new Simulation(events, DeploymentSettings.drawSettings(events));
+  private static Result runPhases(EventQueue events, long seed, List<Fault> accidents) {
+    DeploymentSettings settings = DeploymentSettings.drawSettings(events);
+    boolean churn = seed >= FIRST_CHURN_SEED;
+    var simulation =
+        new Simulation(
+            events,
+            churn ? settings.withNode(settings.node().withCursors(CHURN_SETTINGS)) : settings);
+    if (churn) {
+      simulation
+          .getWorkloads()
+          .addChurn(Deployment.EAST, events.drawDuration(300, 20_000))
+          .start(Duration.ofMillis(12));
+    }
     TimeCheck.install(simulation.getDeployment());
     LoadWorkload loader =
         simulation
@@ -84,7 +103,7 @@ public final class RandomScenario {
     events.schedule(events.drawDuration(2000, FAULT_PHASE.toMillis()), loader::restart);
     var operator = new RandomOperator(simulation.getOperator(), simulation.getPair(), events);
     var faults = new FaultInjector(simulation.getDeployment(), accidents);
-    if (flushBacklogs) {
+    if (seed % FLUSH_BACKLOG_SEED_DIVISOR == 0) {
       faults.enableFlushBacklogs();
     }
     if (events.drawChance(0.3)) {

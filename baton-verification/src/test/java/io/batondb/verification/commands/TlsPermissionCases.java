@@ -85,7 +85,7 @@ abstract class TlsPermissionCases {
     requests.put(new AdminRequest.RemoveServer("missing", false), Permission.ADMIN);
     requests.put(
         createWrite(ProducerId.Kind.INBOUND, LostRow.getExportTableId(1)), Permission.SERVER);
-    requests.put(new CutStateRequest(0), Permission.SERVER);
+    requests.put(new CutStateRequest(0, 0), Permission.SERVER);
     requests.put(new PeerMessage.DiskQuery("any", ANY_SERVER, 1), Permission.SERVER);
     return requests;
   }

@@ -54,7 +54,8 @@ class MaintenanceScenarioTest {
             1 << 20,
             defaults.rebuildDelay(),
             defaults.tombstoneGrace(),
-            snapshotBytesPerSecond);
+            snapshotBytesPerSecond,
+            defaults.cursors());
     var events = new EventQueue(seed);
     simulation =
         new Simulation(

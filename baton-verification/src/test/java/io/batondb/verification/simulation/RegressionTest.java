@@ -44,7 +44,8 @@ class RegressionTest {
             1 << 20,
             NodeSettings.DEFAULT.rebuildDelay(),
             NodeSettings.DEFAULT.tombstoneGrace(),
-            NodeSettings.DEFAULT.snapshotBytesPerSecond());
+            NodeSettings.DEFAULT.snapshotBytesPerSecond(),
+            NodeSettings.DEFAULT.cursors());
     var simulation =
         new Simulation(
             new EventQueue(seed),

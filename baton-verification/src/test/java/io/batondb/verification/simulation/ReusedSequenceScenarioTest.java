@@ -10,8 +10,12 @@ import io.batondb.client.TableHandle;
 import io.batondb.core.common.NodeSettings;
 import io.batondb.producer.NamedWrite;
 import io.batondb.producer.Router;
+import io.batondb.protocol.Limits;
 import io.batondb.protocol.Receipt;
+import io.batondb.protocol.message.Batch;
+import io.batondb.protocol.message.ProducerId;
 import io.batondb.protocol.runtime.Scheduler;
+import io.batondb.protocol.schema.RowBlock;
 import io.batondb.verification.simulation.Scenario.SeededTest;
 import io.batondb.verification.simulation.cluster.Deployment;
 import io.batondb.verification.simulation.cluster.SimulatedServer;
@@ -21,6 +25,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 
 /** A named producer that starts again at its first sequence, with the gateway's own write logic. */
 final class ReusedSequenceScenarioTest {
@@ -115,6 +121,42 @@ final class ReusedSequenceScenarioTest {
     scanner.writeEveryPartition();
     assertThat(scanner.receipts).extracting(Receipt::epoch).containsOnly(2L);
     scanner.verifyOnlyRetriesAreAcknowledged();
+  }
+
+  @SeededTest
+  void partitionsKeepOnlyTheReceiptsThatARetryCanGet(long seed) {
+    var scanner = new Scanner(seed);
+    int partitionCount = scanner.keys.size();
+    IntFunction<Receipt> putRow =
+        sequence ->
+            scanner.simulation.awaitResult(
+                scanner.startPut(
+                    sequence, scanner.keys.get(sequence % partitionCount), FIRST_VALUE));
+    List<Receipt> receipts =
+        IntStream.range(0, 2 * Limits.PRODUCER_WINDOW).mapToObj(putRow).toList();
+
+    for (int sequence = Limits.PRODUCER_WINDOW; sequence < receipts.size(); sequence++) {
+      assertThat(putRow.apply(sequence)).isEqualTo(receipts.get(sequence));
+    }
+    for (int partition = 0; partition < partitionCount; partition++) {
+      var first =
+          new Batch(
+              ProducerId.forName("scanner"),
+              0,
+              partition + NamedWrite.SEQUENCE_OFFSET,
+              0,
+              0,
+              1,
+              0,
+              RowBlock.EMPTY);
+      assertThat(
+              scanner
+                  .simulation
+                  .getPair()
+                  .streamAppliedLogs(Deployment.EAST, partition)
+                  .map(log -> log.getState().getCursors().findReceipt(0, first)))
+          .containsOnlyNulls();
+    }
   }
 
   @SeededTest

@@ -166,18 +166,23 @@ final class Scenario {
   }
 
   static NodeSettings checkpointEvery(Duration checkpointInterval) {
+    return createSettings(checkpointInterval, NodeSettings.DEFAULT.maxPushBytes());
+  }
+
+  static NodeSettings createSettings(Duration checkpointInterval, int maxPushBytes) {
     NodeSettings defaults = NodeSettings.DEFAULT;
     return new NodeSettings(
         defaults.raft(),
         checkpointInterval,
         defaults.cacheBytes(),
         defaults.shipInterval(),
-        defaults.maxPushBytes(),
+        maxPushBytes,
         defaults.streamWindowBytes(),
         defaults.logBudgetBytes(),
         defaults.diskReserveBytes(),
         defaults.rebuildDelay(),
         defaults.tombstoneGrace(),
-        defaults.snapshotBytesPerSecond());
+        defaults.snapshotBytesPerSecond(),
+        defaults.cursors());
   }
 }

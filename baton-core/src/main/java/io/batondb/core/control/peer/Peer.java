@@ -146,6 +146,10 @@ public final class Peer {
     return isUnresponsive() ? null : heartbeat;
   }
 
+  long getCursorBudgetBytes() {
+    return heartbeat == null ? Long.MAX_VALUE : heartbeat.cursorBudgetBytes();
+  }
+
   PeerMessage.Stamp getEcho() {
     return heartbeat == null ? PeerMessage.Stamp.NONE : heartbeat.stamp();
   }

@@ -135,7 +135,11 @@ public final class PeerNetwork implements PeerChannels {
   }
 
   public void sendHeartbeats(
-      boolean acceptsLeadership, boolean diskFull, BitSet servingPartitions, ClockStamp clock) {
+      boolean acceptsLeadership,
+      boolean diskFull,
+      long cursorBudgetBytes,
+      BitSet servingPartitions,
+      ClockStamp clock) {
     var stamp = new PeerMessage.Stamp(runId, environment.scheduler().getNanoTime());
 
     PairView view = metadata.getView();
@@ -150,6 +154,7 @@ public final class PeerNetwork implements PeerChannels {
               environment.roleStore().isConnected(),
               acceptsLeadership,
               diskFull,
+              cursorBudgetBytes,
               peer.getServer().cluster().equals(self.cluster()) ? servingPartitions : new BitSet(0),
               environment.logStore().getDurableSequence(),
               stamp,
@@ -213,6 +218,14 @@ public final class PeerNetwork implements PeerChannels {
   public long getClusterHeartbeatAgeMillis(String cluster) {
     return TimeUnit.NANOSECONDS.toMillis(
         getPeers(cluster).mapToLong(Peer::getHeartbeatAgeNanos).min().orElseThrow());
+  }
+
+  @Override
+  public long getMinCursorBudgetBytes() {
+    return peers.values().stream()
+        .mapToLong(Peer::getCursorBudgetBytes)
+        .min()
+        .orElse(Long.MAX_VALUE);
   }
 
   @Override

@@ -6,11 +6,14 @@ import io.batondb.core.partition.ShardContext;
 import io.batondb.core.partition.link.TombstoneHold;
 import io.batondb.core.partition.log.AppliedLog;
 import io.batondb.core.partition.log.StreamTail;
+import io.batondb.core.partition.retention.CursorReleasePlanner;
 import io.batondb.core.partition.retention.HorizonPlanner;
+import io.batondb.core.partition.stream.CursorRelease;
 import io.batondb.core.partition.stream.CursorTable;
 import io.batondb.core.partition.stream.HorizonChange;
 import io.batondb.protocol.ErrorCode;
 import io.batondb.protocol.Receipt;
+import io.batondb.protocol.cluster.LoadRecord;
 import io.batondb.protocol.cluster.Role;
 import io.batondb.protocol.cluster.Transition;
 import io.batondb.protocol.message.Batch;
@@ -33,11 +36,10 @@ final class Admission {
   private static final long MAX_PENDING_BYTES = 32 << 20;
   private static final long MAX_PENDING_BULK_BYTES = 8 << 20;
 
-  private static final int MAX_PRODUCERS_PER_KIND = 100_000;
-
   private final ShardContext context;
   private final AppliedLog log;
   private final BulkThrottle bulkThrottle = new BulkThrottle();
+  private final CursorReleasePlanner releasePlanner;
   private boolean diskFull;
 
   /** What the roles say about a write of one epoch. */
@@ -55,6 +57,11 @@ final class Admission {
   Admission(ShardContext context, AppliedLog log) {
     this.context = context;
     this.log = log;
+    releasePlanner =
+        new CursorReleasePlanner(
+            context.memory().getCursors(),
+            context.settings().cursors().minIdleTime(),
+            log.getPartition());
   }
 
   /** Reads the state of the disks, which changes too slowly to be read for every write. */
@@ -131,11 +138,11 @@ final class Admission {
     if (batch.sequence() <= cursor) {
       return new AdmittedWrite(tail.getPosition(), batch, null, responder);
     }
-    if (cursor == 0 && isExpiredClient(batch.producer(), timeMillis)) {
+    if (cursor == 0 && isExpiredClient(batch.producer(), timeMillis, tail)) {
       responder.fail(
           ErrorCode.UNKNOWN_PRODUCER,
           batch.producer()
-              + " has no cursor, and was not created within an hour of timeMillis="
+              + " has no cursor, and was created too long before or after timeMillis="
               + timeMillis,
           timeMillis);
       return null;
@@ -187,9 +194,17 @@ final class Admission {
                 replicatedPosition,
                 tableId -> TombstoneHold.tryRelease(context, tableId))
             .planChanges();
-    if (!changes.isEmpty()) {
-      tail.appendHorizon(changes);
+    CursorRelease release =
+        releasePlanner.planRelease(
+            log.getState(), load -> tail.hasPendingBatch(load) || isOpenLoad(load));
+    if (!changes.isEmpty() || !release.isEmpty()) {
+      tail.appendHorizon(changes, release);
     }
+  }
+
+  private boolean isOpenLoad(ProducerId producer) {
+    LoadRecord load = context.loads().findRecord(producer);
+    return load != null && !load.hasEnded();
   }
 
   /** Refuses loads and inbound links for a moment, so that applications get the servers' time. */
@@ -197,10 +212,10 @@ final class Admission {
     bulkThrottle.recordBacklog(context.getNanoTime());
   }
 
-  private static boolean isExpiredClient(ProducerId producer, long timeMillis) {
+  private static boolean isExpiredClient(ProducerId producer, long timeMillis, StreamTail tail) {
     long retentionMillis = ProducerId.Kind.CLIENT.getRetentionMillis();
     return producer.kind() == ProducerId.Kind.CLIENT
-        && (producer.high() < timeMillis - retentionMillis
+        && (producer.high() < Math.max(timeMillis - retentionMillis, tail.getClientCutoffMillis())
             || producer.high() > timeMillis + retentionMillis);
   }
 
@@ -240,15 +255,7 @@ final class Admission {
     if (diskFull) {
       return "a disk of partition=" + log.getPartition() + " is nearly full";
     }
-    if (newProducer && log.getState().getCursors().getCount(kind) >= MAX_PRODUCERS_PER_KIND) {
-      return "partition="
-          + log.getPartition()
-          + " has reached the limit of "
-          + MAX_PRODUCERS_PER_KIND
-          + " producers of kind="
-          + kind;
-    }
-    return null;
+    return context.memory().getCursors().findRefusal(batch, newProducer);
   }
 
   /** Follows the heap, which holds several copies of each pending row. Bulk rows yield first. */

@@ -17,6 +17,7 @@ import io.batondb.protocol.cluster.Role;
 import io.batondb.protocol.message.Batch;
 import io.batondb.protocol.message.CheckpointRequest;
 import io.batondb.protocol.message.LostBatch;
+import io.batondb.protocol.message.ProducerId;
 import io.batondb.protocol.message.ReplayCheckRequest;
 import io.batondb.protocol.message.ReplayRequest;
 import io.batondb.protocol.message.WriteRequest;
@@ -330,7 +331,11 @@ public final class WritePath {
       } else if (write.receipt() == null) {
         acknowledgeDuplicate(Objects.requireNonNull(batch), write.responder());
       } else {
-        write.responder().respond(new WriteResponse(write.receipt(), false));
+        long obsoleteSequence =
+            batch != null && batch.producer().kind() == ProducerId.Kind.NAMED
+                ? log.getState().getCursors().getObsoleteSequence(batch)
+                : 0;
+        write.responder().respond(new WriteResponse(write.receipt(), false, obsoleteSequence));
         if (batch != null) {
           tail.forgetBatch(batch);
         }
@@ -356,6 +361,12 @@ public final class WritePath {
 
   private void acknowledgeDuplicate(Batch batch, Responder responder) {
     CursorTable cursors = log.getState().getCursors();
+    if (cursors.getSequence(batch.producer(), log.getHead().timeMillis()) < batch.sequence()) {
+      responder.fail(
+          ErrorCode.OUTCOME_UNKNOWN,
+          "the cursor of " + batch.producer() + " was removed before its retry was answered");
+      return;
+    }
     BatonException refusal = DuplicateCheck.findRefusal(cursors, batch, log.getHead().timeMillis());
     if (refusal != null) {
       responder.fail(refusal);

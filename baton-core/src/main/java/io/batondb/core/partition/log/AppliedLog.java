@@ -4,6 +4,7 @@ import io.batondb.core.common.DiskIdentity;
 import io.batondb.core.message.Suspension;
 import io.batondb.core.partition.ShardContext;
 import io.batondb.core.partition.retention.Reclaimer;
+import io.batondb.core.partition.stream.EncodedState;
 import io.batondb.core.partition.stream.PartitionState;
 import io.batondb.core.partition.stream.RepairStep;
 import io.batondb.core.partition.stream.StreamHead;
@@ -32,7 +33,9 @@ import org.jspecify.annotations.Nullable;
  * state and the row store, and checkpoints that state.
  */
 public final class AppliedLog {
-  private static final int STATE_FORMAT_VERSION = 1;
+  /** Version 1, of release 0.1.0, has no {@link CheckpointParts}. */
+  private static final int STATE_FORMAT_VERSION = 2;
+
   private static final int APPLY_BATCH_BYTES = 1 << 20;
   private static final Duration OVERLOAD_RETRY_DELAY = Duration.ofMillis(2);
 
@@ -92,6 +95,7 @@ public final class AppliedLog {
     byte[] checkpointed = rowStore.getRecoveredState(groupId);
     if (checkpointed != null) {
       decodeState(Unpooled.wrappedBuffer(checkpointed));
+      rowStore.releaseRecoveredState(groupId);
       raft.reportCommitted(new LogPoint(appliedIndex, appliedTerm));
     }
   }
@@ -107,9 +111,15 @@ public final class AppliedLog {
     if (checkpointed != null) {
       ByteBuf input = Unpooled.wrappedBuffer(checkpointed);
       readHeader(input, DiskIdentity.getPartition(groupId));
-      keyspaces.readFrom(input);
+      readKeyspaces(input, keyspaces);
     }
     return keyspaces;
+  }
+
+  /** Returns the slots of the state's parts. */
+  private static List<Integer> readKeyspaces(ByteBuf input, Keyspaces keyspaces) {
+    keyspaces.readFrom(input);
+    return input.getByte(0) == 1 ? List.of() : keyspaces.getCheckpointParts().readSlots(input);
   }
 
   /** Returns the index up to which the row store may be ahead of the applied entries. */
@@ -368,6 +378,7 @@ public final class AppliedLog {
 
   private void applyLocal(LocalCommand command) {
     switch (command) {
+      case LocalCommand.StageState(int pageIndex, byte[] page) -> state.stagePage(pageIndex, page);
       case LocalCommand.BeginStaging _ -> keyspaces.beginStaging();
       case LocalCommand.StageRows(int tableId, RowBlock rows) -> keyspaces.stageRows(tableId, rows);
       case LocalCommand.ReplaceRows(int tableId, RowBlock keys, RowBlock rows) -> {
@@ -397,7 +408,7 @@ public final class AppliedLog {
   public void restore(
       LogPoint point,
       long senderRecoveredIndex,
-      byte[] encodedState,
+      EncodedState encodedState,
       @Nullable Suspension senderSuspension) {
     suspension = senderSuspension;
     recoveredIndex = Math.max(recoveredIndex, senderRecoveredIndex);
@@ -407,7 +418,11 @@ public final class AppliedLog {
     installState(encodedState);
   }
 
-  private void installState(byte[] encodedState) {
+  private void installState(byte[] firstPage) {
+    installState(state.joinStagedPages(firstPage));
+  }
+
+  private void installState(EncodedState encodedState) {
     state = PartitionState.decode(encodedState);
     discardPositions();
   }
@@ -461,6 +476,7 @@ public final class AppliedLog {
   public Runnable prepareCheckpoint(Map<Integer, byte[]> states) {
     long index = appliedIndex;
     long checkpointedInstalls = installCount;
+    var onDurable = new ArrayList<Runnable>();
     if (index > checkpointedIndex || installCount > checkpointedInstallCount) {
       ByteBuf output =
           Unpooled.buffer()
@@ -468,18 +484,20 @@ public final class AppliedLog {
               .writeLong(appliedIndex)
               .writeLong(appliedTerm);
       keyspaces.writeTo(output);
+      EncodedState encoded = state.encodeParts();
+      onDurable.add(keyspaces.getCheckpointParts().prepareCheckpoint(encoded, output, states));
       positionIndex.writeTo(output);
-      WireFields.writeBytes(state.encode(), output);
+      WireFields.writeBytes(encoded.parts().getFirst(), output);
       output.writeLong(recoveredIndex);
       WireFields.writeNullable(suspension, output, Suspension::writeTo);
       keyspaces.writeCopyState(output);
       states.put(groupId, ByteBufUtil.getBytes(output));
     }
-    Runnable reclaim = reclaimer.prepareCheckpoint(keyspaces.getLive(), state);
+    onDurable.add(reclaimer.prepareCheckpoint(keyspaces.getLive(), state));
     return () -> {
       checkpointedIndex = index;
       checkpointedInstallCount = checkpointedInstalls;
-      reclaim.run();
+      onDurable.forEach(Runnable::run);
     };
   }
 
@@ -490,7 +508,7 @@ public final class AppliedLog {
 
   private static LogPoint readHeader(ByteBuf input, int partition) {
     int formatVersion = input.readUnsignedByte();
-    if (formatVersion != STATE_FORMAT_VERSION) {
+    if (formatVersion < 1 || formatVersion > STATE_FORMAT_VERSION) {
       throw new IllegalStateException(
           "the state of partition=%d has formatVersion=%d, expected %d"
               .formatted(partition, formatVersion, STATE_FORMAT_VERSION));
@@ -503,9 +521,13 @@ public final class AppliedLog {
     appliedIndex = point.index();
     appliedTerm = point.term();
     checkpointedIndex = appliedIndex;
-    keyspaces.readFrom(input);
+    List<Integer> slots = readKeyspaces(input, keyspaces);
     boolean hasPositions = positionIndex.readFrom(input, raft.getBaseIndex());
-    state = PartitionState.decode(WireFields.readBytes(input));
+    state =
+        PartitionState.decode(
+            keyspaces
+                .getCheckpointParts()
+                .recoverState(WireFields.readBytes(input), slots, rowStore));
     if (!hasPositions) {
       positionIndex.reset(appliedIndex, getHead().position());
     }

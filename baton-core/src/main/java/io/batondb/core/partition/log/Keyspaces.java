@@ -33,6 +33,7 @@ public final class Keyspaces {
 
   private final int partition;
   private final RowStore rowStore;
+  private final CheckpointParts checkpointParts;
   private int generation;
   private long dropCount;
   private long copiedPosition;
@@ -45,6 +46,12 @@ public final class Keyspaces {
   Keyspaces(int partition, RowStore rowStore) {
     this.partition = partition;
     this.rowStore = rowStore;
+    checkpointParts = new CheckpointParts(partition);
+  }
+
+  /** Returns what the replica keeps in the row store beside its rows and its root state. */
+  public CheckpointParts getCheckpointParts() {
+    return checkpointParts;
   }
 
   public int getLive() {

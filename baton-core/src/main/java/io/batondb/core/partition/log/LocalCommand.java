@@ -19,6 +19,7 @@ public sealed interface LocalCommand {
   int INSTALL_STATE = 0x43;
   int SUSPEND = 0x44;
   int INSTALL_INCREMENT = 0x45;
+  int STAGE_STATE = 0x46;
 
   /** A command that replaces the partition's state, and with it the stream. */
   sealed interface Install extends LocalCommand {
@@ -43,6 +44,10 @@ public sealed interface LocalCommand {
   @SuppressWarnings("ArrayRecordComponent") // Never compared or hashed.
   record InstallIncrement(byte[] state) implements Install {}
 
+  /** Adds a page of a large state. The command that installs the state has page 0. */
+  @SuppressWarnings("ArrayRecordComponent") // Never compared or hashed.
+  record StageState(int pageIndex, byte[] page) implements LocalCommand {}
+
   /** Stops the partition's stream in this cluster. */
   record Suspend(Suspension suspension) implements LocalCommand {}
 
@@ -58,6 +63,8 @@ public sealed interface LocalCommand {
       }
       case InstallIncrement(byte[] state) ->
           WireFields.writeBytes(state, output.writeByte(INSTALL_INCREMENT));
+      case StageState(int pageIndex, byte[] page) ->
+          WireFields.writeBytes(page, output.writeByte(STAGE_STATE).writeInt(pageIndex));
       case Suspend(Suspension suspension) -> suspension.writeTo(output.writeByte(SUSPEND));
       case InstallState(boolean staged, byte[] state) ->
           WireFields.writeBytes(state, output.writeByte(INSTALL_STATE).writeBoolean(staged));
@@ -77,6 +84,7 @@ public sealed interface LocalCommand {
       case REPLACE_ROWS ->
           new ReplaceRows(input.readInt(), WireFields.readRows(input), WireFields.readRows(input));
       case INSTALL_INCREMENT -> new InstallIncrement(WireFields.readBytes(input));
+      case STAGE_STATE -> new StageState(input.readInt(), WireFields.readBytes(input));
       case SUSPEND -> new Suspend(Suspension.readFrom(input));
       case INSTALL_STATE -> new InstallState(input.readBoolean(), WireFields.readBytes(input));
       default -> throw new IllegalArgumentException("unknown local command type=" + payload[0]);

@@ -3,6 +3,10 @@ package io.batondb.core.partition.log;
 import io.batondb.core.message.RoleEntry;
 import io.batondb.core.message.Suspension;
 import io.batondb.core.partition.ShardContext;
+import io.batondb.core.partition.stream.Cursor;
+import io.batondb.core.partition.stream.CursorRelease;
+import io.batondb.core.partition.stream.CursorTable;
+import io.batondb.core.partition.stream.EncodedState;
 import io.batondb.core.partition.stream.HorizonChange;
 import io.batondb.core.partition.stream.PartitionState;
 import io.batondb.core.partition.stream.RepairStep;
@@ -22,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -53,6 +58,7 @@ public final class StreamTail {
   /** The last horizon record of this term, which may not be applied yet. */
   private List<HorizonChange> horizonChanges = List.of();
 
+  private CursorRelease cursorRelease = CursorRelease.NONE;
   private long horizonPosition;
   private StreamHead head;
   private int openBytes;
@@ -172,9 +178,26 @@ public final class StreamTail {
    */
   public long getSequence(ProducerId producer) {
     Long pending = pendingSequences.get(producer);
-    return pending != null
-        ? pending
-        : log.getState().getCursors().getSequence(producer, timeMillis);
+    if (pending != null) {
+      return pending;
+    }
+    CursorTable cursors = log.getState().getCursors();
+    Cursor cursor =
+        hasPendingHorizon() && !cursorRelease.isEmpty() ? cursors.findCursor(producer) : null;
+    return cursor != null && cursorRelease.coversCursor(cursor)
+        ? 0
+        : cursors.getSequence(producer, timeMillis);
+  }
+
+  /** Returns {@link CursorTable#getClientCutoffMillis} at the end of the log. */
+  public long getClientCutoffMillis() {
+    return Math.max(
+        log.getState().getCursors().getClientCutoffMillis(),
+        hasPendingHorizon() ? cursorRelease.clientCutoffMillis() : 0);
+  }
+
+  public boolean hasPendingBatch(ProducerId producer) {
+    return pendingSequences.containsKey(producer);
   }
 
   /** Appends {@code batch} in the open epoch, at the time of the last {@link #advanceTime}. */
@@ -307,9 +330,15 @@ public final class StreamTail {
   }
 
   /** Appends a horizon record in the open epoch. None may be pending. */
-  public void appendHorizon(List<HorizonChange> changes) {
+  public void appendHorizon(List<HorizonChange> changes, CursorRelease release) {
     seal();
-    proposeRecords(List.of(StreamRecord.encodeHorizon(head, advanceTime(), changes)));
+    proposeRecords(List.of(StreamRecord.encodeHorizon(head, advanceTime(), changes, release)));
+    // A batch that is applied but not acknowledged yet must not outlive its released cursor.
+    CursorTable cursors = log.getState().getCursors();
+    pendingSequences
+        .entrySet()
+        .removeIf(entry -> cursors.getSequence(entry.getKey(), timeMillis) == entry.getValue());
+    cursorRelease = release;
     horizonChanges = changes;
     horizonPosition = position;
     changes.forEach(change -> clock = Math.max(clock, getHorizon(change.tableId())));
@@ -332,6 +361,15 @@ public final class StreamTail {
       stopReason = "the partition is being suspended";
     }
     raft.propose(command.encode());
+  }
+
+  /** Appends the later pages of {@code state}, and then the command that has the first one. */
+  public void appendState(EncodedState state, Function<byte[], LocalCommand> createInstall) {
+    List<EncodedState> pages = state.splitPages(context.settings().getStatePageBytes());
+    for (int index = 1; index < pages.size(); index++) {
+      appendLocal(new LocalCommand.StageState(index, pages.get(index).joinParts()));
+    }
+    appendLocal(createInstall.apply(pages.getFirst().joinParts()));
   }
 
   /**

@@ -4,6 +4,7 @@ import io.batondb.core.partition.log.AppliedLog;
 import io.batondb.core.partition.log.LocalCommand;
 import io.batondb.core.partition.log.StreamReader;
 import io.batondb.core.partition.log.StreamTail;
+import io.batondb.core.partition.stream.EncodedState;
 import io.batondb.core.partition.stream.PartitionState;
 import io.batondb.producer.Destination;
 import io.batondb.producer.Router;
@@ -39,6 +40,8 @@ final class Rewind {
   private final @Nullable StreamReader reader;
   private final NavigableMap<Integer, List<byte[]>> keysByTable = new TreeMap<>();
   private Scheduler.@Nullable Cancellable call;
+  private final List<EncodedState> cutPages = new ArrayList<>();
+  private long cutChecksum;
   private boolean impossible;
   private boolean closed;
 
@@ -84,9 +87,9 @@ final class Rewind {
           });
     } else if (reader.getPosition() == log.getHead().position()) {
       callActive(
-          new CutStateRequest(log.getPartition()),
+          new CutStateRequest(log.getPartition(), cutPages.size()),
           CutStateRequest.Response.class,
-          this::installState);
+          this::receiveCutPage);
     }
   }
 
@@ -113,15 +116,31 @@ final class Rewind {
         });
   }
 
-  private void installState(CutStateRequest.Response response) {
-    byte[] state = response.state();
-    PartitionState cutState = state == null ? null : PartitionState.decode(state);
+  private void receiveCutPage(CutStateRequest.Response response) {
+    byte[] page = response.page();
+    impossible = response.pageCount() == 0;
+    if (page == null || (!cutPages.isEmpty() && response.checksum() != cutChecksum)) {
+      // The Active has another leader.
+      cutPages.clear();
+      return;
+    }
+    cutChecksum = response.checksum();
+    cutPages.add(EncodedState.splitParts(page));
+    if (cutPages.size() < response.pageCount()) {
+      advance();
+    } else {
+      installState(cutPages.stream().reduce(EncodedState.EMPTY, EncodedState::appendParts));
+      cutPages.clear();
+    }
+  }
+
+  private void installState(EncodedState state) {
+    PartitionState cutState = PartitionState.decode(state);
     impossible =
-        cutState == null
-            || cutState.getHead().position() != cutPosition + 1
+        cutState.getHead().position() != cutPosition + 1
             || log.getState().hasReclaimedBeyond(cutState);
-    if (state != null && !impossible) {
-      tail.appendLocal(new LocalCommand.InstallState(false, state));
+    if (!impossible) {
+      tail.appendState(state, page -> new LocalCommand.InstallState(false, page));
     }
   }
 

@@ -6,6 +6,7 @@ import io.batondb.core.message.RoleEntry;
 import io.batondb.core.message.Suspension;
 import io.batondb.core.partition.ShardContext;
 import io.batondb.core.partition.log.AppliedLog;
+import io.batondb.core.partition.stream.EncodedState;
 import io.batondb.core.partition.stream.PartitionState;
 import io.batondb.core.port.Retention;
 import io.batondb.core.port.RowQuery;
@@ -27,6 +28,7 @@ import io.batondb.protocol.schema.RowRange;
 import io.batondb.raft.RaftNode;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -160,11 +162,20 @@ public final class ReadPath {
                     OvertakenBatches.findInState(request, log.getState()))));
   }
 
-  public void handleCutStateRead(Responder responder) {
-    startRead(
-        Consistency.STRONG,
-        responder,
-        counted -> counted.respond(new CutStateRequest.Response(log.getState().findCutState())));
+  public void handleCutStateRead(int pageIndex, Responder responder) {
+    startRead(Consistency.STRONG, responder, counted -> counted.respond(readCutPage(pageIndex)));
+  }
+
+  private CutStateRequest.Response readCutPage(int pageIndex) {
+    EncodedState state = log.getState().findCutState();
+    if (state == null) {
+      return new CutStateRequest.Response(null, 0, 0);
+    }
+    List<EncodedState> pages = state.splitPages(context.settings().getStatePageBytes());
+    return new CutStateRequest.Response(
+        pageIndex >= 0 && pageIndex < pages.size() ? pages.get(pageIndex).joinParts() : null,
+        pages.size(),
+        state.computeChecksum());
   }
 
   /** A cursor in a forked Standby does not show that a producer's rows are replicated. */

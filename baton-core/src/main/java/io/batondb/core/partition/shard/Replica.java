@@ -131,7 +131,7 @@ public final class Replica implements PendingCheckpoint.Source {
       case ReplayRequest replay -> writePath.handleReplay(replay, responder);
       case ReplayCheckRequest check -> readPath.handleReplayCheck(check, responder);
       case LookupRequest lookup -> readPath.handleLookup(lookup, responder);
-      case CutStateRequest _ -> readPath.handleCutStateRead(responder);
+      case CutStateRequest cut -> readPath.handleCutStateRead(cut.pageIndex(), responder);
     }
     requestFlush();
   }

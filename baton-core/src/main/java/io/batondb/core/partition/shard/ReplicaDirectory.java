@@ -176,13 +176,14 @@ final class ReplicaDirectory {
     context.logStore().write(new LogWrite(groupId, LogPoint.ORIGIN, List.of(), NO_STATE), () -> {});
     keyspaces.dropAll();
     deletedStateKeys.add(groupId);
+    deletedStateKeys.addAll(keyspaces.getCheckpointParts().listStateKeys());
     host.requestCheckpoint(() ->
         identities.updateIdentity(identities.getIdentity().withoutRetiredGroup(groupId), () -> {}));
   }
 
   /** Adds the deletions of states that the next checkpoint must make. */
   void prepareCheckpoint(Map<Integer, byte[]> states) {
-    deletedStateKeys.forEach(groupId -> states.put(groupId, NO_STATE));
+    deletedStateKeys.forEach(stateKey -> states.put(stateKey, NO_STATE));
     deletedStateKeys.clear();
   }
 }

@@ -12,9 +12,11 @@ import io.batondb.protocol.message.PartitionRequest;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -40,7 +42,10 @@ public final class Shard implements ReplicaHost {
   private boolean checkpointing;
   private boolean rewriting;
   private final SnapshotSlots snapshotSlots = new SnapshotSlots();
-  private final List<Runnable> checkpointRequests = new ArrayList<>();
+
+  /** A set, because a replica repeats its request for as long as a checkpoint takes. */
+  private final Set<Runnable> checkpointRequests = new LinkedHashSet<>();
+
   private long checkpointedAtNanos;
   private long cacheGrowthBytes;
 
@@ -129,6 +134,13 @@ public final class Shard implements ReplicaHost {
 
   public void runMaintenance() {
     directory.reconcile();
+    context
+        .memory()
+        .getCursors()
+        .runMaintenance(
+            getReplicas().stream().map(replica -> replica.getLog().getState()).toList(),
+            context.peers().getMinCursorBudgetBytes(),
+            context.getMonotonicMillis());
     cacheGrowthBytes = 0;
     ServerLog logStore = context.logStore();
     long budgetBytes = context.getLogBudgetBytes();

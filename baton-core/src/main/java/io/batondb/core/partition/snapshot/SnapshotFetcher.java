@@ -5,6 +5,7 @@ import io.batondb.core.message.SnapshotCursor;
 import io.batondb.core.partition.ShardContext;
 import io.batondb.core.partition.log.AppliedLog;
 import io.batondb.core.partition.log.StreamTail;
+import io.batondb.core.partition.stream.EncodedState;
 import io.batondb.protocol.Json;
 import io.batondb.protocol.Limits;
 import io.batondb.protocol.runtime.Lane;
@@ -64,6 +65,7 @@ public final class SnapshotFetcher {
     final int serverId;
     final long id;
     @Nullable SnapshotHeader header;
+    EncodedState statePages = EncodedState.EMPTY;
     SnapshotCursor cursor = SnapshotCursor.HEADER;
     long attemptId;
     long pageLimit;
@@ -139,8 +141,13 @@ public final class SnapshotFetcher {
       sendRequest(current);
       return;
     }
-    SnapshotHeader header =
-        current.header != null ? current.header : Json.decode(page.header(), SnapshotHeader.class);
+    if (current.header == null && page.page().lastKey() != null) {
+      current.statePages = current.statePages.appendParts(EncodedState.splitParts(page.header()));
+      current.cursor = current.cursor.skipPage(page.page());
+      advance();
+      return;
+    }
+    SnapshotHeader header = current.header != null ? current.header : decodeHeader(current, page);
     if (current.header == null ? !sink.begin(header) : !sink.isValid()) {
       transfer = null;
       return;
@@ -180,6 +187,13 @@ public final class SnapshotFetcher {
     if (transfer != null && isFetching() && tryExtendWindow(transfer)) {
       sendRequest(transfer);
     }
+  }
+
+  private static SnapshotHeader decodeHeader(Transfer current, PeerMessage.SnapshotPage page) {
+    SnapshotHeader header = Json.decode(page.header(), SnapshotHeader.class);
+    EncodedState state = header.state().appendParts(current.statePages);
+    current.statePages = EncodedState.EMPTY;
+    return header.withState(state);
   }
 
   private void startAttempt(Transfer current) {

@@ -4,6 +4,7 @@ import io.batondb.core.message.SnapshotCursor;
 import io.batondb.core.message.Suspension;
 import io.batondb.core.partition.log.AppliedLog;
 import io.batondb.core.partition.log.Keyspaces;
+import io.batondb.core.partition.stream.EncodedState;
 import io.batondb.core.partition.stream.PartitionState;
 import io.batondb.raft.LogPoint;
 import java.util.List;
@@ -11,7 +12,8 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The first page of a snapshot: everything but the rows.
+ * Everything of a snapshot but the rows. It is sent with the first page of its state, after the
+ * other ones.
  *
  * @param point the sender's last applied entry; of use only inside its cluster
  * @param recoveredIndex see {@link AppliedLog#getRecoveredIndex}
@@ -26,13 +28,18 @@ record SnapshotHeader(
     long recoveredIndex,
     long copiedPosition,
     byte[] membership,
-    byte[] state,
+    EncodedState state,
     List<Integer> tables,
     @Nullable List<Integer> stagedTables,
     @Nullable Suspension suspension) {
   /** A segment is one table of the live or of the staged keyspace. */
   boolean isEnd(SnapshotCursor cursor) {
     return cursor.segment() >= tables.size() + (stagedTables == null ? 0 : stagedTables.size());
+  }
+
+  SnapshotHeader withState(EncodedState next) {
+    return new SnapshotHeader(
+        point, recoveredIndex, copiedPosition, membership, next, tables, stagedTables, suspension);
   }
 
   boolean isStaged(int segment) {

@@ -147,7 +147,7 @@ public final class SnapshotSender {
         log.getRecoveredIndex(),
         log.getKeyspaces().getCopiedPosition(),
         raft.getMembershipAt(log.getAppliedIndex()).encode(),
-        log.getState().encode(),
+        log.getState().encodeParts(),
         tables,
         receiver.isRemote() ? null : log.getKeyspaces().findStagedTables(),
         log.findSuspensionAt(log.getHead().position() - 1));

@@ -4,14 +4,17 @@ import io.batondb.core.message.PeerMessage;
 import io.batondb.core.message.SnapshotCursor;
 import io.batondb.core.partition.ShardContext;
 import io.batondb.core.partition.log.AppliedLog;
+import io.batondb.core.partition.stream.EncodedState;
 import io.batondb.core.partition.stream.Horizons;
 import io.batondb.core.port.Retention;
 import io.batondb.core.port.RowQuery;
 import io.batondb.core.port.RowStore;
 import io.batondb.protocol.Json;
 import io.batondb.protocol.runtime.Lane;
+import io.batondb.protocol.schema.RowBlock;
 import io.batondb.protocol.schema.RowPage;
 import java.time.Duration;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -144,9 +147,20 @@ final class SnapshotSession {
     if (!context.peers().isWritable(serverId, Lane.STREAM)) {
       context.scheduler().schedule(CONGESTION_DELAY, this::resumeSending);
     } else if (current.cursor.isHeader()) {
-      sendPage(current, Json.encode(header), RowPage.EMPTY);
+      sendHeaderPage(current);
     } else {
       readPage(current);
+    }
+  }
+
+  private void sendHeaderPage(Attempt current) {
+    List<EncodedState> pages = header.state().splitPages(context.settings().getStatePageBytes());
+    int pageIndex = (int) current.cursor.pageNumber() + 1;
+    if (pageIndex < pages.size()) {
+      // A last key says that the segment continues.
+      sendPage(current, pages.get(pageIndex).joinParts(), new RowPage(RowBlock.EMPTY, new byte[1]));
+    } else {
+      sendPage(current, Json.encode(header.withState(pages.getFirst())), RowPage.EMPTY);
     }
   }
 

@@ -81,9 +81,11 @@ final class StandbySink implements SnapshotFetcher.Sink {
 
   @Override
   public void finish(SnapshotHeader header) {
-    tail.appendLocal(
-        minPosition > 0
-            ? new LocalCommand.InstallIncrement(header.state())
-            : new LocalCommand.InstallState(true, header.state()));
+    tail.appendState(
+        header.state(),
+        page ->
+            minPosition > 0
+                ? new LocalCommand.InstallIncrement(page)
+                : new LocalCommand.InstallState(true, page));
   }
 }

@@ -10,7 +10,7 @@ import java.util.Arrays;
  *
  * <p>A load's array is indexed by sequence, and covers every chunk. A named producer skips
  * sequences, so its array has pairs of a sequence and a hash, the oldest first, for its last {@link
- * Limits#PRODUCER_WINDOW} batches.
+ * Limits#PRODUCER_WINDOW} unconfirmed batches.
  */
 final class ContentHashes {
   static final long[] EMPTY = {};
@@ -48,12 +48,12 @@ final class ContentHashes {
   }
 
   private static long[] addPair(long[] pairs, Batch batch) {
-    long[] result = pairs;
-    if (pairs.length < Limits.PRODUCER_WINDOW * PAIR_LONGS) {
-      result = Arrays.copyOf(pairs, pairs.length + PAIR_LONGS);
-    } else {
-      System.arraycopy(pairs, PAIR_LONGS, result, 0, pairs.length - PAIR_LONGS);
+    int start = pairs.length < Limits.PRODUCER_WINDOW * PAIR_LONGS ? 0 : PAIR_LONGS;
+    while (start < pairs.length && pairs[start] <= batch.confirmed()) {
+      start += PAIR_LONGS;
     }
+    long[] result = start == PAIR_LONGS ? pairs : new long[pairs.length - start + PAIR_LONGS];
+    System.arraycopy(pairs, start, result, 0, pairs.length - start);
     result[result.length - PAIR_LONGS] = batch.sequence();
     result[result.length - 1] = batch.contentHash();
     return result;

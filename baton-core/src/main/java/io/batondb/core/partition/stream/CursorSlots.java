@@ -66,7 +66,16 @@ final class CursorSlots {
   }
 
   private int getFirstSlot(long high, long low) {
-    return ((int) RowKeys.mixBits(high * 31 + low) & slotMask) * SLOT_LONGS;
+    return ((int) computeHash(high, low) & slotMask) * SLOT_LONGS;
+  }
+
+  /** Saved {@link CursorBlock blocks} are in the order of this hash, so it must not change. */
+  static long computeHash(long high, long low) {
+    return RowKeys.mixBits(high * 31 + low);
+  }
+
+  long getHeapBytes() {
+    return (long) values.length * Long.BYTES;
   }
 
   int findSlot(ProducerId producer) {
@@ -150,6 +159,28 @@ final class CursorSlots {
     values[slot + VERSION] = batch.version();
   }
 
+  /** Adds {@code cursor} without its history. Its producer must have none. */
+  int addCursor(Cursor cursor) {
+    int slot = addSlot(cursor.producer());
+    values[slot + FLAGS] |= (long) cursor.tableId() << 32;
+    values[slot + SEQUENCE] = cursor.sequence();
+    values[slot + USED_AT_MILLIS] = cursor.usedAtMillis();
+    values[slot + EPOCH] = cursor.receipt().epoch();
+    values[slot + POSITION] = cursor.receipt().position();
+    values[slot + VERSION] = cursor.receipt().version();
+    return slot;
+  }
+
+  Cursor copyCursor(int slot, @Nullable CursorHistory history) {
+    return new Cursor(
+        getProducer(slot),
+        values[slot + USED_AT_MILLIS],
+        getTableId(slot),
+        getSequence(slot),
+        getReceipt(slot, 0),
+        history);
+  }
+
   ProducerId getProducer(int slot) {
     return new ProducerId(getKind(slot), values[slot + HIGH], values[slot + LOW]);
   }
@@ -174,8 +205,9 @@ final class CursorSlots {
     return values[slot + SEQUENCE];
   }
 
-  long getUsedAtMillis(int slot) {
-    return values[slot + USED_AT_MILLIS];
+  long getIdleSinceMillis(int slot) {
+    return Cursor.computeIdleSinceMillis(
+        getKind(slot), values[slot + HIGH], values[slot + USED_AT_MILLIS]);
   }
 
   Receipt getReceipt(int slot, int partition) {

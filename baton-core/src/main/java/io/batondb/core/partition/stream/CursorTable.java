@@ -6,9 +6,12 @@ import io.batondb.protocol.message.LinkSequence;
 import io.batondb.protocol.message.ProducerId;
 import io.netty.buffer.ByteBuf;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,15 +19,30 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Expiry is a function of the stream's time alone, so admission and every replica of both
  * clusters agree on it, whenever each of them frees the memory.
+ *
+ * <p>A cursor is either in a slot, where a write changes it, or packed. Each replica decides by
+ * itself what to pack, and no answer depends on it.
  */
 public final class CursorTable {
 
+  private static final int TYPICAL_PACKED_BYTES = 32;
+
+  /** The map entry, the key and the array header of {@link #contentHashes}. */
+  private static final int HASH_OVERHEAD_BYTES = 96;
+
+  private final List<PackedCursors> packedByKind =
+      Stream.of(ProducerId.Kind.values()).map(PackedCursors::new).toList();
   private final CursorSlots slots = new CursorSlots();
-  private final Map<ProducerId, long[]> contentHashes = new HashMap<>();
+  private Map<ProducerId, long[]> contentHashes = new HashMap<>();
   private ReceiptLog receipts = new ReceiptLog();
 
   /** The size of {@link #receipts} at which its discarded entries are freed. */
   private int maxEntryCount;
+
+  /** The total length of the arrays in {@link #contentHashes}. */
+  private long hashLength;
+
+  private long clientCutoffMillis;
 
   /** Returns whether {@code batch} is the next one after {@code cursor}. */
   public static boolean isNextBatch(Batch batch, long cursor) {
@@ -36,17 +54,101 @@ public final class CursorTable {
    * Returns the last saved sequence of {@code producer} at stream time {@code timeMillis}, or 0.
    */
   public long getSequence(ProducerId producer, long timeMillis) {
-    return getSequence(slots.findSlot(producer), producer, timeMillis);
+    int slot = slots.findSlot(producer);
+    if (slot != CursorSlots.NONE) {
+      return getSequence(slot, timeMillis);
+    }
+    Cursor cursor = getPacked(producer.kind()).findCursor(producer, false);
+    return cursor == null || isExpired(cursor, timeMillis) ? 0 : cursor.sequence();
   }
 
-  private long getSequence(int slot, ProducerId producer, long timeMillis) {
-    return slot == CursorSlots.NONE || isExpired(slot, producer, timeMillis)
-        ? 0
-        : slots.getSequence(slot);
+  private long getSequence(int slot, long timeMillis) {
+    return slot == CursorSlots.NONE || isExpired(slot, timeMillis) ? 0 : slots.getSequence(slot);
+  }
+
+  /** Returns a copy of the cursor of {@code producer}, which may have expired, or null. */
+  public @Nullable Cursor findCursor(ProducerId producer) {
+    int slot = slots.findSlot(producer);
+    return slot == CursorSlots.NONE
+        ? getPacked(producer.kind()).findCursor(producer, false)
+        : copyCursor(slot);
+  }
+
+  private Cursor copyCursor(int slot) {
+    return slots.copyCursor(slot, findHistory(slot));
+  }
+
+  /** Returns the cursors of {@code kind}, which may have expired, roughly the oldest first. */
+  public Stream<Cursor> streamCursors(ProducerId.Kind kind) {
+    return Stream.concat(
+        getPacked(kind).streamCursors(), streamUnpacked(slot -> slots.getKind(slot) == kind));
+  }
+
+  private Stream<Cursor> streamUnpacked(IntPredicate filter) {
+    return slots.streamSlots().filter(filter).mapToObj(this::copyCursor);
+  }
+
+  private PackedCursors getPacked(ProducerId.Kind kind) {
+    return packedByKind.get(kind.ordinal());
   }
 
   public int getCount(ProducerId.Kind kind) {
-    return slots.getCount(kind);
+    return slots.getCount(kind) + getPacked(kind).getCount();
+  }
+
+  /** Returns a time before which no packed cursor of {@code kind} became idle. */
+  public long getOldestPackedMillis(ProducerId.Kind kind) {
+    return getPacked(kind).getMinIdleSinceMillis();
+  }
+
+  /** Returns the creation time below which a client's cursor may have been released. */
+  public long getClientCutoffMillis() {
+    return clientCutoffMillis;
+  }
+
+  /** Returns the heap that the cursors of {@code kind} take once all are packed. */
+  long estimatePackedBytes(ProducerId.Kind kind) {
+    return getPacked(kind).getHeapBytes() + (long) slots.getCount(kind) * TYPICAL_PACKED_BYTES;
+  }
+
+  /** Returns the heap that {@link #packCursors} can free. */
+  long getUnpackedBytes() {
+    return slots.getCount() == 0
+        ? 0
+        : slots.getHeapBytes()
+            + receipts.getHeapBytes()
+            + (long) contentHashes.size() * HASH_OVERHEAD_BYTES
+            + hashLength * Long.BYTES;
+  }
+
+  /** Packs the cursors that have been idle since before {@code cutoffMillis}. */
+  void packCursors(long cutoffMillis) {
+    IntPredicate isIdle = slot -> slots.getIdleSinceMillis(slot) < cutoffMillis;
+    if (slots.streamSlots().noneMatch(isIdle)) {
+      return;
+    }
+    for (ProducerId.Kind kind : ProducerId.Kind.values()) {
+      if (slots.getCount(kind) > 0) {
+        getPacked(kind)
+            .addCursors(streamUnpacked(isIdle.and(slot -> slots.getKind(slot) == kind)).iterator());
+      }
+    }
+    retainSlots(isIdle.negate());
+  }
+
+  /** Returns the slot of {@code producer}, into which a packed cursor moves first. */
+  private int unpackCursor(ProducerId producer) {
+    int slot = slots.findSlot(producer);
+    Cursor cursor =
+        slot == CursorSlots.NONE ? getPacked(producer.kind()).findCursor(producer, true) : null;
+    if (cursor != null) {
+      slot = slots.addCursor(cursor);
+      CursorHistory history = cursor.history();
+      if (history != null) {
+        restoreHistory(history, slot);
+      }
+    }
+    return slot;
   }
 
   /**
@@ -55,16 +157,9 @@ public final class CursorTable {
    * the order of their keys.
    */
   public long getOldestInboundVersion(int tableId, long timeMillis) {
-    return slots
-        .streamSlots()
-        .filter(slot ->
-            slots.getKind(slot) == ProducerId.Kind.INBOUND
-                && slots.getTableId(slot) == tableId
-                && !isExpired(slot, slots.getProducer(slot), timeMillis))
-        .mapToLong(slot ->
-            LinkSequence.isComplete(slots.getSequence(slot))
-                ? slots.getReceipt(slot, 0).version()
-                : 0)
+    return streamCursors(ProducerId.Kind.INBOUND)
+        .filter(link -> link.tableId() == tableId && !isExpired(link, timeMillis))
+        .mapToLong(link -> LinkSequence.isComplete(link.sequence()) ? link.receipt().version() : 0)
         .min()
         .orElse(Long.MAX_VALUE);
   }
@@ -73,19 +168,14 @@ public final class CursorTable {
    * Returns the version of each load that has written to {@code tableId} after {@code position}.
    */
   public Map<ProducerId, Long> findLoadVersions(int tableId, long position) {
-    return slots
-        .streamSlots()
-        .filter(slot ->
-            slots.getKind(slot) == ProducerId.Kind.LOAD
-                && slots.getTableId(slot) == tableId
-                && slots.getReceipt(slot, 0).position() > position)
-        .boxed()
-        .collect(Collectors.toMap(slots::getProducer, slot -> slots.getReceipt(slot, 0).version()));
+    return streamCursors(ProducerId.Kind.LOAD)
+        .filter(load -> load.tableId() == tableId && load.receipt().position() > position)
+        .collect(Collectors.toMap(Cursor::producer, load -> load.receipt().version()));
   }
 
   /** Returns the receipt that {@code batch} was saved with, if it is still kept. */
   public @Nullable Receipt findReceipt(int partition, Batch batch) {
-    int slot = slots.findSlot(batch.producer());
+    int slot = unpackCursor(batch.producer());
     if (slot == CursorSlots.NONE) {
       return null;
     }
@@ -102,11 +192,26 @@ public final class CursorTable {
 
   /** Returns the hash that the sequence of {@code batch} was saved with, or 0 if none is kept. */
   long findContentHash(Batch batch) {
+    unpackCursor(batch.producer());
     return ContentHashes.findHash(getContentHashes(batch.producer()), batch);
+  }
+
+  /**
+   * Returns the sequence before the oldest one that a retry can have, after the applied {@code
+   * batch} of a named producer.
+   */
+  public long getObsoleteSequence(Batch batch) {
+    long[] pairs = getContentHashes(batch.producer());
+    return pairs.length == 0 ? 0 : Math.min(pairs[0], batch.sequence()) - 1;
   }
 
   private long[] getContentHashes(ProducerId producer) {
     return contentHashes.getOrDefault(producer, ContentHashes.EMPTY);
+  }
+
+  private void putContentHashes(ProducerId producer, long[] hashes) {
+    long[] previous = contentHashes.put(producer, hashes);
+    hashLength += hashes.length - (previous == null ? 0 : previous.length);
   }
 
   /** Speeds up {@link #advance} for {@code batches}. */
@@ -121,8 +226,8 @@ public final class CursorTable {
    */
   void advance(Batch batch, long epoch, long position, long timeMillis) {
     ProducerId producer = batch.producer();
-    int slot = slots.findSlot(producer);
-    long cursor = getSequence(slot, producer, timeMillis);
+    int slot = unpackCursor(producer);
+    long cursor = getSequence(slot, timeMillis);
     if (!isNextBatch(batch, cursor)) {
       throw new IllegalStateException(
           "previous=%d, sequence=%d at position=%d does not continue cursor=%d of %s"
@@ -134,7 +239,7 @@ public final class CursorTable {
       contentHashes.remove(producer);
     }
     if (batch.contentHash() != 0) {
-      contentHashes.put(producer, ContentHashes.addHash(getContentHashes(producer), batch));
+      putContentHashes(producer, ContentHashes.addHash(getContentHashes(producer), batch));
     }
     slots.setLastEntry(
         slot,
@@ -162,19 +267,59 @@ public final class CursorTable {
 
   /** Frees the cursors that have expired at {@code timeMillis}. */
   void removeExpired(long timeMillis) {
-    slots.retainSlots(slot -> !isExpired(slot, slots.getProducer(slot), timeMillis));
-    contentHashes.keySet().removeIf(producer -> slots.findSlot(producer) == CursorSlots.NONE);
+    retainSlots(slot -> !isExpired(slot, timeMillis));
+    for (ProducerId.Kind kind : ProducerId.Kind.values()) {
+      getPacked(kind).removeIdleBefore(timeMillis - kind.getRetentionMillis());
+    }
+  }
+
+  void applyRelease(CursorRelease release) {
+    if (release.isEmpty()) {
+      return;
+    }
+    clientCutoffMillis = Math.max(clientCutoffMillis, release.clientCutoffMillis());
+    retainSlots(slot -> !release.coversCursor(slots.copyCursor(slot, null)));
+    getPacked(ProducerId.Kind.CLIENT).removeIdleBefore(release.clientCutoffMillis());
+    getPacked(ProducerId.Kind.LOAD).removeCursors(release.loads());
+  }
+
+  /**
+   * Lets clients that are created at {@code timeMillis} start, after a repair has lowered the time.
+   */
+  void limitTime(long timeMillis) {
+    clientCutoffMillis = Math.min(clientCutoffMillis, timeMillis);
+  }
+
+  private void retainSlots(IntPredicate filter) {
+    slots.retainSlots(filter);
+    if (contentHashes.keySet().removeIf(producer -> slots.findSlot(producer) == CursorSlots.NONE)) {
+      // A HashMap never shrinks its table.
+      contentHashes = new HashMap<>(contentHashes);
+    }
+    hashLength = contentHashes.values().stream().mapToLong(hashes -> hashes.length).sum();
     compactReceipts();
   }
 
-  private boolean isExpired(int slot, ProducerId producer, long timeMillis) {
-    // A client's cursor outlives its id's creation time, so that the id is refused once the cursor
-    // is gone.
-    long createdAtMillis = producer.kind() == ProducerId.Kind.CLIENT ? producer.high() : 0;
-    return timeMillis - Math.max(slots.getUsedAtMillis(slot), createdAtMillis)
-        > producer.kind().getRetentionMillis();
+  private boolean isExpired(int slot, long timeMillis) {
+    return timeMillis - slots.getIdleSinceMillis(slot) > slots.getKind(slot).getRetentionMillis();
   }
 
+  private static boolean isExpired(Cursor cursor, long timeMillis) {
+    return timeMillis - cursor.getIdleSinceMillis() > cursor.producer().kind().getRetentionMillis();
+  }
+
+  /** Adds the blocks to {@code parts}, and writes what belongs to them. */
+  void writePacked(ByteBuf output, List<byte[]> parts) {
+    output.writeLong(clientCutoffMillis);
+    packedByKind.forEach(packed -> packed.writeTo(output, parts));
+  }
+
+  void readPacked(ByteBuf input, Iterator<byte[]> parts) {
+    clientCutoffMillis = input.readLong();
+    packedByKind.forEach(packed -> packed.readFrom(input, parts));
+  }
+
+  /** Writes the cursors that are not packed. */
   void writeTo(ByteBuf output) {
     slots.writeTo(output, this::findHistory);
   }
@@ -193,7 +338,7 @@ public final class CursorTable {
   private void restoreHistory(CursorHistory history, int slot) {
     slots.setLastEntry(slot, receipts.addReceipts(history.receipts()));
     if (history.contentHashes().length > 0) {
-      contentHashes.put(slots.getProducer(slot), history.contentHashes());
+      putContentHashes(slots.getProducer(slot), history.contentHashes());
     }
   }
 }

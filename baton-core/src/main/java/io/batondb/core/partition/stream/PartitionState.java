@@ -11,6 +11,7 @@ import io.netty.buffer.Unpooled;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -35,7 +36,12 @@ public final class PartitionState {
    * The encoded state just after the last role record, if that is an activation with no drain
    * before it.
    */
-  private byte @Nullable [] cutState;
+  private @Nullable EncodedState cutState;
+
+  /** The later pages of a state that local commands are about to install in place of this one. */
+  private EncodedState stagedPages = EncodedState.EMPTY;
+
+  private final CutVersions cutVersions = new CutVersions();
 
   private final List<RoleEntry> roleHistory = new ArrayList<>(List.of(RoleEntry.NONE));
   private final CursorTable cursors = new CursorTable();
@@ -77,8 +83,24 @@ public final class PartitionState {
     return activation;
   }
 
-  public byte @Nullable [] findCutState() {
+  public @Nullable EncodedState findCutState() {
     return cutState;
+  }
+
+  /** Keeps a page of the next state. Page 1 discards those of an earlier attempt. */
+  public void stagePage(int pageIndex, byte[] page) {
+    stagedPages =
+        (pageIndex == 1 ? EncodedState.EMPTY : stagedPages)
+            .appendParts(EncodedState.splitParts(page));
+  }
+
+  /** Returns {@code firstPage} with the staged pages. {@link #decode} ignores surplus parts. */
+  public EncodedState joinStagedPages(byte[] firstPage) {
+    return EncodedState.splitParts(firstPage).appendParts(stagedPages);
+  }
+
+  public CutVersions getCutVersions() {
+    return cutVersions;
   }
 
   /** Returns the tables that have rows, in ascending order. */
@@ -167,11 +189,13 @@ public final class PartitionState {
   public void applyRecord(StreamRecord record, List<RowBatch> rows) {
     StreamHead previous = head;
     head = previous.advance(record);
+    stagedPages = EncodedState.EMPTY;
     branches = previous.advanceBranches(branches, head);
     if (head.role().position() == head.position()) {
       applyRole(record, previous);
     } else if (record.getType() == StreamRecord.Type.HORIZON) {
       record.getHorizonChanges().forEach(this::applyHorizon);
+      cursors.applyRelease(record.getCursorRelease());
     } else if (record.getType() == StreamRecord.Type.REPAIR) {
       applyRepair(record.getRepairStep(), previous);
     }
@@ -183,6 +207,7 @@ public final class PartitionState {
     if (head.timeMillis() / SWEEP_INTERVAL_MILLIS
         != previous.timeMillis() / SWEEP_INTERVAL_MILLIS) {
       cursors.removeExpired(head.timeMillis());
+      cutVersions.removeExpired(head.timeMillis());
     }
   }
 
@@ -191,6 +216,7 @@ public final class PartitionState {
     if (step instanceof RepairStep.Begin) {
       // A cursor that has expired must not return with the earlier time.
       cursors.removeExpired(previous.timeMillis());
+      cursors.limitTime(head.timeMillis());
       clock = repair.version();
       tables.values().forEach(table -> table.limitTime(head.timeMillis(), head.position()));
     }
@@ -238,12 +264,20 @@ public final class PartitionState {
       clock = raiseClock(clock, record);
       activation = new Activation(previous.timeMillis(), clock, previousClock);
       if (!sameOwner && (!previous.role().fence() || previous.role().epoch() != role.epoch() - 1)) {
-        cutState = encode();
+        if (role.epoch() > 1) {
+          cutVersions.addCut(role.epoch(), clock);
+        }
+        cutState = encodeParts();
       }
     }
   }
 
   public byte[] encode() {
+    return encodeParts().joinParts();
+  }
+
+  /** Encodes the state without copying its packed cursors. */
+  public EncodedState encodeParts() {
     ByteBuf output = Unpooled.buffer().writeInt(roleHistory.size());
     roleHistory.forEach(role -> StateEncoding.writeRole(output, role));
     output
@@ -254,31 +288,51 @@ public final class PartitionState {
     output.writeLong(clock).writeInt(tables.size());
     tables.forEach((tableId, table) -> table.writeTo(output.writeInt(tableId)));
     cursors.writeTo(output);
-    WireFields.writeNullable(
-        cutState,
-        output.writeLong(activation.previousTimeMillis()).writeLong(activation.version()),
-        WireFields::writeBytes);
+    output.writeLong(activation.previousTimeMillis()).writeLong(activation.version());
+    // Release 0.1.0 has its cut state here.
+    output.writeBoolean(false);
     repair.writeTo(output);
     branches.writeTo(output);
     WireFields.writeNullable(
         activation.previousClock(), output, (value, buffer) -> buffer.writeLong(value));
-    return ByteBufUtil.getBytes(output);
+    var parts = new ArrayList<byte[]>();
+    cursors.writePacked(output, parts);
+    cutVersions.writeTo(output);
+    WireFields.writeNullable(cutState, output, (state, buffer) -> state.writeTo(buffer, parts));
+    stagedPages.writeTo(output, parts);
+    parts.addFirst(ByteBufUtil.getBytes(output));
+    return new EncodedState(parts);
   }
 
-  public static PartitionState decode(byte[] data) {
-    ByteBuf input = Unpooled.wrappedBuffer(data);
+  /** Returns the head of the state whose first page is {@code firstPage}. */
+  public static StreamHead decodeHead(byte[] firstPage) {
     var state = new PartitionState();
-    state.roleHistory.clear();
-    for (int count = input.readInt(); count > 0; count--) {
-      state.roleHistory.add(StateEncoding.readRole(input));
-    }
-    state.head =
+    state.readHead(Unpooled.wrappedBuffer(EncodedState.splitParts(firstPage).parts().getFirst()));
+    return state.head;
+  }
+
+  private void readHead(ByteBuf input) {
+    roleHistory.clear();
+    roleHistory.addAll(WireFields.readList(input, StateEncoding::readRole));
+    head =
         new StreamHead(
             input.readLong(),
             input.readLong(),
             input.readLong(),
             input.readLong(),
-            state.roleHistory.getLast());
+            roleHistory.getLast());
+  }
+
+  public static PartitionState decode(byte[] data) {
+    return decode(EncodedState.splitParts(data));
+  }
+
+  /** Returns a state whose cursors are all packed, so that a server can decode many at once. */
+  public static PartitionState decode(EncodedState encoded) {
+    Iterator<byte[]> parts = encoded.parts().iterator();
+    ByteBuf input = Unpooled.wrappedBuffer(parts.next());
+    var state = new PartitionState();
+    state.readHead(input);
     state.clock = input.readLong();
     for (int count = input.readInt(); count > 0; count--) {
       state.tables.put(input.readInt(), TableState.readFrom(input));
@@ -286,7 +340,9 @@ public final class PartitionState {
     state.cursors.readFrom(input);
     long previousTimeMillis = input.readLong();
     long activationVersion = input.readLong();
-    state.cutState = WireFields.readNullable(input, WireFields::readBytes);
+    state.cutState =
+        WireFields.readNullable(
+            input, buffer -> new EncodedState(List.of(WireFields.readBytes(buffer))));
     // Release 0.1.0 ends the state here.
     state.repair = input.isReadable() ? RepairState.readFrom(input) : RepairState.NONE;
     boolean hasBranches = input.isReadable();
@@ -297,6 +353,17 @@ public final class PartitionState {
             previousTimeMillis,
             activationVersion,
             hasBranches ? WireFields.readNullable(input, ByteBuf::readLong) : null);
+    if (input.isReadable()) {
+      state.cursors.readPacked(input, parts);
+      state.cutVersions.readFrom(input);
+      state.cutState =
+          WireFields.readNullable(input, buffer -> EncodedState.readFrom(buffer, parts));
+      state.stagedPages = EncodedState.readFrom(input, parts);
+    } else {
+      // Release 0.1.0 did not record its cuts.
+      state.cutVersions.addCut(0, activationVersion);
+    }
+    state.cursors.packCursors(Long.MAX_VALUE);
     return state;
   }
 }

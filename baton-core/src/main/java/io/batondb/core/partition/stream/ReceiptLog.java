@@ -30,6 +30,10 @@ final class ReceiptLog {
   private long[] values = new long[ENTRY_LONGS];
   private int end = ENTRY_LONGS;
 
+  long getHeapBytes() {
+    return (long) values.length * Long.BYTES;
+  }
+
   int getEntryCount() {
     return end / ENTRY_LONGS - 1;
   }

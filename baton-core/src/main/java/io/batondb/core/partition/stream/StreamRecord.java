@@ -32,7 +32,9 @@ public final class StreamRecord {
     CHECKPOINT,
     /** Advances the time of an idle stream, so that lag and staleness can be measured. */
     HEARTBEAT,
-    /** Moves the horizons of tables, and removes dropped tables from the state. */
+    /**
+     * Moves the horizons of tables, and removes dropped tables and released cursors from the state.
+     */
     HORIZON,
     /** A {@link RepairStep}. */
     REPAIR;
@@ -121,9 +123,10 @@ public final class StreamRecord {
 
   /** Returns a {@link Type#HORIZON} record that follows {@code head}. */
   public static StreamRecord encodeHorizon(
-      StreamHead head, long timeMillis, List<HorizonChange> changes) {
+      StreamHead head, long timeMillis, List<HorizonChange> changes, CursorRelease release) {
     ByteBuf body = Unpooled.buffer();
     WireFields.writeList(changes, body, HorizonChange::writeTo);
+    release.writeTo(body);
     return encodeInEpoch(Type.HORIZON, head, timeMillis, body);
   }
 
@@ -292,6 +295,13 @@ public final class StreamRecord {
   /** Returns the changes of a {@link Type#HORIZON} record. */
   List<HorizonChange> getHorizonChanges() {
     return WireFields.readList(wrapBody(), HorizonChange::readFrom);
+  }
+
+  /** Returns what follows the changes of a {@link Type#HORIZON} record. */
+  CursorRelease getCursorRelease() {
+    ByteBuf body = wrapBody();
+    WireFields.readList(body, HorizonChange::readFrom);
+    return CursorRelease.readFrom(body);
   }
 
   /** Returns the body of a {@link Type#REPAIR} record. */

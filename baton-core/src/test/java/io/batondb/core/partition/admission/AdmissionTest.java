@@ -10,6 +10,7 @@ import io.batondb.core.common.Responder;
 import io.batondb.core.node.ServerFixture;
 import io.batondb.core.partition.ShardContext;
 import io.batondb.core.partition.admission.Admission.Verdict;
+import io.batondb.core.partition.stream.CursorRelease;
 import io.batondb.core.partition.stream.StreamRecord;
 import io.batondb.protocol.BatonException;
 import io.batondb.protocol.ErrorCode;
@@ -31,6 +32,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -164,6 +166,29 @@ class AdmissionTest extends LeaderTestBase {
       assertThat(assertRefused(batch, ErrorCode.UNKNOWN_PRODUCER).detail())
           .isEqualTo(context.getTimeMillis());
     }
+  }
+
+  @Test
+  void releasedClientIsRefusedBeforeAndAfterTheReleaseIsApplied() {
+    admitBatch(createClientBatch(1));
+    applyTail();
+    tail.appendHorizon(List.of(), new CursorRelease(context.getTimeMillis() + 1, Set.of()));
+
+    assertRefused(createClientBatch(1), ErrorCode.UNKNOWN_PRODUCER);
+    assertRefused(createClientBatch(2), ErrorCode.UNKNOWN_PRODUCER);
+    applyTail();
+    assertRefused(createClientBatch(1), ErrorCode.UNKNOWN_PRODUCER);
+  }
+
+  @Test
+  void exhaustedCursorMemoryRefusesOnlyNewProducers() {
+    admitBatch(createClientBatch(1));
+    applyTail();
+    context.memory().getCursors().runMaintenance(List.of(log.getState()), 10, 0);
+
+    Batch first = createBatch(createClient(Duration.ZERO), 1, RowBlock.NO_VERSION, "");
+    assertThat(assertRefused(first, ErrorCode.OVERLOADED).message()).contains("kind=CLIENT");
+    assertThat(admitBatch(createClientBatch(2))).isTrue();
   }
 
   @Test

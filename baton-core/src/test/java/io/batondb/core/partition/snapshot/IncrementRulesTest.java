@@ -3,6 +3,7 @@ package io.batondb.core.partition.snapshot;
 import static io.batondb.core.partition.snapshot.IncrementRules.computeMinPosition;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.batondb.core.partition.stream.CursorRelease;
 import io.batondb.core.partition.stream.HorizonChange;
 import io.batondb.core.partition.stream.PartitionState;
 import io.batondb.core.partition.stream.RepairStep;
@@ -59,7 +60,8 @@ final class IncrementRulesTest {
         StreamRecord.encodeHorizon(
             state.getHead(),
             state.getHead().timeMillis(),
-            List.of(new HorizonChange(1, new TableHorizon(version, reclaimVersion, 0)))));
+            List.of(new HorizonChange(1, new TableHorizon(version, reclaimVersion, 0))),
+            CursorRelease.NONE));
   }
 
   private static void appendRepair(PartitionState state, RepairStep step) {

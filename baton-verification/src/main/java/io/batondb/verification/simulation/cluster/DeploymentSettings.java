@@ -51,7 +51,8 @@ public record DeploymentSettings(
                 : NodeSettings.DEFAULT.rebuildDelay(),
             NodeSettings.DEFAULT.tombstoneGrace(),
             // snapshotBytesPerSecond scales with the window of a follower.
-            (long) raft.maxInflightBytes() << 6);
+            (long) raft.maxInflightBytes() << 6,
+            NodeSettings.DEFAULT.cursors());
     return new DeploymentSettings(
         events.drawElement(List.of(3, 3, 4, 5)),
         partitionCount,

@@ -58,7 +58,7 @@ public record DurableRange(
         }
       }
     } else if (LocalCommand.decode(entry.payload()) instanceof LocalCommand.Install install) {
-      StreamHead head = PartitionState.decode(install.state()).getHead();
+      StreamHead head = PartitionState.decodeHead(install.state());
       return new DurableRange(
           point, head.position(), head.role().epoch(), head.role().fence(), head.checksum(), null);
     }

@@ -52,6 +52,11 @@ public final class SimulatedRowStore implements RowStore {
   }
 
   @Override
+  public void releaseRecoveredState(int stateKey) {
+    memory.getStates().remove(stateKey);
+  }
+
+  @Override
   public Set<Integer> getRecoveredStateKeys() {
     return memory.getStates().keySet();
   }

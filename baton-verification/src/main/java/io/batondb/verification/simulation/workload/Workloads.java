@@ -49,6 +49,11 @@ public final class Workloads {
         new NamedProducerWorkload(pairContext, deployment.addClientMachine("producer", site)));
   }
 
+  public ChurnWorkload addChurn(String site, Duration timeout) {
+    return addWorkload(
+        new ChurnWorkload(pairContext, deployment.addClientMachine("churn", site), timeout));
+  }
+
   public LoadWorkload addLoader(String site) {
     return addWorkload(new LoadWorkload(pairContext, deployment.addClientMachine("loader", site)));
   }

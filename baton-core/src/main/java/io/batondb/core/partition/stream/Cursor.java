@@ -1,0 +1,31 @@
+package io.batondb.core.partition.stream;
+
+import io.batondb.protocol.Receipt;
+import io.batondb.protocol.message.ProducerId;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A copy of one producer's cursor.
+ *
+ * @param receipt that of the last batch, with partition 0
+ */
+public record Cursor(
+    ProducerId producer,
+    long usedAtMillis,
+    int tableId,
+    long sequence,
+    Receipt receipt,
+    @Nullable CursorHistory history) {
+
+  /**
+   * Returns the time from which a cursor counts as idle. A client's cursor outlives its id's
+   * creation time, so that the id is refused once the cursor is gone.
+   */
+  static long computeIdleSinceMillis(ProducerId.Kind kind, long high, long usedAtMillis) {
+    return kind == ProducerId.Kind.CLIENT ? Math.max(high, usedAtMillis) : usedAtMillis;
+  }
+
+  long getIdleSinceMillis() {
+    return computeIdleSinceMillis(producer.kind(), producer.high(), usedAtMillis);
+  }
+}
