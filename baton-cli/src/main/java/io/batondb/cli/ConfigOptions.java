@@ -1,5 +1,6 @@
 package io.batondb.cli;
 
+import io.batondb.server.command.InsecureOption;
 import java.nio.file.Path;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;

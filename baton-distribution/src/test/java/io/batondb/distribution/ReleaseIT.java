@@ -3,15 +3,18 @@ package io.batondb.distribution;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.batondb.cli.ExitStatus;
+import io.batondb.protocol.Json;
 import io.batondb.verification.process.PortRange;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.stream.Stream;
 import java.util.zip.ZipFile;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
 
 /** Runs the tarball outside the checkout. */
 class ReleaseIT {
@@ -49,6 +52,42 @@ class ReleaseIT {
     assertThat(release.home().resolve("ycsb/lib").toFile().list()).contains("core-0.17.0.jar");
     assertThat(release.home().resolve("lib").toFile().list())
         .noneMatch(name -> name.matches("core-.*|htrace.*|.*-asl-.*|junit.*"));
+  }
+
+  @Test
+  void nodesHaveNoToolsOnTheirClassPath() throws Exception {
+    for (String name : List.of("server", "role-store")) {
+      ProcessBuilder command = release.createCommand("batondb/bin/baton " + name + " --help");
+      command.environment().put("BATON_JAVA_OPTIONS", "-XshowSettings:properties");
+      String output = Program.start(name, command).waitForExit(0);
+      assertThat(output).contains("Usage: baton " + name, "--config", "--insecure");
+      assertNodeWithoutTools(output);
+    }
+  }
+
+  @Test
+  void localNodesHaveNoToolsOnTheirClassPath() throws Exception {
+    try (var ports = PortRange.reserve()) {
+      try {
+        release.runBaton("local up --dir local --servers 1 --base-port " + ports.getBasePort());
+        for (String name : List.of("east-1", "west-1", "east-store")) {
+          JsonNode identity =
+              Json.MAPPER.readTree(
+                  release.getWorkingDirectory().resolve("local", name, "pid.json"));
+          ProcessBuilder command =
+              release.createCommand("ps -ww -o args= -p " + identity.get("pid").asLong());
+          assertNodeWithoutTools(Program.start("ps", command).waitForExit(0));
+        }
+      } finally {
+        release.runBaton("local down --dir local");
+      }
+    }
+  }
+
+  private static void assertNodeWithoutTools(String jvmDescription) {
+    assertThat(jvmDescription)
+        .contains("io.batondb.server.main.NodeMain", "lib/baton-server-")
+        .doesNotContain("lib/baton-cli-", "lib/baton-bench-", "lib/*");
   }
 
   @Test

@@ -5,6 +5,9 @@ import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 
 import com.tngtech.archunit.core.domain.JavaClass;
+import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.importer.ClassFileImporter;
+import com.tngtech.archunit.lang.ArchRule;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
@@ -28,6 +31,7 @@ class PartBoundaryTest {
     COMMON,
     PARTITION,
     CONTROL,
+    NODE,
     STORAGE,
     SERVER,
     TOOLS,
@@ -49,7 +53,8 @@ class PartBoundaryTest {
         case PARTITION -> List.of("core.partition..");
         case CONTROL -> List.of("core.control..");
         case STORAGE -> List.of("storage..");
-        case SERVER -> List.of("core.node..", "server..");
+        case NODE -> List.of("core.node..");
+        case SERVER -> List.of("server..");
         case TOOLS -> List.of("cli..", "bench..");
         case SIMULATION -> List.of("verification.simulation..", "verification.history..");
         case VERIFICATION -> List.of("verification.process..");
@@ -68,8 +73,32 @@ class PartBoundaryTest {
         case PARTITION, CONTROL ->
             Set.of(MODEL, WIRE, RAFT, PRODUCER, STORAGE_PORTS, PEER_MESSAGES, COMMON);
         case STORAGE -> Set.of(MODEL, RAFT, STORAGE_PORTS);
+        case NODE ->
+            Set.of(
+                MODEL,
+                WIRE,
+                RAFT,
+                PRODUCER,
+                STORAGE_PORTS,
+                PEER_MESSAGES,
+                COMMON,
+                PARTITION,
+                CONTROL);
         case SERVER -> EnumSet.range(MODEL, STORAGE);
-        case TOOLS, SIMULATION -> EnumSet.range(MODEL, SERVER);
+        case TOOLS -> EnumSet.range(MODEL, SERVER);
+        case SIMULATION ->
+            Set.of(
+                MODEL,
+                WIRE,
+                RAFT,
+                PRODUCER,
+                CLIENT,
+                STORAGE_PORTS,
+                PEER_MESSAGES,
+                COMMON,
+                PARTITION,
+                CONTROL,
+                NODE);
         case VERIFICATION -> EnumSet.range(MODEL, SIMULATION);
       };
     }
@@ -85,15 +114,38 @@ class PartBoundaryTest {
   @ParameterizedTest
   @EnumSource
   void partUsesOnlyTheListedParts(Part part) {
+    createBoundaryRule(part).check(ArchitectureTest.CLASSES);
+  }
+
+  @Test
+  void simulatorAndScenariosUseNeitherTheCliNorRocksDb() {
+    JavaClasses classesWithTests =
+        new ClassFileImporter()
+            .importPackages(
+                "io.batondb.verification.simulation", "io.batondb.verification.history");
+    createBoundaryRule(Part.SIMULATION).check(classesWithTests);
+    Stream<Part> reachableParts =
+        Stream.concat(Stream.of(Part.SIMULATION), Part.SIMULATION.getUsableParts().stream());
+    ArchRule libraryRule =
+        noClasses()
+            .that()
+            .resideInAnyPackage(listPackages(reachableParts))
+            .should()
+            .dependOnClassesThat()
+            .resideInAnyPackage("org.rocksdb..", "picocli..");
+    libraryRule.check(classesWithTests);
+    libraryRule.check(ArchitectureTest.CLASSES);
+  }
+
+  private static ArchRule createBoundaryRule(Part part) {
     String[] usable = listPackages(Stream.concat(Stream.of(part), part.getUsableParts().stream()));
-    noClasses()
+    return noClasses()
         .that()
         .resideInAnyPackage(listPackages(Stream.of(part)))
         .should()
         .dependOnClassesThat(
             JavaClass.Predicates.resideInAPackage("io.batondb..")
-                .and(JavaClass.Predicates.resideOutsideOfPackages(usable)))
-        .check(ArchitectureTest.CLASSES);
+                .and(JavaClass.Predicates.resideOutsideOfPackages(usable)));
   }
 
   @Test

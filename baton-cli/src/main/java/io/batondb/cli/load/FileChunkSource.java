@@ -1,11 +1,11 @@
 package io.batondb.cli.load;
 
-import io.batondb.cli.Failures;
 import io.batondb.producer.load.ChunkSource;
 import io.batondb.producer.load.LoadChunk;
 import io.batondb.protocol.BatonException;
 import io.batondb.protocol.ErrorCode;
 import io.batondb.protocol.schema.RowCodec;
+import io.batondb.server.command.Failures;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;

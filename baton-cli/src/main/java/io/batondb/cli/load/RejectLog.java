@@ -1,8 +1,8 @@
 package io.batondb.cli.load;
 
-import io.batondb.cli.Failures;
 import io.batondb.protocol.BatonException;
 import io.batondb.protocol.Json;
+import io.batondb.server.command.Failures;
 import java.io.BufferedWriter;
 import java.io.IOException;
 import java.io.OutputStreamWriter;

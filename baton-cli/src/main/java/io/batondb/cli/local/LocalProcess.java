@@ -1,16 +1,17 @@
 package io.batondb.cli.local;
 
-import io.batondb.cli.StartException;
 import io.batondb.cli.proxy.NetworkConditions;
 import io.batondb.cli.proxy.ProxyProcess;
 import io.batondb.protocol.Address;
+import io.batondb.server.command.StartException;
 import io.batondb.server.config.ConfigFiles;
 import io.batondb.server.config.ListenAddresses;
 import io.batondb.server.config.PairConfig;
 import io.batondb.server.config.RoleStoreConfig;
 import io.batondb.server.config.ServerConfig;
+import io.batondb.server.main.NodeClassPath;
+import io.batondb.server.main.NodeMain;
 import io.batondb.server.rolestore.RoleStoreMember;
-import java.io.File;
 import java.io.IOException;
 import java.net.BindException;
 import java.net.Socket;
@@ -21,8 +22,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /**
  * One process of a local deployment. Its state is in its directory, so any command can control it.
@@ -90,7 +89,7 @@ final class LocalProcess {
   }
 
   /**
-   * Starts the process with this JVM's JDK and class path.
+   * Starts the process with this JVM's JDK.
    *
    * @param detached whether to start it in its own session, out of reach of the terminal's signals
    */
@@ -106,14 +105,16 @@ final class LocalProcess {
         List.of(
             Path.of(System.getProperty("java.home"), "bin", "java").toString(),
             "-cp",
-            getAbsoluteClassPath()));
+            plan.kind() == ProcessKind.LINK
+                ? NodeClassPath.formatWithTools()
+                : NodeClassPath.formatWithoutTools()));
     command.addAll(jvmOptions);
     command.addAll(
         plan.kind() == ProcessKind.LINK
             ? List.of(
                 ProxyProcess.class.getName(), configFile.toString(), linkSettingsFile.toString())
             : List.of(
-                "io.batondb.cli.main.Main",
+                NodeMain.class.getName(),
                 plan.kind().toString(),
                 "--config",
                 configFile.toString()));
@@ -217,11 +218,5 @@ final class LocalProcess {
         directory.resolve(Layout.DATA_DIRECTORY).toString(),
         logFile.toString(),
         Files.exists(linkSettingsFile) ? readLink() : null);
-  }
-
-  private static String getAbsoluteClassPath() {
-    return Stream.of(System.getProperty("java.class.path").split(File.pathSeparator))
-        .map(entry -> Path.of(entry).toAbsolutePath().toString())
-        .collect(Collectors.joining(File.pathSeparator));
   }
 }

@@ -21,8 +21,7 @@ import org.slf4j.LoggerFactory;
  * three takes about a third of a short command's time. See journal/interfaces.md.
  */
 final class Preloader {
-  private static final Set<String> UNCONNECTED_COMMANDS =
-      Set.of("server", "role-store", "certs", "local");
+  private static final Set<String> UNCONNECTED_COMMANDS = Set.of("certs", "local");
 
   private Preloader() {}
 

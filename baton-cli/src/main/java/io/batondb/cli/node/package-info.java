@@ -1,4 +1,4 @@
-/** The commands that run one node, and the command that creates a pair. */
+/** The command that initializes a role store member or creates a pair. */
 @NullMarked
 package io.batondb.cli.node;
 

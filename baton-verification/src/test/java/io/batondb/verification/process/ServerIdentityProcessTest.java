@@ -4,12 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.batondb.cli.ExitStatus;
-import io.batondb.cli.StartException;
 import io.batondb.cli.local.Site;
 import io.batondb.protocol.Json;
 import io.batondb.protocol.cluster.PairStatus;
 import io.batondb.protocol.cluster.Problem;
 import io.batondb.protocol.cluster.ServerInfo;
+import io.batondb.server.command.StartException;
 import io.batondb.server.config.ConfigFiles;
 import io.batondb.server.config.PairConfig;
 import io.batondb.server.config.ServerConfig;

@@ -1,8 +1,8 @@
-package io.batondb.cli.node;
+package io.batondb.server.main;
 
-import io.batondb.cli.ExitStatus;
-import io.batondb.cli.InsecureOption;
+import io.batondb.server.command.InsecureOption;
 import java.nio.file.Path;
+import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
@@ -21,6 +21,6 @@ final class NodeOptions {
   static int awaitShutdown(Runnable stop) throws InterruptedException {
     Runtime.getRuntime().addShutdownHook(new Thread(stop, "baton-shutdown"));
     Thread.currentThread().join();
-    return ExitStatus.OK;
+    return ExitCode.OK;
   }
 }

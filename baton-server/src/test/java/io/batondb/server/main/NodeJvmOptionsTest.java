@@ -1,4 +1,4 @@
-package io.batondb.cli.local;
+package io.batondb.server.main;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -8,7 +8,7 @@ import org.junit.jupiter.api.Test;
 class NodeJvmOptionsTest {
   @Test
   void serverHasTheWholeMachineAndExitsWithoutMemory() {
-    assertThat(NodeJvmOptions.createOptions(ProcessKind.SERVER, List.of()))
+    assertThat(NodeJvmOptions.createServerOptions(List.of()))
         .contains("-XX:+ExitOnOutOfMemoryError")
         .anyMatch(option -> option.endsWith("GC"))
         .noneMatch(option -> option.matches("-Xmx.*|.*ActiveProcessorCount.*|.*TieredStop.*"));
@@ -16,7 +16,7 @@ class NodeJvmOptionsTest {
 
   @Test
   void collectorOfTheUserReplacesTheDefault() {
-    assertThat(NodeJvmOptions.createOptions(ProcessKind.SERVER, List.of("-XX:+UseParallelGC")))
+    assertThat(NodeJvmOptions.createServerOptions(List.of("-XX:+UseParallelGC")))
         .noneMatch(option -> option.matches("-XX:\\+Use\\w+GC"));
   }
 }

@@ -1,9 +1,9 @@
-package io.batondb.cli.node;
+package io.batondb.server.main;
 
-import io.batondb.cli.Subcommand;
 import io.batondb.server.config.ConfigFiles;
 import io.batondb.server.config.RoleStoreConfig;
 import io.batondb.server.rolestore.RoleStoreMember;
+import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
@@ -11,7 +11,7 @@ import picocli.CommandLine.Mixin;
 @Command(
     name = "role-store",
     description = "Runs one member of the role store until it gets SIGTERM or SIGINT.")
-public final class RoleStoreCommand implements Subcommand {
+public final class RoleStoreCommand implements Callable<Integer> {
   @Mixin NodeOptions options = new NodeOptions();
 
   @Override

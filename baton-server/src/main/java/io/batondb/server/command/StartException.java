@@ -1,4 +1,4 @@
-package io.batondb.cli;
+package io.batondb.server.command;
 
 import java.io.IOException;
 

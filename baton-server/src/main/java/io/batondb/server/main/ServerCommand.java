@@ -1,15 +1,15 @@
-package io.batondb.cli.node;
+package io.batondb.server.main;
 
-import io.batondb.cli.Subcommand;
 import io.batondb.server.BatonServer;
 import io.batondb.server.config.ConfigFiles;
 import io.batondb.server.config.ServerConfig;
+import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
 /** {@code baton server}. */
 @Command(name = "server", description = "Runs one storage server until it gets SIGTERM or SIGINT.")
-public final class ServerCommand implements Subcommand {
+public final class ServerCommand implements Callable<Integer> {
   @Mixin NodeOptions options = new NodeOptions();
 
   @Override

@@ -1,0 +1,86 @@
+package io.batondb.server.main;
+
+import com.sun.management.OperatingSystemMXBean;
+import java.lang.management.ManagementFactory;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.Pattern;
+
+/** The JVM options of a node on a machine of its own. The user's options follow and override. */
+public final class NodeJvmOptions {
+  /** The options of every long-running process. */
+  public static final List<String> COMMON_OPTIONS =
+      List.of(
+          "--enable-native-access=ALL-UNNAMED",
+          "--sun-misc-unsafe-memory-access=allow",
+          "-XX:+ExitOnOutOfMemoryError",
+          // Without its memory-mapped counters, a JVM cannot stall on a disk busy with fsync.
+          "-XX:-UsePerfData",
+          "-Dio.netty.leakDetection.level=disabled");
+
+  private static final int ROLE_STORE_MEMORY_DIVISOR = 16;
+  private static final int ROLE_STORE_MIN_HEAP_MEBIBYTES = 256;
+  private static final int ROLE_STORE_MAX_HEAP_MEBIBYTES = 4096;
+  private static final int ROLE_STORE_CORE_COUNT = 2;
+
+  /** With the default regions of a small heap, an array for a row of 1 MiB would occupy 2 MiB. */
+  private static final String REGION_OPTION = "-XX:G1HeapRegionSize=4m";
+
+  private static final Pattern COLLECTOR_OPTION = Pattern.compile("-XX:\\+Use\\w+GC");
+
+  private NodeJvmOptions() {}
+
+  /**
+   * Prints one line of options and one with the class path, for {@code bin/baton}. Takes {@code
+   * server} or {@code role-store}, and then the user's JVM options.
+   */
+  public static void main(String[] arguments) {
+    List<String> options =
+        arguments[0].equals("server")
+            ? createServerOptions(List.of(arguments).subList(1, arguments.length))
+            : createRoleStoreOptions(ROLE_STORE_CORE_COUNT, measureMemoryBytes());
+    System.out.println(String.join(" ", options));
+    System.out.println(NodeClassPath.formatWithoutTools());
+  }
+
+  public static long measureMemoryBytes() {
+    return ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+  }
+
+  /** Omits the collector if {@code laterOptions} select one, because a JVM rejects two. */
+  public static List<String> createServerOptions(List<String> laterOptions) {
+    var options = new ArrayList<>(COMMON_OPTIONS);
+    options.add("-XX:+UseCompactObjectHeaders");
+    // The compiler must keep the branches that only a role change takes, or the first switchover
+    // discards the compiled write path. See journal/switchover-wait.md.
+    options.addAll(
+        List.of(
+            "-XX:PerMethodTrapLimit=0", "-XX:PerBytecodeTrapLimit=0", "-XX:-UseTypeSpeculation"));
+    if (!selectsCollector(laterOptions)) {
+      options.addAll(List.of("-XX:+UseG1GC", "-XX:MaxGCPauseMillis=40", REGION_OPTION));
+    }
+    return options;
+  }
+
+  /** A member may share its machine with a server. Its heap grows only as far as it needs. */
+  public static List<String> createRoleStoreOptions(int coreCount, long memoryBytes) {
+    int heapMebibytes =
+        Math.clamp(
+            (memoryBytes / ROLE_STORE_MEMORY_DIVISOR) >> 20,
+            ROLE_STORE_MIN_HEAP_MEBIBYTES,
+            ROLE_STORE_MAX_HEAP_MEBIBYTES);
+    var options = new ArrayList<>(COMMON_OPTIONS);
+    options.addAll(
+        List.of(
+            "-XX:TieredStopAtLevel=1",
+            "-Xms32m",
+            "-Xmx" + heapMebibytes + "m",
+            "-XX:+UseSerialGC",
+            "-XX:ActiveProcessorCount=" + Math.min(ROLE_STORE_CORE_COUNT, coreCount)));
+    return options;
+  }
+
+  public static boolean selectsCollector(List<String> options) {
+    return options.stream().anyMatch(COLLECTOR_OPTION.asMatchPredicate());
+  }
+}
