@@ -10,6 +10,7 @@ import io.batondb.protocol.cluster.Readiness;
 import io.batondb.protocol.cluster.Transition;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Collectors;
@@ -34,6 +35,7 @@ final class StatusText {
     text.append(formatServers(status)).append('\n');
     if (status.clusters().size() > 1) {
       text.append("Lag: ").append(formatLag(status)).append('\n');
+      text.append(formatLogBudget(status));
       text.append(formatRoleChanges(status));
     }
     for (PairStatus.LinkStatus link : status.links()) {
@@ -72,6 +74,31 @@ final class StatusText {
     return status.lagMillis()
         + "ms"
         + (status.lagBytes() == null ? "" : ", " + ByteSizes.format(status.lagBytes()));
+  }
+
+  /** Describes the Active's server whose log budget ends first. */
+  private static String formatLogBudget(PairStatus status) {
+    return status.clusters().values().stream()
+        .filter(cluster -> cluster.role().isOwner())
+        .flatMap(cluster -> cluster.servers().stream())
+        .filter(server -> server.logBudgetSeconds() != null)
+        .min(Comparator.comparing(StatusText::getLogBudget))
+        .map(server ->
+            "Log budget: %s (%s)\n"
+                .formatted(describeLogBudget(getLogBudget(server)), server.name()))
+        .orElse("");
+  }
+
+  private static Duration getLogBudget(PairStatus.ServerStatus server) {
+    return Duration.ofSeconds(Objects.requireNonNull(server.logBudgetSeconds()));
+  }
+
+  private static String describeLogBudget(Duration remaining) {
+    String time =
+        remaining.toDays() >= 2
+            ? remaining.toDays() + " days"
+            : "%dh %dm".formatted(remaining.toHours(), remaining.toMinutesPart());
+    return "lasts " + time + " if the other cluster is away";
   }
 
   private static TextTable formatServers(PairStatus status) {

@@ -23,7 +23,8 @@ final class StatusRenderingTest {
   private static PairStatus createStatus(Readiness readiness, Problem.Kind... kinds) {
     var servers =
         List.of(
-            new PairStatus.ServerStatus("server", "", "", true, false, true, 1, 0, 0, false, true));
+            new PairStatus.ServerStatus(
+                "server", "", "", true, false, true, 1, 0, 0, false, true, 16_200L));
     var clusters =
         Map.of(
             "east", new PairStatus.ClusterStatus(Role.ACTIVE, servers, List.of()),
@@ -67,6 +68,12 @@ final class StatusRenderingTest {
                 .doesNotContain("--discard"));
     assertThat(describeRejoin(Problem.Kind.NO_QUORUM, Problem.Kind.UNTRUSTED_DISK))
         .contains("--discard");
+  }
+
+  @Test
+  void statusShowsHowLongTheLogBudgetLasts() {
+    assertThat(StatusText.formatStatus(createStatus(Readiness.READY)))
+        .contains("Log budget: lasts 4h 30m if the other cluster is away (server)\n");
   }
 
   @Test

@@ -367,6 +367,7 @@ final class RunningNode {
     ServerInfo self =
         Objects.requireNonNullElse(
             context.metadata().getTopology().findServer(context.self().id()), context.self());
+    double budgetSeconds = logGrowth.estimateRemainingSeconds(shardContext.getLogBudgetBytes());
     var server =
         new PairStatus.ServerStatus(
             self.name(),
@@ -379,7 +380,8 @@ final class RunningNode {
             partitions.size(),
             environment.cpuMicros().getAsLong(),
             isReady(),
-            context.lease().isValid());
+            context.lease().isValid(),
+            Double.isFinite(budgetSeconds) ? (long) budgetSeconds : null);
     return new PeerMessage.Report(
         requestId,
         server,

@@ -81,6 +81,8 @@ public record PairStatus(
    * @param epoch the epoch of the server's latest role record, or 0 if it did not answer
    * @param cpuMicros the CPU time that the server's process has used
    * @param ready whether all of the server's replicas have caught up
+   * @param logBudgetSeconds the time until the log reaches its budget if nothing is truncated; null
+   *     if the server did not respond, or its log does not grow
    */
   public record ServerStatus(
       String name,
@@ -93,7 +95,8 @@ public record PairStatus(
       int leaderCount,
       long cpuMicros,
       boolean ready,
-      boolean hasLease) {}
+      boolean hasLease,
+      @Nullable Long logBudgetSeconds) {}
 
   /**
    * One partition, as its leader has applied it.

@@ -65,7 +65,8 @@ final class ClusterEvaluation {
             0,
             0,
             false,
-            false));
+            false,
+            null));
     if (hasEnoughWitnesses()
         && observation.reports().values().stream()
             .allMatch(

@@ -368,7 +368,7 @@ public final class Replica implements PendingCheckpoint.Source {
 
   public ReplicaCopy describeCopy() {
     return incarnation.describeCopy(
-        raft.hasRecentQuorum() && log.hasAppliedCurrentTerm(), isDamaged());
+        raft.hasRecentQuorum() && (log.hasAppliedCurrentTerm() || log.isMerging()), isDamaged());
   }
 
   DamageRepair getDamageRepair() {

@@ -155,6 +155,7 @@ public final class SimulatedRowStore implements RowStore {
 
   @Override
   public Snapshot openSnapshot(int partition) {
+    disk.recordOpenedSnapshot();
     PartitionRows rows = memory.getRows(partition).copy();
     return new Snapshot() {
       private boolean released;
