@@ -43,3 +43,13 @@ The row store remains the only design in which named producers are limited by th
 | 0 | after | 190, 213, 237 | 57 MB | 18 MB | 11 to 14 ms |
 | 36,000 | before | 215, 237, 264 | 708 MB | 187 MB | 134 to 145 ms |
 | 36,000 | after | 170, 193, 208 | 128 MB | 18 MB | 11 to 20 ms |
+
+Real processes on the same machine, at a load of 55 to 330, with three servers per cluster and 1 GB of heap each:
+
+| run | result |
+| --- | --- |
+| 40,000 clients of 2,000 rows in 22 minutes, 1,024 partitions | No failed row. A probe's write p99 was 246 to 475 ms, worst in the first tenth. |
+| 1,010,000 named producers that write one key | No refusal; 19 MB after 200,000. The next switchover refused writes for 262 ms. |
+| 44,000 finished loads, 16 partitions | Their cursors took 19.6 MB, just below the size at which they are released. |
+
+A million loads were run only in `CursorMemoryTest`.
