@@ -58,7 +58,7 @@ public final class LeaderPolicy {
     return !isResigning()
         && shard.getReplicas().stream()
             .filter(replica -> replica.isVoter() && !replica.isDamaged())
-            .allMatch(Replica::isCaughtUp);
+            .allMatch(replica -> replica.getHealth().isCaughtUp());
   }
 
   /**

@@ -221,7 +221,8 @@ final class RunningNode {
         && (isReady()
             || (shardContext.isDiskFull()
                 && shard.countLeaderless() == 0
-                && shard.getReplicas().stream().noneMatch(Replica::isBeyondRepair)))) {
+                && shard.getReplicas().stream()
+                    .noneMatch(replica -> replica.getHealth().isBeyondRepair())))) {
       quarantineDeleted = true;
       environment.disk().deleteQuarantine();
     }

@@ -29,7 +29,7 @@ final class ServerObserver {
   BitSet sampleServingPartitions() {
     var partitions = new BitSet();
     for (Replica replica : shard.getReplicas()) {
-      if (replica.leadsWithQuorum() && replica.findWriteObstacle() == null) {
+      if (replica.leadsWithQuorum() && replica.getHealth().findWriteObstacle() == null) {
         partitions.set(replica.getPartition());
       }
     }
@@ -49,7 +49,8 @@ final class ServerObserver {
   ServerConditions observeConditions(long ownerHeartbeatAgeMillis) {
     var obstacles = new TreeMap<Integer, WriteObstacle>();
     for (Replica replica : shard.getReplicas()) {
-      obstacles.computeIfAbsent(replica.getPartition(), _ -> replica.findWriteObstacle());
+      obstacles.computeIfAbsent(
+          replica.getPartition(), _ -> replica.getHealth().findWriteObstacle());
     }
     return new ServerConditions(
         obstacles,

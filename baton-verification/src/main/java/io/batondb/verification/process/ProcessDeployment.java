@@ -215,8 +215,11 @@ public final class ProcessDeployment implements AutoCloseable {
   }
 
   private static boolean isHealthy(PairStatus status) {
-    return status.writable()
-        && status.transition() == null
+    return status.writable() && isReadyForSwitchover(status);
+  }
+
+  public static boolean isReadyForSwitchover(PairStatus status) {
+    return status.transition() == null
         && status.switchoverBlockers().isEmpty()
         && status.clusters().values().stream()
             .flatMap(cluster -> cluster.servers().stream())

@@ -96,7 +96,9 @@ class DiskProcessTest extends ProcessTestBase {
   void fullDiskRefusesWritesAndStillAllowsASwitchover() throws Exception {
     workloads.startAllPaths();
     restartWithLimit("diskReserveBytes", Long.MAX_VALUE, "east-2");
-    deployment.waitUntilHealthy();
+    deployment.waitForStatus(
+        "the pair was ready for a switchover, and not writable",
+        status -> ProcessDeployment.isReadyForSwitchover(status) && !status.writable());
     try (var probe = new ServerProbe(deployment, deployment.getServer("east-1"))) {
       deployment.waitUntil(
           "a write was refused for the full disk",

@@ -15,13 +15,9 @@ import io.batondb.core.port.RowStore;
 import io.batondb.protocol.BatonException;
 import io.batondb.protocol.ErrorCode;
 import io.batondb.protocol.schema.RowBlock;
-import io.batondb.protocol.wire.WireFields;
 import io.batondb.raft.LogEntry;
 import io.batondb.raft.LogPoint;
 import io.batondb.raft.RaftNode;
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
-import io.netty.buffer.Unpooled;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -33,8 +29,6 @@ import org.jspecify.annotations.Nullable;
  * state and the row store, and checkpoints that state.
  */
 public final class AppliedLog {
-  /** Version 1, of release 0.1.0, has no {@link CheckpointParts}. */
-  private static final int STATE_FORMAT_VERSION = 2;
 
   private static final int APPLY_BATCH_BYTES = 1 << 20;
   private static final Duration OVERLOAD_RETRY_DELAY = Duration.ofMillis(2);
@@ -94,7 +88,15 @@ public final class AppliedLog {
             () -> context.clock().isConfirmed() ? context.getTimeMillis() : 0);
     byte[] checkpointed = rowStore.getRecoveredState(groupId);
     if (checkpointed != null) {
-      decodeState(Unpooled.wrappedBuffer(checkpointed));
+      var checkpoint =
+          ReplicaCheckpoint.decode(
+              checkpointed, partition, raft.getBaseIndex(), keyspaces, positionIndex, rowStore);
+      appliedIndex = checkpoint.applied().index();
+      appliedTerm = checkpoint.applied().term();
+      checkpointedIndex = appliedIndex;
+      state = checkpoint.state();
+      recoveredIndex = Math.max(recoveredIndex, checkpoint.recoveredIndex());
+      suspension = checkpoint.suspension();
       rowStore.releaseRecoveredState(groupId);
       raft.reportCommitted(new LogPoint(appliedIndex, appliedTerm));
     }
@@ -102,24 +104,6 @@ public final class AppliedLog {
 
   public int getPartition() {
     return partition;
-  }
-
-  /** Returns the keyspaces that {@code groupId} had at start-up. */
-  public static Keyspaces readCheckpointedKeyspaces(RowStore rowStore, int groupId) {
-    var keyspaces = new Keyspaces(DiskIdentity.getPartition(groupId), rowStore);
-    byte[] checkpointed = rowStore.getRecoveredState(groupId);
-    if (checkpointed != null) {
-      ByteBuf input = Unpooled.wrappedBuffer(checkpointed);
-      readHeader(input, DiskIdentity.getPartition(groupId));
-      readKeyspaces(input, keyspaces);
-    }
-    return keyspaces;
-  }
-
-  /** Returns the slots of the state's parts. */
-  private static List<Integer> readKeyspaces(ByteBuf input, Keyspaces keyspaces) {
-    keyspaces.readFrom(input);
-    return input.getByte(0) == 1 ? List.of() : keyspaces.getCheckpointParts().readSlots(input);
   }
 
   /** Returns the index up to which the row store may be ahead of the applied entries. */
@@ -478,20 +462,9 @@ public final class AppliedLog {
     long checkpointedInstalls = installCount;
     var onDurable = new ArrayList<Runnable>();
     if (index > checkpointedIndex || installCount > checkpointedInstallCount) {
-      ByteBuf output =
-          Unpooled.buffer()
-              .writeByte(STATE_FORMAT_VERSION)
-              .writeLong(appliedIndex)
-              .writeLong(appliedTerm);
-      keyspaces.writeTo(output);
-      EncodedState encoded = state.encodeParts();
-      onDurable.add(keyspaces.getCheckpointParts().prepareCheckpoint(encoded, output, states));
-      positionIndex.writeTo(output);
-      WireFields.writeBytes(encoded.parts().getFirst(), output);
-      output.writeLong(recoveredIndex);
-      WireFields.writeNullable(suspension, output, Suspension::writeTo);
-      keyspaces.writeCopyState(output);
-      states.put(groupId, ByteBufUtil.getBytes(output));
+      onDurable.add(
+          new ReplicaCheckpoint(getAppliedPoint(), state, recoveredIndex, suspension)
+              .encode(groupId, keyspaces, positionIndex, states));
     }
     onDurable.add(reclaimer.prepareCheckpoint(keyspaces.getLive(), state));
     return () -> {
@@ -504,36 +477,5 @@ public final class AppliedLog {
   /** See {@link Reclaimer#reclaimSpace}. */
   public void reclaimSpace() {
     reclaimer.reclaimSpace(keyspaces.getLive());
-  }
-
-  private static LogPoint readHeader(ByteBuf input, int partition) {
-    int formatVersion = input.readUnsignedByte();
-    if (formatVersion < 1 || formatVersion > STATE_FORMAT_VERSION) {
-      throw new IllegalStateException(
-          "the state of partition=%d has formatVersion=%d, expected %d"
-              .formatted(partition, formatVersion, STATE_FORMAT_VERSION));
-    }
-    return new LogPoint(input.readLong(), input.readLong());
-  }
-
-  private void decodeState(ByteBuf input) {
-    LogPoint point = readHeader(input, partition);
-    appliedIndex = point.index();
-    appliedTerm = point.term();
-    checkpointedIndex = appliedIndex;
-    List<Integer> slots = readKeyspaces(input, keyspaces);
-    boolean hasPositions = positionIndex.readFrom(input, raft.getBaseIndex());
-    state =
-        PartitionState.decode(
-            keyspaces
-                .getCheckpointParts()
-                .recoverState(WireFields.readBytes(input), slots, rowStore));
-    if (!hasPositions) {
-      positionIndex.reset(appliedIndex, getHead().position());
-    }
-    recoveredIndex = Math.max(recoveredIndex, input.readLong());
-    // Release 0.1.0 ends the state here.
-    suspension = input.isReadable() ? WireFields.readNullable(input, Suspension::readFrom) : null;
-    keyspaces.readCopyState(input, getHead().position());
   }
 }

@@ -83,10 +83,6 @@ final class Leadership {
     return witness;
   }
 
-  StreamComparison getComparison() {
-    return comparison;
-  }
-
   StreamTail getTail() {
     return tail;
   }
@@ -175,8 +171,17 @@ final class Leadership {
     }
   }
 
-  void receivePush(int serverId, PeerMessage.StreamPush push) {
-    receiver.receivePush(serverId, push);
+  /** Handles the messages that concern a leader, and ignores the others. */
+  void receive(int serverId, PeerMessage.ForPartition message) {
+    switch (message) {
+      case PeerMessage.StreamPush push -> receiver.receivePush(serverId, push);
+      case PeerMessage.StreamQuery query -> comparison.respondToQuery(serverId, query);
+      case PeerMessage.StreamSummary summary -> comparison.receiveSummary(summary);
+      case PeerMessage.LostRangeOffer offer -> receiveLostRangeOffer(offer.memberId());
+      case PeerMessage.SnapshotProbe probe -> snapshotFetcher.receiveProbe(probe);
+      case PeerMessage.SnapshotPage page -> snapshotFetcher.receivePage(page);
+      default -> {}
+    }
   }
 
   void announceProgress() {
@@ -236,7 +241,7 @@ final class Leadership {
   }
 
   /** Passes the leadership to a follower whose log has the lost tail that this one lacks. */
-  void receiveLostRangeOffer(long memberId) {
+  private void receiveLostRangeOffer(long memberId) {
     if (recovery.acceptOffer() && raft.isCaughtUp(memberId)) {
       transferTo(memberId);
     }

@@ -5,7 +5,6 @@ import io.batondb.core.common.ProblemSource;
 import io.batondb.core.common.Responder;
 import io.batondb.core.message.PeerMessage;
 import io.batondb.core.message.ReplicaCopy;
-import io.batondb.core.message.WriteObstacle;
 import io.batondb.core.partition.ShardContext;
 import io.batondb.core.partition.admission.WritePath;
 import io.batondb.core.partition.log.AppliedLog;
@@ -42,8 +41,6 @@ import org.jspecify.annotations.Nullable;
  * path and replication.
  */
 public final class Replica implements PendingCheckpoint.Source {
-  /** A replica with more committed entries left to apply answers no reads. */
-  private static final int MAX_READABLE_APPLY_LAG = 1000;
 
   private final int partition;
   private final ShardContext context;
@@ -59,6 +56,7 @@ public final class Replica implements PendingCheckpoint.Source {
   private final int groupId;
   private final GroupMembers members;
   private final DamageRepair damageRepair;
+  private final ReplicaHealth health;
   private final GroupIncarnation incarnation;
   private final SnapshotSender snapshotSender;
   private final SnapshotFetcher snapshotFetcher;
@@ -86,14 +84,21 @@ public final class Replica implements PendingCheckpoint.Source {
     log = new AppliedLog(groupId, raft, context, new LogListener());
     trimmer = new LogTrimmer(context, raft, log);
     writePath = new WritePath(context, raft, log, this::requestFlush);
-    readPath =
-        new ReadPath(
-            context, raft, log, host.getRoleRecordCheck(), this::isReadable, this::findStopReason);
+
     checkpoints = new CheckpointSnapshots(context, log);
     remoteLeader = new RemoteLeader(context);
     members = new GroupMembers(context, partition, raft);
     damageRepair = new DamageRepair(context, raft, log, members, host);
     problemSources.add(damageRepair);
+    health = new ReplicaHealth(raft, log, members, damageRepair, applyMonitor, writePath);
+    readPath =
+        new ReadPath(
+            context,
+            raft,
+            log,
+            host.getRoleRecordCheck(),
+            health::isReadable,
+            this::findStopReason);
     snapshotSender =
         new SnapshotSender(context, raft, log, host.getSnapshotSlots(), members.getDamaged());
     snapshotFetcher = SnapshotFetcher.forFollower(context, raft, log, host::requestCheckpoint);
@@ -144,48 +149,25 @@ public final class Replica implements PendingCheckpoint.Source {
           raft.receive(envelope.fromMemberId(), envelope.message());
         }
       }
-      case PeerMessage.StreamPush push -> {
-        if (leadership != null) {
-          leadership.receivePush(serverId, push);
-        }
-      }
       case PeerMessage.StreamProgress progress -> {
         if (remoteLeader.recordProgress(serverId, progress) && leadership != null) {
           leadership.onRemoteProgress(progress);
         }
       }
-      case PeerMessage.StreamQuery query -> {
-        if (leadership != null) {
-          leadership.getComparison().respondToQuery(serverId, query);
-        }
-      }
-      case PeerMessage.StreamSummary summary -> {
-        if (leadership != null) {
-          leadership.getComparison().receiveSummary(summary);
-        }
-      }
       case PeerMessage.JoinRequest join -> members.handleJoin(join.memberId());
-      case PeerMessage.LostRangeOffer offer -> {
-        if (leadership != null) {
-          leadership.receiveLostRangeOffer(offer.memberId());
-        }
-      }
       case PeerMessage.DamageNotice notice -> members.getDamaged().recordNotice(notice);
       case PeerMessage.MemberRemoval removal -> members.handleRemoval(removal);
       case PeerMessage.SnapshotOffer offer -> receiveOffer(serverId, offer);
       case PeerMessage.SnapshotRequest request -> snapshotSender.handleRequest(request);
-      case PeerMessage.SnapshotProbe probe -> {
-        snapshotFetcher.receiveProbe(probe);
-        if (leadership != null) {
-          leadership.getSnapshotFetcher().receiveProbe(probe);
-        }
-      }
-      case PeerMessage.SnapshotPage page -> {
-        snapshotFetcher.receivePage(page);
-        if (leadership != null) {
-          leadership.getSnapshotFetcher().receivePage(page);
-        }
-      }
+      case PeerMessage.SnapshotProbe probe -> snapshotFetcher.receiveProbe(probe);
+      case PeerMessage.SnapshotPage page -> snapshotFetcher.receivePage(page);
+      case PeerMessage.StreamPush _,
+          PeerMessage.StreamQuery _,
+          PeerMessage.StreamSummary _,
+          PeerMessage.LostRangeOffer _ -> {}
+    }
+    if (leadership != null) {
+      leadership.receive(serverId, message);
     }
   }
 
@@ -361,11 +343,6 @@ public final class Replica implements PendingCheckpoint.Source {
     return damageRepair.needsSnapshot();
   }
 
-  /** Returns whether every voter of the group is damaged. */
-  public boolean isBeyondRepair() {
-    return isDamaged() && !damageRepair.hasIntactPeer();
-  }
-
   public ReplicaCopy describeCopy() {
     return incarnation.describeCopy(
         raft.hasRecentQuorum() && (log.hasAppliedCurrentTerm() || log.isMerging()), isDamaged());
@@ -456,6 +433,10 @@ public final class Replica implements PendingCheckpoint.Source {
     return log.getKeyspaces();
   }
 
+  public ReplicaHealth getHealth() {
+    return health;
+  }
+
   public AppliedLog getLog() {
     return log;
   }
@@ -470,15 +451,6 @@ public final class Replica implements PendingCheckpoint.Source {
 
   public long getTerm() {
     return raft.getTerm();
-  }
-
-  /**
-   * Returns whether the replica follows a leader, and has applied nearly everything that it knows
-   * to be committed.
-   */
-  public boolean isCaughtUp() {
-    return !members.isPlaced()
-        || (hasLeader() && isReadable() && !applyMonitor.isStalled() && !members.hasPredecessor());
   }
 
   public boolean isPlaced() {
@@ -504,22 +476,6 @@ public final class Replica implements PendingCheckpoint.Source {
 
   public boolean leadsWithQuorum() {
     return leadership != null && leadership.getTail().isCurrent() && raft.hasRecentQuorum();
-  }
-
-  /** Returns null if there is none, or if this replica is not an elected leader with a quorum. */
-  public @Nullable WriteObstacle findWriteObstacle() {
-    if (!raft.hasRecentQuorum()) {
-      return null;
-    }
-    return applyMonitor.isStalled() ? WriteObstacle.APPLY_STALLED : writePath.findWriteObstacle();
-  }
-
-  private boolean isReadable() {
-    return members.isVoter()
-        && members.isPlaced()
-        && !isDamaged()
-        && log.hasAppliedCurrentTerm()
-        && raft.getCommitIndex() - log.getAppliedIndex() < MAX_READABLE_APPLY_LAG;
   }
 
   /**

@@ -3,8 +3,8 @@ package io.batondb.core.partition.shard;
 import io.batondb.core.common.DiskIdentity;
 import io.batondb.core.common.IdentityStore;
 import io.batondb.core.partition.ShardContext;
-import io.batondb.core.partition.log.AppliedLog;
 import io.batondb.core.partition.log.Keyspaces;
+import io.batondb.core.partition.log.ReplicaCheckpoint;
 import io.batondb.core.port.ServerLog;
 import io.batondb.protocol.cluster.Topology;
 import io.batondb.raft.LogPoint;
@@ -49,7 +49,7 @@ final class ReplicaDirectory {
         .retiredGroupIds()
         .forEach(groupId ->
             deleteGroup(
-                groupId, AppliedLog.readCheckpointedKeyspaces(context.rowStore(), groupId)));
+                groupId, ReplicaCheckpoint.readCheckpointedKeyspaces(context.rowStore(), groupId)));
     identity.members().keySet().forEach(this::startReplica);
     watchLogDamage();
     reconcile();

@@ -67,7 +67,8 @@ public final class Shard implements ReplicaHost {
    * Returns whether every partition that is placed on this server has a replica that has caught up.
    */
   public boolean isCaughtUp() {
-    return directory.isComplete() && getReplicas().stream().allMatch(Replica::isCaughtUp);
+    return directory.isComplete()
+        && getReplicas().stream().allMatch(replica -> replica.getHealth().isCaughtUp());
   }
 
   /** Returns the number of replicas that know of no leader. */

@@ -1,0 +1,68 @@
+package io.batondb.core.partition.shard;
+
+import io.batondb.core.message.WriteObstacle;
+import io.batondb.core.partition.admission.WritePath;
+import io.batondb.core.partition.log.AppliedLog;
+import io.batondb.raft.RaftNode;
+import org.jspecify.annotations.Nullable;
+
+/** Derives from the parts of a {@link Replica} what it can serve. */
+public final class ReplicaHealth {
+  /** A replica with more committed entries left to apply answers no reads. */
+  private static final int MAX_READABLE_APPLY_LAG = 1000;
+
+  private final RaftNode raft;
+  private final AppliedLog log;
+  private final GroupMembers members;
+  private final DamageRepair damageRepair;
+  private final ApplyMonitor applyMonitor;
+  private final WritePath writePath;
+
+  ReplicaHealth(
+      RaftNode raft,
+      AppliedLog log,
+      GroupMembers members,
+      DamageRepair damageRepair,
+      ApplyMonitor applyMonitor,
+      WritePath writePath) {
+    this.raft = raft;
+    this.log = log;
+    this.members = members;
+    this.damageRepair = damageRepair;
+    this.applyMonitor = applyMonitor;
+    this.writePath = writePath;
+  }
+
+  /**
+   * Returns whether the replica follows a leader, and has applied nearly everything that it knows
+   * to be committed.
+   */
+  public boolean isCaughtUp() {
+    return !members.isPlaced()
+        || (raft.getLeaderId() != 0
+            && isReadable()
+            && !applyMonitor.isStalled()
+            && !members.hasPredecessor());
+  }
+
+  /** Returns whether every voter of the group is damaged. */
+  public boolean isBeyondRepair() {
+    return damageRepair.needsSnapshot() && !damageRepair.hasIntactPeer();
+  }
+
+  /** Returns null if there is none, or if this replica is not an elected leader with a quorum. */
+  public @Nullable WriteObstacle findWriteObstacle() {
+    if (!raft.hasRecentQuorum()) {
+      return null;
+    }
+    return applyMonitor.isStalled() ? WriteObstacle.APPLY_STALLED : writePath.findWriteObstacle();
+  }
+
+  boolean isReadable() {
+    return members.isVoter()
+        && members.isPlaced()
+        && !damageRepair.needsSnapshot()
+        && log.hasAppliedCurrentTerm()
+        && raft.getCommitIndex() - log.getAppliedIndex() < MAX_READABLE_APPLY_LAG;
+  }
+}
