@@ -19,6 +19,8 @@ import io.batondb.transport.security.Grant;
 import io.batondb.transport.security.Identity;
 import io.batondb.verification.process.CommandResult;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -29,6 +31,7 @@ import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
+import java.util.zip.CRC32C;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLSocket;
 import org.apache.zookeeper.ClientCnxnSocketNetty;
@@ -354,8 +357,22 @@ final class TlsTest {
             new Identity("brief", List.of(new Grant("local", Permission.READ)), List.of()), expiry);
     try (SSLSocket socket =
         deployment.createProbe(Credential.read(directory)).connect(server.address())) {
-      assertThat(TlsProbe.exchangeText(socket, CLIENT_PREFACE)).isEqualTo(CLIENT_PREFACE);
+      assertThat(TlsProbe.exchangeText(socket, CLIENT_PREFACE))
+          .isEqualTo(CLIENT_PREFACE + encodeKeepalive());
     }
     assertThat(Instant.now()).isAfter(expiry.minusSeconds(1));
+  }
+
+  /** Returns the frame with which a server acknowledges bytes that need no response. */
+  private static String encodeKeepalive() {
+    var body = new byte[Short.BYTES];
+    var checksum = new CRC32C();
+    checksum.update(body);
+    ByteBuffer frame =
+        ByteBuffer.allocate(2 * Integer.BYTES + body.length)
+            .putInt(body.length)
+            .putInt((int) checksum.getValue())
+            .put(body);
+    return new String(frame.array(), StandardCharsets.ISO_8859_1);
   }
 }
