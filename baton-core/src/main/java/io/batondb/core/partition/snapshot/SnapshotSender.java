@@ -98,6 +98,7 @@ public final class SnapshotSender {
         respondedAtNanos.put(receiver, context.getNanoTime());
       }
     }
+    sessions.values().forEach(SnapshotSession::sendProbe);
     sessions.forEach((receiver, session) ->
         context
             .peers()
