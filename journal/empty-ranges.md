@@ -28,3 +28,14 @@ Real servers on one busy machine, alternately, behind 2 million tombstones:
 | the first poll, to its 10 rows | 2,133, 2,103, 1,742 | 1,923, 2,295, 1,798 |
 
 The cache is not durable and not replicated, so the first poll after a restart or a change of leader is as slow as before.
+
+## What a second review found
+
+The first seeded test changed nothing while a look-up was in progress. These faults all need that, and each now has a test.
+
+| fault | rule |
+| --- | --- |
+| Dropping a table during a search crashed the server: the read released its segment before the callback that submits the next read. | A read retains its segment until its callback has returned. |
+| A look-up read the buffers again after each skipped range, so a page could have a later write without an earlier one. | A read selects its buffered rows once. |
+| A put into a range that the cache had discarded did not repeat the look-ups that still skipped it. | A discard counts as a split. |
+| A repeated look-up kept its time but got newer files. A deleted row returned if its tombstone's window had been dropped meanwhile. | A repetition hides at least what the store may reclaim. |

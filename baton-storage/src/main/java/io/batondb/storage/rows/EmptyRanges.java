@@ -21,6 +21,8 @@ final class EmptyRanges {
 
   private final List<Range> ranges = new ArrayList<>();
   private long additionCount;
+
+  /** Also counts the discarded ranges, because a later put inside one is not noticed. */
   private long splitCount;
 
   /** Encloses the puts since {@link #startSearch}. */
@@ -88,6 +90,7 @@ final class EmptyRanges {
       ranges.add(range);
     }
     if (ranges.size() > MAX_RANGE_COUNT) {
+      splitCount++;
       ranges.remove(ranges.stream().min(Comparator.comparingInt(Range::weight)).orElseThrow());
     }
   }

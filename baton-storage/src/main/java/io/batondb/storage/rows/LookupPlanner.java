@@ -108,12 +108,29 @@ final class LookupPlanner {
         plan,
         result -> {
           if (key != null && version != null && (key.evicted || !key.ranges.isValid(version))) {
-            submitLookup(lookup, attempt + 1, deferred);
+            repeatLookup(lookup, attempt, deferred);
           } else {
             completeLookup(lookup, attempt, result);
           }
         },
         lookup.onDamaged());
+  }
+
+  /**
+   * The store may have reclaimed a tombstone since the first attempt, so the look-up must hide the
+   * lower versions that have expired with it.
+   */
+  private void repeatLookup(Lookup lookup, int previousAttempt, boolean deferred) {
+    Retention reclaimable = lookup.segment().get().getRetention();
+    RowQuery query = lookup.query();
+    if (reclaimable.timeMicros() > query.retention().timeMicros()
+        && hidesAsMuch(reclaimable, query.retention())) {
+      query = query.withRetention(reclaimable);
+    }
+    submitLookup(
+        new Lookup(lookup.segment(), query, lookup.onRead(), lookup.onDamaged()),
+        previousAttempt + 1,
+        deferred);
   }
 
   /** With {@code latest}, the look-up is new, so an earlier time means that time was repaired. */
@@ -159,7 +176,7 @@ final class LookupPlanner {
         searchNextRow(key, lookup.segment(), result.slowRange());
       }
       if (result.page() == null) {
-        key.deferredLookups.add(() -> submitLookup(lookup, attempt + 1, true));
+        key.deferredLookups.add(() -> repeatLookup(lookup, attempt, true));
       }
     }
     if (result.page() != null) {

@@ -60,12 +60,13 @@ final class PageReader {
     }
   }
 
-  private PageReader(ReadQueue.Read read, RowSources sources, RowSources.Mode mode) {
+  private PageReader(
+      ReadQueue.Read read, KeyInterval interval, RowSources sources, RowSources.Mode mode) {
     this.sources = sources;
     this.mode = mode;
     query = read.query();
     reverse = query.range().reverse();
-    KeyInterval interval = KeyInterval.from(query.range());
+
     List<KeyInterval> emptyRanges = read.plan().emptyRanges();
     intervals =
         (emptyRanges.isEmpty() && mode == RowSources.Mode.POOLED
@@ -82,8 +83,9 @@ final class PageReader {
 
   private static Result readPage(ReadQueue.Read read, RowSources.Mode mode)
       throws RocksDBException {
-    try (var sources = new RowSources(read)) {
-      var reader = new PageReader(read, sources, mode);
+    KeyInterval interval = KeyInterval.from(read.query().range());
+    try (var sources = new RowSources(read, interval)) {
+      var reader = new PageReader(read, interval, sources, mode);
       try {
         return reader.collectRows(
             read.plan().shortPage() ? SHORT_PAGE_SKIPPED_ROWS : MAX_SKIPPED_ROWS);

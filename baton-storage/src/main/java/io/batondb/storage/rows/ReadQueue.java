@@ -123,12 +123,13 @@ final class ReadQueue {
         boolean damaged = damagedSegments.contains(read.segment().get().getId());
         read.buffers().forEach(Shared::release);
         read.files().release();
-        read.segment().release();
         if (damaged) {
           read.onDamaged().run();
         } else {
           read.onRead().accept(pages.get(index));
         }
+        // The callback may submit another read of a segment that has been dropped.
+        read.segment().release();
       }
     });
   }

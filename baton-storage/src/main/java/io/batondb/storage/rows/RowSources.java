@@ -12,7 +12,10 @@ import org.rocksdb.Slice;
 final class RowSources implements AutoCloseable {
   private final Segment segment;
   private final FileView view;
-  private final List<Shared<WriteBuffer>> buffers;
+
+  /** They are selected once, so that all intervals of the read see the same writes. */
+  private final List<SortedRows> bufferedRows = new ArrayList<>();
+
   private final List<Family> families;
   private final List<RocksIterator> iterators = new ArrayList<>();
 
@@ -30,10 +33,12 @@ final class RowSources implements AutoCloseable {
     UNLIMITED
   }
 
-  RowSources(ReadQueue.Read read) {
+  RowSources(ReadQueue.Read read, KeyInterval interval) {
     segment = read.segment().get();
     view = read.files().get();
-    buffers = read.buffers();
+    for (Shared<WriteBuffer> buffer : read.buffers()) {
+      buffer.get().selectRows(interval, bufferedRows);
+    }
     families = new ArrayList<>(view.getFamilies(segment.getId()));
     families.removeIf(family -> read.query().retention().isForgotten(family.getName().endMicros()));
   }
@@ -53,8 +58,8 @@ final class RowSources implements AutoCloseable {
               : view.createIterator(family, options));
       cursors.add(new FileCursor(iterators.getLast(), segment.getId(), interval));
     }
-    for (Shared<WriteBuffer> buffer : buffers) {
-      buffer.get().addCursors(segment.getTag(), interval, cursors);
+    for (SortedRows rows : bufferedRows) {
+      cursors.add(rows.openCursor(segment.getTag(), interval));
     }
     return cursors;
   }
@@ -77,7 +82,10 @@ final class RowSources implements AutoCloseable {
       try {
         iterators.get(index).status();
       } catch (RocksDBException failure) {
-        families.get(index).markDamaged(failure);
+        // A pooled iterator that this read has not positioned has the status of an earlier one.
+        if (!ScanCursor.isSkipLimit(failure)) {
+          families.get(index).markDamaged(failure);
+        }
       }
     }
   }

@@ -41,10 +41,10 @@ final class WriteBuffer {
   }
 
   /**
-   * Adds cursors over one segment's mutations in {@code interval} to {@code cursors}, the older
-   * mutations first.
+   * Adds at least the current mutations in {@code interval} to {@code selection}, the older ones
+   * first.
    */
-  void addCursors(int segmentTag, KeyInterval interval, List<RowCursor> cursors) {
+  void selectRows(KeyInterval interval, List<SortedRows> selection) {
     SortedPrefix prefix = sortedPrefix;
     int[] unsortedRows =
         interval.singlePartitionKey()
@@ -52,10 +52,10 @@ final class WriteBuffer {
             : null;
     SortedRows sortedRows = unsortedRows == null ? sortAllRows() : prefix.rows();
     if (!sortedRows.isEmpty()) {
-      cursors.add(sortedRows.openCursor(segmentTag, interval));
+      selection.add(sortedRows);
     }
     if (unsortedRows != null && unsortedRows.length > 0) {
-      cursors.add(SortedRows.sortRows(arena, unsortedRows).openCursor(segmentTag, interval));
+      selection.add(SortedRows.sortRows(arena, unsortedRows));
     }
   }
 

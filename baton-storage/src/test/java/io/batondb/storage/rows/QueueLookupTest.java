@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -105,6 +106,76 @@ final class QueueLookupTest {
   }
 
   @Test
+  void lookupAndItsSearchOutliveTheDropOfTheirTable() {
+    writeRows(0, RUN_LENGTH, true);
+    RowPage page =
+        driver.readPageDuring(
+            0,
+            TestRows.createLookup(1, 10, false),
+            () -> {
+              driver.getStore().dropTable(0, TABLE_ID);
+              driver.checkpointStates(Map.of());
+            });
+    assertThat(page.rows().rowCount()).isZero();
+    driver.runUntil(() -> TestRows.sumTableFileBytes(directory) < RUN_LENGTH);
+  }
+
+  @Test
+  void rowsOnBothSidesOfASkippedRangeAreFromOneMoment() {
+    writeRows(1, RUN_LENGTH, true);
+    writeRows(RUN_LENGTH + 1, 1, false);
+    writeRows(0, 1, false);
+    RowQuery query = TestRows.createLookup(1, 2, false);
+    pollUntilFirstPageIsFull(query);
+    for (int attempt = 0; attempt < 50; attempt++) {
+      var page = new CompletableFuture<RowPage>();
+      driver.getStore().read(0, query, page::complete, StoreDriver::failOnDamage);
+      for (int count = 0; count < 2000 && !page.isDone(); count++) {
+        // The first row gets each version before the last row does.
+        writeRows(0, 1, false);
+        version--;
+        writeRows(RUN_LENGTH + 1, 1, false);
+        driver.runQueuedTasks();
+      }
+      driver.runUntil(page::isDone);
+      List<Long> versions = new ArrayList<>();
+      for (RowBlock.Reader row = page.join().rows().createReader(); row.advance(); ) {
+        versions.addFirst(row.getVersion(RowBlock.NO_VERSION));
+      }
+      assertThat(versions).hasSize(2).isSorted();
+    }
+  }
+
+  @Test
+  void repeatedLookupHidesARowWhoseTombstoneWasReclaimedMeanwhile() {
+    ExpiryRule rule = TestRows.createRule(Duration.ofSeconds(1), null);
+    version = 10_000_000;
+    writeRows(0, RUN_LENGTH, true);
+    driver.getStore().setRetention(0, TABLE_ID, new Retention(rule, 0, 0));
+    driver.checkpointStates(Map.of());
+    version = 20_000_000;
+    writeRows(RUN_LENGTH, 10, false);
+    RowQuery query =
+        TestRows.createLookup(1, 10, false).withRetention(new Retention(rule, 10_500_000, 0));
+    pollUntilFirstPageIsFull(query);
+
+    RowPage page =
+        driver.readPageDuring(
+            0,
+            query,
+            () -> {
+              // This put loses against its tombstone, and is flushed to a later window.
+              version = 9_900_000;
+              writeRows(5, 1, false);
+              driver.checkpointStates(Map.of());
+              driver.getStore().setRetention(0, TABLE_ID, new Retention(rule, 15_000_000, 0));
+              var storedRows = new RowQuery(TABLE_ID, RowRange.ALL, 100, true);
+              driver.runUntil(() -> readFirstPage(storedRows).size() < storedRows.limit());
+            });
+    assertThat(RowModel.formatRows(page.rows())).isEqualTo(selectFirstPage(query));
+  }
+
+  @Test
   void expiredRowsReturnWhenTimeIsRepaired() {
     ExpiryRule rule = TestRows.createRule(Duration.ofSeconds(1), null);
     writeRows(0, RUN_LENGTH, false);
@@ -169,15 +240,100 @@ final class QueueLookupTest {
               random.nextBoolean() ? null : StoreDriver.createKey(1, random.nextInt(keyCount)),
               random.nextBoolean() ? null : StoreDriver.createKey(1, random.nextInt(keyCount)),
               random.nextBoolean());
-      List<String> expected = model.selectRows(new RowQuery(TABLE_ID, range, 1, false));
-      List<String> actual = new ArrayList<>();
-      while (range != null) {
-        RowPage page =
-            driver.readPage(0, new RowQuery(TABLE_ID, range, random.nextInt(1, 20), false));
-        actual.addAll(RowModel.formatRows(page.rows()));
-        range = page.lastKey() == null ? null : range.resumeAfter(page.lastKey());
-      }
-      assertThat(actual).as("step=%d", step).isEqualTo(expected);
+      checkRange(range, Retention.NONE, random);
     }
+  }
+
+  private void checkRange(RowRange wholeRange, Retention retention, SplittableRandom random) {
+    List<String> actual = new ArrayList<>();
+    for (RowRange range = wholeRange; range != null; ) {
+      RowPage page =
+          driver.readPage(
+              0, new RowQuery(TABLE_ID, range, random.nextInt(1, 20), false, retention));
+      actual.addAll(RowModel.formatRows(page.rows()));
+      range = page.lastKey() == null ? null : range.resumeAfter(page.lastKey());
+    }
+    assertThat(actual)
+        .isEqualTo(model.selectRows(new RowQuery(TABLE_ID, wholeRange, 1, false, retention)));
+  }
+
+  /** Versions arrive in any order, as from loads and links. Each change overlaps a look-up. */
+  @ParameterizedTest(name = "seed={0}")
+  @MethodSource("generateSeeds")
+  void skippingSurvivesRemovalsDropsSnapshotsAndTimeRepairs(long seed) {
+    var random = new SplittableRandom(seed);
+    int keyCount = 8 * PageReader.LONG_RUN_ROWS;
+    ExpiryRule rule = TestRows.createRule(Duration.ofSeconds(1), null);
+    long timeMicros = 100_000_000;
+    for (int step = 0; step < 300; step++) {
+      timeMicros += random.nextInt(20) == 0 ? -500_000 : 50_000;
+      version = timeMicros - random.nextInt(1000) * 1000L + step;
+      RowQuery query =
+          TestRows.createLookup(1, keyCount, random.nextBoolean())
+              .withRetention(new Retention(rule, timeMicros, 0));
+      RowStore.Snapshot snapshot = step % 10 == 0 ? driver.getStore().openSnapshot(0) : null;
+      List<String> earlierRows = selectFirstPage(query);
+      RowPage page = driver.readPageDuring(0, query, () -> applyRandomChange(random, keyCount));
+      if (page.lastKey() == null) {
+        assertThat(RowModel.formatRows(page.rows()))
+            .isIn(List.of(earlierRows, selectFirstPage(query)));
+      }
+      checkRange(query.range(), query.retention(), random);
+      if (snapshot != null) {
+        RowPage snapshotPage =
+            driver.awaitResult(onRead -> snapshot.read(query, onRead, StoreDriver::failOnDamage));
+        assertThat(RowModel.formatRows(snapshotPage.rows())).isEqualTo(earlierRows);
+        snapshot.release();
+      }
+    }
+    assertThat(driver.getStore().getMetrics().trackedKeyCount()).isPositive();
+  }
+
+  private void applyRandomChange(SplittableRandom random, int keyCount) {
+    int firstSortKey = random.nextInt(keyCount);
+    int rowCount = random.nextBoolean() ? 1 : random.nextInt(1, keyCount / 2);
+    int choice = random.nextInt(50);
+    if (choice == 0) {
+      model.dropTable(TABLE_ID);
+      driver.getStore().dropTable(0, TABLE_ID);
+    } else if (choice < 10) {
+      RowBlock keys = TestRows.createRows(1, firstSortKey, rowCount, -1).getFirst().rows();
+      model.removeKeys(TABLE_ID, keys);
+      driver.getStore().removeKeys(0, TABLE_ID, keys);
+    }
+    if (random.nextInt(5) > 0) {
+      writeRows(firstSortKey, rowCount, random.nextInt(3) > 0);
+    }
+    if (random.nextInt(choice == 0 ? 2 : 20) == 0) {
+      driver.checkpointStates(Map.of());
+    }
+  }
+
+  /** With more ranges than the cache holds, so that it also discards some. */
+  @ParameterizedTest(name = "seed={0}")
+  @MethodSource("generateSeeds")
+  void putInsideASkippedRangeInvalidatesTheVersion(long seed) {
+    var random = new SplittableRandom(seed);
+    var ranges = new EmptyRanges();
+    for (int step = 0; step < 2000; step++) {
+      EmptyRanges.Version skipped = ranges.getVersion();
+      ranges.startSearch();
+      ranges.addRange(createInterval(random.nextInt(100), random.nextInt(1, 4)));
+      KeyInterval put = createInterval(random.nextInt(100), 1);
+      ranges.recordPut(put);
+      assertThat(ranges.getVersion().intervals()).noneMatch(put::overlaps);
+      if (ranges.isValid(skipped)) {
+        assertThat(skipped.intervals()).as("step=%d", step).noneMatch(put::overlaps);
+      }
+    }
+  }
+
+  private static KeyInterval createInterval(int firstSortKey, int keyCount) {
+    return KeyInterval.from(
+        new RowRange(
+            StoreDriver.createPrefix(1),
+            StoreDriver.createKey(1, firstSortKey),
+            StoreDriver.createKey(1, firstSortKey + keyCount),
+            false));
   }
 }

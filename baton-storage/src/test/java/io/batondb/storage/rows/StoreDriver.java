@@ -7,6 +7,8 @@ import io.batondb.protocol.schema.RowPage;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.BlockingDeque;
@@ -24,6 +26,11 @@ final class StoreDriver implements AutoCloseable {
   private static final long TIMEOUT_SECONDS = 60;
 
   private final BlockingDeque<Runnable> ownerTasks = new LinkedBlockingDeque<>();
+
+  @SuppressWarnings("ThreadLocalUsage") // Each driver has its own queue.
+  private final ThreadLocal<Consumer<Runnable>> taskSink =
+      ThreadLocal.withInitial(() -> ownerTasks::add);
+
   private final RocksRowStore store;
 
   StoreDriver(Path directory, long bufferBytes) throws IOException {
@@ -35,7 +42,7 @@ final class StoreDriver implements AutoCloseable {
         RocksRowStore.open(
             directory,
             settings,
-            ownerTasks::add,
+            task -> taskSink.get().accept(task),
             failure ->
                 ownerTasks.add(() -> {
                   throw new IllegalStateException("fatal row store failure", failure);
@@ -73,6 +80,19 @@ final class StoreDriver implements AutoCloseable {
     Runnable task = ownerTasks.pollFirst(TIMEOUT_SECONDS, TimeUnit.SECONDS);
     assertThat(task).as("a task within timeoutSeconds=%d", TIMEOUT_SECONDS).isNotNull();
     ownerTasks.addFirst(task);
+  }
+
+  /** Submits a read, and keeps it from the reader threads until {@code action} has returned. */
+  RowPage readPageDuring(int keyspace, RowQuery query, Runnable action) {
+    return awaitResult(callback -> {
+      runQueuedTasks();
+      List<Runnable> tasks = new ArrayList<>();
+      taskSink.set(tasks::add);
+      store.read(keyspace, query, callback, StoreDriver::failOnDamage);
+      taskSink.remove();
+      action.run();
+      ownerTasks.addAll(tasks);
+    });
   }
 
   void runQueuedTasks() {
