@@ -2,9 +2,11 @@ package io.batondb.client;
 
 import io.batondb.client.OperationDispatcher.Operation;
 import io.batondb.producer.Router;
+import io.batondb.producer.WriteTracer;
 import io.batondb.protocol.BatonException;
 import io.batondb.protocol.OutcomeUnknownException;
 import io.batondb.protocol.Receipt;
+import io.batondb.protocol.SlowWrite;
 import io.batondb.protocol.cluster.LossReport;
 import io.batondb.protocol.cluster.PairStatus;
 import io.batondb.protocol.cluster.RoleRecord;
@@ -76,8 +78,17 @@ public final class BatonClient implements AutoCloseable {
             builder.seeds,
             runtime.getScheduler(),
             builder.transport != null ? builder.transport : runtime.getTransport());
-    core = new ClientCore(router, builder.timeout);
-    dispatcher = new OperationDispatcher(runtime.getOwnerLoop(), builder.maxBufferBytes);
+    Consumer<SlowWrite> listener = builder.slowWriteListener;
+    WriteTracer tracer =
+        listener == null
+            ? null
+            : new WriteTracer(
+                router,
+                runtime.getStallClock(),
+                builder.slowWriteThreshold,
+                write -> notifyListener(listener, write));
+    core = new ClientCore(router, builder.timeout, tracer);
+    dispatcher = new OperationDispatcher(runtime.getOwnerLoop(), builder.maxBufferBytes, tracer);
     dispatcher.runOnLoop(router::start);
   }
 

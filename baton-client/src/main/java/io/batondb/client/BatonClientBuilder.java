@@ -2,12 +2,14 @@ package io.batondb.client;
 
 import io.batondb.protocol.Address;
 import io.batondb.protocol.BatonException;
+import io.batondb.protocol.SlowWrite;
 import io.batondb.protocol.runtime.Transport;
 import io.batondb.transport.NettyRuntime;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The settings of a client. Only {@link #seeds} is required. */
@@ -20,6 +22,8 @@ public final class BatonClientBuilder {
   boolean insecure;
   @Nullable NettyRuntime runtime;
   @Nullable Transport transport;
+  Duration slowWriteThreshold = Duration.ZERO;
+  @Nullable Consumer<SlowWrite> slowWriteListener;
 
   BatonClientBuilder() {}
 
@@ -83,6 +87,19 @@ public final class BatonClientBuilder {
       throw BatonException.invalid("maxBufferBytes=%d must be positive", byteCount);
     }
     maxBufferBytes = byteCount;
+    return this;
+  }
+
+  /**
+   * Tells {@code listener} where the time went, for each row whose write takes at least {@code
+   * threshold}. It runs on the event loop, just before the row's result completes.
+   */
+  public BatonClientBuilder slowWriteListener(Duration threshold, Consumer<SlowWrite> listener) {
+    if (threshold.isNegative()) {
+      throw BatonException.invalid("threshold=%s must not be negative", threshold);
+    }
+    slowWriteThreshold = threshold;
+    slowWriteListener = listener;
     return this;
   }
 

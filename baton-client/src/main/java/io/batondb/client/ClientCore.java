@@ -1,6 +1,7 @@
 package io.batondb.client;
 
 import io.batondb.producer.Router;
+import io.batondb.producer.WriteTracer;
 import io.batondb.protocol.BatonException;
 import io.batondb.protocol.Receipt;
 import io.batondb.protocol.cluster.LossReport;
@@ -49,9 +50,16 @@ public final class ClientCore {
   private final LossTracker losses;
   private final Map<Integer, PartitionWriter> writers;
   private final LongConsumer reservePageBytes;
+  private final @Nullable WriteTracer tracer;
 
   /** Creates a client whose operations each retry for {@code timeout}. */
   public ClientCore(Router router, Duration timeout) {
+    this(router, timeout, null);
+  }
+
+  /** Creates a client that reports its slow writes to {@code tracer}, unless that is null. */
+  public ClientCore(Router router, Duration timeout, @Nullable WriteTracer tracer) {
+    this.tracer = tracer;
     this.router = router;
     this.timeout = timeout;
     tables = new TableResolver(router);
@@ -66,6 +74,7 @@ public final class ClientCore {
     tables = source.tables;
     losses = source.losses;
     writers = source.writers;
+    tracer = source.tracer;
     this.reservePageBytes = reservePageBytes;
   }
 
@@ -93,7 +102,7 @@ public final class ClientCore {
   /** Writes mutations that the caller has encoded, and returns a future for each. */
   public List<CompletableFuture<Receipt>> writeMutations(List<Mutation> mutations) {
     List<CompletableFuture<Receipt>> results = createResults(mutations.size());
-    submitMutations(mutations::get, results, router.computeDeadline(timeout));
+    submitMutations(mutations::get, results, readStartNanos(), router.computeDeadline(timeout));
     return results;
   }
 
@@ -102,6 +111,7 @@ public final class ClientCore {
       List<? extends Map<String, ?>> rows,
       BiFunction<TableHandle, Map<String, ?>, Mutation> encodeRow) {
     List<CompletableFuture<Receipt>> results = createResults(rows.size());
+    long startNanos = readStartNanos();
     long deadlineNanos = router.computeDeadline(timeout);
     tables.resolveInOrder(
         new TableResolver.Lookup(
@@ -110,9 +120,17 @@ public final class ClientCore {
             deadlineNanos,
             handle ->
                 submitMutations(
-                    index -> encodeRow.apply(handle, rows.get(index)), results, deadlineNanos),
+                    index -> encodeRow.apply(handle, rows.get(index)),
+                    results,
+                    startNanos,
+                    deadlineNanos),
             exception -> results.forEach(result -> result.completeExceptionally(exception))));
     return results;
+  }
+
+  /** Only the tracer needs the start of a write. */
+  private long readStartNanos() {
+    return tracer == null ? 0 : router.getScheduler().getNanoTime();
   }
 
   private static Set<String> collectColumns(List<? extends Map<String, ?>> rows) {
@@ -136,6 +154,7 @@ public final class ClientCore {
   private void submitMutations(
       IntFunction<Mutation> getMutation,
       List<CompletableFuture<Receipt>> results,
+      long startNanos,
       long deadlineNanos) {
     var usedWriters = new ArrayList<PartitionWriter>(results.size());
     for (int index = 0; index < results.size(); index++) {
@@ -143,8 +162,8 @@ public final class ClientCore {
         Mutation mutation = getMutation.apply(index);
         PartitionWriter writer =
             writers.computeIfAbsent(
-                mutation.partition(), partition -> new PartitionWriter(router, partition));
-        writer.enqueueRow(mutation.write(), deadlineNanos, results.get(index));
+                mutation.partition(), partition -> new PartitionWriter(router, partition, tracer));
+        writer.enqueueRow(mutation.write(), startNanos, deadlineNanos, results.get(index));
         usedWriters.add(writer);
       } catch (BatonException e) {
         results.get(index).completeExceptionally(e);

@@ -1,5 +1,6 @@
 package io.batondb.client;
 
+import io.batondb.producer.WriteTracer;
 import io.batondb.protocol.BatonException;
 import io.batondb.protocol.ErrorCode;
 import io.batondb.protocol.OutcomeUnknownException;
@@ -21,11 +22,13 @@ final class OperationDispatcher {
 
   private final EventLoop loop;
   private final long maxBufferBytes;
+  private final @Nullable WriteTracer tracer;
   private final AtomicLong bufferedBytes = new AtomicLong();
   private final CompletableFuture<Boolean> drained = new CompletableFuture<>();
   private volatile boolean closed;
 
-  OperationDispatcher(EventLoop loop, long maxBufferBytes) {
+  OperationDispatcher(EventLoop loop, long maxBufferBytes, @Nullable WriteTracer tracer) {
+    this.tracer = tracer;
     this.loop = loop;
     this.maxBufferBytes = maxBufferBytes;
   }
@@ -87,7 +90,11 @@ final class OperationDispatcher {
     long usedBytes = bufferedBytes.getAndAdd(operation.byteCount());
     try {
       validateAdmission(usedBytes, limitBytes);
-      runOnLoop(() -> startOperation(operation, result));
+      if (tracer == null || loop.inEventLoop()) {
+        runOnLoop(() -> startOperation(operation, result));
+      } else {
+        dispatchTimed(tracer, operation, result);
+      }
     } catch (BatonException e) {
       finishOperation(operation, result, null, e);
     } catch (RejectedExecutionException e) {
@@ -98,6 +105,16 @@ final class OperationDispatcher {
           new BatonException(ErrorCode.UNAVAILABLE, "the client's runtime is closed"));
     }
     return result;
+  }
+
+  private <T> void dispatchTimed(
+      WriteTracer writeTracer, Operation<T> operation, CompletableFuture<T> result) {
+    long calledAtNanos = System.nanoTime();
+    loop.execute(() -> {
+      writeTracer.setDispatchDelayNanos(System.nanoTime() - calledAtNanos);
+      startOperation(operation, result);
+      writeTracer.setDispatchDelayNanos(0);
+    });
   }
 
   private void validateAdmission(long usedBytes, long limitBytes) {

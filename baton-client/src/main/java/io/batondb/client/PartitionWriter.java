@@ -3,6 +3,8 @@ package io.batondb.client;
 import io.batondb.producer.PartitionWrite;
 import io.batondb.producer.ProducerPipeline;
 import io.batondb.producer.Router;
+import io.batondb.producer.WriteTracer;
+import io.batondb.protocol.ErrorCode;
 import io.batondb.protocol.Receipt;
 import io.batondb.protocol.schema.RowBlock;
 import java.time.Duration;
@@ -11,6 +13,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sends a client's rows to one partition. Rows that wait behind a full window are coalesced into
@@ -24,18 +27,30 @@ final class PartitionWriter {
   private static final long MAX_DEADLINE_SPREAD_NANOS = Duration.ofMillis(100).toNanos();
 
   private record QueuedRow(
-      PartitionWrite write, long deadlineNanos, CompletableFuture<Receipt> result) {}
+      PartitionWrite write,
+      long startNanos,
+      long dispatchNanos,
+      long deadlineNanos,
+      CompletableFuture<Receipt> result) {}
 
   private final ProducerPipeline pipeline;
+  private final @Nullable WriteTracer tracer;
   private final Deque<QueuedRow> queue = new ArrayDeque<>(1);
 
-  PartitionWriter(Router router, int partition) {
+  PartitionWriter(Router router, int partition, @Nullable WriteTracer tracer) {
+    this.tracer = tracer;
     pipeline = ProducerPipeline.forClient(router, partition, MAX_WINDOW_BYTES);
+    pipeline.setTracer(tracer);
   }
 
   /** Queues a single-row {@code write} until {@link #flushQueue}. */
-  void enqueueRow(PartitionWrite write, long deadlineNanos, CompletableFuture<Receipt> result) {
-    queue.add(new QueuedRow(write, deadlineNanos, result));
+  void enqueueRow(
+      PartitionWrite write,
+      long startNanos,
+      long deadlineNanos,
+      CompletableFuture<Receipt> result) {
+    long dispatchNanos = tracer == null ? 0 : tracer.getDispatchDelayNanos();
+    queue.add(new QueuedRow(write, startNanos, dispatchNanos, deadlineNanos, result));
   }
 
   /** Submits as many rows as the window takes. The rest follow as it drains. */
@@ -51,7 +66,10 @@ final class PartitionWriter {
           },
           exception -> {
             flushQueue();
-            rows.forEach(row -> row.result().completeExceptionally(exception));
+            for (QueuedRow row : rows) {
+              reportIfSlow(row, exception.getCode());
+              row.result().completeExceptionally(exception);
+            }
           });
     }
   }
@@ -96,8 +114,15 @@ final class PartitionWriter {
         first.tableId(), first.catalogVersion(), combined.build(), 0, 0, first.requiredEpoch());
   }
 
-  private static void completeRows(List<QueuedRow> rows, Receipt first) {
+  private void reportIfSlow(QueuedRow row, @Nullable ErrorCode error) {
+    if (tracer != null) {
+      tracer.reportIfSlow(pipeline, row.startNanos(), row.dispatchNanos(), error);
+    }
+  }
+
+  private void completeRows(List<QueuedRow> rows, Receipt first) {
     for (int index = 0; index < rows.size(); index++) {
+      reportIfSlow(rows.get(index), null);
       rows.get(index)
           .result()
           .complete(

@@ -17,7 +17,7 @@ class OperationDispatcherTest {
   private final NettyRuntime runtime =
       NettyRuntime.create("test", MessageCodec.CLIENT, 0, Map.of());
   private final OperationDispatcher dispatcher =
-      new OperationDispatcher(runtime.getOwnerLoop(), 100);
+      new OperationDispatcher(runtime.getOwnerLoop(), 100, null);
 
   @AfterEach
   void closeRuntime() {

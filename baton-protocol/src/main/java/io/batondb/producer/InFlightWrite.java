@@ -1,9 +1,12 @@
 package io.batondb.producer;
 
 import io.batondb.protocol.BatonException;
+import io.batondb.protocol.StageTime;
+import io.batondb.protocol.WriteStage;
 import io.batondb.protocol.message.Batch;
 import io.batondb.protocol.message.ProducerId;
 import io.batondb.protocol.message.WriteResponse;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +32,13 @@ final class InFlightWrite {
 
   /** The acknowledgement, kept until all earlier writes have left the window. */
   @Nullable WriteResponse response;
+
+  // The state of the WriteTracer is inline, so that a fast write needs no further object.
+  List<StageTime> endedWaits = List.of();
+  @Nullable WriteStage waitStage;
+  @Nullable Route waitRoute;
+  long waitStartNanos;
+  long stalledNanosAtWaitStart;
 
   /** The route of the first attempt since all earlier ones were answered. */
   private @Nullable Route firstRoute;
@@ -89,6 +99,12 @@ final class InFlightWrite {
   }
 
   InFlightWrite copyWithoutAttempts() {
-    return new InFlightWrite(previous, sequence, write, deadlineNanos, onResponse, onFailure);
+    var copy = new InFlightWrite(previous, sequence, write, deadlineNanos, onResponse, onFailure);
+    copy.endedWaits = endedWaits;
+    copy.waitStage = waitStage;
+    copy.waitRoute = waitRoute;
+    copy.waitStartNanos = waitStartNanos;
+    copy.stalledNanosAtWaitStart = stalledNanosAtWaitStart;
+    return copy;
   }
 }

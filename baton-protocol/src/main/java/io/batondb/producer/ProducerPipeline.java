@@ -4,6 +4,7 @@ import io.batondb.protocol.BatonException;
 import io.batondb.protocol.ErrorCode;
 import io.batondb.protocol.Limits;
 import io.batondb.protocol.Message;
+import io.batondb.protocol.WriteStage;
 import io.batondb.protocol.message.Batch;
 import io.batondb.protocol.message.Failure;
 import io.batondb.protocol.message.ProducerId;
@@ -61,6 +62,8 @@ public final class ProducerPipeline {
   private @Nullable Route cachedRoute;
   private long cachedRouteVersion = -1;
   private @Nullable Failure lastFailure;
+  private @Nullable WriteTracer tracer;
+  private @Nullable InFlightWrite completingWrite;
 
   private ProducerPipeline(
       Router router,
@@ -112,6 +115,20 @@ public final class ProducerPipeline {
   /** Lets the partition forget a named producer's receipts up to {@code sequence}. */
   void setObsoleteSequence(long sequence) {
     obsoleteSequence = sequence;
+  }
+
+  /** Lets {@code writeTracer} time the writes. It must precede the first one. */
+  public void setTracer(@Nullable WriteTracer writeTracer) {
+    tracer = writeTracer;
+  }
+
+  int getPartition() {
+    return partition;
+  }
+
+  /** Returns the write whose callback is running. */
+  InFlightWrite getCompletingWrite() {
+    return Objects.requireNonNull(completingWrite);
   }
 
   public boolean isEmpty() {
@@ -177,6 +194,23 @@ public final class ProducerPipeline {
     } else {
       sendWrites();
     }
+    if (tracer != null && pending.currentAttemptId == 0) {
+      traceUnsentWrite(tracer, pending);
+    }
+  }
+
+  private void traceUnsentWrite(WriteTracer writeTracer, InFlightWrite pending) {
+    if (findRoute() == null) {
+      var view = router.getView();
+      boolean lacksActive = view != null && view.roles().getActive() == null;
+      writeTracer.recordCause(
+          pending, lacksActive ? WriteStage.ROLE_CHANGE : WriteStage.CONNECTION, null);
+    } else if (lastFailure != null && route != null) {
+      writeTracer.recordCause(
+          pending, WriteTracer.classifyFailure(lastFailure.code(), route), route);
+    } else if (window.size() > sendLimit) {
+      writeTracer.recordCause(pending, WriteStage.OVERLOAD, route);
+    }
   }
 
   private InFlightWrite removeWrite(int index) {
@@ -211,8 +245,15 @@ public final class ProducerPipeline {
     while (!window.isEmpty() && window.get(0).response != null) {
       InFlightWrite head = removeWrite(0);
       knownCursor = head.sequence;
-      head.onResponse.accept(Objects.requireNonNull(head.response));
+      runCallback(head, head.onResponse, Objects.requireNonNull(head.response));
     }
+  }
+
+  private <T> void runCallback(InFlightWrite pending, Consumer<? super T> callback, T result) {
+    InFlightWrite outerWrite = completingWrite;
+    completingWrite = pending;
+    callback.accept(result);
+    completingWrite = outerWrite;
   }
 
   /** Fails each unacknowledged write for which {@code findCause} returns an exception. */
@@ -231,7 +272,7 @@ public final class ProducerPipeline {
 
   private void failWrite(InFlightWrite pending, BatonException exception) {
     removeWrite(window.indexOf(pending));
-    pending.onFailure.accept(exception);
+    runCallback(pending, pending.onFailure, exception);
     deliverAcknowledgements();
   }
 
@@ -251,10 +292,14 @@ public final class ProducerPipeline {
     for (int index = 0; index < Math.min(window.size(), sendLimit); index++) {
       InFlightWrite pending = window.get(index);
       if (pending.currentAttemptId == 0 && pending.response == null) {
+        long nowNanos = router.getScheduler().getNanoTime();
         if (findRefusal(pending) != null
             || !pending.write.allowsEpoch(next.writeEpoch())
-            || pending.deadlineNanos <= router.getScheduler().getNanoTime()) {
+            || pending.deadlineNanos <= nowNanos) {
           return; // It is about to fail, and the writes behind it must not be linked to it.
+        }
+        if (tracer != null) {
+          tracer.recordAttempt(pending, next, nowNanos);
         }
         sendAttempt(next, index);
       }
@@ -330,6 +375,13 @@ public final class ProducerPipeline {
   private void handleFailure(Attempt attempt, Failure failure) {
     InFlightWrite pending = attempt.pending();
     ErrorCode code = failure.code();
+    if (tracer != null) {
+      // The writes behind a refused one are sent again with it.
+      WriteStage stage = WriteTracer.classifyFailure(code, attempt.route());
+      for (InFlightWrite delayed : window.subList(window.indexOf(pending), window.size())) {
+        tracer.recordCause(delayed, stage, attempt.route());
+      }
+    }
     boolean isExpiredId = code == ErrorCode.UNKNOWN_PRODUCER && onGap == null;
     boolean isFinal =
         !code.isRetryable() && (producer.kind().isBulk() || !pending.isAwaitingOutcome());

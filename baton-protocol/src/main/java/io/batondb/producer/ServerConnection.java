@@ -103,6 +103,10 @@ final class ServerConnection implements ConnectionListener {
     return established && pingUnresponsiveTicks < UNRESPONSIVE_TICKS;
   }
 
+  String getAddress() {
+    return address;
+  }
+
   int getSessionCount() {
     return sessionCount;
   }

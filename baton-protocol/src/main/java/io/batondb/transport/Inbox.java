@@ -26,7 +26,7 @@ final class Inbox {
   /** A received message, or the end of the connection if {@code message} is null. */
   record Event(NettyConnection connection, @Nullable Message message) {}
 
-  private record EventBatch(ArrayDeque<Event> events, long bytes) {}
+  private record EventBatch(ArrayDeque<Event> events, long bytes, long queuedAtNanos) {}
 
   private static final int HEAP_BYTES_PER_FRAME_BYTE = 16;
 
@@ -53,7 +53,7 @@ final class Inbox {
   /** Takes ownership of {@code events}, and wakes the owner unless it is already draining. */
   void addEvents(ArrayDeque<Event> events, long bytes) {
     queuedBytes.addAndGet(bytes);
-    batches.add(new EventBatch(events, bytes));
+    batches.add(new EventBatch(events, bytes, System.nanoTime()));
     requestDrain();
   }
 
@@ -78,6 +78,7 @@ final class Inbox {
       return;
     }
     deliverEvents(System.nanoTime() + SLICE_NANOS);
+    owner.setMessageDelayNanos(0);
     while (hasCapacity(CAPACITY_BYTES / 2) && !capacityListeners.isEmpty()) {
       capacityListeners.remove().run();
     }
@@ -88,9 +89,11 @@ final class Inbox {
   private void deliverEvents(long deadlineNanos) {
     for (EventBatch batch = batches.peek(); batch != null; batch = batches.peek()) {
       while (!batch.events().isEmpty()) {
-        if (System.nanoTime() - deadlineNanos > 0) {
+        long nowNanos = System.nanoTime();
+        if (nowNanos - deadlineNanos > 0) {
           return;
         }
+        owner.setMessageDelayNanos(nowNanos - batch.queuedAtNanos());
         Event event = batch.events().remove();
         event.connection().deliverEvent(event.message());
       }

@@ -21,6 +21,8 @@ final class LoopScheduler implements Scheduler {
   private volatile Consumer<Throwable> fatalHandler =
       error -> LOGGER.error("an event loop task failed", error);
 
+  private long messageDelayNanos;
+
   LoopScheduler(Loop loop) {
     this.loop = loop;
   }
@@ -31,6 +33,15 @@ final class LoopScheduler implements Scheduler {
 
   void setFatalHandler(Consumer<Throwable> handler) {
     fatalHandler = handler;
+  }
+
+  void setMessageDelayNanos(long nanos) {
+    messageDelayNanos = nanos;
+  }
+
+  @Override
+  public long getMessageDelayNanos() {
+    return messageDelayNanos;
   }
 
   void reportFatal(Throwable error) {

@@ -8,6 +8,7 @@ import io.batondb.protocol.Permission;
 import io.batondb.protocol.runtime.Connection;
 import io.batondb.protocol.runtime.ConnectionListener;
 import io.batondb.protocol.runtime.Lane;
+import io.batondb.protocol.runtime.LoopStallClock;
 import io.batondb.protocol.runtime.Scheduler;
 import io.batondb.protocol.runtime.Transport;
 import io.batondb.protocol.wire.MessageCodec;
@@ -30,6 +31,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An owner thread with its {@link Scheduler} and its {@link Transport}. All threads are daemons.
@@ -53,6 +55,7 @@ public final class NettyRuntime implements AutoCloseable {
   private final EventLoopGroup ioGroup;
   private final AtomicInteger nextWorkerIndex = new AtomicInteger();
   private final Dialer dialer;
+  private @Nullable LoopStallClock stallClock;
 
   private NettyRuntime(
       String threadName,
@@ -102,6 +105,17 @@ public final class NettyRuntime implements AutoCloseable {
   /** Returns the owner's scheduler. It drops tasks once the runtime is closed. */
   public Scheduler getScheduler() {
     return scheduler;
+  }
+
+  /**
+   * Returns the owner loop's stall clock, which only that loop may read. The first call starts its
+   * timer.
+   */
+  public synchronized LoopStallClock getStallClock() {
+    if (stallClock == null) {
+      stallClock = LoopStallClock.startClock(scheduler);
+    }
+    return stallClock;
   }
 
   public Transport getTransport() {

@@ -6,12 +6,14 @@ import io.batondb.core.control.port.Disk;
 import io.batondb.core.control.port.RoleStore;
 import io.batondb.core.partition.MemoryLimits;
 import io.batondb.core.partition.ShardContext;
+import io.batondb.core.partition.timing.StageMetrics;
 import io.batondb.core.port.CodecPool;
 import io.batondb.core.port.RowStore;
 import io.batondb.core.port.ServerLog;
 import io.batondb.protocol.runtime.Scheduler;
 import io.batondb.protocol.runtime.Transport;
 import java.util.function.LongSupplier;
+import org.slf4j.LoggerFactory;
 
 /**
  * Everything outside a server's state machine.
@@ -49,6 +51,7 @@ public record NodeEnvironment(
         rowStore,
         codecPool,
         new MemoryLimits(control.settings(), logStore),
+        new StageMetrics(LoggerFactory.getLogger(StageMetrics.class)::warn),
         transport,
         control::getView,
         control.lease()::getGrant,

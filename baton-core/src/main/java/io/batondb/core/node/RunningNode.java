@@ -406,6 +406,7 @@ final class RunningNode {
         status,
         createReport(0),
         requests.copyCounters(),
+        shardContext.stageMetrics().createSnapshot(),
         context.lease().getRemainingNanos(),
         electionCount,
         shard.getReplicas().size(),

@@ -6,6 +6,7 @@ import io.batondb.core.common.NodeSettings;
 import io.batondb.core.common.PeerChannels;
 import io.batondb.core.common.ServerScope;
 import io.batondb.core.common.TimeSource;
+import io.batondb.core.partition.timing.StageMetrics;
 import io.batondb.core.port.CodecPool;
 import io.batondb.core.port.RowStore;
 import io.batondb.core.port.ServerLog;
@@ -31,6 +32,7 @@ public record ShardContext(
     RowStore rowStore,
     CodecPool codecPool,
     MemoryLimits memory,
+    StageMetrics stageMetrics,
     Transport transport,
     Supplier<ClusterView> views,
     Supplier<LeaseGrant> grants,

@@ -2,6 +2,7 @@ package io.batondb.protocol.message;
 
 import io.batondb.protocol.Message;
 import io.batondb.protocol.Receipt;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Says that a write is committed.
@@ -10,10 +11,12 @@ import io.batondb.protocol.Receipt;
  *     producer had confirmed it or it has left the producer's window
  * @param obsoleteSequence for a named producer, the sequence up to which this partition accepts no
  *     retry; else 0
+ * @param times null unless the write was slow on the server
  */
-public record WriteResponse(Receipt receipt, boolean duplicate, long obsoleteSequence)
+public record WriteResponse(
+    Receipt receipt, boolean duplicate, long obsoleteSequence, @Nullable ServerTimes times)
     implements Message {
   public WriteResponse(Receipt receipt, boolean duplicate) {
-    this(receipt, duplicate, 0);
+    this(receipt, duplicate, 0, null);
   }
 }

@@ -35,6 +35,11 @@ public interface Scheduler extends Executor {
     return getWallMicros() / 1000;
   }
 
+  /** Returns how long the message that is being delivered has waited for the owner thread, or 0. */
+  default long getMessageDelayNanos() {
+    return 0;
+  }
+
   /** A scheduled task. */
   interface Cancellable {
     /** Prevents the task from running. Has no effect once it has run. */

@@ -17,6 +17,7 @@ import io.batondb.protocol.message.ReadRequest;
 import io.batondb.protocol.message.ReadResponse;
 import io.batondb.protocol.message.ReplayCheckRequest;
 import io.batondb.protocol.message.ReplayRequest;
+import io.batondb.protocol.message.ServerTimes;
 import io.batondb.protocol.message.WriteRequest;
 import io.batondb.protocol.message.WriteResponse;
 import io.batondb.protocol.schema.RowRange;
@@ -64,13 +65,36 @@ final class PartitionFormats {
     if (response.obsoleteSequence() != 0) {
       buffer.writeLong(response.obsoleteSequence());
     }
+    WireFields.writeNullable(response.times(), buffer, PartitionFormats::writeServerTimes);
   }
 
   static WriteResponse readWriteResponse(ByteBuf buffer) {
     var receipt =
         new Receipt(buffer.readLong(), buffer.readInt(), buffer.readLong(), buffer.readLong());
     return new WriteResponse(
-        receipt, buffer.readBoolean(), buffer.readBoolean() ? buffer.readLong() : 0);
+        receipt,
+        buffer.readBoolean(),
+        buffer.readBoolean() ? buffer.readLong() : 0,
+        WireFields.readNullable(buffer, PartitionFormats::readServerTimes));
+  }
+
+  private static void writeServerTimes(ServerTimes times, ByteBuf buffer) {
+    buffer.writeInt(times.busyMicros()).writeInt(times.heldMicros());
+    buffer.writeInt(times.encodeMicros()).writeInt(times.fsyncMicros());
+    buffer.writeInt(times.quorumMicros()).writeInt(times.applyMicros());
+    buffer.writeInt(times.priorStallMicros()).writeInt(times.followerId());
+  }
+
+  private static ServerTimes readServerTimes(ByteBuf buffer) {
+    return new ServerTimes(
+        buffer.readInt(),
+        buffer.readInt(),
+        buffer.readInt(),
+        buffer.readInt(),
+        buffer.readInt(),
+        buffer.readInt(),
+        buffer.readInt(),
+        buffer.readInt());
   }
 
   static void writeReadRequest(ReadRequest request, ByteBuf buffer) {

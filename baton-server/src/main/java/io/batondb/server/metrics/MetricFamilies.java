@@ -1,7 +1,7 @@
 package io.batondb.server.metrics;
 
+import io.batondb.core.common.LatencyHistogram;
 import io.batondb.core.common.ResourceUsage;
-import io.batondb.core.node.metrics.RequestCounters;
 import io.prometheus.metrics.model.snapshots.ClassicHistogramBuckets;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot;
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
@@ -63,10 +63,10 @@ final class MetricFamilies {
                 .build());
   }
 
-  void addLatencies(String name, String help, RequestCounters requests, String... labels) {
+  void addLatencies(String name, String help, LatencyHistogram latencies, String... labels) {
     double[] bounds =
         DoubleStream.concat(
-                RequestCounters.BUCKET_BOUNDS_MICROS.stream().mapToDouble(micros -> micros / 1e6),
+                LatencyHistogram.streamBoundsMicros().mapToDouble(micros -> micros / 1e6),
                 DoubleStream.of(Double.POSITIVE_INFINITY))
             .toArray();
     histograms
@@ -74,8 +74,8 @@ final class MetricFamilies {
         .dataPoint(
             HistogramSnapshot.HistogramDataPointSnapshot.builder()
                 .classicHistogramBuckets(
-                    ClassicHistogramBuckets.of(bounds, requests.getBucketCounts()))
-                .sum(requests.getLatencySumMicros() / 1e6)
+                    ClassicHistogramBuckets.of(bounds, latencies.getBucketCounts()))
+                .sum(latencies.getSumMicros() / 1e6)
                 .labels(Labels.of(labels))
                 .build());
   }

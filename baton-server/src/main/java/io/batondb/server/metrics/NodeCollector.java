@@ -27,6 +27,7 @@ record NodeCollector(NodeMetrics node, MetricFamilies families) {
         node.stalledConnectionCount());
     node.requests().forEach(this::collectRequests);
     node.report().partitions().forEach(this::collectPartition);
+    collectStages();
     collectReplication();
     collectLinks();
   }
@@ -153,7 +154,7 @@ record NodeCollector(NodeMetrics node, MetricFamilies families) {
     families.addLatencies(
         operation + "_duration_seconds",
         "From the arrival of a successful request to its response. Sampled under load.",
-        requests,
+        requests.getLatencies(),
         label,
         kind.getLabel());
     families.addCounter(
@@ -180,6 +181,36 @@ record NodeCollector(NodeMetrics node, MetricFamilies families) {
           "reason",
           code.name());
     }
+  }
+
+  private void collectStages() {
+    node.stages()
+        .writeStages()
+        .forEach((stage, latencies) ->
+            families.addLatencies(
+                "write_stage_seconds",
+                "The time in each stage of the oldest of the writes that are answered together.",
+                latencies,
+                "stage",
+                stage.getLabel()));
+    node.stages()
+        .waits()
+        .forEach((stage, latencies) ->
+            families.addLatencies(
+                "wait_seconds",
+                "The waits of sampled log entries, and of the owner thread's timer.",
+                latencies,
+                "stage",
+                stage.getLabel()));
+    node.stages()
+        .pendingWaitNanos()
+        .forEach((stage, nanos) ->
+            families.addGauge(
+                "pending_wait_seconds",
+                "The longest wait of a log entry that has not ended.",
+                nanos / 1e9,
+                "stage",
+                stage.getLabel()));
   }
 
   private void collectPartition(PairStatus.PartitionStatus status) {

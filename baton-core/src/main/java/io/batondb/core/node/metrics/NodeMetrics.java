@@ -2,6 +2,7 @@ package io.batondb.core.node.metrics;
 
 import io.batondb.core.common.ResourceUsage;
 import io.batondb.core.message.PeerMessage;
+import io.batondb.core.partition.timing.StageMetrics;
 import io.batondb.core.port.RowStoreMetrics;
 import io.batondb.protocol.cluster.PairStatus;
 import io.batondb.protocol.cluster.RoleRecord;
@@ -21,6 +22,7 @@ public record NodeMetrics(
     PairStatus status,
     PeerMessage.Report report,
     Map<RequestKind, RequestCounters> requests,
+    StageMetrics.Snapshot stages,
     long leaseRemainingNanos,
     long electionCount,
     int replicaCount,

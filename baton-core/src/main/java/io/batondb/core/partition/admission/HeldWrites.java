@@ -26,7 +26,10 @@ final class HeldWrites {
   private long heldBytes;
   private long firstDeadlineNanos;
 
-  record Write(WriteRequest request, Responder responder, long arrivedAtNanos) {
+  /**
+   * The request has waited {@code queuedNanos} for the owner thread before {@code arrivedAtNanos}.
+   */
+  record Write(WriteRequest request, Responder responder, long queuedNanos, long arrivedAtNanos) {
     long estimateBytes() {
       return MemoryLimits.estimateBytes(request.batch());
     }

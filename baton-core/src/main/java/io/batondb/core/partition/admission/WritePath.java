@@ -1,6 +1,7 @@
 package io.batondb.core.partition.admission;
 
 import io.batondb.core.common.Responder;
+import io.batondb.core.message.MemberIds;
 import io.batondb.core.message.WriteObstacle;
 import io.batondb.core.partition.ShardContext;
 import io.batondb.core.partition.log.AppliedLog;
@@ -9,9 +10,12 @@ import io.batondb.core.partition.read.OvertakenBatches;
 import io.batondb.core.partition.stream.CursorTable;
 import io.batondb.core.partition.stream.DuplicateCheck;
 import io.batondb.core.partition.stream.StreamRecord;
+import io.batondb.core.partition.timing.LogTimer;
+import io.batondb.core.partition.timing.WriteTimer;
 import io.batondb.protocol.BatonException;
 import io.batondb.protocol.ErrorCode;
 import io.batondb.protocol.Receipt;
+import io.batondb.protocol.WriteStage;
 import io.batondb.protocol.cluster.Problem;
 import io.batondb.protocol.cluster.Role;
 import io.batondb.protocol.message.Batch;
@@ -20,6 +24,7 @@ import io.batondb.protocol.message.LostBatch;
 import io.batondb.protocol.message.ProducerId;
 import io.batondb.protocol.message.ReplayCheckRequest;
 import io.batondb.protocol.message.ReplayRequest;
+import io.batondb.protocol.message.ServerTimes;
 import io.batondb.protocol.message.WriteRequest;
 import io.batondb.protocol.message.WriteResponse;
 import io.batondb.raft.RaftNode;
@@ -45,6 +50,10 @@ public final class WritePath {
   private final Admission admission;
   private final Deque<AdmittedWrite> pendingWrites = new ArrayDeque<>();
 
+  /** Has one write for each of {@link #pendingWrites}. */
+  private final WriteTimer writeTimer;
+
+  private final LogTimer logTimer;
   private final HeldWrites heldWrites;
   private final Runnable requestFlush;
   private boolean releaseScheduled;
@@ -62,6 +71,8 @@ public final class WritePath {
     this.log = log;
     admission = new Admission(context, log);
     heldWrites = new HeldWrites(context);
+    writeTimer = new WriteTimer(context.stageMetrics(), this::findQuorumFollowerId);
+    logTimer = new LogTimer(context.stageMetrics());
   }
 
   /** Starts a term as leader, or ends it if {@code nextTail} is null. */
@@ -79,14 +90,17 @@ public final class WritePath {
 
   private void failPendingWrites(String cause) {
     while (!pendingWrites.isEmpty()) {
+      writeTimer.removeWrite();
       removePendingWrite().responder().fail(ErrorCode.OUTCOME_UNKNOWN, cause);
     }
   }
 
   public void handleWrite(WriteRequest request, Responder responder, long arrivedAtNanos) {
-    var write = new HeldWrites.Write(request, responder, arrivedAtNanos);
+    var write =
+        new HeldWrites.Write(
+            request, responder, context.scheduler().getMessageDelayNanos(), arrivedAtNanos);
     if (!heldWrites.hasReleasedWrites()) {
-      decideWrite(write);
+      decideWrite(write, arrivedAtNanos);
       return;
     }
     // The write must not overtake its producer's earlier ones, and the queue must not grow.
@@ -94,7 +108,7 @@ public final class WritePath {
     for (long excessBytes = write.estimateBytes(); excessBytes > 0; ) {
       HeldWrites.Write oldest = heldWrites.removeReleased();
       excessBytes -= oldest.estimateBytes();
-      decideWrite(oldest);
+      decideWrite(oldest, arrivedAtNanos);
     }
   }
 
@@ -111,7 +125,8 @@ public final class WritePath {
         OvertakenBatches.findInTail(
             request.toCheck(), log.getState(), Objects.requireNonNull(tail), context.loads());
     if (overtakenBatches.isEmpty()) {
-      admitWrite(request.write(), responder);
+      long nowNanos = context.getNanoTime();
+      admitWrite(new HeldWrites.Write(request.write(), responder, 0, nowNanos), nowNanos);
     } else {
       responder.respond(new ReplayCheckRequest.Response(overtakenBatches));
     }
@@ -125,12 +140,12 @@ public final class WritePath {
         : verdict;
   }
 
-  private void decideWrite(HeldWrites.Write write) {
+  private void decideWrite(HeldWrites.Write write, long nowNanos) {
     WriteRequest request = write.request();
     Responder responder = write.responder();
     Admission.Verdict verdict = checkWrite(request);
     if (verdict == Admission.Verdict.OPEN) {
-      admitWrite(request, responder);
+      admitWrite(write, nowNanos);
     } else if (verdict != Admission.Verdict.NOT_YET
         || !raft.isLeader()
         || !heldWrites.tryHold(write)) {
@@ -138,12 +153,15 @@ public final class WritePath {
     }
   }
 
-  private void admitWrite(WriteRequest request, Responder responder) {
+  private void admitWrite(HeldWrites.Write arrival, long nowNanos) {
+    WriteRequest request = arrival.request();
+    Responder responder = arrival.responder();
     try {
       requireCapacity();
       AdmittedWrite write = admission.admitBatch(request, Objects.requireNonNull(tail), responder);
       if (write != null) {
         addPendingWrite(write, request.epoch());
+        writeTimer.addWrite(arrival.queuedNanos(), arrival.arrivedAtNanos(), nowNanos);
       }
     } catch (BatonException exception) {
       responder.fail(exception);
@@ -186,6 +204,8 @@ public final class WritePath {
           new Receipt(request.epoch(), request.partition(), tail.getPosition(), tail.getClock());
       addPendingWrite(
           new AdmittedWrite(tail.getPosition(), null, receipt, responder), request.epoch());
+      long nowNanos = context.getNanoTime();
+      writeTimer.addWrite(0, nowNanos, nowNanos);
     } else {
       refuseWrite(verdict, request.epoch(), responder);
     }
@@ -282,8 +302,9 @@ public final class WritePath {
    */
   private void decideReleasedWrites() {
     int limit = admission.isOpen(tail) ? RELEASED_WRITES_PER_ITERATION : Integer.MAX_VALUE;
+    long nowNanos = context.getNanoTime();
     for (int count = 0; count < limit && heldWrites.hasReleasedWrites(); count++) {
-      decideWrite(heldWrites.removeReleased());
+      decideWrite(heldWrites.removeReleased(), nowNanos);
     }
     if (heldWrites.hasReleasedWrites() && !releaseScheduled) {
       releaseScheduled = true;
@@ -316,31 +337,65 @@ public final class WritePath {
    * hold other records.
    */
   public void acknowledgeApplied() {
+    long nowNanos = context.getNanoTime();
+    logTimer.recordProgress(raft, log.getAppliedIndex(), nowNanos);
     if (tail == null || pendingWrites.isEmpty()) {
       return;
     }
+    writeTimer.enterStage(findStage(tail), nowNanos);
     if (context.getView().getRoles().isAbandoned(context.getCluster(), pendingEpoch)) {
       failPendingWrites("a forced failover began before the write was acknowledged");
     }
     long position = context.isAuthoritative(pendingEpoch) ? log.getHead().position() : -1;
     while (!pendingWrites.isEmpty() && pendingWrites.getFirst().endPosition() <= position) {
       AdmittedWrite write = removePendingWrite();
+      ServerTimes times = writeTimer.removeWrite();
       Batch batch = write.batch();
       if (batch != null && refuseOutdated(batch, write.responder())) {
         tail.forgetBatch(batch);
       } else if (write.receipt() == null) {
-        acknowledgeDuplicate(Objects.requireNonNull(batch), write.responder());
+        acknowledgeDuplicate(Objects.requireNonNull(batch), write.responder(), times);
       } else {
         long obsoleteSequence =
             batch != null && batch.producer().kind() == ProducerId.Kind.NAMED
                 ? log.getState().getCursors().getObsoleteSequence(batch)
                 : 0;
-        write.responder().respond(new WriteResponse(write.receipt(), false, obsoleteSequence));
+        write
+            .responder()
+            .respond(new WriteResponse(write.receipt(), false, obsoleteSequence, times));
         if (batch != null) {
           tail.forgetBatch(batch);
         }
       }
     }
+  }
+
+  /** Returns what the oldest unapplied write waits for. An applied one can only lack the lease. */
+  private WriteStage findStage(StreamTail currentTail) {
+    long commitIndex = raft.getCommitIndex();
+    if (log.getAppliedIndex() < commitIndex) {
+      return WriteStage.APPLY;
+    }
+    if (commitIndex < raft.getLastIndex()) {
+      return commitIndex < raft.getDurableIndex() ? WriteStage.QUORUM : WriteStage.FSYNC;
+    }
+    return currentTail.getPendingBytes() > 0 ? WriteStage.ENCODE : WriteStage.HELD;
+  }
+
+  /** Returns the server of the least advanced follower that has every committed entry, or 0. */
+  private int findQuorumFollowerId() {
+    long followerId = 0;
+    long minMatchIndex = Long.MAX_VALUE;
+    for (long memberId : raft.getMembership().voters()) {
+      long matchIndex = raft.getMatchIndex(memberId);
+      if (memberId != raft.getSelfId()
+          && matchIndex >= raft.getCommitIndex()
+          && matchIndex < minMatchIndex) {
+        followerId = memberId;
+        minMatchIndex = matchIndex;
+      }
+    }
+    return MemberIds.getServerId(followerId);
   }
 
   /**
@@ -359,7 +414,7 @@ public final class WritePath {
     }
   }
 
-  private void acknowledgeDuplicate(Batch batch, Responder responder) {
+  private void acknowledgeDuplicate(Batch batch, Responder responder, @Nullable ServerTimes times) {
     CursorTable cursors = log.getState().getCursors();
     if (cursors.getSequence(batch.producer(), log.getHead().timeMillis()) < batch.sequence()) {
       responder.fail(
@@ -378,6 +433,8 @@ public final class WritePath {
             receipt != null
                 ? receipt
                 : new Receipt(log.getHead().role().epoch(), log.getPartition(), 0, 0),
-            true));
+            true,
+            0,
+            times));
   }
 }

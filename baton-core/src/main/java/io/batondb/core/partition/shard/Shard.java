@@ -128,6 +128,7 @@ public final class Shard implements ReplicaHost {
   }
 
   public void tick() {
+    context.stageMetrics().recordTick(context.getNanoTime());
     getReplicas().forEach(Replica::tick);
     routers.closeDroppedTargets();
     checkpointStatesIfDue();

@@ -52,7 +52,7 @@ final class RequestTrackerTest {
     runReads(3, 60_000_000, PAGE);
     RequestCounters counters = runReads(4, 1, new Failure(ErrorCode.NOT_ACTIVE, "", 1, 0));
 
-    assertThat(counters.getBucketCounts()).startsWith(1, 2, 0).endsWith(0, 3);
+    assertThat(counters.getLatencies().getBucketCounts()).startsWith(1, 2, 0).endsWith(0, 3);
     assertThat(counters.getSuccessCount()).isEqualTo(6);
     assertThat(counters.getFailureCount(ErrorCode.NOT_ACTIVE)).isEqualTo(4);
     assertThat(sent).hasSize(10).startsWith(new Envelope(7, PAGE));
@@ -67,7 +67,7 @@ final class RequestTrackerTest {
 
     assertThat(clockReadCount).isEqualTo(1000);
     assertThat(counters.getSuccessCount()).isEqualTo(200_000);
-    assertThat(counters.getBucketCounts()).startsWith(100_000, 100_000);
-    assertThat(counters.getLatencySumMicros()).isEqualTo(50_000_000);
+    assertThat(counters.getLatencies().getBucketCounts()).startsWith(100_000, 100_000);
+    assertThat(counters.getLatencies().getSumMicros()).isEqualTo(50_000_000);
   }
 }
