@@ -85,9 +85,10 @@ public record DiskIdentity(
   }
 
   /**
-   * Returns the identity of an empty disk. A server founds groups at most once per generation,
-   * because it may have voted in them, and only with the placement that all initial voters use. One
-   * that starts after the placement has changed is like one that founded in time and then paused.
+   * Returns the identity of an empty disk. A server is an initial voter at most once per
+   * generation, because it may have voted, and only with the placement that all initial voters use.
+   * One that starts after the placement has changed is like one that started in time and then
+   * paused.
    *
    * @param previousGeneration that of the previous disk of the server, or -1
    */

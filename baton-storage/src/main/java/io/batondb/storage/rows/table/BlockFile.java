@@ -56,7 +56,7 @@ final class BlockFile implements AutoCloseable {
     return finishBlock(start, COMPRESSION_NONE);
   }
 
-  /** Like {@link #writeBlock}, with compression if that checkpoints an eighth. */
+  /** Like {@link #writeBlock}, with compression if that saves an eighth. */
   Handle writeCompressedBlock(ByteSink block) throws IOException {
 
     int start = unwritten.getLength();
