@@ -34,6 +34,12 @@ public final class AgreedClock implements TimeSource, ProblemSource {
   /** Keeps a clock at the edge of the tolerance from passing leaderships back and forth. */
   private static final long RECOVERY_NANOS = TimeUnit.SECONDS.toNanos(3);
 
+  /**
+   * A longer gap between updates is a pause or a jump of the clock source, and only the witnesses
+   * can tell which. A shorter jump is within what one site corrects.
+   */
+  private static final long MAX_UPDATE_GAP_NANOS = TimeRules.MAX_CORRECTION_MICROS * 1000;
+
   private final ServerInfo self;
   private final Scheduler scheduler;
   private final MetadataCache metadata;
@@ -43,6 +49,10 @@ public final class AgreedClock implements TimeSource, ProblemSource {
   private ClockReading ownClock;
   private long offsetMicros;
   private boolean synchronizedNow;
+
+  /** The monotonic time at which the estimate expires, and the agreed time stops. */
+  private long expiryNanos = Long.MAX_VALUE;
+
   private long offsetUntilNanos = Long.MIN_VALUE;
   private long noSiteStepAtNanos;
 
@@ -59,16 +69,16 @@ public final class AgreedClock implements TimeSource, ProblemSource {
 
   @Override
   public long getTimeMicros() {
-    return scheduler.getNanoTime() / 1000 + offsetMicros;
+    return Math.min(scheduler.getNanoTime(), expiryNanos) / 1000 + offsetMicros;
   }
 
   @Override
   public boolean isSynchronized() {
-    return synchronizedNow;
+    return synchronizedNow && scheduler.getNanoTime() <= expiryNanos;
   }
 
   public TimeQuality getQuality() {
-    return synchronizedNow && estimate != null ? estimate.quality() : TimeQuality.NONE;
+    return isSynchronized() && estimate != null ? estimate.quality() : TimeQuality.NONE;
   }
 
   @Override
@@ -79,7 +89,7 @@ public final class AgreedClock implements TimeSource, ProblemSource {
   @Override
   public boolean isHealthy(int serverId) {
     return serverId == self.id()
-        ? synchronizedNow && scheduler.getNanoTime() >= offsetUntilNanos
+        ? isSynchronized() && scheduler.getNanoTime() >= offsetUntilNanos
         : witnesses.isHealthy(serverId);
   }
 
@@ -100,7 +110,7 @@ public final class AgreedClock implements TimeSource, ProblemSource {
   @Override
   public long requireTimeMicros() {
     checkForSuspension();
-    if (!synchronizedNow) {
+    if (!isSynchronized()) {
       throw new BatonException(
           ErrorCode.UNAVAILABLE,
           "server=" + self.name() + " is comparing its clock with those of the other servers");
@@ -137,6 +147,12 @@ public final class AgreedClock implements TimeSource, ProblemSource {
   public void update(LongSupplier getLastStreamTimeMillis) {
     checkForSuspension();
     long nowNanos = scheduler.getNanoTime();
+    if (estimate != null && nowNanos > expiryNanos) {
+      // The server takes the time as it does at its start.
+      estimate = null;
+      synchronizedNow = false;
+      witnesses.discardSamples();
+    }
     ClockEvidence evidence = witnesses.collectEvidence(ownClock, estimate == null);
     long streamTimeMillis = estimate == null ? getLastStreamTimeMillis.getAsLong() : 0;
     TimeEstimate next =
@@ -149,7 +165,7 @@ public final class AgreedClock implements TimeSource, ProblemSource {
       next = acceptLastingStep(next, evidence, nowNanos);
       undisputed = evidence.doSitesAgree() && isNear(evidence.localSite(), next);
       synchronizedNow |= estimate == null || undisputed || evidence.complete();
-      setEstimate(next);
+      setEstimate(next, nowNanos);
       if (!isNear(ownClock, next)) {
         offsetUntilNanos = nowNanos + RECOVERY_NANOS;
       }
@@ -185,6 +201,7 @@ public final class AgreedClock implements TimeSource, ProblemSource {
    * @throws BatonException if that cluster has no majority of clocks that agree
    */
   public AdminRequest.TimeStep acceptClusterTime(String cluster, boolean apply) {
+    long nowNanos = scheduler.getNanoTime();
     long fromMicros = requireTimeMicros();
     boolean local = cluster.equals(self.cluster());
     if (!local && !cluster.equals(metadata.getRoles().getPeer(self.cluster()))) {
@@ -201,12 +218,12 @@ public final class AgreedClock implements TimeSource, ProblemSource {
 
     long toMicros = fromMicros + site.offsetMicros() - offsetMicros;
     if (apply) {
-      setEstimate(estimate.accept(site));
+      setEstimate(estimate.accept(site), nowNanos);
     }
     return new AdminRequest.TimeStep(fromMicros / 1000, toMicros / 1000);
   }
 
-  private void setEstimate(TimeEstimate next) {
+  private void setEstimate(TimeEstimate next, long nowNanos) {
     long stepMicros = next.getOffsetMicros() - offsetMicros;
     if (Math.abs(stepMicros) > TimeRules.MAX_CORRECTION_MICROS) {
       LOGGER.warn(
@@ -215,6 +232,7 @@ public final class AgreedClock implements TimeSource, ProblemSource {
           next.quality());
     }
     estimate = next;
+    expiryNanos = nowNanos + MAX_UPDATE_GAP_NANOS;
     offsetMicros = next.getOffsetMicros();
   }
 

@@ -29,7 +29,7 @@ public final class SimulatedProcess implements Scheduler, Transport {
   private final Network network;
   private final EventQueue events;
   private final Machine machine;
-  private final long nanoOrigin;
+  private long nanoOrigin;
   private final double clockRate;
   private final Queue<Runnable> readyTasks = new ArrayDeque<>();
   private final Set<SimulatedConnection> connections = new LinkedHashSet<>();
@@ -107,6 +107,11 @@ public final class SimulatedProcess implements Scheduler, Transport {
       suspendedNanos += events.getNanoTime() - startNanos;
       pause.cancel();
     };
+  }
+
+  /** Steps the monotonic clock forward, as a faulty clock source or a VM's migration can. */
+  public void stepMonotonicClock(Duration step) {
+    nanoOrigin += step.toNanos();
   }
 
   public boolean isPaused() {
