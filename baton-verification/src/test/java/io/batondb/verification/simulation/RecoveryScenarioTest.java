@@ -161,6 +161,46 @@ class RecoveryScenarioTest {
   }
 
   @SeededTest
+  void linkDetectsARecoveryAfterItsSourceHasPassedTheCursorsAndRestarted(long seed) {
+    LinkFixture fixture = recoverSourceWithoutTarget(seed, 100);
+
+    fixture.waitForError("--accept-stale-rows");
+    fixture.changeLinks(
+        new AdminRequest.UpdateLink(LinkFixture.LINK, false, null, List.of(LinkFixture.TABLE)));
+    fixture.verifyTarget();
+  }
+
+  @SeededTest
+  void linkContinuesAfterARecoveryThatLostNothingOfItsTarget(long seed) {
+    recoverSourceWithoutTarget(seed, 0).verifyTarget();
+  }
+
+  private static LinkFixture recoverSourceWithoutTarget(long seed, int lostRowCount) {
+    var fixture = new LinkFixture(seed);
+    fixture.createTargetTable();
+    fixture.createLink();
+    List<SimulatedServer> servers = fixture.source.pair().getServers();
+    fixture.putRows(20, 10);
+    if (lostRowCount > 0) {
+      servers.getFirst().kill();
+      fixture.putRows(lostRowCount, 10);
+    }
+    fixture.verifyTarget();
+    Scheduler.Cancellable cut = fixture.deployment.getNetwork().block(fixture.selectLinkTraffic());
+    fixture.events.runFor(SETTLE_TIME);
+    servers.subList(1, 3).forEach(RecoveryScenarioTest::restartOnEmptyDisk);
+    if (lostRowCount > 0) {
+      servers.getFirst().start();
+    }
+    recoverSource(fixture);
+    fixture.putRows(300, 10);
+    servers.forEach(SimulatedServer::kill);
+    servers.forEach(SimulatedServer::start);
+    cut.cancel();
+    return fixture;
+  }
+
+  @SeededTest
   void bothClustersWithoutAQuorumRecoverWithTheStandbyFirst(long seed) {
     Simulation simulation = startUnderLoad(seed);
     eraseDisks(simulation, WEST, 2);

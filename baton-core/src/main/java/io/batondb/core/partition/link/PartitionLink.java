@@ -28,6 +28,7 @@ final class PartitionLink {
   private Map<TableBinding, TableLink> tables = new LinkedHashMap<>();
   private InboundLink link;
   private long linksVersion;
+  private long sourceEpoch;
   private long sourceCatalogVersion;
 
   /** 0 until the target has answered. */
@@ -50,16 +51,20 @@ final class PartitionLink {
     return target.equals(other);
   }
 
-  /** Matches the tables again if the links or either catalog has changed. */
+  /** Matches the tables again if the links, the source's epoch or either catalog has changed. */
   void update(InboundLink next) {
     Catalog sourceCatalog = context.getView().getCatalog();
     PairView targetView = target.getRouter().getView();
     long nextLinksVersion = context.getView().getLinksDocument().version();
+    long nextEpoch = context.getView().getRoles().epoch();
     boolean changed =
-        nextLinksVersion != linksVersion || sourceCatalog.version() != sourceCatalogVersion;
+        nextEpoch != sourceEpoch
+            || nextLinksVersion != linksVersion
+            || sourceCatalog.version() != sourceCatalogVersion;
     link = next;
     if (targetView != null && (changed || targetView.catalog().version() != targetCatalogVersion)) {
       linksVersion = nextLinksVersion;
+      sourceEpoch = nextEpoch;
       sourceCatalogVersion = sourceCatalog.version();
       targetCatalogVersion = targetView.catalog().version();
       matchTables(sourceCatalog, targetView.catalog());

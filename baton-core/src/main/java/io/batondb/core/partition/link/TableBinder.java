@@ -1,9 +1,11 @@
 package io.batondb.core.partition.link;
 
 import io.batondb.core.partition.ShardContext;
+import io.batondb.producer.Router;
 import io.batondb.protocol.BatonException;
 import io.batondb.protocol.cluster.InboundLinks;
 import io.batondb.protocol.cluster.TableBinding;
+import io.batondb.protocol.message.ProducerId;
 import io.batondb.protocol.schema.Catalog;
 import io.batondb.protocol.schema.Table;
 import java.time.Duration;
@@ -29,6 +31,9 @@ final class TableBinder {
 
   /** By table name, so the catalog bounds it. */
   private final Map<String, TableBinding> requested = new LinkedHashMap<>();
+
+  /** By table name. */
+  private final Map<String, ReportedLossCheck> lossChecks = new LinkedHashMap<>();
 
   private boolean committing;
 
@@ -60,14 +65,32 @@ final class TableBinder {
     return stored.equals(binding);
   }
 
+  static ProducerId createProducer(ShardContext context, TableBinding binding, int partition) {
+    String sourceId =
+        context.getView().getRoles().pairId()
+            + (binding.generation() == 0 ? "" : "#" + binding.generation());
+    return ProducerId.forInboundLink(
+        sourceId, partition, binding.sourceTableId(), binding.targetTableId());
+  }
+
   /** Returns the binding under which {@code source} is sent, in its stored generation. */
   TableBinding createBinding(String targetPairId, Table source, int targetTableId) {
-    var first = new TableBinding(targetPairId, source.name(), source.id(), targetTableId, false, 0);
+    List<Long> lossEpochs = context.getView().getRoles().lossEpochs();
+    long lossEpoch = lossEpochs.isEmpty() ? 0 : lossEpochs.getLast();
+    var first =
+        new TableBinding(
+            targetPairId, source.name(), source.id(), targetTableId, false, 0, lossEpoch);
     TableBinding stored = findBinding(context.getView().getLinksDocument().bindings(), first);
     return stored == null || stored.targetTableId() != targetTableId
         ? first
         : new TableBinding(
-            targetPairId, source.name(), source.id(), targetTableId, false, stored.generation());
+            targetPairId,
+            source.name(),
+            source.id(),
+            targetTableId,
+            false,
+            stored.generation(),
+            lossEpoch);
   }
 
   private static @Nullable TableBinding findBinding(List<TableBinding> bindings, TableBinding key) {
@@ -80,7 +103,7 @@ final class TableBinder {
   /** Returns why no new binding can be stored at present, or null. */
   @Nullable String findObstacle() {
     if (!context.documents().isConnected()) {
-      return "its first rows wait for the source's role store, which is unreachable";
+      return "its rows wait for the source's role store, which is unreachable";
     }
     return context.getView().getLinksDocument().bindings().size() >= MAX_BINDING_COUNT
         ? "the source has reached the limit of %d linked tables; drop unused ones in their target"
@@ -98,6 +121,23 @@ final class TableBinder {
     }
   }
 
+  /** Like {@link #requestBinding}, after a check of the losses that the source has reported. */
+  void requestCheckedBinding(TableBinding binding, Router router) {
+    TableBinding stored = findBinding(context.getView().getLinksDocument().bindings(), binding);
+    if (stored == null || !stored.precedesLossEpochOf(binding)) {
+      requestBinding(binding);
+      return;
+    }
+    lossChecks.values().removeIf(check -> !check.isRunning());
+    if (!committing
+        && context.documents().isConnected()
+        && !lossChecks.containsKey(binding.table())) {
+      var check = new ReportedLossCheck(context, router);
+      lossChecks.put(binding.table(), check);
+      check.start(stored, binding.lossEpoch(), this::requestBinding);
+    }
+  }
+
   private void commitBindings(String targetPairId) {
     InboundLinks stored = context.getView().getLinksDocument();
     Catalog targetCatalog = getTargetCatalog.get();
@@ -111,6 +151,8 @@ final class TableBinder {
           && !isDropped(binding, targetCatalog)
           && bindings.size() < MAX_BINDING_COUNT) {
         bindings.add(binding);
+      } else {
+        bindings.replaceAll(other -> other.precedesLossEpochOf(binding) ? binding : other);
       }
     }
     requested.clear();

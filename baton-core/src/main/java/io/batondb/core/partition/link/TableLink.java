@@ -95,12 +95,7 @@ final class TableLink implements RowSender.Listener {
             log.getPartition(),
             context.getView().getTopology().partitionCount(),
             getTargetView().topology().partitionCount());
-    String sourceId =
-        context.getView().getRoles().pairId()
-            + (binding.generation() == 0 ? "" : "#" + binding.generation());
-    producer =
-        ProducerId.forInboundLink(
-            sourceId, log.getPartition(), source.id(), binding.targetTableId());
+    producer = TableBinder.createProducer(context, binding, log.getPartition());
     activeScan = new CursorScan(target.getRouter(), producer, range);
     standbyScan = new CursorScan(target.getRouter(), producer, range);
     activeScanDueNanos = context.getNanoTime();
@@ -147,7 +142,7 @@ final class TableLink implements RowSender.Listener {
   void tick() {
     followRoles();
     if (missingBinding != null && mapping != null && !paused) {
-      target.getBinder().requestBinding(missingBinding);
+      target.getBinder().requestCheckedBinding(missingBinding, target.getRouter());
     }
     if (transfer != null
         && (transfer.isFinished()
