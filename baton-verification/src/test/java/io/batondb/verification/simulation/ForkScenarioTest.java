@@ -19,6 +19,9 @@ import io.batondb.verification.simulation.check.Convergence;
 import io.batondb.verification.simulation.cluster.SimulatedPair;
 import io.batondb.verification.simulation.cluster.SimulatedServer;
 import io.batondb.verification.simulation.fault.ClusterBackup;
+import io.batondb.verification.simulation.runtime.Machine;
+import io.batondb.verification.simulation.runtime.PathFilter;
+import io.batondb.verification.simulation.storage.DiskImage;
 import io.batondb.verification.simulation.workload.ClientWorkload;
 import io.batondb.verification.simulation.workload.RowKey;
 import java.time.Duration;
@@ -148,6 +151,142 @@ class ForkScenarioTest {
     simulation.awaitResult(simulation.getOperator().resolveFork(EAST));
 
     requireRejoinWithout(simulation, fork.westWrites(), fork.eastWrites());
+  }
+
+  @SeededTest
+  void forkThatAResolutionHasMissedIsReportedLater(long seed) {
+    var simulation = new Simulation(seed);
+    Fork fork = divergeWithoutWest(simulation, createBackup(simulation, EAST));
+    Machine receiver = simulation.getPair().getReplicas(WEST, 1).getFirst().getMachine();
+    Scheduler.Cancellable cut =
+        simulation
+            .getNetwork()
+            .block(PathFilter.between(receiver::equals, machine -> machine.getSite().equals(EAST)));
+    simulation.getPair().getServers(WEST).forEach(SimulatedServer::start);
+    simulation.runUntil(
+        "fork",
+        () ->
+            Scenario.getStatus(simulation).problems().stream()
+                .anyMatch(p -> p.kind() == Problem.Kind.STREAM_FORK && EAST.equals(p.cluster())));
+    simulation.awaitResult(simulation.getOperator().resolveFork(EAST));
+    cut.cancel();
+    Scenario.awaitFinalReport(simulation);
+    requireBothStreamsAfterReplay(simulation, fork);
+  }
+
+  private static void requireBothStreamsAfterReplay(Simulation simulation, Fork fork) {
+    simulation.runFor(Duration.ofSeconds(15));
+    var kinds = Scenario.getStatus(simulation).problems().stream().map(Problem::kind).toList();
+    if (kinds.contains(Problem.Kind.STREAM_FORK)) {
+      simulation.awaitResult(simulation.getOperator().resolveFork(EAST));
+      Scenario.awaitFinalReport(simulation);
+    }
+    assertThat(fork.westWrites()).allMatch(write -> isLost(simulation, write));
+    Scenario.completeRejoin(simulation, false);
+    simulation.getPair().getLossReports().forEach(simulation::replayLoss);
+    simulation.runFor(Duration.ofSeconds(3));
+    assertThat(Convergence.exportValues(simulation.getPair(), EAST))
+        .containsAllEntriesOf(indexValues(fork.westWrites()))
+        .containsAllEntriesOf(indexValues(fork.eastWrites()))
+        .isEqualTo(Convergence.exportValues(simulation.getPair(), WEST));
+  }
+
+  @SeededTest
+  void forkIsDetectedInAnOfflineCluster(long seed) {
+    var simulation = new Simulation(seed);
+    Fork fork = divergeWithoutWest(simulation, createBackup(simulation, EAST));
+    Scenario.requireCompleted(simulation.awaitResult(simulation.getOperator().startOffline()));
+    simulation.runFor(Duration.ofSeconds(40));
+    simulation.getPair().getServers(WEST).forEach(SimulatedServer::start);
+    requireBothStreamsAfterReplay(simulation, fork);
+  }
+
+  @SeededTest
+  void forkIsDetectedBeyondTheLogBudget(long seed) {
+    var simulation = Scenario.createWithLogBudget(seed, 1 << 16);
+    Fork fork = divergeWithoutWest(simulation, createBackup(simulation, EAST));
+    for (int count = 0; count < 300; count++) {
+      writeHop(simulation, 0);
+    }
+    simulation.runFor(Duration.ofSeconds(100));
+    simulation.getPair().getServers(WEST).forEach(SimulatedServer::start);
+    requireBothStreamsAfterReplay(simulation, fork);
+  }
+
+  @SeededTest
+  void forkIsDetectedAcrossAnEpoch(long seed) {
+    var simulation = new Simulation(seed);
+    Fork fork = divergeWithoutWest(simulation, createBackup(simulation, EAST));
+    assertThat(Scenario.runSwitchover(simulation, true, Duration.ofSeconds(1)).outcome())
+        .isEqualTo(RoleChange.Outcome.ROLLED_BACK);
+    simulation.getPair().getServers(WEST).forEach(SimulatedServer::start);
+    requireBothStreamsAfterReplay(simulation, fork);
+  }
+
+  @SeededTest
+  void switchoverDoesNotCompleteOverAnUndetectedFork(long seed) {
+    var simulation = new Simulation(seed);
+    Fork fork = divergeWithoutWest(simulation, createBackup(simulation, EAST));
+    var change =
+        simulation.getOperator().startSwitchover(true, Duration.ofSeconds(20), LONG_TIMEOUT);
+    simulation.runFor(Duration.ofSeconds(3));
+    simulation.getPair().getServers(WEST).forEach(SimulatedServer::start);
+    assertThat(simulation.awaitResult(change).outcome()).isNotEqualTo(RoleChange.Outcome.COMPLETED);
+    requireBothStreamsAfterReplay(simulation, fork);
+  }
+
+  @SeededTest
+  void replayKeepsALaterWriteOfTheKeptStream(long seed) {
+    var simulation = new Simulation(seed);
+    divergeWithoutWest(simulation, createBackup(simulation, EAST));
+    List<Write> latest = writeHop(simulation, 1);
+    simulation.getPair().getServers(WEST).forEach(SimulatedServer::start);
+    simulation.runFor(Duration.ofSeconds(6));
+    simulation.awaitResult(simulation.getOperator().resolveFork(EAST));
+    simulation.replayLoss(Scenario.awaitFinalReport(simulation));
+    Scenario.completeRejoin(simulation, false);
+    simulation.runFor(Duration.ofSeconds(3));
+    assertThat(Convergence.exportValues(simulation.getPair(), EAST))
+        .containsAllEntriesOf(indexValues(latest))
+        .isEqualTo(Convergence.exportValues(simulation.getPair(), WEST));
+  }
+
+  @SeededTest
+  void replayRestoresALaterWriteOfTheLostStream(long seed) {
+    var simulation = new Simulation(seed);
+    divergeWithoutWest(simulation, createBackup(simulation, EAST));
+    List<Write> latest = writeHop(simulation, 1);
+    simulation.getPair().getServers(WEST).forEach(SimulatedServer::start);
+    simulation.runFor(Duration.ofSeconds(6));
+    Scenario.completeFailover(simulation);
+    simulation.replayLoss(Scenario.awaitFinalReport(simulation));
+    Scenario.completeRejoin(simulation, false);
+    simulation.runFor(Duration.ofSeconds(3));
+    assertThat(Convergence.exportValues(simulation.getPair(), WEST))
+        .containsAllEntriesOf(indexValues(latest))
+        .isEqualTo(Convergence.exportValues(simulation.getPair(), EAST));
+  }
+
+  @SeededTest
+  void recoveryDoesNotHideAnUndetectedFork(long seed) {
+    var simulation = new Simulation(seed);
+    Fork fork = divergeWithoutWest(simulation, createBackup(simulation, EAST));
+    // The survivor learns the commit index, and so keeps the last writes.
+    simulation.runFor(Duration.ofSeconds(2));
+    for (SimulatedServer server : simulation.getPair().getServers(EAST).subList(0, 2)) {
+      server.cutPower();
+      server.getDisk().restoreImage(new DiskImage());
+      server.start();
+    }
+    simulation.runFor(Duration.ofSeconds(8));
+    assertThat(
+            simulation
+                .awaitResult(simulation.getOperator().recoverPartitions(EAST, null, false))
+                .started())
+        .isTrue();
+    writeHop(simulation, 0);
+    simulation.getPair().getServers(WEST).forEach(SimulatedServer::start);
+    requireBothStreamsAfterReplay(simulation, fork);
   }
 
   @SeededTest
