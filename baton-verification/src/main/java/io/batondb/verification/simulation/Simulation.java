@@ -241,7 +241,9 @@ public final class Simulation {
     events.runFor(Convergence.computeInboundDelay(thirdRows, pair, getNetwork().getMachines()));
     runUntil(
         "the inbound link had caught up",
-        () -> hasInboundLinkCaughtUp() || (hasLostReleasedRows() && Convergence.hasBackfilledRows(thirdRows, pairRows)),
+        () ->
+            hasInboundLinkCaughtUp()
+                || (hasLostReleasedRows() && Convergence.hasBackfilledRows(thirdRows, pairRows)),
         PROGRESS_TIMEOUT,
         CONVERGENCE_POLL_INTERVAL);
     runUntil(

@@ -75,15 +75,19 @@ public final class Convergence {
   /** Returns whether {@code target} has received the last version of each key of {@code source}. */
   public static boolean hasBackfilledRows(CommittedRows source, CommittedRows target) {
     return indexLastVersions(source.getSurvivingRows().stream())
-        .equals(indexLastVersions(target.getSurvivingRows().stream().filter(row -> row.kind() == ProducerId.Kind.INBOUND)));
+        .equals(
+            indexLastVersions(
+                target.getSurvivingRows().stream()
+                    .filter(row -> row.kind() == ProducerId.Kind.INBOUND)));
   }
 
   private static Map<ByteBuffer, Long> indexLastVersions(Stream<StreamRow> rows) {
     return rows.map(StreamRow::row)
-        .collect(Collectors.toMap(row -> ByteBuffer.wrap(row.key()), StoredRow::version, Math::max));
+        .collect(
+            Collectors.toMap(row -> ByteBuffer.wrap(row.key()), StoredRow::version, Math::max));
   }
 
-/**
+  /**
    * Returns how long {@code target} must refuse the last row of {@code source}, whose version is
    * ahead of its agreed time. That takes wrong clocks in a majority of the witnesses of either. The
    * result is at most what the offsets that were injected into {@code machines} explain.
