@@ -2,6 +2,7 @@ package io.batondb.bench;
 
 import io.batondb.bench.check.Findings;
 import io.batondb.bench.load.RequestKind;
+import io.batondb.bench.load.SlowWrites;
 import io.batondb.bench.load.WorkerResult;
 import io.batondb.cli.TextTable;
 import io.batondb.protocol.cluster.RoleChange;
@@ -46,12 +47,15 @@ record BenchReport(
     long unknownLagSampleCount,
     long inboundDrainMillis,
     List<SwitchoverReport> switchovers,
+    SlowWriteReport slowWrites,
     long seed,
     String table,
     List<String> examples,
     @Nullable RunResult partialResult) {
   /** A client can learn of a switchover after the command that requested it. */
   private static final long SWITCHOVER_MARGIN_NANOS = Duration.ofMillis(500).toNanos();
+
+  private static final int SLOWEST_WRITES_PER_SWITCHOVER = 3;
 
   /** One switchover. */
   record SwitchoverReport(
@@ -60,7 +64,8 @@ record BenchReport(
       @Nullable String reason,
       long durationMillis,
       long pauseMillis,
-      double longestWriteWaitMillis) {
+      double longestWriteWaitMillis,
+      List<SlowWrites.Sample> slowestWrites) {
     String formatText() {
       return outcome == RoleChange.Outcome.COMPLETED
           ? String.format(
@@ -111,6 +116,7 @@ record BenchReport(
         samples == null ? 0 : samples.unknownLagSampleCount(),
         result.inboundDrainMillis(),
         switchovers,
+        SlowWriteReport.create(result.slowWrites()),
         run.seed(),
         run.table(),
         result.examples(),
@@ -129,17 +135,19 @@ record BenchReport(
 
   private static SwitchoverReport createSwitchoverReport(
       SwitchoverSchedule.Attempt attempt, WorkerResult result) {
+    long endNanos = attempt.endNanos() + SWITCHOVER_MARGIN_NANOS;
     long waitMicros =
-        result
-            .getMeasurement(RequestKind.CLIENT)
-            .findMaxMicros(attempt.startNanos(), attempt.endNanos() + SWITCHOVER_MARGIN_NANOS);
+        result.getMeasurement(RequestKind.CLIENT).findMaxMicros(attempt.startNanos(), endNanos);
     return new SwitchoverReport(
         attempt.target(),
         attempt.outcome(),
         attempt.reason(),
         (attempt.endNanos() - attempt.startNanos()) / 1_000_000,
         attempt.pauseMillis(),
-        waitMicros / 1e3);
+        waitMicros / 1e3,
+        result
+            .slowWrites()
+            .listSlowestBetween(attempt.startNanos(), endNanos, SLOWEST_WRITES_PER_SWITCHOVER));
   }
 
   private static double divideRounded(double dividend, long divisor) {
@@ -164,7 +172,15 @@ record BenchReport(
           });
     }
     var text = new StringBuilder().append(paths).append('\n');
-    switchovers.forEach(switchover -> text.append(switchover.formatText()).append('\n'));
+    for (SwitchoverReport switchover : switchovers) {
+      text.append(switchover.formatText()).append('\n');
+      switchover.slowestWrites().stream()
+          .findFirst()
+          .ifPresent(sample ->
+              text.append(
+                  "  The longest write, of process %s: %s.%n"
+                      .formatted(sample.process(), sample.write().describeStages())));
+    }
     text.append(
         String.format(
             Locale.ROOT,
@@ -207,6 +223,7 @@ record BenchReport(
                 generatorCpuMicrosPerRow,
                 generatorCoreCount,
                 seed))
+        .append(slowWrites.formatText())
         .toString();
   }
 

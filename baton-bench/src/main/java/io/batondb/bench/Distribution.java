@@ -26,7 +26,7 @@ record Distribution(
     @Nullable Integer threadCount) {
   static final Distribution AUTOMATIC = new Distribution(0, 1, null, null, null);
   static final int MAX_WORKER_COUNT = 256;
-  static final int MAX_PROCESS_COUNT = 64;
+  static final int MAX_PROCESS_COUNT = WorkerPlan.MAX_PROCESS_COUNT;
 
   /** Leaves a thread about half idle, so that it works off the backlog of a switchover quickly. */
   private static final int REQUESTS_PER_SECOND_PER_THREAD = 15_000;

@@ -14,6 +14,7 @@ import io.batondb.protocol.schema.RowKeys;
 import io.batondb.server.command.Failures;
 import io.batondb.transport.NettyRuntime;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -42,6 +43,7 @@ final class ClientGroup implements AutoCloseable {
   private final Series hotParcels;
   private final Series sharedKeys;
   private final RandomGenerator random;
+  private final SlowWriteCollector slowWrites;
 
   ClientGroup(WorkerContext context, Workload workload, String threadName) {
     this.context = context;
@@ -56,6 +58,7 @@ final class ClientGroup implements AutoCloseable {
             ? runtime.getTransport()
             : new DelayedTransport(runtime, config.addressMap().keySet(), roundTripTime);
     table = context.getPlan().table();
+    slowWrites = new SlowWriteCollector(context.getPlan().formatProcessName());
     ordinaryParcels = context.createOrdinarySeries();
     hotParcels = context.createHotSeries();
     sharedKeys = context.createSharedKeys();
@@ -68,7 +71,9 @@ final class ClientGroup implements AutoCloseable {
     var firstReads = new ArrayList<CompletableFuture<Page>>();
     while (clients.size() < workload.clientCount()) {
       BatonClient client =
-          WorkerContext.createClient(context.getPlan().config(), runtime, transport);
+          WorkerContext.configureClient(context.getPlan().config(), runtime, transport)
+              .slowWriteListener(SlowWrites.THRESHOLD, slowWrites::receiveReport)
+              .build();
       clients.add(client);
       firstReads.add(
           client.queryAsync(table, KeyRange.of("connect-" + clients.size()), ReadOptions.STRONG));
@@ -96,21 +101,34 @@ final class ClientGroup implements AutoCloseable {
   }
 
   CompletableFuture<Measurement> startWrites(Timeline timeline) {
-    return startRequests(timeline, workload.clientRate(), this::sendWrite);
+    slowWrites.setMeasurementStart(
+        Instant.now().plusNanos(timeline.measureNanos() - System.nanoTime()));
+    return startRequests(timeline, workload.clientRate(), this::sendWrite, slowWrites::recordWrite);
+  }
+
+  /** Call this once the result of {@link #startWrites} is complete. */
+  SlowWrites collectSlowWrites() {
+    return slowWrites.collectResult();
   }
 
   CompletableFuture<Measurement> startReads(Timeline timeline) {
-    return startRequests(timeline, workload.readRate(), this::sendRead);
+    return startRequests(timeline, workload.readRate(), this::sendRead, (_, _, _, _) -> {});
   }
 
   private CompletableFuture<Measurement> startRequests(
-      Timeline timeline, double rate, RequestPacer.Sender sender) {
+      Timeline timeline, double rate, RequestPacer.Sender sender, RequestPacer.Observer observer) {
     int maxInFlightCount =
         Double.isInfinite(rate)
             ? workload.concurrency()
             : WorkerContext.getMaxInFlightCount() / context.getPlan().threadCount();
     return RequestPacer.startRequests(
-        runtime.getScheduler(), timeline, rate, maxInFlightCount, sender, context.getFindings());
+        runtime.getScheduler(),
+        timeline,
+        rate,
+        maxInFlightCount,
+        sender,
+        context.getFindings(),
+        observer);
   }
 
   private Series selectSeries() {

@@ -33,7 +33,7 @@ final class InboundWriter implements AutoCloseable {
   InboundWriter(WorkerContext context, ClientConfig thirdConfig) {
     this.context = context;
     runtime = context.createRuntime("bench-inbound", thirdConfig);
-    client = WorkerContext.createClient(thirdConfig, runtime, runtime.getTransport());
+    client = WorkerContext.configureClient(thirdConfig, runtime, runtime.getTransport()).build();
     series = context.createOrdinarySeries();
     rate = context.getPlan().workload().inboundRate();
     batchSize = Math.clamp((long) (rate / BATCHES_PER_SECOND), 1, MAX_BATCH_SIZE);

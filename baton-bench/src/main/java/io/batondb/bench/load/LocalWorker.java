@@ -125,7 +125,10 @@ public final class LocalWorker implements Worker {
         context.getFindings().getExamples(),
         checkedWriteCount,
         cpuMicros,
-        inboundDrainMillis);
+        inboundDrainMillis,
+        groups.stream()
+            .map(ClientGroup::collectSlowWrites)
+            .reduce(SlowWrites.EMPTY, SlowWrites::merge));
   }
 
   /**

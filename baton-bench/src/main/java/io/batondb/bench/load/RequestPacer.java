@@ -36,7 +36,21 @@ final class RequestPacer {
     void sendRequest(IntConsumer onFinished);
   }
 
+  /** Learns of each request when it ends, or is abandoned. */
+  @FunctionalInterface
+  interface Observer {
+    /**
+     * Runs on the scheduler's thread.
+     *
+     * @param offsetNanos from the start of the measurement to the due time; negative in the warm-up
+     * @param starvedNanos how long the request's start has waited for the generator's thread
+     * @param blockedNanos how long it has waited for the limit of requests in flight
+     */
+    void recordRequest(long offsetNanos, long latencyNanos, long starvedNanos, long blockedNanos);
+  }
+
   private final Scheduler scheduler;
+  private final Observer observer;
   private final Timeline timeline;
   private final Sender sender;
   private final Findings findings;
@@ -51,14 +65,19 @@ final class RequestPacer {
   private long successCount;
   private int inFlightCount;
 
+  /** The part of the backlog's age that the limit of requests in flight has caused. */
+  private long blockedNanos;
+
   private RequestPacer(
       Scheduler scheduler,
       Timeline timeline,
       double rate,
       int maxInFlightCount,
       Sender sender,
-      Findings findings) {
+      Findings findings,
+      Observer observer) {
     this.scheduler = scheduler;
+    this.observer = observer;
     this.timeline = timeline;
     this.sender = sender;
     this.findings = findings;
@@ -81,7 +100,20 @@ final class RequestPacer {
       int maxInFlightCount,
       Sender sender,
       Findings findings) {
-    var pacer = new RequestPacer(scheduler, timeline, rate, maxInFlightCount, sender, findings);
+    return startRequests(
+        scheduler, timeline, rate, maxInFlightCount, sender, findings, (_, _, _, _) -> {});
+  }
+
+  static CompletableFuture<Measurement> startRequests(
+      Scheduler scheduler,
+      Timeline timeline,
+      double rate,
+      int maxInFlightCount,
+      Sender sender,
+      Findings findings,
+      Observer observer) {
+    var pacer =
+        new RequestPacer(scheduler, timeline, rate, maxInFlightCount, sender, findings, observer);
     scheduler.execute(() -> pacer.scheduleTick(timeline.startNanos() - System.nanoTime()));
     return pacer.result;
   }
@@ -98,9 +130,10 @@ final class RequestPacer {
     }
     int count = 0;
     for (; count < MAX_REQUESTS_PER_TICK && isRequestDue(nowNanos); count++) {
-      sendRequest(getDueNanos(nowNanos));
+      sendRequest(getDueNanos(nowNanos), System.nanoTime());
     }
     if (inFlightCount >= maxInFlightCount || closedLoop) {
+      blockedNanos += BLOCKED_TICK_NANOS;
       scheduleTick(BLOCKED_TICK_NANOS);
     } else {
       long delayNanos = Math.min(getDueNanos(nowNanos) - nowNanos, timeline.endNanos() - nowNanos);
@@ -124,26 +157,34 @@ final class RequestPacer {
         || timeline.isAfterEnd(nowNanos - BACKLOG_TIMEOUT_NANOS);
   }
 
-  private void sendRequest(long dueNanos) {
+  private void sendRequest(long dueNanos, long nowNanos) {
     sentCount++;
     inFlightCount++;
-    sender.sendRequest(count -> finishRequest(dueNanos, count));
+    long delayNanos = nowNanos - dueNanos;
+    blockedNanos = Math.min(blockedNanos, delayNanos);
+    long starvedNanos = delayNanos - blockedNanos;
+    sender.sendRequest(count -> finishRequest(dueNanos, delayNanos, starvedNanos, count));
   }
 
-  private void finishRequest(long dueNanos, int count) {
+  private void finishRequest(long dueNanos, long delayNanos, long starvedNanos, int count) {
     long nowNanos = System.nanoTime();
     inFlightCount--;
     if (timeline.isMeasured(nowNanos)) {
       successCount += count;
     }
-    recordLatency(dueNanos, nowNanos);
+    recordLatency(dueNanos, nowNanos, delayNanos, starvedNanos);
     // A failure can be synchronous, so the next tick replaces that request.
     if (closedLoop && count > 0 && isRequestDue(nowNanos)) {
-      sendRequest(nowNanos);
+      sendRequest(nowNanos, nowNanos);
     }
   }
 
-  private void recordLatency(long dueNanos, long endNanos) {
+  private void recordLatency(long dueNanos, long endNanos, long delayNanos, long starvedNanos) {
+    observer.recordRequest(
+        dueNanos - timeline.measureNanos(),
+        endNanos - dueNanos,
+        starvedNanos,
+        delayNanos - starvedNanos);
     if (timeline.isMeasured(dueNanos)) {
       long micros = (endNanos - dueNanos) / 1000;
       int slot = (int) ((dueNanos - timeline.measureNanos()) / Measurement.SLOT_NANOS);
@@ -159,7 +200,9 @@ final class RequestPacer {
   private void abandonBacklog(long nowNanos) {
     long firstUnsent = sentCount;
     for (; !timeline.isAfterEnd(getDueNanos(nowNanos)); sentCount++) {
-      recordLatency(getDueNanos(nowNanos), nowNanos);
+      long delayNanos = nowNanos - getDueNanos(nowNanos);
+      recordLatency(
+          getDueNanos(nowNanos), nowNanos, delayNanos, Math.max(0, delayNanos - blockedNanos));
     }
     long unsentCount = sentCount - firstUnsent;
     findings.addFindings(
@@ -172,6 +215,7 @@ final class RequestPacer {
 
   private void finishRun(long nowNanos) {
     if (inFlightCount > 0) {
+      blockedNanos += BLOCKED_TICK_NANOS;
       scheduleTick(BLOCKED_TICK_NANOS);
       return;
     }

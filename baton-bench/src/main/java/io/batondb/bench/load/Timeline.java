@@ -1,5 +1,6 @@
 package io.batondb.bench.load;
 
+import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -12,10 +13,14 @@ public record Timeline(long startNanos, long measureNanos, long endNanos) {
 
   /** Returns the timeline of a run that starts at the wall clock time {@code startMillis}. */
   public static Timeline create(long startMillis, WorkerPlan plan) {
+    return create(startMillis, plan.warmup(), plan.duration());
+  }
+
+  public static Timeline create(long startMillis, Duration warmup, Duration duration) {
     long startNanos =
         System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(startMillis - System.currentTimeMillis());
-    long measureNanos = startNanos + plan.warmup().toNanos();
-    return new Timeline(startNanos, measureNanos, measureNanos + plan.duration().toNanos());
+    long measureNanos = startNanos + warmup.toNanos();
+    return new Timeline(startNanos, measureNanos, measureNanos + duration.toNanos());
   }
 
   public static void sleepUntil(long nanos) throws InterruptedException {

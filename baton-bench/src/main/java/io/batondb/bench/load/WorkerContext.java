@@ -8,6 +8,7 @@ import io.batondb.bench.check.SharedKeys;
 import io.batondb.cli.ClientConfig;
 import io.batondb.cli.PairSession;
 import io.batondb.client.BatonClient;
+import io.batondb.client.BatonClientBuilder;
 import io.batondb.protocol.BatonException;
 import io.batondb.protocol.OutcomeUnknownException;
 import io.batondb.protocol.Receipt;
@@ -116,15 +117,15 @@ final class WorkerContext {
   }
 
   /**
-   * Returns a client on {@code runtime}. The pacer bounds the requests in flight, so the client's
-   * buffer has no limit.
+   * Configures a client on {@code runtime}. The pacer bounds the requests in flight, so the
+   * client's buffer has no limit.
    */
-  static BatonClient createClient(ClientConfig config, NettyRuntime runtime, Transport transport) {
+  static BatonClientBuilder configureClient(
+      ClientConfig config, NettyRuntime runtime, Transport transport) {
     return BatonClient.builder()
         .seeds(config.seeds())
         .runtime(runtime, transport)
-        .maxBufferBytes(Long.MAX_VALUE)
-        .build();
+        .maxBufferBytes(Long.MAX_VALUE);
   }
 
   /** Records the outcome of {@code write}, and returns the number of acknowledged rows. */

@@ -25,9 +25,15 @@ public record WorkerPlan(
     int threadCount,
     @Nullable Duration emulatedRoundTripTime) {
   public static final int MAX_THREAD_COUNT = 32;
+  public static final int MAX_PROCESS_COUNT = 64;
 
   /** Three series for each thread, and one each for the bulk, inbound and HTTP paths. */
   static final int MAX_SERIES_COUNT = 3 * MAX_THREAD_COUNT + 3;
+
+  /** Returns the worker's index and the index of the process on that machine, as in {@code 7.0}. */
+  String formatProcessName() {
+    return processId / MAX_PROCESS_COUNT + "." + processId % MAX_PROCESS_COUNT;
+  }
 
   public WorkerPlan withShare(Workload share, int newProcessId, int newThreadCount) {
     return new WorkerPlan(

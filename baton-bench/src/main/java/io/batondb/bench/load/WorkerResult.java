@@ -20,7 +20,8 @@ public record WorkerResult(
     List<String> examples,
     long checkedWriteCount,
     long cpuMicros,
-    long inboundDrainMillis) {
+    long inboundDrainMillis,
+    SlowWrites slowWrites) {
   private static final int MAX_EXAMPLE_COUNT = 20;
 
   public Measurement getMeasurement(RequestKind kind) {
@@ -41,7 +42,8 @@ public record WorkerResult(
             .toList(),
         checkedWriteCount + other.checkedWriteCount,
         cpuMicros + other.cpuMicros,
-        Math.max(inboundDrainMillis, other.inboundDrainMillis));
+        Math.max(inboundDrainMillis, other.inboundDrainMillis),
+        slowWrites.merge(other.slowWrites));
   }
 
   private static <K, V> Map<K, V> mergeMaps(

@@ -61,6 +61,13 @@ class BenchCommandTest {
     assertThat(report.get("switchoverCount").asInt()).isEqualTo(1);
     assertThat(report.get("switchovers").get(0).get("longestWriteWaitMillis").asDouble())
         .isPositive();
+    JsonNode slowest = report.at("/switchovers/0/slowestWrites/0");
+    assertThat(slowest.get("process").asString()).isIn("0.0", "0.1");
+    assertThat(slowest.get("latencyMillis"))
+        .isEqualTo(report.at("/switchovers/0/longestWriteWaitMillis"));
+    assertThat(slowest.findValuesAsString("stage")).isNotEmpty();
+    assertThat(report.at("/slowWrites/processes").findValuesAsString("process"))
+        .containsExactlyInAnyOrder("0.0", "0.1");
     assertThat(List.of("failedWriteCount", "failedReadCount", "lostWriteCount", "wrongReadCount"))
         .allSatisfy(field -> assertThat(report.get(field).asLong()).as(field).isZero());
     assertThat(
