@@ -348,3 +348,45 @@ Neither had a wrong read or an unreported loss, and `verify` found all replicas 
 
 One option is not to fence while a Standby server warms up. It is not built. A rollback loses nothing, and the wait would add up to a minute to the catch-up.
 The warm-up is also only the probable cause: run 2 fenced 12 to 15 s into that of both servers, and paused for 390 ms.
+
+## The audit of clocks, disks and last resorts
+
+The auditor wrote none of the audited code. It read each new rule for its weakest assumption, and aimed a scenario at the agreed clock,
+forks and last resorts. `ChangeBarrier`, retired loads, member renewal and the wait for a torn batch were only read.
+
+| finding | how it showed | fix |
+| --- | --- | --- |
+| One clock source could still expire rows. A jump that steps the wall clock and the monotonic clock alike looked like a pause, and no simulated fault did that. | `ClockSourceScenarioTest`, 9 of 9 runs at +45 days: versions 45 days ahead, and with one server down, 5 of 24 acknowledged rows unreadable. | The agreed time stops 5 s after its last update, and the server takes it again as at a start. |
+| A link skipped rows and reported no backlog. Its source was recovered while the target was unreachable, passed the cursors, and restarted. | `RecoveryScenarioTest#linkDetects*`, 3 of 3 seeds: about 100 of 300 keys kept an old value. | After a loss report, no partition sends a table until its cursors have been compared with the cuts. The binding stores the result. A cut below the real loss can now stall a link that has lost nothing. |
+
+These passed without a change: a fork that is found after `offline`, a rolled-back switchover, a recovery, a partial resolution or the log's
+budget; a switchover over an undetected fork; a replay of a key that both streams have written; a link whose target is promoted from Offline.
+The recovery scenario first failed because it erased the disks right after a write. The survivor had that write without its commit index, and discarded it
+[by design](last-resorts.md#the-seeds-uncommitted-entries). It now waits 2 s.
+
+### Changed tests
+
+| change | result |
+| --- | --- |
+| No wait for the inbound link after a last resort | Too weak: a link does send released rows again. The original check failed 3 of 150 seeds, because a backfill omits overwritten versions. Such runs now require each key's last version, and the three pass. |
+| Fewer checks after `hasRevivedEntry` or `hasLostReleasedRows` | Weaker, but only in runs with a last resort, which did not exist before. |
+| `RoleTransitionCheck`, `LossCheck` and `hasFailoverSince` accept a loss without a failover | Needed by the design. A random run without accidents still fails on one. A run with any accident does not, even if that accident should lose nothing. |
+| `checkReplayedRows`, `replayLoss` | The old rule forbade replacing an earlier row of the same load. The exemptions need a bulk row of the same key and version. |
+| `versionInTheFuture*`, the inbound delay, `TimeCheck` | As strict: the limit is 5 s instead of 10 minutes, and the allowances are bounded by what was injected. |
+| `wasDurable`, `DurableLogs`, `VoteCheck`, `DiskFaults`, the corruption tests | They follow the design. The case of corrupt rows is now in `DamageProcessTest`. |
+| `SimulatedRowStore.getRows` | It hides no wrong read. It stands for `verify`, so the seeds do not show that unread damage is found without one. |
+| `RestoredDiskCheck`, the `ROLLBACK` accident | They leave out the documented case of a restore without a reachable witness. Only `ForkScenarioTest` covers it. |
+| The writer's site in `StatusScenarioTest`; `writable` with a full disk; the keepalive in `TlsTest` | The old expectations were wrong: a client in an isolated site cannot write, and a full disk refuses writes. The bytes are still compared exactly. |
+
+### Runs
+
+Real processes had default settings and TLS, with 6,000 rows/s offered, at a load average of 70 to 280 on 32 cores. Both runs passed on their first
+attempt. They inject no wrong clock, fork or last resort.
+
+| run | fixes | writes | reads | result |
+| --- | --- | --- | --- | --- |
+| random faults for 9 min 9 s, seed 140913, 9 rounds | without | 827,164 | 51,436 | 2 failovers; all 3,368 lost receipts were exported |
+| random faults for 4 min 35 s, seed 140914, 8 rounds | with | 1,164,626 | 80,897 | 2 failovers; all 3,009 lost receipts were exported |
+| 150 seeds of `MAJORITY_LOSS` from 14,000,000 | with | 227,513 | 228,450 | only the three failures above |
+| 150 seeds of `CLOCK` from 14,002,000 | with | 163,850 | 198,018 | no failure |
+| 200 seeds of all accidents from 14,001,000 | with | 284,053 | 312,072 | A rejoin's snapshot stalled in seed 14001087. It passes on a later commit, which sends snapshot probes. |
