@@ -77,6 +77,7 @@ final class ServerConnection implements ConnectionListener {
   private long nextRequestId;
   private long dialNanos;
   private long roundTripNanos = Long.MAX_VALUE;
+  private long minWriteNanos = Long.MAX_VALUE;
   private boolean pingInFlight;
   private int unresponsiveTicks;
   private int pingUnresponsiveTicks;
@@ -114,6 +115,18 @@ final class ServerConnection implements ConnectionListener {
   /** Returns the shortest round trip so far, or {@link Long#MAX_VALUE}. */
   long getRoundTripNanos() {
     return roundTripNanos;
+  }
+
+  void recordWriteLatency(long nanos) {
+    minWriteNanos = Math.min(minWriteNanos, nanos);
+  }
+
+  /**
+   * Like {@link #getRoundTripNanos}, with traced writes: a busy connection may have had only one
+   * ping.
+   */
+  long getMinLatencyNanos() {
+    return Math.min(minWriteNanos, roundTripNanos);
   }
 
   /** Returns why the connection is not responsive. */

@@ -98,10 +98,16 @@ public final class WriteTracer {
       ProducerPipeline pipeline, long startNanos, long dispatchNanos, @Nullable ErrorCode error) {
     long nowNanos = scheduler.getNanoTime();
     long totalNanos = nowNanos - startNanos + dispatchNanos;
+    InFlightWrite write = pipeline.getCompletingWrite();
+    // After a retry, the response may belong to an earlier attempt.
+    if (write.response != null && write.endedWaits.isEmpty()) {
+      Objects.requireNonNull(write.waitRoute)
+          .connection()
+          .recordWriteLatency(nowNanos - write.waitStartNanos);
+    }
     if (totalNanos < thresholdNanos) {
       return;
     }
-    InFlightWrite write = pipeline.getCompletingWrite();
     var stages = new StageList(write.endedWaits, nowNanos - write.waitStartNanos);
     long stalledNanos = stalls.getStalledNanos(nowNanos);
     if (write.response != null) {
@@ -148,7 +154,7 @@ public final class WriteTracer {
     }
     stages.addTime(WriteStage.CLIENT_BUSY, null, clientNanos / 1000);
     if (times != null) {
-      long excessMicros = stages.remainingMicros - route.connection().getRoundTripNanos() / 1000;
+      long excessMicros = stages.remainingMicros - route.connection().getMinLatencyNanos() / 1000;
       stages.addTime(
           WriteStage.SERVER_BUSY, server, Math.min(times.priorStallMicros(), excessMicros));
     }

@@ -239,6 +239,13 @@ class WriteStageScenarioTest {
               new DeploymentSettings(
                   3, 1, 1, 2, Duration.ofMillis(35), 4 << 20, NodeSettings.DEFAULT));
       process = simulation.getDeployment().addClientMachine("traced", EAST).startProcess();
+      // As in a JVM that has just started, the first pings overstate the round trip.
+      events.schedule(
+          Duration.ofSeconds(1),
+          simulation
+                  .getNetwork()
+                  .addDelay(PathFilter.around(process.getMachine()::equals), Duration.ofMillis(70))
+              ::cancel);
       router = simulation.getPair().startRouter(process, null);
       client =
           new ClientCore(
