@@ -60,5 +60,10 @@ server's disk would close that gap.
   checks receipts, strong reads and the equality of all replicas, but not the history of loads and links.
 - Random runs found that an Active recovered from empty took the old Active's lost tail, and acknowledged writes that a report called lost. It now stops at the cut.
 - They also showed that a group recovered during a failover can activate the epoch a second time, at a higher position. Its report now has a version bound, which covers the first group's client writes.
-- The checks have no model of a stream that has kept a replaced entry, or has forked after its recovery. Such a run ends with writable partitions and equal clusters, and a scripted scenario checks the cut.
+- The checks have no model of a stream that has kept a replaced entry, or has forked after its recovery. Such a run ends with writable partitions and equal replicas.
+  A check without a model still requires that each write outside every report keeps its position, and that no strong read is older than it.
+- Skipping the replay after a last resort hid a fault: a later loss had taken the export, and the replay reported success with 0 of 156 rows. It now fails.
+- A rewind copies the Active's current rows. If the Active lost them before the rejoin ended, the clusters differed for good (2 seeds in 3,500 showed the state).
+  The rewound cluster now takes a snapshot of each partition in a later report. Storing the position of the copy would save some of these snapshots, but needs a new field in every checkpoint.
+- A recovered Active reported its loss before the old Active's records up to the cut had arrived. It now waits for as long as they arrive.
 - One seed in 1,100 reported a suspension twice: a leader's cached state still awaited the report that had just arrived. The second report called new writes lost.

@@ -33,6 +33,7 @@ public final class LossScan {
   private final Map<Integer, Long> streamTimesByPartition = new HashMap<>();
   private int startedPartitionCount;
   private int finishedPartitionCount;
+  private long rowCount;
   private boolean failed;
 
   /** Receives the rows and then one outcome. */
@@ -140,14 +141,28 @@ public final class LossScan {
     if (reader.hasNextPage()) {
       reader.readPage(rows -> {
         if (!failed) {
+          rowCount += rows.size();
           listener.onRows(rows);
           readNextPage(reader, catalog);
         }
       });
     } else if (++finishedPartitionCount == report.partitions().size()) {
-      listener.onCompleted();
+      finishScan();
     } else {
       startNextPartition(catalog);
+    }
+  }
+
+  /** The export is a table of the Active, so a later loss can take its rows. */
+  private void finishScan() {
+    long lostRowCount = Objects.requireNonNull(report.lostRowCount());
+    if (rowCount >= lostRowCount) {
+      listener.onCompleted();
+    } else {
+      failScan(
+          BatonException.conflict(
+              "the export of epoch=%d has only %d of lostRowCount=%d rows, which have been %s; a later loss has taken the others. Find them by their receipts, and write them again",
+              report.epoch(), rowCount, lostRowCount, replay ? "replayed" : "read"));
     }
   }
 }

@@ -125,7 +125,7 @@ public final class RandomScenario {
     simulation.runUntil("every command had ended", operator::isIdle);
     simulation.awaitResult(simulation.getOperator().setFailoverPolicy(FailoverPolicy.MANUAL));
     requireSwitchover(simulation, events);
-    if (events.drawChance(0.5) && !simulation.hasLostReleasedRows()) {
+    if (events.drawChance(0.5)) {
       simulation.getPair().getLossReports().forEach(simulation::replayLoss);
     }
     simulation.finishAndVerify();

@@ -10,6 +10,7 @@ import io.batondb.verification.simulation.check.AcknowledgementCheck;
 import io.batondb.verification.simulation.check.CommittedRows;
 import io.batondb.verification.simulation.check.Convergence;
 import io.batondb.verification.simulation.check.LossCheck;
+import io.batondb.verification.simulation.check.OverreportedLosses;
 import io.batondb.verification.simulation.check.PromotionCheck;
 import io.batondb.verification.simulation.check.RoleTransitionCheck;
 import io.batondb.verification.simulation.check.StreamCheck;
@@ -58,6 +59,7 @@ public final class Simulation {
   private final CommittedRows pairRows;
   private final CommittedRows thirdRows;
   private final LossCheck lossCheck;
+  private final OverreportedLosses overreportedLosses;
   private final Operator operator;
   private final Operator thirdOperator;
   private final Workloads workloads;
@@ -96,6 +98,7 @@ public final class Simulation {
     pairRows = new CommittedRows(pair, history);
     thirdRows = new CommittedRows(thirdCluster, history);
     lossCheck = new LossCheck(pair, pairRows, history);
+    overreportedLosses = new OverreportedLosses(pair, deployment.getNetwork(), pairRows);
     if (Boolean.getBoolean("batondb.simulation.trace")) {
       deployment
           .getNetwork()
@@ -203,7 +206,7 @@ public final class Simulation {
   }
 
   /** See {@link LossCheck#hasLostReleasedRows}. */
-  boolean hasLostReleasedRows() {
+  private boolean hasLostReleasedRows() {
     return lossCheck.hasLostReleasedRows();
   }
 
@@ -224,13 +227,14 @@ public final class Simulation {
     stopWorkloads();
     finishSideWorkloads();
     requireWritablePartitions();
-    if (pair.getLogs().hasRevivedEntry() || lossCheck.hasForkedAfterRecovery()) {
-      events.logEvent("a recovery has given one position two records, so no model has the stream");
+    if (overreportedLosses.isDetected()) {
+      events.logEvent("a report covers rows that survive, so no model has the stream");
       runUntil(
-          "the pair's clusters were equal",
-          () ->
-              Convergence.exportValues(pair, Deployment.EAST)
-                  .equals(Convergence.exportValues(pair, Deployment.WEST)));
+          "the pair's replicas agreed",
+          () -> Convergence.hasAgreeingReplicas(pair),
+          PROGRESS_TIMEOUT,
+          CONVERGENCE_POLL_INTERVAL);
+      lossCheck.verifyUnreportedWrites();
       return;
     }
     runUntil(
@@ -254,6 +258,7 @@ public final class Simulation {
     pair.getClusters()
         .forEach(cluster ->
             history.recordFinalContents(cluster, Convergence.exportValues(pair, cluster)));
+    lossCheck.verifyUnreportedWrites();
     if (hasLostReleasedRows()) {
       events.logEvent("a last resort has lost rows of a load, a link or an export");
       lossCheck.verifyReceiptsAndReads();
@@ -266,9 +271,19 @@ public final class Simulation {
 
   /**
    * Replays a final report, and requires that a second replay finds the same rows and none of them
-   * missing, unless a resumed load has sent an earlier row of the key again meanwhile.
+   * missing, unless a resumed load has sent an earlier row of the key again meanwhile. If a last
+   * resort has lost rows of the export, the replay must fail.
    */
   public List<MarkedRow> replayLoss(LossReport report) {
+    if (lossCheck.hasLostExport(report)) {
+      Throwable failure = awaitResult(operator.scanLoss(report, true).handle((_, cause) -> cause));
+      if (!String.valueOf(failure).contains("a later loss") && !overreportedLosses.isDetected()) {
+        throw new AssertionError(
+            "P7: the replay has not reported that rows are missing from the export of " + report,
+            failure);
+      }
+      return List.of();
+    }
     long startedAt = history.getTime();
     List<MarkedRow> first = awaitResult(operator.scanLoss(report, true));
     List<MarkedRow> second = awaitResult(operator.scanLoss(report, true));
@@ -293,8 +308,10 @@ public final class Simulation {
       var reports = new ArrayList<>(pair.getLossReports());
       Collections.shuffle(reports, events.getRandom());
       for (LossReport report : reports) {
-        List<MarkedRow> rows = awaitResult(operator.scanLoss(report, false));
-        sideWorkloads.forEach(workload -> awaitResult(workload.checkMarks(rows)));
+        if (!lossCheck.hasLostExport(report)) {
+          List<MarkedRow> rows = awaitResult(operator.scanLoss(report, false));
+          sideWorkloads.forEach(workload -> awaitResult(workload.checkMarks(rows)));
+        }
         replayLoss(report);
       }
     }

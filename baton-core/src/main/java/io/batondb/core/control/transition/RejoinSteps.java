@@ -18,7 +18,9 @@ final class RejoinSteps implements TransitionSteps {
   private final ControlContext context;
   private final Controller controller;
   private final String target;
-  private boolean rewound;
+
+  /** The epoch in which every partition was last seen rewound. A loss lowers the positions. */
+  private long rewoundEpoch;
 
   /**
    * The Active's positions after every rewind. A rewind takes current rows, so it is consistent
@@ -50,11 +52,13 @@ final class RejoinSteps implements TransitionSteps {
     List<PairStatus.PartitionStatus> targets = status.getCluster(target).partitions();
     if (sources.size() < partitionCount
         || targets.size() < partitionCount
+        || sources.stream().anyMatch(partition -> partition.suspension() != null)
         || targets.stream().anyMatch(partition -> partition.epoch() != roles.epoch())) {
       return;
     }
-    if (!rewound) {
-      rewound = true;
+    if (rewoundEpoch != roles.epoch()) {
+      rewoundEpoch = roles.epoch();
+      goals = null;
       return;
     }
     List<PairStatus.PartitionStatus> positions = goals != null ? goals : sources;

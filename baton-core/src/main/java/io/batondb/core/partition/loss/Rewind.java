@@ -138,6 +138,8 @@ final class Rewind {
     PartitionState cutState = PartitionState.decode(state);
     impossible =
         cutState.getHead().position() != cutPosition + 1
+            // An Active that has lost its first activation has lost the copied rows too.
+            || cutState.getHead().role().epoch() != log.getHead().role().epoch() + 1
             || log.getState().hasReclaimedBeyond(cutState);
     if (!impossible) {
       tail.appendState(state, page -> new LocalCommand.InstallState(false, page));

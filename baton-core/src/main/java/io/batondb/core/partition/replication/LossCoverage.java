@@ -48,6 +48,24 @@ record LossCoverage(Supplier<ClusterView> views, int partition) {
                     && point.position() > report.partitions().get(partition).cutPosition());
   }
 
+  /**
+   * Returns whether {@code cluster}, whose stream ends in {@code epoch}, may have rows that the
+   * Active has lost since. A rewind copies the Active's current rows, and only the end of the
+   * rejoin shows that the stream has reached them.
+   */
+  boolean mayHaveCopiedLostRows(String cluster, long epoch) {
+    ClusterView view = views.get();
+    RoleRecord.Abandonment abandonment = view.getRoles().abandonment();
+    return abandonment != null
+        && epoch > abandonment.epoch()
+        && epoch < view.getRoles().epoch()
+        && abandonment.cluster().equals(cluster)
+        && abandonment.generation() == view.getTopology().getGeneration(cluster)
+        && view.getRoles().getRole(cluster) == Role.OFFLINE
+        && streamReportsAfter(epoch)
+            .anyMatch(report -> report.partitions().get(partition).isAffected());
+  }
+
   private boolean isOutsideAbandonment() {
     LossReport report = views.get().findAbandonmentReport();
     return report != null && !report.partitions().get(partition).isAffected();

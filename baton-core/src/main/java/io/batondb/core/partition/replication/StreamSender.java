@@ -31,6 +31,8 @@ public final class StreamSender {
   private final AppliedLog log;
   private final StreamTail tail;
   private final RemoteLeader remote;
+  private final LossCoverage coverage;
+  private final @Nullable String otherCluster;
   private final Deque<Push> unconfirmedPushes = new ArrayDeque<>();
   private long unconfirmedBytes;
   private @Nullable StreamReader reader;
@@ -61,6 +63,8 @@ public final class StreamSender {
     this.log = log;
     this.tail = tail;
     this.remote = remote;
+    coverage = new LossCoverage(context.views(), log.getPartition());
+    otherCluster = context.getView().getRoles().getPeer(context.getCluster());
   }
 
   private boolean isSource() {
@@ -107,7 +111,7 @@ public final class StreamSender {
             && isSource()
             && !remote.isUnresponsive()
             && reader == null
-            && (progress.needsSnapshot()
+            && ((progress.needsSnapshot() && log.findSuspension() == null)
                 || (canContinue(progress) && progress.tailPosition() < log.getFirstPosition()))
         ? remote.getServerId()
         : 0;
@@ -208,6 +212,8 @@ public final class StreamSender {
         && (suspension == null || suspension.kind() != Suspension.Kind.UNVERIFIED_TAIL)
         && progress.tailPosition() <= getSharedLimit(progress)
         && !progress.needsSnapshot()
+        && (otherCluster == null
+            || !coverage.mayHaveCopiedLostRows(otherCluster, progress.roleEpoch()))
         && !progress.forked()
         && checkResult != PrefixCheck.Result.MISMATCH;
   }

@@ -39,6 +39,8 @@ public final class StreamWitness {
   private final @Nullable String otherCluster;
   private final long startNanos;
   private @Nullable State state;
+  private long fetchedPosition;
+  private long fetchedAtNanos;
 
   /** Whether this leader has appended a suspension, after which its group must leave its terms. */
   private boolean eraDue;
@@ -57,6 +59,7 @@ public final class StreamWitness {
     coverage = new LossCoverage(context.views(), log.getPartition());
     otherCluster = context.getView().getRoles().getPeer(context.getCluster());
     startNanos = context.getNanoTime();
+    fetchedAtNanos = startNanos;
     remote.recordLeadership();
   }
 
@@ -137,11 +140,29 @@ public final class StreamWitness {
     long position = log.getHead().position();
     PeerMessage.StreamProgress progress = remote.findProgress();
     if (progress != null && !remote.isUnresponsive()) {
-      return isComparable(progress.applied()) && position < progress.tailPosition();
+      return position < progress.tailPosition()
+          && (isComparable(progress.applied()) || (!reported && isFetchingUpToCut(position)));
     }
     return !reported
         && (context.getElapsedMillis(startNanos) < STANDBY_TIMEOUT_MILLIS
             || (hasStandby() && position < suspension.remotePosition()));
+  }
+
+  /**
+   * An old Active has the stream up to the failover's cut. Its snapshot has the lost rows too, so
+   * only its log can help, and the wait ends when no more records arrive.
+   */
+  private boolean isFetchingUpToCut(long position) {
+    if (position != fetchedPosition) {
+      fetchedPosition = position;
+      fetchedAtNanos = context.getNanoTime();
+    }
+    LossReport report = context.getView().findAbandonmentReport();
+    return report != null
+        && !hasStandby()
+        && report.cluster().equals(otherCluster)
+        && position < report.partitions().get(log.getPartition()).cutPosition()
+        && context.getElapsedMillis(fetchedAtNanos) < STANDBY_TIMEOUT_MILLIS;
   }
 
   private boolean hasStandby() {
@@ -216,7 +237,8 @@ public final class StreamWitness {
 
   /** Returns whether only a snapshot can replace this Standby's stream. */
   public boolean needsSnapshot() {
-    return coverage.hasDiscardedTail(context.getCluster(), log.getHead().getPoint());
+    return coverage.hasDiscardedTail(context.getCluster(), log.getHead().getPoint())
+        || coverage.mayHaveCopiedLostRows(context.getCluster(), log.getHead().role().epoch());
   }
 
   /** Returns the position after which the log must be kept for an export. */

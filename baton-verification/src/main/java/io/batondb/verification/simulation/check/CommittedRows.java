@@ -7,6 +7,7 @@ import io.batondb.verification.simulation.cluster.DurableRange;
 import io.batondb.verification.simulation.cluster.SimulatedPair;
 import io.batondb.verification.simulation.cluster.SimulatedServer;
 import io.batondb.verification.simulation.storage.StoredRow;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -14,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /**
  * Every row that any server of a pair has applied, lost tails included. It checks P3 and P9 as they
@@ -27,6 +29,9 @@ public final class CommittedRows {
   private final History history;
   private final Map<Slot, StreamRow> rows = new LinkedHashMap<>();
   private final Map<String, Set<Slot>> slotsByCluster = new HashMap<>();
+
+  /** The rows that a server has applied in a slot that had another one. */
+  private final List<StreamRow> conflictingRows = new ArrayList<>();
 
   private boolean forkExpected;
 
@@ -51,10 +56,20 @@ public final class CommittedRows {
             _ ->
                 new StreamRow(
                     partition, slot.epoch(), getKind(server, slot), row, history.getTime()));
-    if (!known.row().equals(row) && !forkExpected && !pair.getLogs().hasRevivedEntry()) {
+    if (known.row().equals(row)) {
+      return;
+    }
+    if (!forkExpected && !pair.getLogs().hasRevivedEntry()) {
       throw new AssertionError(
           "P9: partition=%d has applied both %s and %s".formatted(partition, known.row(), row));
     }
+    conflictingRows.add(
+        new StreamRow(partition, slot.epoch(), known.kind(), row, history.getTime()));
+  }
+
+  /** Returns every applied row, including both sides of a fork. */
+  List<StreamRow> getAllRows() {
+    return Stream.concat(rows.values().stream(), conflictingRows.stream()).toList();
   }
 
   private ProducerId.Kind getKind(SimulatedServer server, Slot slot) {

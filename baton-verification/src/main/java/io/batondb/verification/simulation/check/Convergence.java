@@ -42,12 +42,28 @@ public final class Convergence {
                       List.of(row.tableId(), ByteBuffer.wrap(row.key())),
                       row,
                       (stored, added) -> added.version() >= stored.version() ? added : stored));
-          return pair.getClusters().stream()
-              .flatMap(cluster -> pair.getReplicas(cluster, partition).stream())
-              .map(server -> server.findRows(partition))
-              .allMatch(rows ->
-                  rows != null && removePositions(rows).equals(removePositions(winners.values())));
+          return hasRowsOnEveryReplica(pair, partition, winners.values());
         });
+  }
+
+  /** Like {@link #hasEqualReplicas}, but compares the replicas only with each other. */
+  public static boolean hasAgreeingReplicas(SimulatedPair pair) {
+    return IntStream.range(0, pair.getPartitionCount())
+        .allMatch(partition -> {
+          List<StoredRow> expected =
+              pair.getReplicas(pair.getRoles().getOwner(), partition)
+                  .getFirst()
+                  .findRows(partition);
+          return expected != null && hasRowsOnEveryReplica(pair, partition, expected);
+        });
+  }
+
+  private static boolean hasRowsOnEveryReplica(
+      SimulatedPair pair, int partition, Collection<StoredRow> expected) {
+    return pair.getClusters().stream()
+        .flatMap(cluster -> pair.getReplicas(cluster, partition).stream())
+        .map(server -> server.findRows(partition))
+        .allMatch(rows -> rows != null && removePositions(rows).equals(removePositions(expected)));
   }
 
   /** A row that a snapshot or a rewind has copied has no position. */
@@ -74,11 +90,12 @@ public final class Convergence {
 
   /** Returns whether {@code target} has received the last version of each key of {@code source}. */
   public static boolean hasBackfilledRows(CommittedRows source, CommittedRows target) {
-    return indexLastVersions(source.getSurvivingRows().stream())
-        .equals(
-            indexLastVersions(
-                target.getSurvivingRows().stream()
-                    .filter(row -> row.kind() == ProducerId.Kind.INBOUND)));
+    // Exports and replays are inbound rows too, so the target may have further ones.
+    return target.getSurvivingRows().stream()
+        .filter(row -> row.kind() == ProducerId.Kind.INBOUND)
+        .map(row -> Map.entry(ByteBuffer.wrap(row.row().key()), row.row().version()))
+        .collect(Collectors.toSet())
+        .containsAll(indexLastVersions(source.getSurvivingRows().stream()).entrySet());
   }
 
   private static Map<ByteBuffer, Long> indexLastVersions(Stream<StreamRow> rows) {

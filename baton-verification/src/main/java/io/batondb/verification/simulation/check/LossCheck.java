@@ -50,7 +50,6 @@ public final class LossCheck {
 
   private final Map<Long, List<Long>> cutsByEpoch = new HashMap<>();
   private boolean hadOfflineCluster;
-  private boolean forkedAfterRecovery;
 
   /**
    * The epochs of the reports whose rows were discarded, or may have left the log for a good
@@ -94,19 +93,27 @@ public final class LossCheck {
     }
     history.recordFailover(report, promotedAt, lateCutTimes.getOrDefault(promotedAt, promotedAt));
     if (suspensionEpochs.contains(report.epoch())) {
-      forkedAfterRecovery |=
-          !report.isFinal()
-              && pair.hasRecovery(
-                  recovery -> report.partitions().get(recovery.partition()).isAffected());
+
       truncatedEpochs.add(report.epoch());
     } else if (!report.isFinal()) {
       report.partitions().forEach(range -> checkCut(report, range));
     } else if (pair.getTopology().getGeneration(report.cluster())
             != Objects.requireNonNull(pair.getRoles().abandonment()).generation()
         || pair.hasDiscardedEntries(report.cluster())
-        || pair.hasRecovery(recovery -> recovery.cluster().equals(report.cluster()))) {
+        || pair.hasRecovery(recovery -> recovery.cluster().equals(report.cluster()))
+        || hasForgottenRows(report)) {
       truncatedEpochs.add(report.epoch());
     }
+  }
+
+  /**
+   * The old Active's log need not have the rows that the new one had confirmed before a last
+   * resort.
+   */
+  private boolean hasForgottenRows(LossReport report) {
+    return pair.getRoles().recoveryVersion() > 0
+        && rows.getLostRows(report).stream()
+            .anyMatch(row -> rows.hasApplied(pair.getRoles().getOwner(), row));
   }
 
   private void checkCut(LossReport report, LossReport.Range range) {
@@ -192,10 +199,10 @@ public final class LossCheck {
 
   /**
    * Checks what holds even after {@link #hasLostReleasedRows}: each receipt has its row or is
-   * reported as lost, and strong reads were current.
+   * reported as lost, each export was exact, and strong reads were current.
    */
   public void verifyReceiptsAndReads() {
-    pair.getLossReports().forEach(report -> checkReceipts(report, rows.getLostRows(report)));
+    checkReports();
     var rowsByReceipt = new HashMap<Receipt, StoredRow>();
     rows.getSurvivingRows().forEach(row -> rowsByReceipt.put(row.getReceipt(), row.row()));
     for (Write write : history.getWrites()) {
@@ -209,12 +216,14 @@ public final class LossCheck {
     checkReads();
   }
 
-  /**
-   * Returns whether a fork of a recovered partition has been resolved. Its report covers surviving
-   * rows too.
-   */
-  public boolean hasForkedAfterRecovery() {
-    return forkedAfterRecovery;
+  /** See {@link UnreportedLossCheck}. Call it once the Active's replicas have caught up. */
+  public void verifyUnreportedWrites() {
+    List<LossReport> reports =
+        pair.getLossReports().stream()
+            .map(report -> pair.getStoredLossReport(report.epoch()))
+            .toList();
+    new UnreportedLossCheck(rows.getAllRows(), reports, history.getWrites())
+        .verifyHistory(history, Convergence.exportValues(pair, pair.getRoles().getOwner()));
   }
 
   private void checkReads() {
@@ -230,13 +239,34 @@ public final class LossCheck {
 
   /** Call it once every report is final and everything has caught up. */
   public void verify(CommittedRows thirdRows) {
+    checkReports();
+    checkReplayedRows(selectReplayedRows(thirdRows));
+    checkReads();
+  }
+
+  private void checkReports() {
     for (LossReport report : pair.getLossReports()) {
       List<StreamRow> lostRows = rows.getLostRows(report);
       checkReceipts(report, lostRows);
       checkExport(report, lostRows);
     }
-    checkReplayedRows(selectReplayedRows(thirdRows));
-    checkReads();
+  }
+
+  /**
+   * Returns whether a last resort has lost rows that the final {@code report} counts as exported.
+   */
+  public boolean hasLostExport(LossReport report) {
+    return hasLostReleasedRows()
+        && collectExportedRows(report, rows.getSurvivingRows()).size()
+            < Objects.requireNonNull(report.lostRowCount());
+  }
+
+  private static Set<List<Object>> collectExportedRows(
+      LossReport report, List<StreamRow> candidates) {
+    return candidates.stream()
+        .filter(row -> row.row().tableId() == LostRow.getExportTableId(report.epoch()))
+        .map(LossCheck::decodeExportedRow)
+        .collect(Collectors.toSet());
   }
 
   /** {@link StreamCheck} shows that every receipt that is not reported as lost has its row. */
@@ -276,10 +306,8 @@ public final class LossCheck {
             .map(row -> List.<Object>of(row.partition(), row.kind(), row.row()))
             .collect(Collectors.toSet());
     Set<List<Object>> exported =
-        rows.getSurvivingRows().stream()
-            .filter(row -> row.row().tableId() == LostRow.getExportTableId(report.epoch()))
-            .map(LossCheck::decodeExportedRow)
-            .collect(Collectors.toSet());
+        collectExportedRows(
+            report, hasLostExport(report) ? rows.getAllRows() : rows.getSurvivingRows());
     boolean complete = Boolean.TRUE.equals(report.exportComplete());
     if (complete
         ? !exported.equals(expected)

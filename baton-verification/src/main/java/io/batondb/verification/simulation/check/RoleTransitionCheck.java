@@ -50,9 +50,16 @@ public final class RoleTransitionCheck {
           && previous.getActive().equals(next.getActive())
           && (next.roles().equals(previous.roles()) || next.roles().containsValue(Role.OFFLINE));
     }
+    boolean lastResort = next.recoveryVersion() > previous.recoveryVersion();
     if (next.roles().equals(previous.roles())) {
       return next.epoch() == previous.epoch()
-          && (next.getActive() != null || next.recoveryVersion() > previous.recoveryVersion());
+          && (next.getActive() != null
+              || (lastResort && Objects.equals(next.transition(), previous.transition())));
+    }
+    if (previous.roles().containsValue(Role.OFFLINE)
+        && next.roles().containsValue(Role.STANDBY_TO_ACTIVE)
+        && !lastResort) {
+      return false;
     }
     String owner = previous.getOwner();
     String peer = Objects.requireNonNull(previous.getPeer(owner));

@@ -3,11 +3,14 @@ package io.batondb.verification.simulation.fault;
 import io.batondb.protocol.cluster.Role;
 import io.batondb.protocol.cluster.RoleRecord;
 import io.batondb.protocol.runtime.Scheduler;
+import io.batondb.verification.history.History;
 import io.batondb.verification.simulation.cluster.Deployment;
 import io.batondb.verification.simulation.cluster.DurableRange;
 import io.batondb.verification.simulation.cluster.SimulatedPair;
 import io.batondb.verification.simulation.cluster.SimulatedServer;
 import io.batondb.verification.simulation.operator.ForkResolver;
+import io.batondb.verification.simulation.operator.Operator;
+import io.batondb.verification.simulation.operator.RecoveryOperator;
 import io.batondb.verification.simulation.runtime.PathFilter;
 import io.batondb.verification.simulation.storage.DiskImage;
 import java.time.Duration;
@@ -15,6 +18,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 
 /**
@@ -28,7 +32,12 @@ public final class ClusterBackup {
   /** A transaction that a server sends before it notices the outage may still commit. */
   public static final Duration COPY_DELAY = Duration.ofMillis(500);
 
-  private record Copy(SimulatedServer server, DiskImage original, DiskImage image) {}
+  private record Copy(SimulatedServer server, DiskImage original, DiskImage image) {
+    boolean isUntrusted() {
+      return Objects.requireNonNull(image.findIdentity()).diskId()
+          != Objects.requireNonNull(original.findIdentity()).diskId();
+    }
+  }
 
   private final SimulatedPair pair;
   private List<Copy> copies = List.of();
@@ -82,12 +91,35 @@ public final class ClusterBackup {
             deployment.getEvents().logEvent("restore the disks of " + roles.getOwner());
 
             backup.restoreCopies();
-            blockClientsUntilReported(deployment);
+            backup.recoverIfDetected(deployment, blockClientsUntilReported(deployment));
             pair.getServers().forEach(SimulatedServer::start);
           } else {
             backup.outage.cancel();
           }
         });
+  }
+
+  /**
+   * A delayed message from before the restore is a witness after all. The restored disks are then
+   * untrusted, and the operator answers NO_QUORUM as the runbook says.
+   */
+  private void recoverIfDetected(Deployment deployment, BooleanSupplier isReported) {
+    if (isReported.getAsBoolean()) {
+      return;
+    }
+    if (copies.stream().filter(Copy::isUntrusted).count() < 2) {
+      deployment
+          .getEvents()
+          .schedule(Duration.ofSeconds(1), () -> recoverIfDetected(deployment, isReported));
+      return;
+    }
+    deployment.permitLastResorts();
+    var operator =
+        new Operator(
+            pair,
+            deployment.addClientMachine("operator", ForkResolver.SITE),
+            new History(deployment.getEvents()::getNanoTime));
+    new RecoveryOperator(operator, pair, deployment.getEvents()).start();
   }
 
   private static boolean isIntact(SimulatedPair pair) {
@@ -123,8 +155,10 @@ public final class ClusterBackup {
   /**
    * An Active that reaches no witness serves its old rows until it does, which no history check
    * accepts. ForkScenarioTest covers the clients of that period.
+   *
+   * @return whether every partition has a report by now
    */
-  private static void blockClientsUntilReported(Deployment deployment) {
+  private static BooleanSupplier blockClientsUntilReported(Deployment deployment) {
     SimulatedPair pair = deployment.getPair();
     long epoch = pair.getRoles().epoch();
     Scheduler.Cancellable block =
@@ -149,5 +183,6 @@ public final class ClusterBackup {
         }
       }
     });
+    return unreported::isEmpty;
   }
 }

@@ -1,0 +1,120 @@
+package io.batondb.verification.simulation;
+
+import static io.batondb.verification.simulation.cluster.Deployment.EAST;
+import static io.batondb.verification.simulation.cluster.Deployment.WEST;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.batondb.protocol.cluster.LossReport;
+import io.batondb.protocol.cluster.RoleChange;
+import io.batondb.protocol.runtime.Scheduler;
+import io.batondb.verification.simulation.Scenario.SeededTest;
+import io.batondb.verification.simulation.cluster.DeploymentSettings;
+import io.batondb.verification.simulation.cluster.SimulatedServer;
+import io.batondb.verification.simulation.operator.RecoveryOperator;
+import io.batondb.verification.simulation.runtime.EventQueue;
+import io.batondb.verification.simulation.storage.DiskImage;
+import io.batondb.verification.simulation.workload.ClientWorkload;
+import io.batondb.verification.simulation.workload.RowKey;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** The new Active loses its majority before the old one has rejoined. */
+class SecondLossScenarioTest {
+  private static final Duration SETTLE_TIME = Duration.ofSeconds(3);
+
+  @SeededTest
+  void replayFailsIfALaterLossHasTakenTheExport(long seed) {
+    var simulation = new Simulation(seed);
+    failOverWithTail(simulation).cancel();
+    LossReport report = Scenario.awaitFinalReport(simulation);
+
+    recoverFromErasedDisks(simulation, 3);
+
+    assertThatThrownBy(
+            () -> simulation.awaitResult(simulation.getOperator().scanLoss(report, true)))
+        .hasMessageContaining("only 0 of lostRowCount=" + report.lostRowCount());
+    Scenario.completeRejoin(simulation, false);
+    simulation.finishAndVerify();
+  }
+
+  @SeededTest
+  void rewoundClusterDropsTheRowsThatTheActiveHasLostSince(long seed) {
+    loseRowsOfRewind(new Simulation(seed), 2);
+  }
+
+  @SeededTest
+  void rewoundClusterRestoresAnActiveWithoutDisks(long seed) {
+    loseRowsOfRewind(new Simulation(seed), 3);
+  }
+
+  @SeededTest
+  void activeWithoutDisksFetchesTheOldActivesLogUpToTheCut(long seed) {
+    var simulation =
+        new Simulation(
+            new EventQueue(seed),
+            DeploymentSettings.DEFAULT.withNode(Scenario.checkpointEvery(Duration.ofHours(1))));
+    failOverWithTail(simulation).cancel();
+    LossReport failover = Scenario.awaitFinalReport(simulation);
+    Scheduler.Cancellable delay =
+        simulation
+            .getNetwork()
+            .addDelay(Scenario.selectStreamLane(simulation), Duration.ofMillis(700));
+
+    recoverFromErasedDisks(simulation, 3);
+
+    assertThat(simulation.getPair().getLossReports().getLast().partitions())
+        .allMatch(range ->
+            range.cutPosition() == failover.partitions().get(range.partition()).cutPosition());
+    delay.cancel();
+    Scenario.completeRejoin(simulation, false);
+    simulation.finishAndVerify();
+  }
+
+  private static void loseRowsOfRewind(Simulation simulation, int erasedCount) {
+    Scheduler.Cancellable lag = failOverWithTail(simulation);
+    simulation.runFor(SETTLE_TIME);
+    simulation.getPair().getServers(WEST).getLast().kill();
+    Scenario.writeKeys(simulation, RowKey.listKeys(), ClientWorkload::put);
+    CompletableFuture<RoleChange> rejoin = simulation.getOperator().startRejoin(false);
+    simulation.runFor(SETTLE_TIME);
+    assertThat(Scenario.getStatus(simulation).getCluster(EAST).partitions())
+        .allMatch(partition -> partition.epoch() == 2);
+
+    simulation.getPair().getServers(WEST).forEach(SimulatedServer::kill);
+    simulation.runFor(Duration.ofSeconds(20));
+    lag.cancel();
+    recoverFromErasedDisks(simulation, erasedCount);
+
+    Scenario.requireCompleted(simulation.awaitResult(rejoin));
+    Scenario.completeSwitchover(simulation);
+    Scenario.readEveryKey(simulation);
+    simulation.finishAndVerify();
+  }
+
+  /** Returns the block of the stream, which is still in force. */
+  private static Scheduler.Cancellable failOverWithTail(Simulation simulation) {
+    Scenario.writeToEveryPartition(simulation);
+    simulation.runFor(SETTLE_TIME);
+    Scheduler.Cancellable lag = Scenario.blockStream(simulation);
+    Scenario.writeKeys(simulation, RowKey.listKeys(), ClientWorkload::put);
+    Scenario.completeFailover(simulation);
+    Scenario.awaitFinalReport(simulation);
+    return lag;
+  }
+
+  private static void recoverFromErasedDisks(Simulation simulation, int erasedCount) {
+    List<SimulatedServer> servers = simulation.getPair().getServers(WEST);
+    servers.forEach(SimulatedServer::cutPower);
+    servers
+        .subList(0, erasedCount)
+        .forEach(server -> server.getDisk().restoreImage(new DiskImage()));
+    servers.forEach(SimulatedServer::start);
+    new RecoveryOperator(
+            simulation.getOperator(), simulation.getPair(), simulation.getDeployment().getEvents())
+        .start();
+    simulation.runUntil(
+        "the second loss was reported", () -> simulation.getPair().getLossReports().size() > 1);
+  }
+}
