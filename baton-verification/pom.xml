@@ -34,6 +34,8 @@
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
+          <!-- Starts api and commands first, whose long classes run their methods sequentially. -->
+          <runOrder>alphabetical</runOrder>
           <systemPropertyVariables>
             <!-- The simulator runs thousands of servers, whose role changes would fill the output. -->
             <org.slf4j.simpleLogger.log.io.batondb.core>error</org.slf4j.simpleLogger.log.io.batondb.core>

@@ -118,7 +118,7 @@ What holds, and why:
   `CursorTableTest` keeps it.
 - **`HashIndex` sees complete rows.** It acquires the row count before it reads the arena's volatile arrays, and it uses no recycled chunk.
 - **Parallel flush tasks share no family,** since a family belongs to one shard. A failed task stops the workers before the
-  metadata is written (`RowStoreRecoveryTest#failedShardOfAFlushSavesNoState`).
+  metadata is written (`RowStoreRecoveryTest#failedShardOfAFlushCheckpointsNoState`).
 - **Both paths still read in order.** A write gains two named callbacks, `StreamTail.onEncoded` and `AppliedLog.decodeAndApply`. The
   switchover is unchanged. The simulator replaces one more port, and `ThreadedCodecPool` has its own test.
 

@@ -1,0 +1,38 @@
+# The test cycle
+
+## Problem
+
+`.ci/run` took 17 minutes on 32 cores, and 22 minutes while other builds shared them. The log of that run shows:
+
+| phase | seconds | cause |
+| --- | --- | --- |
+| nine modules before `baton-verification` | 253 | sequential; 200 s are tests, which no later module needs |
+| `baton-verification` | 1,005 | one of 8 threads ran every class without `@Execution(CONCURRENT)`: commands 498 s, API 246 s, simulator 208 s |
+| `baton-distribution` | 80 | started after everything else |
+
+The fault tests on real processes were the obvious suspect, but they already ran in parallel and ended halfway.
+
+## Decision
+
+- The classes of `baton-verification` run in parallel, with the same limit of one deployment per 4 cores and 6 GiB.
+  On 2 cores they still run one at a time. The long classes with sequential methods start first.
+- `.ci/test` builds once, and then runs three suites at once: processes, simulator and all others. The last one excludes
+  exactly the patterns of the first two, so no test can be missed. The simulator has a low priority.
+
+No test, limit, timing or seed count has changed.
+
+## Result
+
+The idle time is not measured. The process suite is the critical path, with an estimated 3,400 s of deployments in the log above.
+On 8 threads that is 7 minutes, plus about 2 for the build.
+
+## Options that were considered and not tried
+
+| option | why not |
+| --- | --- |
+| only `mvn --threads` | The modules are almost a chain, and each waits for the tests of its dependencies. |
+| more than 8 deployments on 32 cores | Leases and elections use real time, so starved servers would fail tests. |
+| fewer cores for the simulator's JVM | `SeedRunner` derives its seed count from the core count. |
+| one deployment for several classes | Many tests kill servers or change roles, so they would depend on their order. |
+| a module for the simulator | `PartBoundaryTest` holds its boundary, and a pattern selects its tests. |
+| static analysis beside the tests | It needs a second copy of the tree, and gains about a minute. |
