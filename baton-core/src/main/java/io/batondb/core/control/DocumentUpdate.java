@@ -7,6 +7,7 @@ import io.batondb.protocol.BatonException;
 import io.batondb.protocol.ErrorCode;
 import io.batondb.protocol.Json;
 import io.batondb.protocol.Message;
+import io.batondb.protocol.schema.Catalog;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -31,6 +32,7 @@ public final class DocumentUpdate {
   private final Function<DocumentUpdate, Runnable> decide;
   private final Map<String, RoleStore.@Nullable Document> documents = new TreeMap<>();
   private final Map<String, Object> changes = new TreeMap<>();
+  private @Nullable Catalog cachedCatalog;
   private int attemptCount;
 
   private DocumentUpdate(
@@ -70,7 +72,9 @@ public final class DocumentUpdate {
               + path
               + "; if it has lost its data, run 'baton recover role-store'");
     }
-    return Json.decode(Objects.requireNonNull(documents.get(path)).data(), type);
+    return cachedCatalog != null && path.equals(Documents.CATALOG)
+        ? type.cast(cachedCatalog)
+        : Json.decode(Objects.requireNonNull(documents.get(path)).data(), type);
   }
 
   /**
@@ -87,7 +91,17 @@ public final class DocumentUpdate {
     if (++attemptCount > MAX_ATTEMPTS) {
       responder.fail(ErrorCode.UNAVAILABLE, "paths=" + paths + " kept changing in the role store");
     } else {
-      paths.forEach(path -> context.roleStore().read(path, read -> receiveDocument(path, read)));
+      // The server's copy is a stale read that needs no transfer and no decoding.
+      cachedCatalog = attemptCount == 1 ? context.metadata().getCatalog() : null;
+      paths.forEach(this::readDocument);
+    }
+  }
+
+  private void readDocument(String path) {
+    if (cachedCatalog != null && path.equals(Documents.CATALOG)) {
+      receiveDocument(path, new RoleStore.Document(path, cachedCatalog.version(), new byte[0]));
+    } else {
+      context.roleStore().read(path, document -> receiveDocument(path, document));
     }
   }
 

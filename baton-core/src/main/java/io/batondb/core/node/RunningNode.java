@@ -200,6 +200,7 @@ final class RunningNode {
   private void runPerSecondTasks() {
     shard.getReplicas().forEach(Replica::runPerSecondTasks);
     diskGuard.advance();
+    witness.forgetRemovedServers(context.metadata().getTopology());
     requests.adjustSampling();
     healthLog.logChanges(shardContext.isDiskFull());
     problemLog.advance();

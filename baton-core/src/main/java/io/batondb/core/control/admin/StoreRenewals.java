@@ -28,6 +28,7 @@ final class StoreRenewals {
    * monotonic time in milliseconds. It bounds every renewal before this server's last transaction.
    */
   void readRenewalTimes(List<ServerInfo> servers, BiConsumer<Integer, Long> onTime) {
+    observations.keySet().removeIf(id -> context.metadata().getTopology().findServer(id) == null);
     ServerRecord.readDocuments(
         context.roleStore(),
         servers,

@@ -4,6 +4,7 @@ import io.batondb.core.message.DiskHistory;
 import io.batondb.core.message.DiskObservation;
 import io.batondb.core.message.DiskRun;
 import io.batondb.core.message.PeerMessage;
+import io.batondb.protocol.cluster.Topology;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -69,6 +70,12 @@ public final class DiskWitness {
         hello.serverId(),
         new ObservedServer(history, DiskObservation.merge(otherDisks), durableSequence));
     return null;
+  }
+
+  public void forgetRemovedServers(Topology topology) {
+    if (serversById.size() >= topology.servers().size()) {
+      serversById.keySet().removeIf(serverId -> topology.findServer(serverId) == null);
+    }
   }
 
   /** Returns whether no other run or disk of its server has been admitted after {@code hello}. */

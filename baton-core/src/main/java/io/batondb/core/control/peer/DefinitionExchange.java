@@ -18,6 +18,11 @@ public final class DefinitionExchange {
     this.metadata = metadata;
   }
 
+  void forgetRemovedServers() {
+    confirmedVersions.keySet().removeIf(id -> metadata.getTopology().findServer(id) == null);
+    grantTimesNanos.keySet().retainAll(confirmedVersions.keySet());
+  }
+
   DefinitionState getState() {
     return new DefinitionState(metadata.getDefinitionVersions(), syncedRoleVersion);
   }

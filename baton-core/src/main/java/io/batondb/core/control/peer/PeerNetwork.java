@@ -66,6 +66,7 @@ public final class PeerNetwork implements PeerChannels {
       return;
     }
     topologyVersion = topology.version();
+    getDefinitions().forgetRemovedServers();
     Set<ServerInfo> servers = Set.copyOf(topology.servers());
     peers.values().stream()
         .filter(peer -> !servers.contains(peer.getServer()))

@@ -25,6 +25,7 @@ public final class EventQueue {
   private final List<String> log = new ArrayList<>();
   private final SplittableRandom random;
   private long nowNanos;
+  private long skippedNanos;
   private long nextSequence;
   private long traceDigest;
 
@@ -34,6 +35,16 @@ public final class EventQueue {
 
   public long getNanoTime() {
     return nowNanos;
+  }
+
+  /** Like {@link #getNanoTime}, but includes the time of {@link #skipTime}. */
+  public long getWallNanos() {
+    return nowNanos + skippedNanos;
+  }
+
+  /** Advances every wall clock and no monotonic one, as if all machines were suspended. */
+  public void skipTime(Duration duration) {
+    skippedNanos += duration.toNanos();
   }
 
   public RandomGenerator getRandom() {

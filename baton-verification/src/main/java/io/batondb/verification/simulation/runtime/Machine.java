@@ -73,7 +73,7 @@ public final class Machine {
 
   /** Returns the time of a perfect wall clock. */
   public static long getTrueMicros(EventQueue events) {
-    return WALL_ORIGIN_MICROS + events.getNanoTime() / 1000;
+    return WALL_ORIGIN_MICROS + events.getWallNanos() / 1000;
   }
 
   public long getWallMicros() {

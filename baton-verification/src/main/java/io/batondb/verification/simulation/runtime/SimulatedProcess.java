@@ -38,6 +38,7 @@ public final class SimulatedProcess implements Scheduler, Transport {
   private boolean alive = true;
   private boolean iterationScheduled;
   private int pauseCount;
+  private long timerCount;
   private long suspendedNanos;
 
   SimulatedProcess(Network network, Machine machine) {
@@ -86,8 +87,19 @@ public final class SimulatedProcess implements Scheduler, Transport {
   @Override
   public Cancellable schedule(Duration delay, Runnable task) {
     var timer = new DelayedTask(task);
-    events.scheduleNanos((long) Math.ceil(delay.toNanos() / clockRate), () -> execute(timer));
+    timerCount++;
+    events.scheduleNanos(
+        (long) Math.ceil(delay.toNanos() / clockRate),
+        () -> {
+          timerCount--;
+          execute(timer);
+        });
     return timer;
+  }
+
+  /** Includes the cancelled timers that are not due yet. */
+  public long getTimerCount() {
+    return timerCount;
   }
 
   /** Stops the event loop, like SIGSTOP, until the result is cancelled. Pauses may overlap. */

@@ -69,6 +69,15 @@ public final class DiskImage {
     return logs.values().stream().mapToLong(GroupLog::getSizeBytes).sum();
   }
 
+  public long getStateSizeBytes() {
+    return states.values().stream().mapToLong(state -> state.length).sum();
+  }
+
+  /** Returns the number of rows and tombstones in all keyspaces. */
+  public long countRows() {
+    return rows.values().stream().mapToLong(keyspace -> keyspace.getRows().size()).sum();
+  }
+
   List<Integer> listDamagedKeyspaces() {
     return rows.entrySet().stream()
         .filter(entry -> entry.getValue().isDamaged())
