@@ -24,7 +24,11 @@ No test, limit, timing or seed count has changed.
 ## Result
 
 The idle time is not measured. The process suite is the critical path, with an estimated 3,400 s of deployments in the log above.
-On 8 threads that is 7 minutes, plus about 2 for the build.
+On 8 threads that is 7 minutes, plus about 1 for the isolated classes and 2 for the build.
+
+At a load average above 200, the first parallel run failed two tests with short real-time windows:
+`BenchCommandTest` saw no bulk row in its 4 s, and `TlsTest.connectionEndsWhenItsCertificateExpires` failed.
+`BenchCommandTest` had run alone before, and is now `@Isolated`.
 
 ## Options that were considered and not tried
 

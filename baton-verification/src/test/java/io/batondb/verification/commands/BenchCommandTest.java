@@ -21,11 +21,16 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Isolated;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import tools.jackson.databind.JsonNode;
 
-/** Runs {@code baton bench} against real processes. */
+/**
+ * Runs {@code baton bench} against real processes. It is isolated because it expects progress on
+ * every path within 4 s.
+ */
+@Isolated
 class BenchCommandTest {
   @AutoClose private static final PortRange PORTS = PortRange.reserve();
   private static final String SMALL_RUN =
