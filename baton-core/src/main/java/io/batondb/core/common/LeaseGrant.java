@@ -14,8 +14,9 @@ import java.util.concurrent.TimeUnit;
 public record LeaseGrant(long startNanos, long wallOffsetMicros) {
   public static final long DURATION_MILLIS = 5000;
 
-  /** Allows the clocks' rates to differ by 5%. */
-  public static final long EXPIRY_WAIT_MILLIS = DURATION_MILLIS + DURATION_MILLIS / 20;
+  /** On a {@link WaitClock}. Allows the clocks' rates to differ by 5%, and one jump of any size. */
+  public static final long EXPIRY_WAIT_MILLIS =
+      DURATION_MILLIS + DURATION_MILLIS / 20 + WaitClock.MAX_STEP_MILLIS;
 
   public static final long DURATION_NANOS = TimeUnit.MILLISECONDS.toNanos(DURATION_MILLIS);
 

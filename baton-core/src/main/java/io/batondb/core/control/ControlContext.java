@@ -3,6 +3,7 @@ package io.batondb.core.control;
 import io.batondb.core.common.ClusterView;
 import io.batondb.core.common.NodeSettings;
 import io.batondb.core.common.ServerScope;
+import io.batondb.core.common.WaitClock;
 import io.batondb.core.control.clock.AgreedClock;
 import io.batondb.core.control.disk.DiskRegistration;
 import io.batondb.core.control.lease.GrantorQuorum;
@@ -26,6 +27,7 @@ public record ControlContext(
     ServerInfo self,
     NodeSettings settings,
     Scheduler scheduler,
+    WaitClock waitClock,
     RoleStore roleStore,
     MetadataCache metadata,
     PeerNetwork peers,
@@ -44,11 +46,12 @@ public record ControlContext(
       DiskRegistration registration) {
     Scheduler scheduler = environment.scheduler();
     RoleStore roleStore = environment.roleStore();
-    var grantors = new GrantorQuorum(self, scheduler, metadata, peers);
+    var grantors = new GrantorQuorum(self, scheduler, environment.waitClock(), metadata, peers);
     return new ControlContext(
         self,
         settings,
         scheduler,
+        environment.waitClock(),
         roleStore,
         metadata,
         peers,

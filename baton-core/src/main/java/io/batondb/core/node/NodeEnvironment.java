@@ -1,5 +1,6 @@
 package io.batondb.core.node;
 
+import io.batondb.core.common.WaitClock;
 import io.batondb.core.control.ControlContext;
 import io.batondb.core.control.port.ControlEnvironment;
 import io.batondb.core.control.port.Disk;
@@ -28,10 +29,34 @@ public record NodeEnvironment(
     RoleStore roleStore,
     Disk disk,
     CodecPool codecPool,
-    LongSupplier cpuMicros) {
+    LongSupplier cpuMicros,
+    WaitClock waitClock) {
+
+  public NodeEnvironment(
+      Scheduler scheduler,
+      Transport transport,
+      ServerLog logStore,
+      RowStore rowStore,
+      RoleStore roleStore,
+      Disk disk,
+      CodecPool codecPool,
+      LongSupplier cpuMicros) {
+    this(
+        scheduler,
+        transport,
+        logStore,
+        rowStore,
+        roleStore,
+        disk,
+        codecPool,
+        cpuMicros,
+        new WaitClock(scheduler::getNanoTime));
+  }
+
   public ControlEnvironment toControlEnvironment() {
     return new ControlEnvironment(
         scheduler,
+        waitClock,
         transport,
         logStore,
         roleStore,

@@ -171,6 +171,7 @@ final class RunningNode {
       return;
     }
     context.scheduler().schedule(TICK_INTERVAL, this::tick);
+    context.waitClock().advance();
     context.lease().renew();
     if (tickCount % MAINTENANCE_TICKS == 0 || !context.clock().isSynchronized()) {
       context.clock().update(shard::getLastStreamTimeMillis);

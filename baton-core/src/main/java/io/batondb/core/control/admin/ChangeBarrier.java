@@ -99,7 +99,7 @@ public final class ChangeBarrier {
             context.scheduler().getRandom().nextLong(),
             queuedWaiters,
             context.metadata().getDefinitionVersions(),
-            context.getMonotonicMillis());
+            context.waitClock().getMillis());
     queuedWaiters = new ArrayList<>();
     rounds.add(round);
     if (!settledVersions.includes(round.versions)) {
@@ -173,7 +173,7 @@ public final class ChangeBarrier {
         settledVersions = settledVersions.merge(round.versions);
         rounds.remove(round);
         round.waiters.forEach(waiter -> waiter.responder().respond(waiter.response()));
-      } else if (context.getMonotonicMillis() - round.startMillis > TIMEOUT_MILLIS) {
+      } else if (context.waitClock().getMillis() - round.startMillis > TIMEOUT_MILLIS) {
         failRound(
             round,
             "servers=%s have not confirmed it, and may still have a lease"
@@ -188,7 +188,7 @@ public final class ChangeBarrier {
     }
     if (round.grantorsConfirmedMillis == UNKNOWN
         && hasGrantorMajority(serverId -> hasConfirmed(serverId, round))) {
-      round.grantorsConfirmedMillis = context.getMonotonicMillis();
+      round.grantorsConfirmedMillis = context.waitClock().getMillis();
     }
     if (hasExpired(round.grantorsConfirmedMillis)) {
       return true;
@@ -209,7 +209,7 @@ public final class ChangeBarrier {
   }
 
   private boolean hasExpired(long startMillis) {
-    return context.getMonotonicMillis() - LeaseGrant.EXPIRY_WAIT_MILLIS > startMillis;
+    return context.waitClock().getMillis() - LeaseGrant.EXPIRY_WAIT_MILLIS > startMillis;
   }
 
   /** Returns whether a majority of every grantor list of a cluster that is not Offline matches. */

@@ -25,7 +25,8 @@ final class StoreRenewals {
 
   /**
    * Passes the id of each of {@code servers} whose record can be read to {@code onTime}, with a
-   * monotonic time in milliseconds. It bounds every renewal before this server's last transaction.
+   * time of the wait clock in milliseconds. It bounds every renewal before this server's last
+   * transaction.
    */
   void readRenewalTimes(List<ServerInfo> servers, BiConsumer<Integer, Long> onTime) {
     observations.keySet().removeIf(id -> context.metadata().getTopology().findServer(id) == null);
@@ -37,7 +38,7 @@ final class StoreRenewals {
             Observation observation =
                 observations.merge(
                     server.id(),
-                    new Observation(document.version(), context.getMonotonicMillis()),
+                    new Observation(document.version(), context.waitClock().getMillis()),
                     (known, read) -> read.version() > known.version() ? read : known);
             onTime.accept(server.id(), observation.firstReadMillis());
           }

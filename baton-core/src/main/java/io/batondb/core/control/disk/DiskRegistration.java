@@ -11,7 +11,6 @@ import io.batondb.core.message.DiskRun;
 import io.batondb.protocol.Json;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -31,7 +30,7 @@ public final class DiskRegistration implements IdentityStore {
   private boolean updateDue;
 
   /** An earlier run may have renewed its lease until this one started. */
-  private long renewedAtNanos;
+  private long renewedAtMillis;
 
   DiskRegistration(
       ControlEnvironment environment,
@@ -44,7 +43,7 @@ public final class DiskRegistration implements IdentityStore {
     this.identity = identity;
     this.path = path;
     this.version = version;
-    renewedAtNanos = environment.scheduler().getNanoTime();
+    renewedAtMillis = environment.waitClock().getMillis();
   }
 
   @Override
@@ -101,7 +100,7 @@ public final class DiskRegistration implements IdentityStore {
     if (!isIdle()) {
       return false;
     }
-    renewedAtNanos = environment.scheduler().getNanoTime();
+    renewedAtMillis = environment.waitClock().getMillis();
     commitRecord(List.of(new RoleStore.Check(Documents.ROLES, roleVersion)), onCommitted);
     return true;
   }
@@ -112,8 +111,7 @@ public final class DiskRegistration implements IdentityStore {
 
   private void commitRecord(List<RoleStore.Operation> checks, Runnable onCommitted) {
     updating = true;
-    long renewalAgeMillis =
-        TimeUnit.NANOSECONDS.toMillis(environment.scheduler().getNanoTime() - renewedAtNanos);
+    long renewalAgeMillis = environment.waitClock().getMillis() - renewedAtMillis;
     var operations = new ArrayList<>(checks);
     operations.add(
         Documents.put(

@@ -1,5 +1,6 @@
 package io.batondb.core.control.lease;
 
+import io.batondb.core.common.WaitClock;
 import io.batondb.core.control.metadata.MetadataCache;
 import io.batondb.core.control.peer.Peer;
 import io.batondb.core.control.peer.PeerNetwork;
@@ -8,7 +9,6 @@ import io.batondb.protocol.cluster.Role;
 import io.batondb.protocol.cluster.RoleRecord;
 import io.batondb.protocol.cluster.ServerInfo;
 import io.batondb.protocol.runtime.Scheduler;
-import java.util.concurrent.TimeUnit;
 import java.util.function.IntToLongFunction;
 import java.util.function.ToLongFunction;
 
@@ -16,24 +16,30 @@ import java.util.function.ToLongFunction;
 public final class GrantorQuorum {
   private final ServerInfo self;
   private final Scheduler scheduler;
+  private final WaitClock waitClock;
   private final MetadataCache metadata;
   private final PeerNetwork peers;
   private long ageRoleVersion;
-  private long ageStartNanos;
+  private long ageStartMillis;
 
   public GrantorQuorum(
-      ServerInfo self, Scheduler scheduler, MetadataCache metadata, PeerNetwork peers) {
+      ServerInfo self,
+      Scheduler scheduler,
+      WaitClock waitClock,
+      MetadataCache metadata,
+      PeerNetwork peers) {
     this.self = self;
     this.scheduler = scheduler;
+    this.waitClock = waitClock;
     this.metadata = metadata;
     this.peers = peers;
-    ageStartNanos = scheduler.getNanoTime();
+    ageStartMillis = waitClock.getMillis();
   }
 
   /** The response to a heartbeat of the other cluster may renew a lease there. */
   public void recordHeartbeat(int serverId) {
     if (!peers.getPeer(serverId).getServer().cluster().equals(self.cluster())) {
-      ageStartNanos = scheduler.getNanoTime();
+      ageStartMillis = waitClock.getMillis();
     }
   }
 
@@ -90,7 +96,7 @@ public final class GrantorQuorum {
         roles.version() == ageRoleVersion + 1
             && roles.getRole(self.cluster()) == Role.STANDBY_TO_ACTIVE;
     if (roles.version() != ageRoleVersion && !beginsFailover) {
-      ageStartNanos = scheduler.getNanoTime();
+      ageStartMillis = waitClock.getMillis();
     }
     ageRoleVersion = roles.version();
   }
@@ -98,7 +104,7 @@ public final class GrantorQuorum {
   public PeerMessage.RemoteHeartbeatAge getRemoteHeartbeatAge() {
     followRoleVersion();
     return new PeerMessage.RemoteHeartbeatAge(
-        ageRoleVersion, TimeUnit.NANOSECONDS.toMillis(scheduler.getNanoTime() - ageStartNanos));
+        ageRoleVersion, waitClock.getMillis() - ageStartMillis);
   }
 
   public void recordHeartbeatAge(int serverId, PeerMessage.RemoteHeartbeatAge heartbeatAge) {

@@ -1,5 +1,6 @@
 package io.batondb.core.control.peer;
 
+import io.batondb.core.common.WaitClock;
 import io.batondb.core.control.port.ControlEnvironment;
 import io.batondb.core.message.PeerMessage;
 import io.batondb.protocol.Message;
@@ -35,6 +36,7 @@ public final class Peer {
 
   private final ServerInfo server;
   private final Scheduler scheduler;
+  private final WaitClock waitClock;
   private final List<Channel> channels;
   private PeerMessage.@Nullable Heartbeat heartbeat;
   private long heardAtNanos;
@@ -43,7 +45,11 @@ public final class Peer {
   private long stallCount;
   private long grantNanos = Long.MIN_VALUE;
   private PeerMessage.RemoteHeartbeatAge heartbeatAge = new PeerMessage.RemoteHeartbeatAge(0, 0);
-  private long ageReportedAtNanos;
+
+  /** On {@link #waitClock}, like {@link #heardAtMillis}. */
+  private long ageReportedAtMillis;
+
+  private long heardAtMillis;
 
   /** {@code onDisconnect} runs when Raft messages to the server may have been lost. */
   Peer(
@@ -53,6 +59,8 @@ public final class Peer {
       Runnable onDisconnect) {
     this.server = server;
     scheduler = environment.scheduler();
+    waitClock = environment.waitClock();
+    heardAtMillis = waitClock.getMillis();
     heardAtNanos = scheduler.getNanoTime();
     channels =
         Stream.of(Lane.values())
@@ -90,6 +98,7 @@ public final class Peer {
   /** {@code runId} and {@code roleVersion} are this server's. */
   void recordHeartbeat(PeerMessage.Heartbeat received, long runId, long roleVersion) {
     heartbeat = received;
+    heardAtMillis = waitClock.getMillis();
     heardAtNanos = scheduler.getNanoTime();
     if (received.echo().runId() != runId) {
       return;
@@ -122,7 +131,7 @@ public final class Peer {
 
   public void recordHeartbeatAge(PeerMessage.RemoteHeartbeatAge reported) {
     heartbeatAge = reported;
-    ageReportedAtNanos = scheduler.getNanoTime();
+    ageReportedAtMillis = waitClock.getMillis();
   }
 
   /**
@@ -131,8 +140,7 @@ public final class Peer {
    */
   public long getRemoteHeartbeatAgeMillis(long roleVersion) {
     return heartbeatAge.roleVersion() == roleVersion
-        ? heartbeatAge.millis()
-            + TimeUnit.NANOSECONDS.toMillis(scheduler.getNanoTime() - ageReportedAtNanos)
+        ? heartbeatAge.millis() + waitClock.getMillis() - ageReportedAtMillis
         : 0;
   }
 
@@ -156,6 +164,11 @@ public final class Peer {
 
   long getHeartbeatAgeNanos() {
     return scheduler.getNanoTime() - heardAtNanos;
+  }
+
+  /** Returns the heartbeat's age on the {@link WaitClock}. */
+  long getMinHeartbeatAgeMillis() {
+    return waitClock.getMillis() - heardAtMillis;
   }
 
   long getStallCount() {

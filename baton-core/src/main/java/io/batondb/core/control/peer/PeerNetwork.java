@@ -204,11 +204,14 @@ public final class PeerNetwork implements PeerChannels {
     return findRecentHeartbeat(serverId) != null;
   }
 
-  /** Returns the time since the last heartbeat of a peer, or since this server learned of it. */
+  /**
+   * Returns the wait clock's time since a peer's last heartbeat, or since this server learned of
+   * it.
+   */
   public long getHeartbeatAgeMillis(int serverId) {
     // A server whose data has been discarded adds no peers until its restart.
     Peer peer = peers.get(serverId);
-    return peer == null ? 0 : TimeUnit.NANOSECONDS.toMillis(peer.getHeartbeatAgeNanos());
+    return peer == null ? 0 : peer.getMinHeartbeatAgeMillis();
   }
 
   public boolean isAnyAlive(String cluster) {
@@ -217,8 +220,7 @@ public final class PeerNetwork implements PeerChannels {
 
   /** Returns the time since this server last heard from {@code cluster}. */
   public long getClusterHeartbeatAgeMillis(String cluster) {
-    return TimeUnit.NANOSECONDS.toMillis(
-        getPeers(cluster).mapToLong(Peer::getHeartbeatAgeNanos).min().orElseThrow());
+    return getPeers(cluster).mapToLong(Peer::getMinHeartbeatAgeMillis).min().orElseThrow();
   }
 
   @Override

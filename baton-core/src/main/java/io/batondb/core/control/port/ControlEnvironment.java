@@ -1,5 +1,6 @@
 package io.batondb.core.control.port;
 
+import io.batondb.core.common.WaitClock;
 import io.batondb.core.port.ServerLog;
 import io.batondb.protocol.runtime.Scheduler;
 import io.batondb.protocol.runtime.Transport;
@@ -13,6 +14,7 @@ import java.util.function.BooleanSupplier;
  */
 public record ControlEnvironment(
     Scheduler scheduler,
+    WaitClock waitClock,
     Transport transport,
     ServerLog logStore,
     RoleStore roleStore,

@@ -104,10 +104,10 @@ final class RecoverySteps {
                 .filter(recovery -> recovery.owner() && recovery.stage() == Stage.FENCING)
                 .allMatch(PartitionRecovery::poweredOff))) {
       confirmedIncarnation = incarnation;
-      confirmedAtMillis = context.getMonotonicMillis();
+      confirmedAtMillis = context.waitClock().getMillis();
     }
     return confirmedIncarnation == incarnation
-        && context.getMonotonicMillis() - confirmedAtMillis > LeaseGrant.EXPIRY_WAIT_MILLIS;
+        && context.waitClock().getMillis() - confirmedAtMillis > LeaseGrant.EXPIRY_WAIT_MILLIS;
   }
 
   private Optional<PartitionRecovery> findNextStage(

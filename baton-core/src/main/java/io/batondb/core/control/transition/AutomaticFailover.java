@@ -62,13 +62,13 @@ public final class AutomaticFailover {
     RoleRecord roles = context.metadata().getRoles();
     FailoverPolicy policy = context.metadata().getFailoverPolicy();
     if (!policy.automatic()) {
-      decidedAtMillis = context.getMonotonicMillis();
+      decidedAtMillis = context.waitClock().getMillis();
     }
     if (context.getRole() != Role.STANDBY
         || !context.election().isController()
         || !context.clock().isSynchronized()
         || context.peers().isAnyAlive(roles.getOwner())) {
-      aliveAtMillis = context.getMonotonicMillis();
+      aliveAtMillis = context.waitClock().getMillis();
       ownerHeartbeatAgeMillis = 0;
     } else if (!deciding) {
       deciding = true;
@@ -89,7 +89,7 @@ public final class AutomaticFailover {
   }
 
   private void startIfUnresponsive(RoleRecord roles, FailoverPolicy policy) {
-    long nowMillis = context.getMonotonicMillis();
+    long nowMillis = context.waitClock().getMillis();
     ownerHeartbeatAgeMillis = nowMillis - aliveAtMillis;
     if (policy.automatic()
         && Math.min(ownerHeartbeatAgeMillis, nowMillis - decidedAtMillis)
@@ -103,7 +103,7 @@ public final class AutomaticFailover {
   private void recordActivity(int serverId, RoleStore.@Nullable Document document) {
     if (document == null
         || !Objects.equals(recordVersions.put(serverId, document.version()), document.version())) {
-      aliveAtMillis = context.getMonotonicMillis();
+      aliveAtMillis = context.waitClock().getMillis();
     }
     if (document != null && document.version() > 0) {
       lastRecordTimeMillis =
@@ -127,7 +127,7 @@ public final class AutomaticFailover {
                 .orElse(0);
     if (lossMillis > policy.maxLossMillis()) {
       deciding = false;
-      decidedAtMillis = context.getMonotonicMillis();
+      decidedAtMillis = context.waitClock().getMillis();
       LOGGER.warn(
           "cluster={} is silent, but a failover could lose {} ms of writes; maxLossMillis={}",
           roles.getOwner(),
@@ -148,7 +148,7 @@ public final class AutomaticFailover {
         new Responder(
             response -> {
               deciding = false;
-              decidedAtMillis = context.getMonotonicMillis();
+              decidedAtMillis = context.waitClock().getMillis();
               LOGGER.warn(
                   "automatic failover to cluster={}: {}",
                   context.getCluster(),

@@ -49,7 +49,7 @@ final class LeaseExpiry {
       if (!context.grantors().haveGrantorsConfirmed(context.getCluster(), roles.version())) {
         return false;
       }
-      confirmedAtMillis = context.getMonotonicMillis();
+      confirmedAtMillis = context.waitClock().getMillis();
       // The grantors' reports have their silence.
       controller.withStatus(roles, _ -> {});
     }
@@ -59,7 +59,7 @@ final class LeaseExpiry {
   }
 
   private boolean hasExpired(long startMillis) {
-    return context.getMonotonicMillis() - LeaseGrant.EXPIRY_WAIT_MILLIS > startMillis;
+    return context.waitClock().getMillis() - LeaseGrant.EXPIRY_WAIT_MILLIS > startMillis;
   }
 
   /** The transaction makes the reads include every renewal, and the topology every server. */
@@ -102,7 +102,7 @@ final class LeaseExpiry {
     }
     return document.version() == 0
         ? Long.MIN_VALUE
-        : context.getMonotonicMillis()
+        : context.waitClock().getMillis()
             - Json.decode(document.data(), ServerRecord.class).renewalAgeMillis();
   }
 }
