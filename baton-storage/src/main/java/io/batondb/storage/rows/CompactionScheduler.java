@@ -1,16 +1,21 @@
 package io.batondb.storage.rows;
 
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 import org.rocksdb.LevelMetaData;
 import org.rocksdb.RocksDBException;
 
 /**
- * Chooses the next job of the reclaim thread: an estimate of garbage, or one of the {@link
- * ManualCompactions}. At most one job is pending. It runs on the flush thread.
+ * Chooses the next round of background jobs: an estimate of garbage, the sweeps and compactions of
+ * all families that an estimate calls for, or one of the other {@link ManualCompactions}. It runs
+ * on the flush thread.
  */
 final class CompactionScheduler {
   /** A full compaction is worth its cost once deletes hide this share of a family. */
@@ -18,6 +23,9 @@ final class CompactionScheduler {
 
   /** An {@link OverwriteSweep} precedes a compaction if this share of the garbage needs it. */
   private static final double SWEEP_GARBAGE_SHARE = 0.25;
+
+  /** Below the limit, so that a round also covers the overwrites that arrive during it. */
+  private static final double TARGET_GARBAGE_SHARE = 0.1;
 
   private static final int CHECKS_PER_WINDOW = 4;
 
@@ -29,15 +37,20 @@ final class CompactionScheduler {
 
   private static final int MAX_UNMERGED_RUN_COUNT = 2;
   private static final long RETRY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(10);
+  private static final long SWEEP_POLL_MILLIS = 20;
   private static final long COLLECTING_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   private final RowFiles files;
   private final GarbageMonitor garbage;
   private final Consumer<Workers.Task> runNow;
   private final Consumer<Workers.Task> runAfterOpenViews;
-  private @Nullable OverwriteSweep sweep;
+  private final List<Consumer<Workers.Task>> sweepThreads;
+  private int sweepCount;
+  private final Queue<Family> sweptFamilies = new ConcurrentLinkedQueue<>();
   private long collectedAtNanos = System.nanoTime() - COLLECTING_NANOS;
-  private volatile boolean jobPending;
+
+  /** At most one per family. */
+  private final AtomicInteger pendingJobCount = new AtomicInteger();
 
   /** Whether no garbage has been collected since the last estimate. */
   private boolean estimatesFresh;
@@ -45,12 +58,14 @@ final class CompactionScheduler {
   /** A merge of small runs does not wait for a job, which may itself wait long for a view. */
   private volatile boolean mergePending;
 
-  /** Both consumers run their task on the reclaim thread. */
+  /** {@code runNow} and {@code runAfterOpenViews} run their task on the reclaim thread. */
   CompactionScheduler(
       RowFiles files,
       GarbageMonitor garbage,
       Consumer<Workers.Task> runNow,
-      Consumer<Workers.Task> runAfterOpenViews) {
+      Consumer<Workers.Task> runAfterOpenViews,
+      List<Consumer<Workers.Task>> sweepThreads) {
+    this.sweepThreads = sweepThreads;
     this.files = files;
     this.garbage = garbage;
     this.runNow = runNow;
@@ -61,8 +76,7 @@ final class CompactionScheduler {
    * Returns whether garbage was collected so recently that the next job may be due at any moment.
    */
   boolean isCollecting() {
-    return (sweep != null && !sweep.isComplete())
-        || System.nanoTime() - collectedAtNanos < COLLECTING_NANOS;
+    return System.nanoTime() - collectedAtNanos < COLLECTING_NANOS;
   }
 
   /** Does one bounded step of work. */
@@ -70,11 +84,15 @@ final class CompactionScheduler {
     if (!mergePending) {
       mergeRunsWithoutSpace();
     }
-    if (sweep != null) {
-      sweep.runStep();
+    for (Family family = sweptFamilies.poll(); family != null; family = sweptFamilies.poll()) {
+      family.estimate = new GarbageSampler.Estimate(family.estimate.garbageBytes(), 0);
+      if (!family.dropped && canCompact(family)) {
+        compactFamily(family, true);
+      }
+      pendingJobCount.decrementAndGet();
     }
-    if (!jobPending) {
-      startNextJob();
+    if (pendingJobCount.get() == 0) {
+      startNextRound();
     }
   }
 
@@ -97,52 +115,76 @@ final class CompactionScheduler {
     }
   }
 
-  private void startNextJob() throws RocksDBException {
-    if (sweep != null && sweep.isComplete()) {
-      Family family = sweep.getFamily();
-      family.estimate = new GarbageSampler.Estimate(family.estimate.garbageBytes(), 0);
-      sweep = null;
-      if (!family.dropped && canCompact(family)) {
-        compactFamily(family);
+  private void startNextRound() throws RocksDBException {
+    // A compaction precedes the next estimate, which continuous overwrites always make due.
+    if (garbage.hasExcessGarbage() && (estimatesFresh || !garbage.isSamplingDue())) {
+      List<Family> worstFamilies = findWorstFamilies();
+      if (!worstFamilies.isEmpty()) {
+        estimatesFresh = false;
+        worstFamilies.forEach(this::collectGarbage);
         return;
       }
-    }
-    // A compaction precedes the next estimate, which continuous overwrites always make due.
-    Family worst = sweep == null && garbage.hasExcessGarbage() ? findWorstFamily() : null;
-    if (worst != null && (estimatesFresh || !garbage.isSamplingDue())) {
-      estimatesFresh = false;
-      if (worst.estimate.crossFamilyBytes() > SWEEP_GARBAGE_SHARE * worst.getGarbageBytes()) {
-        sweep = new OverwriteSweep(files, runNow, worst);
-      } else {
-        compactFamily(worst);
-      }
-      return;
     }
     for (Family family : files.listFamilies()) {
       if ((hasManyDeletes(family) || isUnmergedCompleteWindow(family)) && canCompact(family)) {
-        compactFamily(family);
+        compactFamily(family, false);
         return;
       }
     }
-    if (sweep == null && garbage.isSamplingDue()) {
+    if (garbage.isSamplingDue()) {
       estimatesFresh = true;
       startJob(runNow, garbage.createSamplingTask());
     }
   }
 
-  /** Returns the family whose compaction frees the most per written byte, among those that fit. */
-  private @Nullable Family findWorstFamily() throws RocksDBException {
-    Family worst = null;
-    // A store above the limit has such a family, so none below it is worth a rewrite.
-    double maxShare = GarbageMonitor.MAX_GARBAGE_SHARE;
+  /**
+   * Returns enough families to reach {@link #TARGET_GARBAGE_SHARE}: those that fit, and whose
+   * compaction frees the most per written byte.
+   */
+  private List<Family> findWorstFamilies() throws RocksDBException {
+    List<Map.Entry<Family, Double>> shares = new ArrayList<>();
     for (Family family : files.listFamilies()) {
       double share = (double) family.getGarbageBytes() / Math.max(1, files.getSizeBytes(family));
-      if (share > maxShare && canCompact(family)) {
-        worst = family;
-        maxShare = share;
+      // A store above the limit has such a family, so none below it is worth a rewrite.
+      if (share > GarbageMonitor.MAX_GARBAGE_SHARE && canCompact(family)) {
+        shares.add(Map.entry(family, share));
       }
     }
-    return worst;
+    shares.sort(Map.Entry.comparingByValue());
+    List<Family> worstFamilies = new ArrayList<>();
+    double excessBytes = files.getGarbageBytes() - TARGET_GARBAGE_SHARE * files.getTotalBytes();
+    while (excessBytes > 0 && !shares.isEmpty()) {
+      worstFamilies.add(shares.removeLast().getKey());
+      excessBytes -= worstFamilies.getLast().getGarbageBytes();
+    }
+    return worstFamilies;
+  }
+
+  private void collectGarbage(Family family) {
+    if (family.estimate.crossFamilyBytes() > SWEEP_GARBAGE_SHARE * family.getGarbageBytes()) {
+      collectedAtNanos = System.nanoTime();
+      pendingJobCount.incrementAndGet();
+      continueSweep(
+          family,
+          new OverwriteSweep(files, runNow, family),
+          sweepThreads.get(Math.floorMod(sweepCount++, sweepThreads.size())));
+    } else {
+      compactFamily(family, true);
+    }
+  }
+
+  /** Each step is a task of its own, so that dropped families are closed in between. */
+  private void continueSweep(Family family, OverwriteSweep sweep, Consumer<Workers.Task> thread) {
+    thread.accept(() -> {
+      if (!sweep.runStep()) {
+        Thread.sleep(SWEEP_POLL_MILLIS);
+      }
+      if (sweep.isComplete()) {
+        sweptFamilies.add(family);
+      } else {
+        continueSweep(family, sweep, thread);
+      }
+    });
   }
 
   private static boolean isAvailable(Family family) {
@@ -185,7 +227,7 @@ final class CompactionScheduler {
         && levels.getLast().size() < MERGED_WINDOW_SHARE * sizeBytes;
   }
 
-  private void compactFamily(Family family) {
+  private void compactFamily(Family family, boolean urgent) {
     long garbageBytes = family.getGarbageBytes();
     family.estimate = new GarbageSampler.Estimate(garbageBytes, family.estimate.crossFamilyBytes());
     family.deletedBytes = 0;
@@ -196,7 +238,9 @@ final class CompactionScheduler {
         runAfterOpenViews,
         () -> {
           long remainingBytes = family.estimate.crossFamilyBytes();
-          if (files.getManualCompactions().compactFamily(family, garbageBytes - remainingBytes)) {
+          if (files
+              .getManualCompactions()
+              .compactFamily(family, garbageBytes - remainingBytes, urgent)) {
             family.estimate = new GarbageSampler.Estimate(remainingBytes, remainingBytes);
           } else {
             family.retryAtNanos = System.nanoTime() + RETRY_DELAY_NANOS;
@@ -205,10 +249,10 @@ final class CompactionScheduler {
   }
 
   private void startJob(Consumer<Workers.Task> executor, Workers.Task job) {
-    jobPending = true;
+    pendingJobCount.incrementAndGet();
     executor.accept(() -> {
       job.run();
-      jobPending = false;
+      pendingJobCount.decrementAndGet();
     });
   }
 }

@@ -1,7 +1,7 @@
 package io.batondb.storage.rows;
 
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.RocksDBException;
 import org.slf4j.Logger;
@@ -14,9 +14,10 @@ final class Family {
   private final FamilyName name;
   private final int generation;
   private final ColumnFamilyHandle handle;
+  private final ReentrantReadWriteLock changeLock = new ReentrantReadWriteLock(true);
 
   /** The segments that may have rows here. */
-  private final Set<Long> segmentIds = ConcurrentHashMap.newKeySet();
+  private final Set<Long> segmentIds = new IdSet();
 
   /**
    * An estimate of the bytes that deletes hide, and that only a compaction frees. Only the flush
@@ -54,6 +55,11 @@ final class Family {
 
   ColumnFamilyHandle getHandle() {
     return handle;
+  }
+
+  /** Ingestions and drops share this lock, and an {@link OverwriteSweep} holds it exclusively. */
+  ReentrantReadWriteLock getChangeLock() {
+    return changeLock;
   }
 
   Set<Long> getSegmentIds() {

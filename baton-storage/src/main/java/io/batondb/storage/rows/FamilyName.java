@@ -52,6 +52,11 @@ record FamilyName(int shard, long windowMicros, long endMicros) {
     return shard == SHARED_SHARD || shard == getShard(segmentId);
   }
 
+  /** Returns whether this is a window that ends before the window {@code other} starts. */
+  boolean precedes(FamilyName other) {
+    return other.isWindow() && endMicros <= other.endMicros - other.windowMicros;
+  }
+
   boolean isWindow() {
     return windowMicros > 0;
   }

@@ -5,12 +5,12 @@ import io.batondb.core.port.RowBatch;
 import io.batondb.core.port.RowStoreMetrics;
 import io.batondb.protocol.Batcher;
 import io.batondb.protocol.schema.RowBlock;
+import io.netty.util.collection.IntObjectHashMap;
+import io.netty.util.collection.IntObjectMap;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
@@ -22,8 +22,8 @@ import org.rocksdb.RocksDBException;
  * thread calls it.
  *
  * <p>Flushes are numbered, and each writes one file per column family. Normally one is open. A
- * segment that has been sealed for a snapshot continues in the next, so that the view after a flush
- * has exactly the snapshot's rows, and no snapshot retains heap.
+ * keyspace that has been sealed for a snapshot continues in the next, so that the view after a
+ * flush has exactly the snapshot's rows, and no snapshot retains heap.
  */
 final class FlushPipeline {
   private static final int MAX_OPEN_FLUSHES = 4;
@@ -56,6 +56,7 @@ final class FlushPipeline {
    */
   private final List<Flush> pendingFlushes = new ArrayList<>();
 
+  private final IntObjectMap<Shared<WriteBuffer>> writableBuffers = new IntObjectHashMap<>();
   private final Batcher<Long> unreferencedSegmentIds;
   private long firstPendingNumber = 1;
   private long firstOpenNumber = 1;
@@ -67,7 +68,7 @@ final class FlushPipeline {
   private volatile RowStoreMetrics.Disk diskMetrics = RowStoreMetrics.Disk.NONE;
 
   private static final class Flush {
-    final Map<Integer, Shared<WriteBuffer>> buffersByKeyspace = new HashMap<>();
+    final IntObjectMap<Shared<WriteBuffer>> buffersByKeyspace = new IntObjectHashMap<>();
     final List<Segment> segments = new ArrayList<>();
     final List<Runnable> callbacks = new ArrayList<>();
     @Nullable StoreMetadata metadata;
@@ -122,19 +123,14 @@ final class FlushPipeline {
    * Buffers the mutations of {@code batch}, or a removal of each of their keys if {@code removal}
    * is set.
    */
-  void appendBatch(Segment segment, RowBatch batch, boolean removal) {
-    WriteBuffer buffer = segment.getWritableBuffer();
-
-    if (buffer == null) {
-      buffer = openBuffer(segment);
-    }
+  void appendBatch(WriteBuffer buffer, RowBatch batch, boolean removal) {
     RowArena arena = buffer.getArena();
     long previousBytes = arena.getRowCount() == 0 ? 0 : arena.getMemoryBytes();
     int rowIndex = 0;
     for (RowBlock.Reader reader = batch.rows().createReader(); reader.advance(); rowIndex++) {
       byte kind = reader.isDelete() ? RowFormat.KIND_TOMBSTONE : RowFormat.KIND_PUT;
       arena.appendRow(
-          segment.getTag(),
+          batch.tableId(),
           batch.rows().data(),
           reader,
           reader.getVersion(batch.version()),
@@ -154,23 +150,38 @@ final class FlushPipeline {
     }
   }
 
-  private WriteBuffer openBuffer(Segment segment) {
-    long flushNumber = Math.max(firstOpenNumber, segment.getLastFlushNumber() + 1);
-    Shared<WriteBuffer> buffer = getBuffer(flushNumber, segment);
-    getFlush(flushNumber).segments.add(segment);
+  /** Must precede the first row of {@code segment} in {@code buffer}. */
+  void addSegment(Segment segment, Shared<WriteBuffer> buffer) {
+    getFlush(buffer.get().getFlushNumber()).segments.add(segment);
     segment.addBuffer(buffer);
-    return buffer.get();
   }
 
-  private Shared<WriteBuffer> getBuffer(long flushNumber, Segment segment) {
-    return getFlush(flushNumber)
-        .buffersByKeyspace
-        .computeIfAbsent(
-            segment.getKeyspace(),
-            _ ->
-                new Shared<>(
-                    new WriteBuffer(flushNumber, chunkPool),
-                    released -> released.getArena().releaseChunks()));
+  /** Returns the buffer for the next batch of {@code keyspace}. */
+  Shared<WriteBuffer> getWritableBuffer(int keyspace) {
+    Shared<WriteBuffer> buffer = writableBuffers.get(keyspace);
+    return buffer != null ? buffer : openBuffer(keyspace);
+  }
+
+  private Shared<WriteBuffer> openBuffer(int keyspace) {
+    long flushNumber = firstOpenNumber;
+    while (getFlush(flushNumber).buffersByKeyspace.containsKey(keyspace)) {
+      flushNumber++;
+    }
+    Shared<WriteBuffer> buffer =
+        new Shared<>(
+            new WriteBuffer(flushNumber, chunkPool),
+            released -> released.getArena().releaseChunks());
+    getFlush(flushNumber).buffersByKeyspace.put(keyspace, buffer);
+    writableBuffers.put(keyspace, buffer);
+    return buffer;
+  }
+
+  /**
+   * Makes the next write of {@code keyspace} start a new buffer, in a later flush. A drop needs
+   * that too, because a buffer tells its segments apart by their table.
+   */
+  void sealBuffer(int keyspace) {
+    writableBuffers.remove(keyspace);
   }
 
   private long getEndNumber() {
@@ -208,17 +219,17 @@ final class FlushPipeline {
       Flush flush = getFlush(firstOpenNumber);
       List<FlushWriter.Input> inputs = new ArrayList<>();
       for (Segment segment : flush.segments) {
-        segment.sealBuffer();
+
         inputs.add(
             new FlushWriter.Input(
                 segment.getId(),
-                segment.getTag(),
                 segment.getTableId(),
-                getBuffer(firstOpenNumber, segment).get(),
+                flush.buffersByKeyspace.get(segment.getKeyspace()).get(),
                 segment.getRetention()));
       }
       flushThread.execute(workers.guardTask(() -> writeFiles(inputs, flush.metadata)));
     }
+    writableBuffers.clear();
     openBytes = 0;
   }
 

@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.locks.Lock;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDBException;
@@ -63,8 +64,7 @@ final class FlushWriter implements AutoCloseable {
   }
 
   /** The buffered mutations of one segment, and its retention when they were sealed. */
-  record Input(
-      long segmentId, int segmentTag, int tableId, WriteBuffer buffer, Retention retention) {
+  record Input(long segmentId, int tableId, WriteBuffer buffer, Retention retention) {
     /** Returns the rule by which the rows go to windows, or null if they are permanent. */
     @Nullable ExpiryRule findWindowRule() {
       ExpiryRule rule = retention.rule();
@@ -126,9 +126,25 @@ final class FlushWriter implements AutoCloseable {
                 .filter(output -> output.family == null)
                 .map(output -> output.name)
                 .toList());
+    // Between two ingestions, a removed row could supersede its replacement in another family.
+    List<Lock> locks = new ArrayList<>();
     for (Output output : openOutputs) {
       Family family =
           output.family != null ? output.family : Objects.requireNonNull(created.get(output.name));
+      output.family = family;
+      locks.add(family.getChangeLock().readLock());
+    }
+    locks.forEach(Lock::lock);
+    try {
+      return ingestLockedFiles();
+    } finally {
+      locks.forEach(Lock::unlock);
+    }
+  }
+
+  private boolean ingestLockedFiles() throws IOException, RocksDBException {
+    for (Output output : openOutputs) {
+      Family family = Objects.requireNonNull(output.family);
       family.getSegmentIds().addAll(output.segmentIds);
       try {
         files.ingestFile(family, Objects.requireNonNull(output.file));
@@ -151,7 +167,7 @@ final class FlushWriter implements AutoCloseable {
     WindowLayout layout = largeTables.findLayout(input);
     long nowMicros =
         Math.max(input.retention().timeMicros(), input.buffer().getArena().getMaxVersion());
-    RowCursor cursor = input.buffer().sortAllRows().openCursor(input.segmentTag(), KeyInterval.ALL);
+    RowCursor cursor = input.buffer().sortAllRows().openCursor(input.tableId(), KeyInterval.ALL);
     List<Output> olderOutputs = null;
     Output target = null;
     byte[] keyPrefix = RowFormat.createFileKey(segmentId, new byte[0], 0, 0);

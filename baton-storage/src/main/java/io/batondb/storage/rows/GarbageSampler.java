@@ -6,11 +6,14 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.ToDoubleFunction;
+import org.rocksdb.PerfContext;
+import org.rocksdb.PerfLevel;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.SstFileMetaData;
 import org.rocksdb.SstFileReader;
 import org.rocksdb.SstFileReaderIterator;
+import org.rocksdb.TableProperties;
 
 /**
  * Estimates the garbage of one family, on the reclaim thread. In short key ranges at equal
@@ -156,24 +159,38 @@ final class GarbageSampler {
     try (SstFileReader reader = files.createFileReader();
         ReadOptions options = ScanCursor.createOptions(MAX_FILE_ROWS)) {
       reader.open(Path.of(table.path(), table.fileName()).toString());
+      TableProperties properties = reader.getTableProperties();
+      long meanEntryBytes =
+          (properties.getRawKeySize() + properties.getRawValueSize())
+              / Math.max(1, properties.getNumEntries());
       try (SstFileReaderIterator iterator = reader.newIterator(options)) {
         for (Sample sample : overlapping) {
-          sample.storedBytes += sumRowBytes(iterator, sample);
+          sample.storedBytes += sumRowBytes(iterator, sample, meanEntryBytes);
         }
       }
     }
   }
 
-  private static long sumRowBytes(SstFileReaderIterator iterator, Sample sample) {
+  /**
+   * A compaction keeps the versions that an open view needs, and the iterator hides them. RocksDB
+   * counts all entries of a key only in reverse.
+   */
+  private long sumRowBytes(SstFileReaderIterator iterator, Sample sample, long meanEntryBytes) {
+    files.getDatabase().setPerfLevel(PerfLevel.ENABLE_COUNT);
+    PerfContext counters = files.getDatabase().getPerfContext();
     long byteCount = 0;
-    iterator.seek(sample.startKey);
+    long passedCount = counters.getInternalKeySkippedCount();
+    iterator.seekForPrev(sample.lastKey);
     for (int rowCount = 0; rowCount < MAX_FILE_ROWS && iterator.isValid(); rowCount++) {
       byte[] key = iterator.key();
-      if (Arrays.compareUnsigned(key, sample.lastKey) > 0) {
+      if (Arrays.compareUnsigned(key, sample.startKey) < 0) {
         break;
       }
       byteCount += key.length - RowFormat.SEGMENT_ID_BYTES + iterator.value().length;
-      iterator.next();
+      long entryCount = counters.getInternalKeySkippedCount() - passedCount;
+      passedCount += entryCount;
+      byteCount += Math.max(0, entryCount - 1) * meanEntryBytes;
+      iterator.prev();
     }
     return byteCount;
   }

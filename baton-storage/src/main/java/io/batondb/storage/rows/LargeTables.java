@@ -1,11 +1,12 @@
 package io.batondb.storage.rows;
 
 import io.batondb.protocol.schema.ExpiryRule;
-import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.SequencedSet;
-import java.util.stream.Collectors;
+import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDBException;
 
@@ -19,6 +20,7 @@ final class LargeTables {
   private static final int MAX_TABLE_COUNT = 4;
 
   private static final int MIN_SIZE_IN_BUFFERS = 4;
+  private static final int SAMPLE_ROWS_PER_BUFFER = 4;
 
   /** No table is added from this count on, because each new family rewrites the options of all. */
   private static final int MAX_FAMILY_COUNT = 512;
@@ -47,19 +49,17 @@ final class LargeTables {
 
   /** Examines the table with windows that has the most bytes in {@code inputs}. */
   void updateTables(List<FlushWriter.Input> inputs) throws RocksDBException {
-    List<FlushWriter.Input> tableInputs =
-        inputs.stream()
-            .filter(input -> input.findWindowRule() != null)
-            .collect(Collectors.groupingBy(FlushWriter.Input::tableId))
-            .values()
-            .stream()
-            .max(Comparator.comparingLong(LargeTables::sumBufferBytes))
-            .orElse(null);
-    if (tableInputs == null) {
-      return;
+    Map<Integer, Long> bytesByTable = estimateTableBytes(inputs);
+    int tableId = 0;
+    long maxBytes = -1;
+    for (FlushWriter.Input input : inputs) {
+      long byteCount = bytesByTable.getOrDefault(input.tableId(), 0L);
+      if (byteCount > maxBytes && input.findWindowRule() != null) {
+        tableId = input.tableId();
+        maxBytes = byteCount;
+      }
     }
-    int tableId = tableInputs.getFirst().tableId();
-    if (tableIds.contains(tableId) || isLarge(tableInputs)) {
+    if (maxBytes >= 0 && (tableIds.contains(tableId) || isLarge(tableId, inputs))) {
       tableIds.addLast(tableId);
       if (tableIds.size() > MAX_TABLE_COUNT) {
         tableIds.removeFirst();
@@ -67,15 +67,31 @@ final class LargeTables {
     }
   }
 
-  private static long sumBufferBytes(List<FlushWriter.Input> inputs) {
-    return inputs.stream().mapToLong(input -> input.buffer().getArena().getMemoryBytes()).sum();
+  /** Samples rows, because the tables of a keyspace share its buffer. */
+  private static Map<Integer, Long> estimateTableBytes(List<FlushWriter.Input> inputs) {
+    Map<Integer, Long> bytesByTable = new HashMap<>();
+    var scratch = new StoredRow();
+    for (WriteBuffer buffer : inputs.stream().map(FlushWriter.Input::buffer).distinct().toList()) {
+      RowArena arena = buffer.getArena();
+      for (int count = 0; count < SAMPLE_ROWS_PER_BUFFER; count++) {
+        int row = ThreadLocalRandom.current().nextInt(arena.getRowCount());
+        long rowBytes = arena.loadRow(row, scratch).getByteCount();
+        bytesByTable.merge(
+            arena.getTableId(row),
+            rowBytes * arena.getRowCount() / SAMPLE_ROWS_PER_BUFFER,
+            Long::sum);
+      }
+    }
+    return bytesByTable;
   }
 
   /** Extrapolates from one segment, because hash partitioning gives all a similar size. */
-  private boolean isLarge(List<FlushWriter.Input> tableInputs) throws RocksDBException {
+  private boolean isLarge(int tableId, List<FlushWriter.Input> inputs) throws RocksDBException {
     if (!tableIds.isEmpty() && files.listFamilies().size() >= MAX_FAMILY_COUNT) {
       return false;
     }
+    List<FlushWriter.Input> tableInputs =
+        inputs.stream().filter(input -> input.tableId() == tableId).toList();
     long segmentId = tableInputs.getFirst().segmentId();
     byte[] start = RowFormat.createSegmentStart(segmentId);
     byte[] end = RowFormat.createSegmentStart(segmentId + 1);

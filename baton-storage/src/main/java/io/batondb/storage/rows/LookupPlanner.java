@@ -6,6 +6,8 @@ import io.batondb.protocol.schema.RowBlock;
 import io.batondb.protocol.schema.RowKeys;
 import io.batondb.protocol.schema.RowPage;
 import io.batondb.protocol.schema.RowRange;
+import io.netty.util.collection.IntObjectHashMap;
+import io.netty.util.collection.IntObjectMap;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -33,6 +35,8 @@ final class LookupPlanner {
 
   /** The least recently used first. */
   private final SequencedSet<TrackedKey> trackedKeys = new LinkedHashSet<>();
+
+  private final IntObjectMap<Integer> keyCountsByTable = new IntObjectHashMap<>();
 
   /** A read of the visible rows of one partition key, in the current state of the store. */
   record Lookup(
@@ -72,7 +76,13 @@ final class LookupPlanner {
     return trackedKeys.size();
   }
 
-  /** Must be called with every write. It reads no row unless the segment has a tracked key. */
+  boolean hasTrackedKeys(int tableId) {
+    return !trackedKeys.isEmpty() && keyCountsByTable.containsKey(tableId);
+  }
+
+  /**
+   * Must be called with every write to a table that {@linkplain #hasTrackedKeys has tracked keys}.
+   */
   void recordWrites(Segment segment, RowBlock rows) {
     if (!segment.hasTrackedKeys()) {
       return;
@@ -164,6 +174,8 @@ final class LookupPlanner {
     key.evicted = true;
     trackedKeys.remove(key);
     key.segment.removeTrackedKey(key.hash);
+    keyCountsByTable.computeIfPresent(
+        key.segment.getTableId(), (_, count) -> count == 1 ? null : count - 1);
   }
 
   private void completeLookup(Lookup lookup, int attempt, PageReader.Result result) {
@@ -194,6 +206,7 @@ final class LookupPlanner {
       key = new TrackedKey(segment, getHash(lookup), lookup.query().retention());
       segment.addTrackedKey(key.hash, key);
       trackedKeys.add(key);
+      keyCountsByTable.merge(segment.getTableId(), 1, Integer::sum);
     }
     return key;
   }

@@ -6,6 +6,7 @@ import java.util.stream.Gatherers;
 import org.rocksdb.CompactRangeOptions;
 import org.rocksdb.CompactionOptions;
 import org.rocksdb.CompressionType;
+import org.rocksdb.LevelMetaData;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.SstFileMetaData;
@@ -34,19 +35,49 @@ final class ManualCompactions implements AutoCloseable {
   }
 
   /**
-   * Merges {@code family} into one sorted run. With {@code garbageBytes} above 0 it uses all
-   * threads, because it must keep up with the overwrites.
+   * Merges {@code family} into one sorted run, which is {@code garbageBytes} smaller.
    *
+   * @param urgent whether it must keep up with overwrites. It then runs on the calling thread if it
+   *     can, because on a busy machine RocksDB's threads get almost no CPU.
    * @return false if the family is dropped or damaged, or the disk has too little space
    */
-  boolean compactFamily(Family family, long garbageBytes) throws RocksDBException {
+  boolean compactFamily(Family family, long garbageBytes, boolean urgent) throws RocksDBException {
     fullCompaction.setMaxSubcompactions(garbageBytes > 0 ? threadCount : 1);
     space.setGarbageCredit(garbageBytes);
     try {
       return runCompaction(
-          family, () -> database.compactRange(family.getHandle(), null, null, fullCompaction));
+          family,
+          () -> {
+            List<LevelMetaData> levels =
+                database.getColumnFamilyMetaData(family.getHandle()).levels();
+            List<SstFileMetaData> tables =
+                levels.stream().flatMap(level -> level.files().stream()).toList();
+            if (urgent
+                && !tables.isEmpty()
+                && tables.stream().noneMatch(SstFileMetaData::beingCompacted)) {
+              compactFiles(
+                  family,
+                  tables.stream().map(SstFileMetaData::fileName).toList(),
+                  levels.size() - 1);
+            } else {
+              database.compactRange(family.getHandle(), null, null, fullCompaction);
+            }
+          });
     } finally {
       space.setGarbageCredit(0);
+    }
+  }
+
+  private void compactFiles(Family family, List<String> names, int outputLevel)
+      throws RocksDBException {
+    try (var options = new CompactionOptions()) {
+      options.setCompression(CompressionType.ZSTD_COMPRESSION);
+      if (outputLevel > 0) {
+        options
+            .setOutputFileSizeLimit(RocksOptions.MAX_FILE_BYTES)
+            .setMaxSubcompactions(Math.ceilDiv(threadCount, 2));
+      }
+      database.compactFiles(options, family.getHandle(), names, outputLevel, 0, null);
     }
   }
 
@@ -68,12 +99,7 @@ final class ManualCompactions implements AutoCloseable {
             .stream()
             .map(SstFileMetaData::fileName)
             .toList();
-    try (var options = new CompactionOptions()) {
-      options.setCompression(CompressionType.ZSTD_COMPRESSION);
-      return names.size() > 1
-          && runCompaction(
-              family, () -> database.compactFiles(options, family.getHandle(), names, 0, 0, null));
-    }
+    return names.size() > 1 && runCompaction(family, () -> compactFiles(family, names, 0));
   }
 
   private static boolean runCompaction(Family family, Compaction compaction)
@@ -108,9 +134,10 @@ final class ManualCompactions implements AutoCloseable {
         };
   }
 
-  /** Makes a running {@link #compactFamily} end soon. Any thread may call this. */
+  /** Ends all compactions for good. Any thread may call this. */
   void cancelFullCompaction() {
     fullCompaction.setCanceled(true);
+    database.abortAllCompactions();
   }
 
   @Override

@@ -10,7 +10,8 @@ import org.rocksdb.RocksDBException;
  * to live by write time, the versions of a key lie in different windows, which no compaction
  * merges.
  *
- * <p>It may miss such a row, and never reports another.
+ * <p>It may miss such a row, and never reports another. It ignores earlier windows, which can
+ * supersede only rows that had expired when they were flushed.
  */
 final class OverwriteProbe implements AutoCloseable {
   /** A cursor that is further behind seeks, so that a denser family does not add work per row. */
@@ -31,6 +32,7 @@ final class OverwriteProbe implements AutoCloseable {
     otherFamilies =
         families.stream()
             .filter(family -> !family.equals(source) && !family.isDamaged())
+            .filter(family -> !family.getName().precedes(source.getName()))
             .filter(family -> family.getSegmentIds().contains(segmentId))
             .toList();
   }

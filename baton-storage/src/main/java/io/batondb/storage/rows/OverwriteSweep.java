@@ -5,14 +5,20 @@ import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.Lock;
 import java.util.function.Consumer;
 import org.rocksdb.RocksDBException;
 
 /**
- * Deletes the rows of one family that an {@link OverwriteProbe} finds. It runs on the flush thread,
- * so no row or removal can be ingested between the read of a key and its delete.
+ * Deletes the rows of one family that an {@link OverwriteProbe} finds. Each step holds the family's
+ * {@linkplain Family#getChangeLock lock}, so no row or removal can be ingested between the read of
+ * a key and its delete.
  */
 final class OverwriteSweep {
+  /** A step also ends when another thread waits for the lock. */
+  private static final long MAX_STEP_NANOS = TimeUnit.SECONDS.toNanos(1);
+
   private final RowFiles files;
   private final Family family;
   private final Deque<SegmentScan> scans = new ArrayDeque<>();
@@ -25,27 +31,37 @@ final class OverwriteSweep {
         .forEach(segmentId -> scans.add(new SegmentScan(files, reclaimThread, segmentId)));
   }
 
-  Family getFamily() {
-    return family;
-  }
-
   boolean isComplete() {
     return scans.isEmpty() || family.dropped || family.isDamaged();
   }
 
-  /** Continues for a bounded time, and ingests at most one file. */
-  void runStep() throws IOException, RocksDBException {
-    if (isComplete() || files.hasCompactionBacklog(family)) {
-      return;
-    }
-    try (TableWriter file = files.createFile()) {
-      writeDeletes(file);
-      if (file.getEntryCount() > 0) {
-        files.ingestFile(family, file);
+  /**
+   * Continues for a bounded time, and ingests at most one file.
+   *
+   * @return false if it must wait for a compaction or for the reclaim thread
+   */
+  boolean runStep() throws IOException, RocksDBException {
+    Lock lock = family.getChangeLock().writeLock();
+    lock.lock();
+    try {
+      if (isComplete()) {
+        return true;
+      }
+      if (scans.getFirst().isSeeking() || files.hasCompactionBacklog(family)) {
+        return false;
+      }
+      try (TableWriter file = files.createFile()) {
+        writeDeletes(file);
+        if (file.getEntryCount() > 0) {
+          files.ingestFile(family, file);
+        }
       }
     } catch (RocksDBException failure) {
       family.markDamaged(failure);
+    } finally {
+      lock.unlock();
     }
+    return true;
   }
 
   private void writeDeletes(TableWriter file) throws IOException, RocksDBException {
@@ -53,7 +69,10 @@ final class OverwriteSweep {
     long startNanos = System.nanoTime();
     while (!scans.isEmpty()
         && !scans.getFirst().isSeeking()
-        && System.nanoTime() - startNanos < SegmentScan.MAX_CHUNK_NANOS) {
+        && System.nanoTime() - startNanos
+            < (family.getChangeLock().hasQueuedThreads()
+                ? SegmentScan.MAX_CHUNK_NANOS
+                : MAX_STEP_NANOS)) {
       SegmentScan scan = scans.getFirst();
       try (var probe = new OverwriteProbe(files, families, family, scan.getSegmentId())) {
         scan.readChunk(

@@ -41,6 +41,8 @@ final class RocksOptions implements AutoCloseable {
 
   static final int MIN_MERGE_WIDTH = SORTED_RUN_TARGET / 2;
 
+  static final long MAX_FILE_BYTES = 1 << 30;
+
   private static final int BLOOM_BITS_PER_KEY = 10;
   private static final int BLOCK_BYTES = 8 << 10;
   private static final int MAX_OPEN_FILES = 4096;
@@ -165,7 +167,7 @@ final class RocksOptions implements AutoCloseable {
     options
         .setRateLimiter(compactionLimiter)
         .setMaxBackgroundJobs(MAX_BACKGROUND_JOBS)
-        .setTargetFileSizeBase(1 << 30)
+        .setTargetFileSizeBase(MAX_FILE_BYTES)
         .setLevel0FileNumCompactionTrigger(SORTED_RUN_TARGET)
         .setLevel0SlowdownWritesTrigger(DISABLED_STALL_TRIGGER)
         .setLevel0StopWritesTrigger(DISABLED_STALL_TRIGGER)

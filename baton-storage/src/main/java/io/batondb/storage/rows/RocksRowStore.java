@@ -148,19 +148,28 @@ public final class RocksRowStore implements RowStore, AutoCloseable {
 
   private void appendBatch(int keyspace, RowBatch batch, boolean removal) {
     if (batch.rows().length() > 0) {
-      Segment segment = catalog.getOrCreateSegment(keyspace, batch.tableId());
-      planner.recordWrites(segment, batch.rows());
-      pipeline.appendBatch(segment, batch, removal);
+      // With many tables, a segment is not in the processor's cache, so most writes avoid it.
+      int tableId = batch.tableId();
+      Shared<WriteBuffer> buffer = pipeline.getWritableBuffer(keyspace);
+      if (buffer.get().addTable(tableId)) {
+        pipeline.addSegment(catalog.getOrCreateSegment(keyspace, tableId), buffer);
+      }
+      if (planner.hasTrackedKeys(tableId)) {
+        planner.recordWrites(catalog.getOrCreateSegment(keyspace, tableId), batch.rows());
+      }
+      pipeline.appendBatch(buffer.get(), batch, removal);
     }
   }
 
   @Override
   public void dropKeyspace(int keyspace) {
+    pipeline.sealBuffer(keyspace);
     catalog.dropKeyspace(keyspace);
   }
 
   @Override
   public void dropTable(int keyspace, int tableId) {
+    pipeline.sealBuffer(keyspace);
     catalog.dropTable(keyspace, tableId);
   }
 
@@ -277,6 +286,7 @@ public final class RocksRowStore implements RowStore, AutoCloseable {
 
     KeyspaceSnapshot(int keyspace) {
       this.keyspace = keyspace;
+      pipeline.sealBuffer(keyspace);
       catalog
           .getSegments(keyspace)
           .forEach((tableId, segment) ->

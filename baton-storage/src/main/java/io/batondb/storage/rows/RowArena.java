@@ -19,7 +19,7 @@ final class RowArena {
   private static final int INITIAL_ROW_CAPACITY = 16;
 
   /**
-   * A hash, a segment tag, an address, a sorted entry, and a link and a bucket of the {@link
+   * A hash, a table id, an address, a sorted entry, and a link and a bucket of the {@link
    * HashIndex}.
    */
   private static final int INDEX_BYTES_PER_ROW = Long.BYTES + 5 * Integer.BYTES;
@@ -53,7 +53,7 @@ final class RowArena {
   private int prefetchedSum;
 
   /** Arrays by row number. */
-  private record Index(long[] hashes, int[] addresses, int[] segmentTags) {}
+  private record Index(long[] hashes, int[] addresses, int[] tableIds) {}
 
   RowArena(ChunkPool pool) {
     this.pool = pool;
@@ -61,12 +61,7 @@ final class RowArena {
 
   /** Appends the mutation at {@code reader}, which reads {@code source}. */
   void appendRow(
-      int segmentTag,
-      byte[] source,
-      RowBlock.Reader reader,
-      long version,
-      long position,
-      byte kind) {
+      int tableId, byte[] source, RowBlock.Reader reader, long version, long position, byte kind) {
     int keyLength = RowFormat.HASH_BYTES + reader.getKeyLength();
     int payloadLength = kind == RowFormat.KIND_PUT ? reader.getValueLength() : 0;
     int valueLength = RowFormat.VALUE_HEADER_BYTES + payloadLength;
@@ -95,7 +90,7 @@ final class RowArena {
     if (kind == RowFormat.KIND_REMOVAL) {
       hasRemovals = true;
     }
-    publishRow(segmentTag, hash, address);
+    publishRow(tableId, hash, address);
   }
 
   /**
@@ -127,7 +122,7 @@ final class RowArena {
     return address;
   }
 
-  private void publishRow(int segmentTag, long hash, int address) {
+  private void publishRow(int tableId, long hash, int address) {
     int row = rowCount.getPlain();
     Index target = index;
     if (row == target.hashes.length) {
@@ -135,12 +130,12 @@ final class RowArena {
           new Index(
               Arrays.copyOf(target.hashes, row * 2),
               Arrays.copyOf(target.addresses, row * 2),
-              Arrays.copyOf(target.segmentTags, row * 2));
+              Arrays.copyOf(target.tableIds, row * 2));
       index = target;
     }
     target.hashes[row] = hash;
     target.addresses[row] = address;
-    target.segmentTags[row] = segmentTag;
+    target.tableIds[row] = tableId;
     rowCount.setRelease(row + 1);
   }
 
@@ -160,9 +155,8 @@ final class RowArena {
     return rowCount.getAcquire();
   }
 
-  /** See {@link Segment#getTag}. */
-  int getSegmentTag(int row) {
-    return index.segmentTags[row];
+  int getTableId(int row) {
+    return index.tableIds[row];
   }
 
   long getHash(int row) {

@@ -35,7 +35,8 @@ import org.rocksdb.SstFileReader;
 /**
  * The RocksDB database and its column families. Its methods block. Once the store is open, only the
  * flush thread calls them, except where one says otherwise. While it waits for a flush, one {@link
- * FlushWriter} per shard may call them concurrently.
+ * FlushWriter} per shard may call them concurrently. An {@link OverwriteSweep} reads and ingests at
+ * any time.
  */
 final class RowFiles implements AutoCloseable {
   static final int UNDELAYED_LEVEL0_FILES =
@@ -196,7 +197,8 @@ final class RowFiles implements AutoCloseable {
     return List.copyOf(segmentIds);
   }
 
-  List<Family> listFamilies() {
+  /** Any thread may call this. */
+  synchronized List<Family> listFamilies() {
     return List.copyOf(families);
   }
 
@@ -249,8 +251,15 @@ final class RowFiles implements AutoCloseable {
    */
   void dropFamilies(List<Family> obsolete) throws RocksDBException {
     for (Family family : obsolete) {
-      family.dropped = true;
-      families.remove(family);
+      family.getChangeLock().readLock().lock();
+      try {
+        family.dropped = true;
+      } finally {
+        family.getChangeLock().readLock().unlock();
+      }
+      synchronized (this) {
+        families.remove(family);
+      }
       droppedFamilies.add(family);
     }
     database.dropColumnFamilies(obsolete.stream().map(Family::getHandle).toList());
@@ -276,11 +285,14 @@ final class RowFiles implements AutoCloseable {
     }
     ingestedEntries.addAndGet(file.getEntryCount());
     ingestedBytes.addAndGet(sizeBytes);
+    family.getChangeLock().readLock().lock();
     try {
       ingestFile(family.getHandle(), path);
     } catch (RocksDBException failure) {
       Files.deleteIfExists(path);
       throw failure;
+    } finally {
+      family.getChangeLock().readLock().unlock();
     }
   }
 

@@ -59,7 +59,7 @@ final class RowSources implements AutoCloseable {
       cursors.add(new FileCursor(iterators.getLast(), segment.getId(), interval));
     }
     for (SortedRows rows : bufferedRows) {
-      cursors.add(rows.openCursor(segment.getTag(), interval));
+      cursors.add(rows.openCursor(segment.getTableId(), interval));
     }
     return cursors;
   }

@@ -13,18 +13,16 @@ import org.jspecify.annotations.Nullable;
  */
 final class Segment {
   private final long id;
-  private final int tag;
+
   private final int keyspace;
   private final int tableId;
   private Retention retention;
   private List<Shared<WriteBuffer>> buffers = List.of();
-  private @Nullable WriteBuffer writableBuffer;
 
   /** By hash; null in place of an empty map. */
   private @Nullable Map<Long, LookupPlanner.TrackedKey> trackedKeys;
 
-  Segment(long id, int tag, int keyspace, int tableId, Retention retention) {
-    this.tag = tag;
+  Segment(long id, int keyspace, int tableId, Retention retention) {
     this.keyspace = keyspace;
     this.tableId = tableId;
     this.id = id;
@@ -37,13 +35,6 @@ final class Segment {
 
   void setRetention(Retention nextRetention) {
     retention = nextRetention;
-  }
-
-  /**
-   * Returns the number that marks the rows of this segment in a buffer. Any thread may call this.
-   */
-  int getTag() {
-    return tag;
   }
 
   int getKeyspace() {
@@ -66,10 +57,6 @@ final class Segment {
     return buffers;
   }
 
-  @Nullable WriteBuffer getWritableBuffer() {
-    return writableBuffer;
-  }
-
   /** Returns the flush number of the newest buffer, or 0 if all rows are in the files. */
   long getLastFlushNumber() {
     return buffers.isEmpty() ? 0 : buffers.getLast().get().getFlushNumber();
@@ -83,7 +70,6 @@ final class Segment {
           case 1 -> List.of(buffers.getFirst(), buffer);
           default -> Stream.concat(buffers.stream(), Stream.of(buffer)).toList();
         };
-    writableBuffer = buffer.get();
   }
 
   boolean hasTrackedKeys() {
@@ -107,13 +93,11 @@ final class Segment {
     }
   }
 
-  /** Makes the next write start a new buffer, in a later flush. */
-  void sealBuffer() {
-    writableBuffer = null;
-  }
-
   void removeOldestBuffer() {
     buffers.getFirst().release();
-    buffers = List.copyOf(buffers.subList(1, buffers.size()));
+    buffers =
+        buffers.size() == 2
+            ? List.of(buffers.getLast())
+            : List.copyOf(buffers.subList(1, buffers.size()));
   }
 }

@@ -43,7 +43,9 @@ final class SegmentCatalog {
   private List<Shared<Segment>> droppedSegments = new ArrayList<>();
   private final Map<Integer, Long> nextIdsByKeyspace = new HashMap<>();
   private long nextBlockStart;
-  private int nextSegmentTag;
+
+  /** Null after a change. */
+  private @Nullable List<StoreMetadata.SegmentEntry> cachedEntries;
 
   /**
    * {@code deleter} gets each dropped segment that neither the checkpointed catalog, a read nor a
@@ -61,14 +63,11 @@ final class SegmentCatalog {
     var segment =
         new Shared<>(
             new Segment(
-                segmentId,
-                nextSegmentTag++,
-                keyspace,
-                tableId,
-                new Retention(rulesByTable.get(tableId), 0, 0)),
+                segmentId, keyspace, tableId, new Retention(rulesByTable.get(tableId), 0, 0)),
             deleter);
     segmentsByKeyspace.computeIfAbsent(keyspace, _ -> new HashMap<>()).put(tableId, segment);
     segmentIndex.put(createIndexKey(keyspace, tableId), segment.get());
+    cachedEntries = null;
     return segment;
   }
 
@@ -139,12 +138,14 @@ final class SegmentCatalog {
     droppedSegments.addAll(getSegments(keyspace).values());
     segmentsByKeyspace.remove(keyspace);
     nextIdsByKeyspace.remove(keyspace);
+    cachedEntries = null;
   }
 
   void dropTable(int keyspace, int tableId) {
     if (getSegments(keyspace).containsKey(tableId)) {
       droppedSegments.add(getSegments(keyspace).remove(tableId));
       rulesByTable.remove(tableId);
+      cachedEntries = null;
       segmentIndex.remove(createIndexKey(keyspace, tableId));
     }
   }
@@ -165,10 +166,14 @@ final class SegmentCatalog {
   }
 
   List<StoreMetadata.SegmentEntry> listEntries() {
+    if (cachedEntries != null) {
+      return cachedEntries;
+    }
     List<StoreMetadata.SegmentEntry> entries = new ArrayList<>();
     segmentsByKeyspace.forEach((keyspace, tables) ->
         tables.forEach((tableId, segment) ->
             entries.add(new StoreMetadata.SegmentEntry(keyspace, tableId, segment.get().getId()))));
-    return entries;
+    cachedEntries = List.copyOf(entries);
+    return cachedEntries;
   }
 }

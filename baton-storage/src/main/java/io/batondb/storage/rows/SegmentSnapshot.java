@@ -17,11 +17,12 @@ final class SegmentSnapshot {
 
   private boolean released;
 
+  /** The buffer of the keyspace of {@code segment} must have been sealed. */
   SegmentSnapshot(Shared<Segment> segment, FlushPipeline pipeline) {
     this.segment = segment;
     this.pipeline = pipeline;
     segment.retain();
-    segment.get().sealBuffer();
+
     lastFlushNumber = segment.get().getLastFlushNumber();
     if (lastFlushNumber == 0) {
       retainView();

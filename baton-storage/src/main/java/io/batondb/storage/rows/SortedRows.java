@@ -4,8 +4,8 @@ import java.util.Arrays;
 import java.util.function.IntPredicate;
 
 /**
- * An immutable selection of an arena's rows by segment tag and key, with only the winning mutation
- * of each key.
+ * An immutable selection of an arena's rows by table id and key, with only the winning mutation of
+ * each key.
  *
  * <p>An entry is a row number shifted left by one. Its low bit is set if the key was removed.
  */
@@ -34,15 +34,15 @@ final class SortedRows {
   static SortedRows sortRows(RowArena arena, int[] rows) {
     long[] sortKeys = new long[rows.length];
     for (int index = 0; index < rows.length; index++) {
-      sortKeys[index] = ((long) arena.getSegmentTag(rows[index]) << Integer.SIZE) | rows[index];
+      sortKeys[index] = ((long) arena.getTableId(rows[index]) << Integer.SIZE) | rows[index];
     }
     // With one segment the keys ascend already, which takes the sort one pass.
     Arrays.sort(sortKeys);
     var comparer = new EntryComparer(arena);
     int entryCount = 0;
     for (int start = 0, end; start < rows.length; start = end) {
-      long tagBits = sortKeys[start] & ~ROW_MASK;
-      for (end = start; end < rows.length && (sortKeys[end] & ~ROW_MASK) == tagBits; end++) {
+      long tableBits = sortKeys[start] & ~ROW_MASK;
+      for (end = start; end < rows.length && (sortKeys[end] & ~ROW_MASK) == tableBits; end++) {
         int row = (int) (sortKeys[end] & ROW_MASK);
         sortKeys[end] = ((arena.getHash(row) ^ Long.MIN_VALUE) & ~ROW_MASK) | row;
       }
@@ -155,19 +155,19 @@ final class SortedRows {
   }
 
   /** Returns the first index from {@code start} whose key is not below {@code orderedKey}. */
-  private int findBound(int start, int segmentTag, byte[] orderedKey, StoredRow scratch) {
+  private int findBound(int start, int tableId, byte[] orderedKey, StoredRow scratch) {
     long hash = RowFormat.getLong(orderedKey, 0);
     return findFirst(
         start,
         entry -> {
-          int order = comparePrefix(arena, entry, segmentTag, hash);
+          int order = comparePrefix(arena, entry, tableId, hash);
           return (order != 0 ? order : arena.loadRow(entry >>> 1, scratch).compareKey(orderedKey))
               >= 0;
         });
   }
 
-  private static int comparePrefix(RowArena arena, int entry, int segmentTag, long hash) {
-    int order = Integer.compare(arena.getSegmentTag(entry >>> 1), segmentTag);
+  private static int comparePrefix(RowArena arena, int entry, int tableId, long hash) {
+    int order = Integer.compare(arena.getTableId(entry >>> 1), tableId);
     return order != 0 ? order : Long.compareUnsigned(arena.getHash(entry >>> 1), hash);
   }
 
@@ -175,8 +175,8 @@ final class SortedRows {
     return entryCount == 0;
   }
 
-  RowCursor openCursor(int segmentTag, KeyInterval interval) {
-    return new Cursor(segmentTag, interval);
+  RowCursor openCursor(int tableId, KeyInterval interval) {
+    return new Cursor(tableId, interval);
   }
 
   private final class Cursor implements RowCursor {
@@ -187,14 +187,14 @@ final class SortedRows {
     private int entry;
     private int prefetchedEnd;
 
-    Cursor(int segmentTag, KeyInterval interval) {
+    Cursor(int tableId, KeyInterval interval) {
       byte[] upper = interval.upper();
       reverse = interval.reverse();
-      start = findBound(0, segmentTag, interval.lower(), row);
+      start = findBound(0, tableId, interval.lower(), row);
       end =
           upper == null
-              ? findFirst(start, entry -> arena.getSegmentTag(entry >>> 1) > segmentTag)
-              : findBound(start, segmentTag, upper, row);
+              ? findFirst(start, entry -> arena.getTableId(entry >>> 1) > tableId)
+              : findBound(start, tableId, upper, row);
     }
 
     @Override
@@ -234,7 +234,7 @@ final class SortedRows {
 
     int compareKeys(int left, int right) {
       int order =
-          comparePrefix(arena, left, arena.getSegmentTag(right >>> 1), arena.getHash(right >>> 1));
+          comparePrefix(arena, left, arena.getTableId(right >>> 1), arena.getHash(right >>> 1));
       return order != 0
           ? order
           : arena.loadRow(left >>> 1, first).compareKey(arena.loadRow(right >>> 1, second));

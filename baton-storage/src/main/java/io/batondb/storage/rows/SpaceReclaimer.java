@@ -6,6 +6,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.rocksdb.FlushOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
@@ -16,8 +18,11 @@ import org.rocksdb.WriteOptions;
  * between flushes, and leaves full compactions to a thread of its own, one family at a time.
  */
 final class SpaceReclaimer {
+  private static final int SWEEP_THREAD_COUNT = 2;
+
   private final RowFiles files;
   private final Workers workers;
+  private final List<Consumer<Workers.Task>> sweepThreads;
   private final Executor reclaimThread;
   private final Runnable publishView;
   private final Map<Long, Retention> retentionsBySegment = new HashMap<>();
@@ -32,6 +37,11 @@ final class SpaceReclaimer {
     this.files = files;
     this.workers = workers;
     this.publishView = publishView;
+    sweepThreads =
+        Stream.generate(() -> workers.createPool("rows-sweep", 1))
+            .limit(SWEEP_THREAD_COUNT)
+            .<Consumer<Workers.Task>>map(thread -> task -> thread.execute(workers.guardTask(task)))
+            .toList();
     reclaimThread = workers.createPool("rows-reclaim", 1);
     sweeper = new Sweeper(files, this::runOnReclaimThread);
     compactions =
@@ -39,7 +49,8 @@ final class SpaceReclaimer {
             files,
             new GarbageMonitor(files, workers),
             this::runOnReclaimThread,
-            this::runAfterOpenViews);
+            this::runAfterOpenViews,
+            sweepThreads);
   }
 
   void setRetention(long segmentId, Retention retention) {
@@ -133,7 +144,13 @@ final class SpaceReclaimer {
     if (!families.isEmpty()) {
       families.forEach(salvages::remove);
       files.dropFamilies(families);
-      runAfterOpenViews(() -> families.forEach(files::closeFamily));
+      // Earlier tasks may still use the handles, so the close passes through each thread's queue.
+      Workers.Task close = () -> families.forEach(files::closeFamily);
+      for (Consumer<Workers.Task> thread : sweepThreads) {
+        Workers.Task next = close;
+        close = () -> thread.accept(next);
+      }
+      runAfterOpenViews(close);
     }
   }
 

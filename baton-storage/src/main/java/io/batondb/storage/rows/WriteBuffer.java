@@ -20,6 +20,7 @@ final class WriteBuffer {
   private final long flushNumber;
   private final RowArena arena;
   private final HashIndex index;
+  private final IdSet tableIds = new IdSet();
   private volatile SortedPrefix sortedPrefix;
 
   /** The first {@code rowCount} rows of the arena. */
@@ -34,6 +35,11 @@ final class WriteBuffer {
 
   long getFlushNumber() {
     return flushNumber;
+  }
+
+  /** Returns whether {@code tableId} is new to this buffer. Only the owner thread calls this. */
+  boolean addTable(int tableId) {
+    return !tableIds.containsId(tableId) && tableIds.add((long) tableId);
   }
 
   RowArena getArena() {

@@ -18,6 +18,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.rocksdb.RocksDBException;
 
 /** Compactions, scans and estimates on one family, with a simulated amount of free space. */
@@ -70,16 +72,17 @@ final class BackgroundWorkTest {
     files.getCompactionSpace().enforceBudget(files.getDatabase());
   }
 
-  @Test
-  void fullCompactionStartsOnlyIfItsOutputFits() throws Exception {
+  @ParameterizedTest(name = "urgent={0}")
+  @ValueSource(booleans = {false, true})
+  void fullCompactionStartsOnlyIfItsOutputFits(boolean urgent) throws Exception {
     for (int run = 0; run < 4; run++) {
       ingestRows(0, 1000, 1000);
     }
     setFreeBytes(2_000_000);
-    assertThat(files.getManualCompactions().compactFamily(family, 0)).isFalse();
+    assertThat(files.getManualCompactions().compactFamily(family, 0, urgent)).isFalse();
     assertThat(files.getSizeBytes(family)).isGreaterThan(4_000_000);
 
-    assertThat(files.getManualCompactions().compactFamily(family, 3_000_000)).isTrue();
+    assertThat(files.getManualCompactions().compactFamily(family, 3_000_000, urgent)).isTrue();
     assertThat(files.getSizeBytes(family)).isLessThan(1_100_000);
   }
 
@@ -98,12 +101,14 @@ final class BackgroundWorkTest {
         .hasSizeLessThanOrEqualTo(runCount - RocksOptions.MIN_MERGE_WIDTH + 1);
   }
 
-  @Test
-  void runningCompactionIsAbortedWhenOtherWritersTakeItsSpace() throws Exception {
+  @ParameterizedTest(name = "urgent={0}")
+  @ValueSource(booleans = {false, true})
+  void runningCompactionIsAbortedWhenOtherWritersTakeItsSpace(boolean urgent) throws Exception {
     // The rate limit makes this compaction last two seconds.
     ingestRows(0, 64_000, 1000);
     ingestRows(0, 1, 1000);
-    var compaction = new FutureTask<>(() -> files.getManualCompactions().compactFamily(family, 0));
+    var compaction =
+        new FutureTask<>(() -> files.getManualCompactions().compactFamily(family, 0, urgent));
     Thread.ofPlatform().start(compaction);
     while (!compaction.isDone() && TestRows.listTableFiles(directory).size() == 2) {
       Thread.sleep(1);
@@ -115,7 +120,7 @@ final class BackgroundWorkTest {
     files.checkCompactions();
     ingestRows(0, 64_000, 0);
     setFreeBytes(1L << 40);
-    assertThat(files.getManualCompactions().compactFamily(family, 0)).isTrue();
+    assertThat(files.getManualCompactions().compactFamily(family, 0, urgent)).isTrue();
     assertThat(files.getSizeBytes(family)).isZero();
   }
 
@@ -139,6 +144,24 @@ final class BackgroundWorkTest {
       scan.readChunk(family, Long.MAX_VALUE, visitor);
     }
     assertThat(keys).containsExactly(0, deleteCount + 1);
+  }
+
+  @ParameterizedTest(name = "valueBytes={0}")
+  @ValueSource(ints = {20, 200})
+  void estimateFindsTheVersionsThatACompactionKeptForAView(int valueBytes) throws Exception {
+    // As in a store, a view precedes all rows. Otherwise they would have sequence number 0.
+    files.openView();
+    ingestRows(0, 5000, 200);
+    FileView view = files.openView();
+    ingestRows(0, 5000, valueBytes);
+    assertThat(files.getManualCompactions().compactFamily(family, 0, true)).isTrue();
+    files.closeView(view);
+    assertThat(files.listTableFiles(family)).hasSize(1);
+    long garbageBytes =
+        new GarbageSampler(files, List.of(family), family)
+            .estimateGarbage(128 << 10)
+            .garbageBytes();
+    assertThat((double) garbageBytes / files.getSizeBytes(family)).isBetween(0.45, 0.9);
   }
 
   @Test

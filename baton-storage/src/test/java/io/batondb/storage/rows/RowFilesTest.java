@@ -34,7 +34,7 @@ final class RowFilesTest {
       writeOverlappingRuns(files.getDatabase(), family);
       var compaction =
           new FutureTask<>(() -> {
-            files.getManualCompactions().compactFamily(family, 0);
+            files.getManualCompactions().compactFamily(family, 0, false);
             return null;
           });
       Thread thread = Thread.ofPlatform().start(compaction);

@@ -135,10 +135,11 @@ public final class RowStoreBenchmark {
   /** Prints the CPU time per row of the threads that flush, compact and collect garbage. */
   static void printThreadMicros(long rowCount) throws IOException {
     System.out.printf(
-        "flushMicros=%.2f compactionMicros=%.2f collectorMicros=%.2f ",
+        "flushMicros=%.2f compactionMicros=%.2f collectorMicros=%.2f compilerMicros=%.2f ",
         sumThreadNanos("rows-flush.*") / 1e3 / rowCount,
-        sumThreadNanos("(rocksdb:|rows-reclaim).*") / 1e3 / rowCount,
-        sumThreadNanos("(GC|G1) .*") / 1e3 / rowCount);
+        sumThreadNanos("(rocksdb:|rows-reclaim|rows-sweep).*") / 1e3 / rowCount,
+        sumThreadNanos("(GC|G1) .*") / 1e3 / rowCount,
+        sumThreadNanos("C[12] Compiler.*") / 1e3 / rowCount);
   }
 
   private static long sumThreadNanos(String namePattern) throws IOException {

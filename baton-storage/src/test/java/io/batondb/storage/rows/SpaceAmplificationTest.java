@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.batondb.core.port.Retention;
 import io.batondb.core.port.RowBatch;
 import io.batondb.core.port.RowQuery;
+import io.batondb.core.port.RowStore;
 import io.batondb.protocol.Limits;
 import io.batondb.protocol.schema.ExpiryRule;
 import io.batondb.protocol.schema.RowBlock;
@@ -24,6 +25,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.rocksdb.Options;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
@@ -52,10 +54,7 @@ final class SpaceAmplificationTest {
       for (int index = 0; index < rowCount; index++) {
         byte[] value = new byte[valueBytes];
         random.nextBytes(value);
-        rows.add(
-            TestRows.createTimestampKey(index, START_MICROS - index % 30 * DAY_MICROS),
-            value,
-            RowBlock.NO_VERSION);
+        rows.add(createKey(index), value, RowBlock.NO_VERSION);
       }
       var batch = new RowBatch(tableId, 0, version, rows.build());
       models.get(keyspace).writeBatch(batch);
@@ -128,6 +127,77 @@ final class SpaceAmplificationTest {
         .filteredOn(name -> name.endMicros() > START_MICROS + 40 * DAY_MICROS)
         .extracting(FamilyName::shard)
         .containsExactlyInAnyOrder(0, 1, 2, 3, 4, 5, 6, 7);
+  }
+
+  @Test
+  void largeTableMovesToShardedWindowsBesideSmallTablesInTheSameBuffers() throws Exception {
+    ExpiryRule rule = TestRows.createRule(Duration.ofDays(30), null);
+    driver = new StoreDriver(directory, 1 << 20);
+    for (int flush = 0; flush < 16; flush++) {
+      for (int tableId = 0; tableId < 3; tableId++) {
+        for (int keyspace = 0; keyspace < KEYSPACE_COUNT; keyspace++) {
+          RowBlock rows =
+              TestRows.createRows(flush, 0, tableId == 1 ? 50 : 1, 1000).getFirst().rows();
+          driver.getStore().write(keyspace, List.of(new RowBatch(tableId, 0, START_MICROS, rows)));
+          driver.getStore().setRetention(keyspace, tableId, new Retention(rule, 0, 0));
+        }
+      }
+      driver.checkpointStates(Map.of());
+    }
+    assertThat(closeAndListFamilies())
+        .extracting(FamilyName::shard)
+        .contains(0, 1, 2, 3, 4, 5, 6, 7);
+  }
+
+  /**
+   * A rewind replaces a row in a later window by one in an earlier window, which a sweep reads
+   * meanwhile.
+   */
+  @ParameterizedTest(name = "seed={0}")
+  @MethodSource("io.batondb.storage.rows.QueueLookupTest#generateSeeds")
+  void sweepsDuringReloadsAndRewindsChangeNoRow(long seed) throws IOException {
+    var choices = new SplittableRandom(seed);
+    driver = new StoreDriver(directory, 16 << 20);
+    ExpiryRule rule = TestRows.createRule(Duration.ofDays(100), null);
+    for (int step = 0; step < 40; step++) {
+      RowStore.Snapshot snapshot = driver.getStore().openSnapshot(0);
+      RowModel snapshotModel = models.getFirst().createCopy();
+      int rowCount = choices.nextInt(100, 300);
+      if (choices.nextBoolean()) {
+        removeRows(rowCount);
+      }
+      writeRows(
+          1,
+          rule,
+          rowCount - choices.nextInt(10),
+          200,
+          START_MICROS + choices.nextInt(4) * 20L * DAY_MICROS + step);
+      driver.checkpointStates(Map.of());
+      verifyRows(1, Retention.NONE);
+      snapshotModel.checkPages(
+          driver,
+          (query, onRead) -> snapshot.read(query, onRead, StoreDriver::failOnDamage),
+          TestRows.SCAN);
+      snapshot.release();
+    }
+    driver.runUntil(() -> TestRows.sumTableFileBytes(directory) < 2 * KEYSPACE_COUNT * 300 * 250);
+    verifyRows(1, Retention.NONE);
+  }
+
+  private void removeRows(int rowCount) {
+    var builder = new RowBlock.Builder();
+    IntStream.range(0, rowCount)
+        .forEach(index -> builder.add(createKey(index), null, RowBlock.NO_VERSION));
+    RowBlock keys = builder.build();
+    for (int keyspace = 0; keyspace < KEYSPACE_COUNT; keyspace++) {
+      models.get(keyspace).removeKeys(1, keys);
+      driver.getStore().removeKeys(keyspace, 1, keys);
+    }
+  }
+
+  private static byte[] createKey(int index) {
+    long timeMicros = START_MICROS - index % 30 * DAY_MICROS;
+    return TestRows.createTimestampKey(index, timeMicros);
   }
 
   @ParameterizedTest(name = "ttlDays={0}, ttlColumn={1}, lastValueBytes={2}")
