@@ -14,6 +14,7 @@ import io.batondb.protocol.runtime.Scheduler;
 import io.batondb.server.codec.ThreadedCodecPool;
 import io.batondb.server.config.ServerConfig;
 import io.batondb.server.http.HttpApi;
+import io.batondb.server.rolestore.RoleStoreCopier;
 import io.batondb.server.rolestore.RoleStoreLogin;
 import io.batondb.server.rolestore.ZooKeeperRoleStore;
 import io.batondb.server.warmup.WarmUpTrigger;
@@ -124,6 +125,9 @@ final class ServerInstance implements Disk {
     created.addViewListener(view -> requireSamePair(login.pair(), view.roles().pairName()));
     created.addViewListener(view -> directory.claimForPair(view.topology()));
     created.addViewListener(view -> prepareSwitchovers(view, log));
+    var copier = new RoleStoreCopier(config.dataDirectory(), config.name(), scheduler, created);
+    closeActions.addFirst(copier::close);
+    scheduler.execute(copier::pollMetadata);
     return created;
   }
 

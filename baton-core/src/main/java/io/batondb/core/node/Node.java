@@ -5,6 +5,7 @@ import io.batondb.core.common.Responder;
 import io.batondb.core.control.clock.AgreedClock;
 import io.batondb.core.control.disk.DiskCheck;
 import io.batondb.core.control.disk.DiskRegistration;
+import io.batondb.core.control.metadata.CachedDocument;
 import io.batondb.core.control.metadata.MetadataCache;
 import io.batondb.core.control.status.WriteHealth;
 import io.batondb.core.message.DiskObservation;
@@ -27,9 +28,11 @@ import io.batondb.protocol.message.ReadRequest;
 import io.batondb.protocol.message.Subscribe;
 import io.batondb.protocol.runtime.Connection;
 import io.batondb.protocol.runtime.ConnectionListener;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -55,6 +58,7 @@ public final class Node implements ConnectionListener {
   private final ResponseBudget responseBudget;
   private @Nullable RunningNode running;
   private @Nullable DiskCheck diskCheck;
+  private @Nullable DiskRegistration diskRegistration;
 
   public Node(String serverName, NodeSettings settings, NodeEnvironment environment) {
     this.serverName = serverName;
@@ -98,6 +102,7 @@ public final class Node implements ConnectionListener {
   }
 
   private void startRunning(ServerInfo self, DiskRegistration registration) {
+    diskRegistration = registration;
     running =
         new RunningNode(
             self, settings, environment, metadata, subscriptions, registration, requests);
@@ -108,6 +113,20 @@ public final class Node implements ConnectionListener {
 
   public @Nullable PairView getView() {
     return metadata.findView();
+  }
+
+  /**
+   * Returns null until a transaction has confirmed the documents, and the replicas have started.
+   */
+  public @Nullable MetadataCache findMetadata() {
+    return running == null ? null : metadata;
+  }
+
+  /** Returns the documents of {@link #findMetadata}, and the record of this server's disk. */
+  public List<CachedDocument> listDocuments() {
+    var documents = new ArrayList<>(metadata.listDocuments());
+    documents.add(Objects.requireNonNull(diskRegistration).createFirstRecord());
+    return documents;
   }
 
   public WriteHealth getWriteHealth() {

@@ -2,6 +2,8 @@ package io.batondb.server.rolestore;
 
 import io.batondb.core.control.metadata.Documents;
 import io.batondb.core.control.port.RoleStore;
+import io.batondb.core.control.recovery.RoleStoreCopy;
+import io.batondb.core.control.recovery.RoleStoreRestore;
 import io.batondb.protocol.BatonException;
 import io.batondb.protocol.ErrorCode;
 import io.batondb.protocol.Json;
@@ -100,7 +102,7 @@ public final class RoleStoreAdmin implements AutoCloseable {
   public Topology changeTopology(UnaryOperator<Topology> change) {
     long startNanos = System.nanoTime();
     while (System.nanoTime() - startNanos < timeout.toNanos()) {
-      RoleStore.Document document = awaitResult(this::attemptTopologyRead);
+      RoleStore.Document document = awaitResult(result -> attemptRead(Documents.TOPOLOGY, result));
       if (document.version() == 0) {
         throw new BatonException(
             ErrorCode.NOT_FOUND, "rootPath=" + access.rootPath() + " holds no pair");
@@ -120,14 +122,31 @@ public final class RoleStoreAdmin implements AutoCloseable {
     throw createTimeoutException();
   }
 
-  private void attemptTopologyRead(CompletableFuture<RoleStore.Document> result) {
+  public boolean hasRoleRecord() {
+    RoleStore.Document document = awaitResult(result -> attemptRead(Documents.ROLES, result));
+    return document.version() > 0;
+  }
+
+  /**
+   * Writes {@code copy} to a store without a role record.
+   *
+   * @throws BatonException OUTCOME_UNKNOWN if the store does not answer; a repetition continues
+   */
+  public void restoreCopy(RoleStoreCopy copy) {
+    boolean restored = awaitResult(result -> RoleStoreRestore.run(store, copy, result::complete));
+    if (!restored) {
+      throw createTimeoutException();
+    }
+  }
+
+  private void attemptRead(String path, CompletableFuture<RoleStore.Document> result) {
     store.read(
-        Documents.TOPOLOGY,
+        path,
         document -> {
           if (document != null) {
             result.complete(document);
           } else if (!result.isDone()) {
-            runtime.getScheduler().schedule(RETRY_DELAY, () -> attemptTopologyRead(result));
+            runtime.getScheduler().schedule(RETRY_DELAY, () -> attemptRead(path, result));
           }
         });
   }

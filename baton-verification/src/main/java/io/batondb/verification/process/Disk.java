@@ -1,5 +1,9 @@
 package io.batondb.verification.process;
 
+import io.batondb.protocol.Json;
+import io.batondb.server.config.ConfigFiles;
+import io.batondb.server.config.PairConfig;
+import io.batondb.server.config.ServerConfig;
 import io.batondb.storage.files.FileTrees;
 import java.io.IOException;
 import java.io.RandomAccessFile;
@@ -152,6 +156,19 @@ public record Disk(ProcessDeployment deployment, String server) {
     lines.removeIf(line -> line.startsWith(key + ":"));
     lines.add(key + ": " + byteCount);
     Files.write(file, lines);
+  }
+
+  /**
+   * Returns a new file in {@code outputDirectory} that names the server's role store to a command.
+   */
+  public Path writePairConfig(Path outputDirectory) throws IOException {
+    ServerConfig config =
+        ConfigFiles.read(getPath().resolveSibling("config.yaml"), ServerConfig.class);
+    var entry = new PairConfig.Server(server, "east", null, config.address(), config.httpAddress());
+    var pair =
+        new PairConfig(
+            "local", "east", null, config.roleStore(), List.of(entry), config.addressMap());
+    return Files.write(outputDirectory.resolve("role-store-pair.yaml"), Json.encode(pair));
   }
 
   /** Returns the files of {@code subdirectory}, sorted by name. */

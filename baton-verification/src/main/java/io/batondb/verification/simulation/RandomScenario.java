@@ -119,7 +119,7 @@ public final class RandomScenario {
     operator.stop();
     faults.stop();
     if (simulation.getDeployment().areLastResortsPermitted()) {
-      new RecoveryOperator(simulation.getOperator(), simulation.getPair(), events).start();
+      RecoveryOperator.createAtConsole(simulation.getDeployment()).start();
       simulation.runFor(RECOVERY_PHASE);
     }
     simulation.runUntil("every command had ended", operator::isIdle);

@@ -8,6 +8,7 @@ import io.batondb.protocol.Receipt;
 import io.batondb.protocol.cluster.LossReport;
 import io.batondb.protocol.cluster.PairStatus;
 import io.batondb.protocol.message.AdminRequest;
+import io.batondb.server.rolestore.RoleStoreCopyFile;
 import io.batondb.verification.process.workload.RecordingClient;
 import io.batondb.verification.simulation.workload.RowKey;
 import java.nio.file.Files;
@@ -16,6 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Runs the commands of the runbook's last resorts, as they are printed there. */
@@ -39,7 +41,13 @@ class RunbookProcessTest extends ProcessTestBase {
     runSection("Both clusters without a quorum");
 
     deployment.waitUntilHealthy();
-    eraseRoleStore();
+    startProcesses(eraseRoleStore());
+    assertThat(
+            commands
+                .run("table create later --columns a:text --partition-key a --timeout 3s")
+                .exitStatus())
+        .isEqualTo(ExitStatus.FAILED);
+    deployment.requireRunningExcept(List.of());
     runSection("A role store without its data");
     commands.run("history").requireStatus(ExitStatus.OK);
     commands
@@ -70,6 +78,49 @@ class RunbookProcessTest extends ProcessTestBase {
     assertThat(reports.getLast().lostRowCount()).isEqualTo(lost.size());
   }
 
+  @Test
+  void roleStoreIsRestoredFromTheDisksOfStoppedServers() throws Exception {
+    String[] servers = {"east-1", "east-2", "east-3", "west-1", "west-2", "west-3"};
+    var files = new ArrayList<Path>();
+    for (String server : servers) {
+      files.add(new Disk(deployment, server).getPath().resolve(RoleStoreCopyFile.NAME));
+    }
+    deployment.waitForStatus(
+        "every server had a copy", _ -> files.stream().allMatch(Files::exists));
+    faults.kill("east-1");
+    writeToEveryPartition();
+    commands.run("switchover --to west").requireStatus(ExitStatus.OK);
+    List<Receipt> before = writeToEveryPartition();
+    deployment.waitForStatus(
+        "a copy had the switchover",
+        status ->
+            RoleStoreCopyFile.readCopy(files.getLast()).decodeRoles().epoch() == status.epoch());
+    faults.kill(Stream.of(servers).skip(1).toArray(String[]::new));
+    faults.start(eraseRoleStore());
+
+    Path pairFile = new Disk(deployment, "east-1").writePairConfig(directory);
+    String command = "recover role-store --accept-data-loss --pair-config " + pairFile + " --from";
+    commands.run(command, pairFile.toString()).requireStatus(ExitStatus.FAILED);
+    commands.run(command, files.getFirst().toString()).requireStatus(ExitStatus.ROLES_UNCHANGED);
+    commands
+        .run(command, files.stream().map(Path::toString).toArray(String[]::new))
+        .requireStatus(ExitStatus.OK);
+    startProcesses(servers);
+
+    deployment.waitUntilHealthy();
+    assertThat(writeToEveryPartition())
+        .zipSatisfy(
+            before,
+            (next, previous) -> {
+              assertThat(next.epoch()).isEqualTo(previous.epoch());
+              assertThat(next.position()).isGreaterThan(previous.position());
+            });
+    commands
+        .run("table create later --columns a:text --partition-key a")
+        .requireStatus(ExitStatus.OK);
+    commands.run("verify").requireStatus(ExitStatus.OK);
+  }
+
   private List<Receipt> writeToEveryPartition() throws Exception {
     var client = RecordingClient.create(deployment, Site.EAST, "writer-" + ++writerCount);
     return RowKey.listKeysByPartition(deployment.getTable().partitionCount()).stream()
@@ -77,7 +128,8 @@ class RunbookProcessTest extends ProcessTestBase {
         .toList();
   }
 
-  private void eraseRoleStore() throws Exception {
+  /** Returns the members, which are stopped. */
+  private String[] eraseRoleStore() throws Exception {
     String[] members = {"east-store", "west-store", "third-store"};
     faults.kill(members);
     for (String member : members) {
@@ -87,13 +139,7 @@ class RunbookProcessTest extends ProcessTestBase {
               List.of("init", "--role-store=" + disk.getPath().resolveSibling("config.yaml")))
           .requireStatus(ExitStatus.OK);
     }
-    startProcesses(members);
-    assertThat(
-            commands
-                .run("table create later --columns a:text --partition-key a --timeout 3s")
-                .exitStatus())
-        .isEqualTo(ExitStatus.FAILED);
-    deployment.requireRunningExcept(List.of());
+    return members;
   }
 
   private void eraseDisks(String... servers) throws Exception {

@@ -5,14 +5,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.batondb.cli.ExitStatus;
 import io.batondb.cli.local.Site;
-import io.batondb.protocol.Json;
 import io.batondb.protocol.cluster.PairStatus;
 import io.batondb.protocol.cluster.Problem;
 import io.batondb.protocol.cluster.ServerInfo;
 import io.batondb.server.command.StartException;
-import io.batondb.server.config.ConfigFiles;
-import io.batondb.server.config.PairConfig;
-import io.batondb.server.config.ServerConfig;
 import io.batondb.storage.files.FileTrees;
 import io.batondb.verification.process.workload.RecordingClient;
 import io.batondb.verification.simulation.workload.RowKey;
@@ -154,7 +150,10 @@ class ServerIdentityProcessTest extends ProcessTestBase {
 
     moved.kill();
     Files.move(movedData, getDataDirectory("east-1"));
-    setAddress(original.address(), originalHttpAddress, "--pair-config=" + writePairConfig(config))
+    setAddress(
+            original.address(),
+            originalHttpAddress,
+            "--pair-config=" + new Disk(deployment, "east-1").writePairConfig(directory))
         .requireStatus(ExitStatus.OK);
     faults.start("east-1");
     workloads.waitForProgress();
@@ -172,15 +171,5 @@ class ServerIdentityProcessTest extends ProcessTestBase {
     return commands.run(
         "node set-address east-1 --address %s --http-address %s".formatted(address, httpAddress),
         options);
-  }
-
-  private Path writePairConfig(Path serverFile) throws Exception {
-    ServerConfig server = ConfigFiles.read(serverFile, ServerConfig.class);
-    var entry =
-        new PairConfig.Server(server.name(), EAST, null, server.address(), server.httpAddress());
-    var config =
-        new PairConfig(
-            "local", EAST, null, server.roleStore(), List.of(entry), server.addressMap());
-    return Files.write(directory.resolve("moved-pair.yaml"), Json.encode(config));
   }
 }

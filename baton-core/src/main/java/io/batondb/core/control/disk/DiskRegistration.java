@@ -2,6 +2,7 @@ package io.batondb.core.control.disk;
 
 import io.batondb.core.common.DiskIdentity;
 import io.batondb.core.common.IdentityStore;
+import io.batondb.core.control.metadata.CachedDocument;
 import io.batondb.core.control.metadata.Documents;
 import io.batondb.core.control.port.ControlEnvironment;
 import io.batondb.core.control.port.RoleStore;
@@ -82,6 +83,12 @@ public final class DiskRegistration implements IdentityStore {
   /** Sets the source of {@link ServerRecord#timeMillis}. */
   public void setTimeSource(LongSupplier getTimeMillis) {
     timeSource = getTimeMillis;
+  }
+
+  /** Returns the first record of a restored role store that is to trust this disk. */
+  public CachedDocument createFirstRecord() {
+    return new CachedDocument(
+        path, 1, ServerRecord.create(identity, earlierDisks, environment, 0, 0));
   }
 
   public void updateRecord() {

@@ -86,10 +86,6 @@ public final class Documents {
     return new RoleStore.Put(path, expectedVersion, Json.encode(document));
   }
 
-  public static RoleStore.Document createDocument(String path, long version, Object content) {
-    return new RoleStore.Document(path, version, Json.encode(content));
-  }
-
   public static String getLoadPath(int tableId, String loadId) {
     return LOADS + "/" + tableId + "-" + loadId;
   }

@@ -145,9 +145,9 @@ public final class LoadStates {
   }
 
   /** A record has version 1 while its load is open, and 2 afterwards. */
-  List<RoleStore.Document> listDocuments() {
+  List<CachedDocument> listDocuments() {
     return records.values().stream()
-        .map(load -> Documents.createDocument(getPath(load), load.hasEnded() ? 2 : 1, load))
+        .map(load -> new CachedDocument(getPath(load), load.hasEnded() ? 2 : 1, load))
         .toList();
   }
 

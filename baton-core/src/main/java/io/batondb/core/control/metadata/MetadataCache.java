@@ -236,21 +236,19 @@ public final class MetadataCache {
   }
 
   /** Returns this server's copies with the versions that they had in the role store. */
-  public List<RoleStore.Document> listDocumentsExceptRoles() {
+  public List<CachedDocument> listDocuments() {
     var documents = new ArrayList<>(loads.listDocuments());
-    documents.add(Documents.createDocument(Documents.FORMAT, 1, DocumentFormat.CURRENT));
+    documents.add(new CachedDocument(Documents.FORMAT, 1, DocumentFormat.CURRENT));
     documents.add(
-        Documents.createDocument(
+        new CachedDocument(
             Documents.FAILOVER_POLICY,
             versionsByPath.getOrDefault(Documents.FAILOVER_POLICY, 0L),
             failoverPolicy));
     lossReportsByEpoch.forEach((epoch, report) ->
         documents.add(
-            Documents.createDocument(
-                Documents.getLossPath(epoch), report.isFinal() ? 2 : 1, report)));
+            new CachedDocument(Documents.getLossPath(epoch), report.isFinal() ? 2 : 1, report)));
     BiConsumer<String, PairDocument> addDocument =
-        (path, document) ->
-            documents.add(Documents.createDocument(path, document.version(), document));
+        (path, document) -> documents.add(new CachedDocument(path, document.version(), document));
     if (links != null) {
       addDocument.accept(Documents.LINKS, links);
     }
@@ -258,6 +256,7 @@ public final class MetadataCache {
     addDocument.accept(Documents.LOAD_CHANGES, loads.getChangeLog());
     addDocument.accept(Documents.TOPOLOGY, getTopology());
     addDocument.accept(Documents.CATALOG, getCatalog());
+    addDocument.accept(Documents.ROLES, getRoles());
     return documents;
   }
 

@@ -174,7 +174,8 @@ public final class RecoveryService {
                         cutLimit.roles().version());
                     RoleStoreRestore.run(
                         store,
-                        context.metadata(),
+                        RoleStoreCopy.create(
+                            context.self().name(), context.metadata().listDocuments()),
                         restored -> {
                           if (restored) {
                             responder.respond(

@@ -1,13 +1,14 @@
 package io.batondb.core.control.recovery;
 
 import io.batondb.core.control.disk.ServerRecord;
+import io.batondb.core.control.metadata.CachedDocument;
 import io.batondb.core.control.metadata.Documents;
-import io.batondb.core.control.metadata.MetadataCache;
 import io.batondb.core.control.port.RoleStore;
-import io.batondb.protocol.cluster.RoleRecord;
+import io.batondb.protocol.cluster.Topology;
 import io.batondb.protocol.cluster.Transition;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
 import java.util.function.Consumer;
@@ -15,11 +16,11 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
- * Writes a running server's copies of the documents to a role store that has lost its data. Each
- * gets its old version, which servers and clients compare theirs with. The role record comes last,
- * so no lease and no start of a server rests on an incomplete store.
+ * Writes a {@link RoleStoreCopy} to a role store that has lost its data. Each document gets its old
+ * version, which servers and clients compare theirs with. The role record comes last, so no lease
+ * and no start of a server rests on an incomplete store.
  */
-final class RoleStoreRestore {
+public final class RoleStoreRestore {
   private static final int MAX_PUTS_PER_TRANSACTION = 2000;
   private static final int MAX_CONCURRENT_DOCUMENTS = 128;
   private static final byte[] NO_DATA = {};
@@ -40,33 +41,27 @@ final class RoleStoreRestore {
   /**
    * Passes false to {@code onFinished} if the store did not answer. A repetition then continues.
    */
-  static void run(RoleStore store, MetadataCache metadata, Consumer<Boolean> onFinished) {
-    RoleRecord roles = metadata.getRoles();
-    var documents = new ArrayList<>(metadata.listDocumentsExceptRoles());
+  public static void run(RoleStore store, RoleStoreCopy copy, Consumer<Boolean> onFinished) {
+    Topology topology = copy.decodeDocument(Documents.TOPOLOGY, Topology.class);
+    var documents = new ArrayList<>(copy.documents());
     // A server without a record would take an empty disk for its first, and vote with it.
-    metadata
-        .getTopology()
+    topology
         .servers()
-        .forEach(server ->
-            documents.add(
-                Documents.createDocument(
-                    Documents.getServerPath(server.id()),
-                    1,
-                    new ServerRecord(
-                        0,
-                        metadata.getTopology().getGeneration(server.cluster()),
-                        0,
-                        0,
-                        0,
-                        0,
-                        0,
-                        List.of()))));
-    Transition transition = roles.transition();
+        .forEach(server -> {
+          var record =
+              new ServerRecord(
+                  0, topology.getGeneration(server.cluster()), 0, 0, 0, 0, 0, List.of());
+          String path = Documents.getServerPath(server.id());
+          if (documents.stream().noneMatch(document -> document.path().equals(path))) {
+            documents.add(new CachedDocument(path, 1, record).encode());
+          }
+        });
+    Transition transition = copy.decodeRoles().transition();
     if (transition != null) {
       documents.add(
-          Documents.createDocument(Documents.getHistoryPath(transition.id()), 1, transition));
+          new CachedDocument(Documents.getHistoryPath(transition.id()), 1, transition).encode());
     }
-    documents.add(Documents.createDocument(Documents.ROLES, roles.version(), roles));
+    documents.sort(Comparator.comparing(document -> document.path().equals(Documents.ROLES)));
     new RoleStoreRestore(store, documents, onFinished).startBatch();
   }
 

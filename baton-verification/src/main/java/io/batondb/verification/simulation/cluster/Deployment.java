@@ -26,6 +26,7 @@ public final class Deployment {
   private final List<SideWorkload> sideWorkloads = new ArrayList<>();
   private int clientMachineCount;
   private boolean lastResortsPermitted;
+  private boolean rollbackUnreported;
   private long maxRequestedVersion;
 
   /** Creates the deployment with {@link #EAST} as the Active. Its servers are not started. */
@@ -85,6 +86,15 @@ public final class Deployment {
   /** Declares that a fault may have left a state that the pair cannot leave by itself. */
   public void permitLastResorts() {
     lastResortsPermitted = true;
+  }
+
+  /** Returns whether only the Standby's disks show that the Active's have been restored. */
+  public boolean isRollbackUnreported() {
+    return rollbackUnreported;
+  }
+
+  public void setRollbackUnreported(boolean unreported) {
+    rollbackUnreported = unreported;
   }
 
   public boolean areLastResortsPermitted() {

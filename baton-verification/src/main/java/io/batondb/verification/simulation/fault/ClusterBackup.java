@@ -3,13 +3,11 @@ package io.batondb.verification.simulation.fault;
 import io.batondb.protocol.cluster.Role;
 import io.batondb.protocol.cluster.RoleRecord;
 import io.batondb.protocol.runtime.Scheduler;
-import io.batondb.verification.history.History;
 import io.batondb.verification.simulation.cluster.Deployment;
 import io.batondb.verification.simulation.cluster.DurableRange;
 import io.batondb.verification.simulation.cluster.SimulatedPair;
 import io.batondb.verification.simulation.cluster.SimulatedServer;
 import io.batondb.verification.simulation.operator.ForkResolver;
-import io.batondb.verification.simulation.operator.Operator;
 import io.batondb.verification.simulation.operator.RecoveryOperator;
 import io.batondb.verification.simulation.runtime.PathFilter;
 import io.batondb.verification.simulation.storage.DiskImage;
@@ -114,12 +112,7 @@ public final class ClusterBackup {
       return;
     }
     deployment.permitLastResorts();
-    var operator =
-        new Operator(
-            pair,
-            deployment.addClientMachine("operator", ForkResolver.SITE),
-            new History(deployment.getEvents()::getNanoTime));
-    new RecoveryOperator(operator, pair, deployment.getEvents()).start();
+    RecoveryOperator.createAtConsole(deployment).start();
   }
 
   private static boolean isIntact(SimulatedPair pair) {
@@ -171,6 +164,7 @@ public final class ClusterBackup {
                         pair.findServer(machine) == null
                             && !machine.equals(pair.getRoleStore().getMachine())
                             && !machine.getSite().equals(ForkResolver.SITE)));
+    deployment.setRollbackUnreported(true);
     var unreported = new BitSet();
     unreported.set(0, pair.getPartitionCount());
     pair.addLossObserver(report -> {
@@ -180,6 +174,7 @@ public final class ClusterBackup {
             .forEach(range -> unreported.clear(range.partition()));
         if (unreported.isEmpty()) {
           block.cancel();
+          deployment.setRollbackUnreported(false);
         }
       }
     });

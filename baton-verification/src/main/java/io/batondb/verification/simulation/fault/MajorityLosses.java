@@ -25,7 +25,7 @@ final class MajorityLosses {
   private static Fault.Injection eraseDisks(Deployment deployment) {
     List<SimulatedServer> servers =
         drawMajority(deployment, deployment.getEvents().drawChance(0.3));
-    if (servers.isEmpty()) {
+    if (servers.isEmpty() || isLastWitness(deployment, servers.getFirst().getInfo().cluster())) {
       return DiskFaults.NONE;
     }
     for (SimulatedServer server : servers) {
@@ -35,6 +35,12 @@ final class MajorityLosses {
     scheduleRecovery(deployment, servers);
     return new Fault.Injection(
         "erase the disks of " + servers, () -> servers.forEach(SimulatedServer::start));
+  }
+
+  /** No system can report a rollback once every disk that has seen the later writes is erased. */
+  private static boolean isLastWitness(Deployment deployment, String cluster) {
+    return deployment.isRollbackUnreported()
+        && !deployment.getPair().getRoles().getOwner().equals(cluster);
   }
 
   /** The servers look lost to all others, but keep their quorums and their clients. */

@@ -3,6 +3,8 @@ package io.batondb.verification.simulation.operator;
 import io.batondb.protocol.cluster.RecoveryPlan;
 import io.batondb.protocol.cluster.Transition;
 import io.batondb.protocol.message.AdminRequest;
+import io.batondb.verification.history.History;
+import io.batondb.verification.simulation.cluster.Deployment;
 import io.batondb.verification.simulation.cluster.SimulatedPair;
 import io.batondb.verification.simulation.runtime.EventQueue;
 import java.time.Duration;
@@ -11,6 +13,16 @@ import java.util.List;
 /** Follows the runbook's last resorts, for as long as a partition has no quorum. */
 public record RecoveryOperator(Operator operator, SimulatedPair pair, EventQueue events) {
   private static final Duration INTERVAL = Duration.ofSeconds(2);
+
+  /** Returns an operator who reaches the servers even while a rollback blocks their clients. */
+  public static RecoveryOperator createAtConsole(Deployment deployment) {
+    var operator =
+        new Operator(
+            deployment.getPair(),
+            deployment.addClientMachine("operator", ForkResolver.SITE),
+            new History(deployment.getEvents()::getNanoTime));
+    return new RecoveryOperator(operator, deployment.getPair(), deployment.getEvents());
+  }
 
   /** Repeats the commands until the simulation ends. They change nothing in a healthy pair. */
   public void start() {

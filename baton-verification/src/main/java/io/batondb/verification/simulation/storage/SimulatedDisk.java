@@ -19,6 +19,7 @@ public final class SimulatedDisk {
   private DiskImage image = new DiskImage();
   private long extraLatencyNanos;
   private int flushBacklogCount;
+  private int trackerCount;
   private int openedSnapshotCount;
   private Duration readLatency = Duration.ZERO;
   private final List<Long> usableByteLimits = new ArrayList<>(List.of(1L << 40));
@@ -149,7 +150,12 @@ public final class SimulatedDisk {
   /** Prepares {@link #damageLastBatch}, at the cost of a copy of the contents for each sync. */
   public Scheduler.Cancellable trackLastBatch() {
     beforeLastBatch = image.copy();
-    return () -> beforeLastBatch = null;
+    trackerCount++;
+    return () -> {
+      if (--trackerCount == 0) {
+        beforeLastBatch = null;
+      }
+    };
   }
 
   /**
@@ -158,7 +164,7 @@ public final class SimulatedDisk {
    */
   public void damageLastBatch() {
     image.damageLogAfter(Objects.requireNonNull(beforeLastBatch));
-    beforeLastBatch = null;
+    beforeLastBatch = trackerCount > 1 ? image.copy() : null;
   }
 
   /** Returns whether a sync succeeds. */

@@ -1,0 +1,101 @@
+package io.batondb.server.rolestore;
+
+import io.batondb.core.common.ClusterView;
+import io.batondb.core.control.metadata.CachedDocument;
+import io.batondb.core.control.metadata.MetadataCache;
+import io.batondb.core.control.recovery.RoleStoreCopy;
+import io.batondb.core.node.Node;
+import io.batondb.protocol.cluster.FailoverPolicy;
+import io.batondb.protocol.runtime.Scheduler;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps a server's {@link RoleStoreCopyFile} current. Only the operator reads it, when the role
+ * store has lost its data and no server runs. See journal/last-resorts.md.
+ */
+public final class RoleStoreCopier implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(RoleStoreCopier.class);
+  private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
+
+  /** Loads may open and end many times a second, and their records take up to a few megabytes. */
+  private static final int POLLS_PER_LOAD_COPY = 10;
+
+  private final Path directory;
+  private final String serverName;
+  private final Scheduler scheduler;
+  private final Node node;
+  private final ExecutorService writer =
+      Executors.newSingleThreadExecutor(
+          Thread.ofPlatform().name("baton-role-store-copy").daemon().factory());
+  private volatile boolean writing;
+  private volatile @Nullable Revision written;
+  private boolean failureLogged;
+  private long polledRoleVersion;
+  private long pollCount;
+  private List<Long> loadCounters = List.of();
+
+  private record Revision(ClusterView view, FailoverPolicy policy, List<Long> loadCounters) {}
+
+  /** {@code scheduler} is that of {@code node}. */
+  public RoleStoreCopier(Path directory, String serverName, Scheduler scheduler, Node node) {
+    this.directory = directory;
+    this.serverName = serverName;
+    this.scheduler = scheduler;
+    this.node = node;
+  }
+
+  /** Runs on the scheduler's thread, and repeats itself until that ends. */
+  public void pollMetadata() {
+    scheduler.schedule(POLL_INTERVAL, this::pollMetadata);
+    MetadataCache metadata = node.findMetadata();
+    if (metadata == null) {
+      return;
+    }
+    if (pollCount++ % POLLS_PER_LOAD_COPY == 0) {
+      loadCounters =
+          List.of(
+              metadata.getDefinitionVersions().loads(),
+              (long) metadata.getLoadStates().countOpenLoads(),
+              (long) metadata.getLoadStates().countEndedLoads());
+    }
+    // A new role record waits for the next poll, which keeps the fsync out of a switchover's pause.
+    boolean stable = polledRoleVersion == metadata.getRoles().version();
+    polledRoleVersion = metadata.getRoles().version();
+    var revision =
+        new Revision(metadata.getClusterView(), metadata.getFailoverPolicy(), loadCounters);
+    if (stable && !writing && !revision.equals(written)) {
+      writing = true;
+      List<CachedDocument> documents = node.listDocuments();
+      writer.execute(() -> writeCopy(revision, documents));
+    }
+  }
+
+  private void writeCopy(Revision revision, List<CachedDocument> documents) {
+    try {
+      RoleStoreCopyFile.writeCopy(directory, RoleStoreCopy.create(serverName, documents));
+      written = revision;
+      failureLogged = false;
+    } catch (IOException e) {
+      if (!failureLogged) {
+        LOGGER.warn("cannot copy the role store to directory={}: {}", directory, e.toString());
+      }
+      failureLogged = true;
+    } finally {
+      writing = false;
+    }
+  }
+
+  /** Waits for a write in progress. Call it once the scheduler's thread has ended. */
+  @Override
+  public void close() {
+    writer.close();
+  }
+}
