@@ -48,8 +48,9 @@ for a cut-off majority of a single cluster's grantors.
 ## The role store
 
 Servers and clients ignore a document with a lower version, and ZooKeeper cannot set one. The restore raises it with up to 2,000 puts per
-transaction. Servers keep the documents only in memory, so a pair that loses the store and stops every server is still lost. A copy on each
-server's disk would close that gap.
+transaction. Each server also copies the documents to its disk, for a pair that loses the store while every server is stopped. A copy that is durable
+before the server acts would add an fsync to every switchover's pause, so it is written up to 2 s later. The first version left out the server's own
+record: with no running witness, every disk was then untrusted, and no partition had a quorum.
 
 ## Wrong guesses
 
