@@ -50,7 +50,7 @@ The earlier 5 s stall and the waits at full size predate this, and remain unexpl
 ## Cost
 
 `WriteTimer` alone, in thread CPU time: 47, 62 and 55 ns per write in records of one write, and 15, 16 and 17 ns in records of 32.
-It allocated at most 7 KB for 4 million writes.
+A first round, with compilation, took 73 and 41 ns. A round of 4 million writes allocated at most 9 KB.
 
 Alternating runs at 15,000 writes a second, with TLS, 1 + 1 servers and 4 cores that other work shared. CPU in µs per row:
 
