@@ -133,6 +133,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: 'Inbound link {{ $labels.link }} falls behind on {{ $labels.instance }}.'
+      - alert: BatonResourceNearLimit
+        expr: baton_resource_used{resource!~"ended_loads|loss_reports"} / baton_resource_limit > 0.9
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: '{{ $labels.instance }} has used {{ $value | humanizePercentage }} of {{ $labels.resource }}.'
       - alert: BatonCertificateExpiring
         expr: baton_certificate_expiry_timestamp_seconds - time() < 21 * 86400
         labels: {severity: warning}

@@ -414,9 +414,12 @@ final class RunningNode {
         shard.getReplicas().size(),
         shard.countLeaderless(),
         context.peers().countStalledConnections(),
-        Stream.concat(
-                context.metadata().listResourceUsage().stream(),
-                shardContext.memory().getCursors().streamUsage())
+        Stream.of(
+                context.metadata().listResourceUsage(),
+                context.roleStore().listResourceUsage(),
+                shardContext.memory().listResourceUsage(),
+                List.of(adminService.getUsage()))
+            .flatMap(List::stream)
             .toList(),
         environment.rowStore().getMetrics(),
         new NodeMetrics.Log(

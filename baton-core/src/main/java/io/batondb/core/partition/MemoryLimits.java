@@ -1,10 +1,13 @@
 package io.batondb.core.partition;
 
 import io.batondb.core.common.NodeSettings;
+import io.batondb.core.common.ResourceUsage;
 import io.batondb.core.partition.stream.CursorMemory;
 import io.batondb.protocol.message.Batch;
 import io.batondb.raft.LogStore;
 import io.batondb.raft.RaftMessage;
+import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,6 +41,17 @@ public final class MemoryLimits {
 
   public CursorMemory getCursors() {
     return cursors;
+  }
+
+  public List<ResourceUsage> listResourceUsage() {
+    return Stream.concat(
+            cursors.streamUsage(),
+            Stream.of(
+                new ResourceUsage("pending_write_bytes", pendingBytes, writeLimitBytes),
+                new ResourceUsage("held_write_bytes", heldBytes, writeLimitBytes),
+                new ResourceUsage(
+                    "unsynced_log_bytes", logStore.getPendingBytes(), 2 * writeLimitBytes)))
+        .toList();
   }
 
   /** Returns the size under which a request with {@code batch} is counted. */

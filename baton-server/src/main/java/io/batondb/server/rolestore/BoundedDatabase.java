@@ -1,6 +1,10 @@
 package io.batondb.server.rolestore;
 
+import io.batondb.protocol.Json;
 import java.util.concurrent.locks.Lock;
+import org.apache.zookeeper.KeeperException;
+import org.apache.zookeeper.Watcher;
+import org.apache.zookeeper.data.Stat;
 import org.apache.zookeeper.server.Request;
 import org.apache.zookeeper.server.ZKDatabase;
 import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
@@ -34,6 +38,15 @@ final class BoundedDatabase extends ZKDatabase {
     } finally {
       lock.unlock();
     }
+  }
+
+  @Override
+  public byte[] getData(String path, Stat stat, Watcher watcher)
+      throws KeeperException.NoNodeException {
+    byte[] data = super.getData(path, stat, watcher);
+    return path.equals(MemberUsage.NODE_PATH)
+        ? Json.encode(MemberUsage.measureProcess(snapLog.getSnapDir()))
+        : data;
   }
 
   private void trimProposals() {

@@ -12,11 +12,15 @@ final class MemberProbe implements MemberSession.Listener {
   /** 3 s. An election ends every session, so a shorter gap says nothing about this member. */
   private static final int UNREACHABLE_TICK_COUNT = 12;
 
+  private static final int USAGE_INTERVAL_TICKS = 40;
+
   private final String member;
   private final boolean near;
   private final Function<MemberSession.Listener, MemberSession> openSession;
   private @Nullable MemberSession session;
   private long disconnectedTickCount;
+  private long connectedTickCount;
+  private MemberUsage usage = MemberUsage.UNKNOWN;
 
   MemberProbe(
       String member, boolean near, Function<MemberSession.Listener, MemberSession> openSession) {
@@ -31,6 +35,13 @@ final class MemberProbe implements MemberSession.Listener {
       session = openSession.apply(this);
     }
     disconnectedTickCount = session.isConnected() ? 0 : disconnectedTickCount + 1;
+    if (session.isConnected() && connectedTickCount++ % USAGE_INTERVAL_TICKS == 0) {
+      session.readUsage(next -> usage = next);
+    }
+  }
+
+  MemberUsage getUsage() {
+    return disconnectedTickCount == 0 ? usage : MemberUsage.UNKNOWN;
   }
 
   RoleStoreContact getMember() {

@@ -2,6 +2,7 @@ package io.batondb.server.rolestore;
 
 import io.batondb.core.control.port.RoleStore;
 import io.batondb.protocol.Address;
+import io.batondb.protocol.Json;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
@@ -144,6 +145,20 @@ final class MemberSession {
         nodes.rootPath(),
         AddWatchMode.PERSISTENT_RECURSIVE,
         (code, node, context) -> handleResult(code, Set.of(), () -> {}),
+        null);
+  }
+
+  /** A ZooKeeper that is not embedded has no usage, and {@code onRead} is then not called. */
+  void readUsage(Consumer<MemberUsage> onRead) {
+    client.getData(
+        MemberUsage.NODE_PATH,
+        false,
+        (code, node, context, data, stat) -> {
+          if (data != null && data.length > 0) {
+            MemberUsage usage = Json.decode(data, MemberUsage.class);
+            owner.execute(() -> onRead.accept(usage));
+          }
+        },
         null);
   }
 

@@ -1,5 +1,6 @@
 package io.batondb.server.rolestore;
 
+import io.batondb.core.common.ResourceUsage;
 import io.batondb.core.control.port.RoleStore;
 import io.batondb.core.message.RoleStoreContact;
 import io.batondb.protocol.Address;
@@ -204,6 +205,14 @@ public final class ZooKeeperRoleStore implements RoleStore, AutoCloseable {
   @Override
   public List<RoleStoreContact> getMembers() {
     return probes.stream().map(MemberProbe::getMember).toList();
+  }
+
+  @Override
+  public List<ResourceUsage> listResourceUsage() {
+    var resources =
+        new ArrayList<>(MemberUsage.selectFullest(probes.stream().map(MemberProbe::getUsage)));
+    resources.add(new ResourceUsage("role_store_requests", requests.size(), MAX_REQUEST_COUNT));
+    return resources;
   }
 
   /** Returns the member that serves the requests, or null. */

@@ -4,6 +4,7 @@ import static io.batondb.server.Conditions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.batondb.core.common.ResourceUsage;
 import io.batondb.core.control.metadata.Documents;
 import io.batondb.core.control.port.RoleStore;
 import io.batondb.core.control.port.RoleStore.Check;
@@ -302,6 +303,23 @@ class ZooKeeperRoleStoreTest {
     assertThat(commit(store, put, put("roles", 0))).isEqualTo(Outcome.COMMITTED);
     assertThat(read(store, "losses/2").data()).isEqualTo(put.data());
     assertThat(read(store, "roles").data()).containsExactly(1);
+  }
+
+  @Test
+  void membersReportTheirHeapAndDisk() throws Exception {
+    startEnsemble(1);
+    var store = openStore(Map.of(), 1);
+    Consumer<Consumer<List<ResourceUsage>>> listUsage =
+        onResult -> onResult.accept(store.listResourceUsage());
+
+    waitUntil("the member has reported", () -> callOnOwner(listUsage).size() == 3);
+
+    assertThat(callOnOwner(listUsage))
+        .allMatch(usage -> usage.used() < usage.limit())
+        .map(usage -> usage.name() + "=" + usage.limit())
+        .contains(
+            "role_store_heap_bytes=" + Runtime.getRuntime().maxMemory(),
+            "role_store_disk_bytes=" + Files.getFileStore(directory).getTotalSpace());
   }
 
   @Test

@@ -1,6 +1,7 @@
 package io.batondb.core.control.admin;
 
 import io.batondb.core.common.LeaseGrant;
+import io.batondb.core.common.ResourceUsage;
 import io.batondb.core.common.Responder;
 import io.batondb.core.control.ControlContext;
 import io.batondb.core.control.DocumentUpdate;
@@ -51,6 +52,10 @@ public final class AdminService {
     this.transitions = transitions;
     this.barrier = barrier;
     loads = new LoadRequests(context, barrier);
+  }
+
+  public ResourceUsage getUsage() {
+    return new ResourceUsage("admin_requests", pendingCount, MAX_PENDING_REQUESTS);
   }
 
   public void handleRequest(AdminRequest request, Responder caller) {

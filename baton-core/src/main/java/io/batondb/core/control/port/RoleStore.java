@@ -1,5 +1,6 @@
 package io.batondb.core.control.port;
 
+import io.batondb.core.common.ResourceUsage;
 import io.batondb.core.message.RoleStoreContact;
 import java.util.List;
 import java.util.function.Consumer;
@@ -53,6 +54,10 @@ public interface RoleStore {
 
   /** Returns the members of the store's ensemble, or nothing if it is not replicated. */
   default List<RoleStoreContact> getMembers() {
+    return List.of();
+  }
+
+  default List<ResourceUsage> listResourceUsage() {
     return List.of();
   }
 

@@ -3,6 +3,7 @@ package io.batondb.core.partition.link;
 import io.batondb.core.partition.ShardContext;
 import io.batondb.producer.Router;
 import io.batondb.protocol.cluster.InboundLink;
+import io.batondb.protocol.cluster.Role;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -39,10 +40,14 @@ public final class RouterPool {
   }
 
   /**
-   * Disconnects from the targets of dropped links. Every {@link PartitionLinks} must have seen the
-   * drop.
+   * Disconnects from the Active after a rejoin, and from the targets of dropped links. Every {@link
+   * PartitionLinks} must have seen the drop.
    */
   public void closeDroppedTargets() {
+    if (!routers.isEmpty() && context.getRole() != Role.OFFLINE) {
+      routers.values().forEach(Router::close);
+      routers.clear();
+    }
     for (LinkTarget target : List.copyOf(targets)) {
       if (context.getView().getLinks().stream().noneMatch(target::servesLink)) {
         targets.remove(target);

@@ -26,6 +26,9 @@ import org.jspecify.annotations.Nullable;
 public final class PartitionState {
   private static final long SWEEP_INTERVAL_MILLIS = 60_000;
 
+  /** Two per switchover. A cluster that has missed more of them must be discarded. */
+  static final int MAX_ROLE_ENTRY_COUNT = 1024;
+
   private StreamHead head = StreamHead.EMPTY;
   private long clock;
   private RepairState repair = RepairState.NONE;
@@ -140,6 +143,9 @@ public final class PartitionState {
    * otherEpoch}.
    */
   public long getSharedLimit(long otherEpoch) {
+    if (otherEpoch < roleHistory.getFirst().epoch()) {
+      return 0;
+    }
     for (RoleEntry role : roleHistory) {
       if (role.epoch() > otherEpoch) {
         return role.position() - 1;
@@ -154,11 +160,21 @@ public final class PartitionState {
    */
   public boolean isContinuationOf(PartitionState other) {
     return head.position() > other.head.position()
-        && roleHistory.stream()
-            .filter(role -> role.position() <= other.head.position())
-            .toList()
-            .equals(other.roleHistory)
+        && (other.head.position() == 0 || hasRolesOf(other))
         && branches.findForkPosition(other.branches, other.head.position()) == null;
+  }
+
+  private boolean hasRolesOf(PartitionState other) {
+    long fromPosition =
+        Math.max(roleHistory.getFirst().position(), other.roleHistory.getFirst().position());
+    List<RoleEntry> roles = listRoles(fromPosition, other.head.position());
+    return !roles.isEmpty() && roles.equals(other.listRoles(fromPosition, other.head.position()));
+  }
+
+  private List<RoleEntry> listRoles(long fromPosition, long toPosition) {
+    return roleHistory.stream()
+        .filter(role -> role.position() >= fromPosition && role.position() <= toPosition)
+        .toList();
   }
 
   public StreamHead getHead() {
@@ -253,6 +269,7 @@ public final class PartitionState {
   private void applyRole(StreamRecord record, StreamHead previous) {
     RoleEntry role = head.role();
     roleHistory.add(role);
+    roleHistory.subList(0, Math.max(0, roleHistory.size() - MAX_ROLE_ENTRY_COUNT)).clear();
     // An epoch that follows a repair must not end the rewind of an earlier failover.
     boolean sameOwner =
         !previous.role().fence() && previous.role().cluster().equals(role.cluster());

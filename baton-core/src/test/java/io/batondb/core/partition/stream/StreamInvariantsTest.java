@@ -66,6 +66,29 @@ class StreamInvariantsTest {
     assertThat(createState(1000, 2000, 3000).isContinuationOf(createState(1000, 9000))).isFalse();
   }
 
+  @Test
+  void roleHistoryIsBoundedAndProvesNothingBeforeItsFirstEntry() {
+    int limit = PartitionState.MAX_ROLE_ENTRY_COUNT;
+    PartitionState state = createStateOfEpoch(3 * limit, "east");
+
+    assertThat(state.encode()).hasSameSizeAs(createStateOfEpoch(2 * limit, "east").encode());
+    assertThat(state.isContinuationOf(new PartitionState())).isTrue();
+    assertThat(state.isContinuationOf(createStateOfEpoch(2 * limit + 1, "east"))).isTrue();
+    assertThat(state.isContinuationOf(createStateOfEpoch(2 * limit + 1, "west"))).isFalse();
+    assertThat(state.isContinuationOf(createStateOfEpoch(2 * limit, "east"))).isFalse();
+    assertThat(state.getSharedLimit(2L * limit + 1)).isEqualTo(2L * limit + 1);
+    assertThat(state.getSharedLimit(2L * limit)).isZero();
+  }
+
+  private static PartitionState createStateOfEpoch(int lastEpoch, String cluster) {
+    var state = new PartitionState();
+    for (int epoch = 1; epoch <= lastEpoch; epoch++) {
+      state.applyRecord(
+          StreamRecord.encodeActivation(state.getHead(), epoch, 0, cluster, 0), List.of());
+    }
+    return PartitionState.decode(state.encode());
+  }
+
   private static PartitionState createState(long... heartbeatTimesMillis) {
     var state = new PartitionState();
     state.applyRecord(StreamRecord.encodeActivation(state.getHead(), 1, 0, "east", 0), List.of());
