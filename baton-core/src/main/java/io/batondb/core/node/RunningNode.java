@@ -6,6 +6,7 @@ import io.batondb.core.common.Responder;
 import io.batondb.core.control.ControlContext;
 import io.batondb.core.control.admin.AdminService;
 import io.batondb.core.control.admin.ChangeBarrier;
+import io.batondb.core.control.admin.TableLimit;
 import io.batondb.core.control.clock.AgreedClock;
 import io.batondb.core.control.disk.DiskRegistration;
 import io.batondb.core.control.disk.DiskWitness;
@@ -418,7 +419,7 @@ final class RunningNode {
                 context.metadata().listResourceUsage(),
                 context.roleStore().listResourceUsage(),
                 shardContext.memory().listResourceUsage(),
-                List.of(adminService.getUsage()))
+                List.of(adminService.getUsage(), TableLimit.getUsage(context)))
             .flatMap(List::stream)
             .toList(),
         environment.rowStore().getMetrics(),

@@ -3,11 +3,14 @@ package io.batondb.verification.simulation;
 import static io.batondb.verification.simulation.cluster.Deployment.EAST;
 import static io.batondb.verification.simulation.cluster.Deployment.WEST;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.batondb.core.common.CursorSettings;
 import io.batondb.core.common.NodeSettings;
 import io.batondb.producer.Destination;
 import io.batondb.protocol.runtime.Lane;
 import io.batondb.protocol.runtime.Scheduler;
+import io.batondb.protocol.schema.Catalog;
 import io.batondb.verification.simulation.Scenario.SeededTest;
 import io.batondb.verification.simulation.cluster.Deployment;
 import io.batondb.verification.simulation.cluster.DeploymentSettings;
@@ -16,8 +19,10 @@ import io.batondb.verification.simulation.runtime.EventQueue;
 import io.batondb.verification.simulation.runtime.PathFilter;
 import io.batondb.verification.simulation.workload.ChangeProbe;
 import io.batondb.verification.simulation.workload.LinkPauseProbe;
+import io.batondb.verification.simulation.workload.RowKey;
 import java.time.Duration;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 
 /**
  * No server acts on the state before a change of the catalog, a load or a link that has returned.
@@ -38,6 +43,27 @@ final class CatalogScenarioTest {
       cut.cancel();
       simulation.finishAndVerify();
     }
+  }
+
+  @Test
+  void tableBeyondTheLimitOfTheHeapIsRefusedUntilOneIsDropped() {
+    // 1/16 of this heap holds 40 tables on each of 4 replicas.
+    NodeSettings settings =
+        NodeSettings.DEFAULT.withCursors(CursorSettings.forHeap(16 * 4 * 40 * 1024));
+    var simulation =
+        new Simulation(new EventQueue(1), DeploymentSettings.DEFAULT.withNode(settings));
+    var operator = simulation.getOperator();
+    Catalog catalog = simulation.awaitResult(operator.createTable("first", RowKey.SCHEMA));
+    for (int index = catalog.tables().size(); index < 40; index++) {
+      simulation.awaitResult(operator.createTable("table_" + index, RowKey.SCHEMA));
+    }
+    assertThatThrownBy(() -> simulation.awaitResult(operator.createTable("excess", RowKey.SCHEMA)))
+        .hasMessageContaining("table=excess would exceed maxTableCount=40");
+
+    simulation.awaitResult(operator.createTable("first", RowKey.SCHEMA));
+    simulation.awaitResult(operator.dropTable(catalog.findTable("first").id()));
+    assertThat(simulation.awaitResult(operator.createTable("excess", RowKey.SCHEMA)).tables())
+        .hasSize(40);
   }
 
   @SeededTest

@@ -88,7 +88,12 @@ public final class AdminService {
       case AdminRequest.CreateTable create ->
           changeCatalog(
               responder,
-              catalog -> CatalogChanges.createTable(catalog, create.name(), create.schema()));
+              catalog ->
+                  CatalogChanges.createTable(
+                      catalog,
+                      create.name(),
+                      create.schema(),
+                      TableLimit.getMaxTableCount(context)));
       case AdminRequest.AddColumn add ->
           changeCatalog(
               responder, catalog -> CatalogChanges.addColumn(catalog, add.tableId(), add.column()));

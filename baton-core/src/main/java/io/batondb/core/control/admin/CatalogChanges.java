@@ -17,11 +17,17 @@ final class CatalogChanges {
 
   private CatalogChanges() {}
 
-  static Catalog createTable(Catalog catalog, String name, TableSchema schema) {
+  static Catalog createTable(Catalog catalog, String name, TableSchema schema, long maxTableCount) {
     Names.validate("table", name);
     var table = new Table(catalog.nextTableId(), name, new RowCodec(schema).getSchema());
     Table existing = catalog.findTable(name);
     if (existing == null) {
+      if (catalog.tables().size() >= maxTableCount) {
+        throw new BatonException(
+            ErrorCode.TOO_LARGE,
+            "table=%s would exceed maxTableCount=%d, which follows from the least heap per replica in the pair; drop a table, raise the heap or add servers"
+                .formatted(name, maxTableCount));
+      }
       return createNext(
           catalog, table.id() + 1, Stream.concat(catalog.tables().stream(), Stream.of(table)));
     }

@@ -35,6 +35,7 @@ public final class PeerNetwork implements PeerChannels {
   private final MetadataCache metadata;
   private final DefinitionExchange definitions;
   private final long runId;
+  private long ownCursorBudgetBytes = Long.MAX_VALUE;
   private final Handshake handshake;
   private final IntConsumer onDisconnect;
   private long topologyVersion;
@@ -141,6 +142,7 @@ public final class PeerNetwork implements PeerChannels {
       long cursorBudgetBytes,
       BitSet servingPartitions,
       ClockStamp clock) {
+    ownCursorBudgetBytes = cursorBudgetBytes;
     var stamp = new PeerMessage.Stamp(runId, environment.scheduler().getNanoTime());
 
     PairView view = metadata.getView();
@@ -221,6 +223,11 @@ public final class PeerNetwork implements PeerChannels {
   /** Returns the time since this server last heard from {@code cluster}. */
   public long getClusterHeartbeatAgeMillis(String cluster) {
     return getPeers(cluster).mapToLong(Peer::getMinHeartbeatAgeMillis).min().orElseThrow();
+  }
+
+  /** Like {@link #getMinCursorBudgetBytes}, including this server as of its last heartbeat. */
+  public long getPairCursorBudgetBytes() {
+    return Math.min(ownCursorBudgetBytes, getMinCursorBudgetBytes());
   }
 
   @Override

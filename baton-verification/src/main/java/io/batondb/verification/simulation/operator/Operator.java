@@ -61,6 +61,10 @@ public final class Operator {
         Destination.ANY_SERVER, new AdminRequest.CreateTable(name, schema), Catalog.class);
   }
 
+  public CompletableFuture<Catalog> dropTable(int tableId) {
+    return callServer(Destination.ANY_SERVER, new AdminRequest.DropTable(tableId), Catalog.class);
+  }
+
   /** Returns the result of transition {@code id}, as the server {@code serverId} gives it. */
   public CompletableFuture<RoleChange> getResult(int serverId, String id) {
     return awaitOutcome(new Destination.Server(serverId), id, new AdminRequest.AwaitTransition(id));
