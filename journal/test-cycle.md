@@ -16,8 +16,9 @@ The fault tests on real processes were the obvious suspect, but they already ran
 
 - The classes of `baton-verification` run in parallel, with the same limit of one deployment per 4 cores and 6 GiB.
   On 2 cores they still run one at a time. The long classes with sequential methods start first.
-- `.ci/test` builds once, and then runs three suites at once: processes, simulator and all others. The last one excludes
-  exactly the patterns of the first two, so no test can be missed. The simulator has a low priority.
+- Independent modules build in parallel. The random simulation uses every core, so it runs alone.
+- A script that built once and then ran three suites at once is in 5f96088, and was removed. It put 32 simulator threads and
+  the storage tests beside 8 deployments, whose elections use real time, and CI no longer ran the README's command.
 
 No test, limit, timing or seed count has changed.
 
@@ -34,7 +35,6 @@ At a load average above 200, the first parallel run failed a test with a short r
 
 | option | why not |
 | --- | --- |
-| only `mvn --threads` | The modules are almost a chain, and each waits for the tests of its dependencies. |
 | more than 8 deployments on 32 cores | Leases and elections use real time, so starved servers would fail tests. |
 | fewer cores for the simulator's JVM | `SeedRunner` derives its seed count from the core count. |
 | one deployment for several classes | Many tests kill servers or change roles, so they would depend on their order. |
