@@ -313,8 +313,7 @@ public final class ClientCore {
   }
 
   public CompletableFuture<Boolean> isLost(Receipt receipt) {
-    return getLossReports()
-        .thenApply(reports -> reports.stream().anyMatch(report -> report.isLost(receipt)));
+    return getLossReports().thenApply(reports -> losses.isLost(reports, receipt));
   }
 
   public Scheduler.Cancellable addLossListener(Consumer<LossReport> listener) {

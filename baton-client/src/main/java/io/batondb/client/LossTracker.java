@@ -3,6 +3,9 @@ package io.batondb.client;
 import io.batondb.producer.Destination;
 import io.batondb.producer.Router;
 import io.batondb.protocol.BatonException;
+import io.batondb.protocol.ErrorCode;
+import io.batondb.protocol.Limits;
+import io.batondb.protocol.Receipt;
 import io.batondb.protocol.cluster.LossReport;
 import io.batondb.protocol.cluster.PairView;
 import io.batondb.protocol.cluster.RoleRecord;
@@ -52,6 +55,21 @@ final class LossTracker {
     return result;
   }
 
+  /** Throws NOT_FOUND if only a retired report could tell. */
+  boolean isLost(List<LossReport> reports, Receipt receipt) {
+    boolean lost = reports.stream().anyMatch(report -> report.isLost(receipt));
+    if (!lost && receipt.epoch() < getRoles().retiredLossEpoch()) {
+      throw new BatonException(
+          ErrorCode.NOT_FOUND,
+          "the receipt has epoch=%d, and the loss report of epoch=%d was retired after %d later ones; read the row instead"
+              .formatted(
+                  receipt.epoch(),
+                  getRoles().retiredLossEpoch(),
+                  Limits.RETAINED_LOSS_REPORT_COUNT));
+    }
+    return lost;
+  }
+
   private RoleRecord getRoles() {
     return Objects.requireNonNull(router.getView()).roles();
   }
@@ -84,7 +102,14 @@ final class LossTracker {
           reports.add(report);
           fetchRemainingReports(epochs, reports, deadlineNanos, result);
         },
-        result::completeExceptionally);
+        failure -> {
+          if (epochs.get(0) <= getRoles().retiredLossEpoch()) {
+            fetchRemainingReports(
+                listLossEpochs(getRoles()), new ArrayList<>(), deadlineNanos, result);
+          } else {
+            result.completeExceptionally(failure);
+          }
+        });
   }
 
   private Scheduler.Cancellable fetchReport(
@@ -129,6 +154,7 @@ final class LossTracker {
     void handleView(PairView view) {
       if (view.roles().version() != roleVersion) {
         roleVersion = view.roles().version();
+        finalityByEpoch.keySet().removeIf(epoch -> epoch <= view.roles().retiredLossEpoch());
         if (call != null) {
           call.cancel();
         }

@@ -26,5 +26,8 @@ public final class Limits {
 
   public static final int RETAINED_ROLE_CHANGE_COUNT = 500;
 
+  /** Each has at most 1 MiB, so they fit in half of a role store member's smallest heap. */
+  public static final int RETAINED_LOSS_REPORT_COUNT = 128;
+
   private Limits() {}
 }

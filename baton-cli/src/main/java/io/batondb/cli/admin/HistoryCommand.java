@@ -50,6 +50,7 @@ public final class HistoryCommand implements Subcommand {
         LossReportView report =
             request.kind() == Transition.Kind.FAILOVER
                     && change.outcome() == RoleChange.Outcome.COMPLETED
+                    && change.epoch() > session.getView().roles().retiredLossEpoch()
                 ? LossReportView.fetch(session, Destination.ANY_SERVER, change.epoch())
                 : null;
         ObjectNode entry = Json.MAPPER.valueToTree(change);

@@ -11,6 +11,7 @@ import io.batondb.protocol.cluster.PairView;
 import io.batondb.protocol.cluster.Role;
 import io.batondb.protocol.cluster.RoleRecord;
 import io.batondb.protocol.cluster.Topology;
+import io.batondb.protocol.message.LostRow;
 import io.batondb.protocol.schema.Catalog;
 import io.batondb.protocol.schema.ExpiryRule;
 import io.batondb.protocol.schema.RowCodec;
@@ -103,7 +104,9 @@ public record ClusterView(
 
   /** Returns whether {@code tableId} has existed, and has been dropped. */
   public boolean isDropped(int tableId) {
-    return tableId < getCatalog().nextTableId() && !codecsByTable.containsKey(tableId);
+    return LostRow.isExportTable(tableId)
+        ? tableId <= LostRow.getExportTableId(getRoles().retiredLossEpoch())
+        : tableId < getCatalog().nextTableId() && !codecsByTable.containsKey(tableId);
   }
 
   /**

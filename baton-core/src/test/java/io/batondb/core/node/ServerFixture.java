@@ -181,6 +181,7 @@ public final class ServerFixture {
         null,
         List.of(),
         roles.grantors(),
+        0,
         0);
   }
 }

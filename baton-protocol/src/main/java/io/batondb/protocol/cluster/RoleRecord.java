@@ -18,10 +18,11 @@ import org.jspecify.annotations.Nullable;
  * @param lastTransitionId the latest role change that has an outcome
  * @param abandonment the epoch that the latest forced failover has ended, even if it was aborted
  *     afterwards
- * @param lossEpochs the epochs of all {@link LossReport}s, ascending
+ * @param lossEpochs the epochs of the retained {@link LossReport}s, ascending
  * @param grantors the last list of a cluster is its current one; earlier ones are being retired
  * @param recoveryVersion the version of the operator's recoveries that a server must have before it
  *     takes this record
+ * @param retiredLossEpoch the epoch of the latest report that has been deleted, or 0
  */
 public record RoleRecord(
     String pairId,
@@ -34,7 +35,8 @@ public record RoleRecord(
     @Nullable Abandonment abandonment,
     List<Long> lossEpochs,
     List<Grantors> grantors,
-    long recoveryVersion)
+    long recoveryVersion,
+    long retiredLossEpoch)
     implements PairDocument {
 
   /** Creates a record with no history and no grantors. */
@@ -45,7 +47,19 @@ public record RoleRecord(
       long epoch,
       SortedMap<String, Role> roles,
       @Nullable Transition transition) {
-    this(pairId, pairName, version, epoch, roles, transition, null, null, List.of(), List.of(), 0);
+    this(
+        pairId,
+        pairName,
+        version,
+        epoch,
+        roles,
+        transition,
+        null,
+        null,
+        List.of(),
+        List.of(),
+        0,
+        0);
   }
 
   /**
@@ -122,15 +136,23 @@ public record RoleRecord(
 
   /** Returns the next version, with other grantors. */
   public RoleRecord withGrantors(List<Grantors> next) {
-    return copyWith(version + 1, List.copyOf(next), recoveryVersion);
+    return copyWith(version + 1, List.copyOf(next), recoveryVersion, retiredLossEpoch);
+  }
+
+  /** Returns the next version, in which the oldest loss report is retired. */
+  public RoleRecord withoutOldestLoss() {
+    return copyWith(version + 1, grantors, recoveryVersion, lossEpochs.get(0));
   }
 
   public RoleRecord withVersions(long nextVersion, long nextRecoveryVersion) {
-    return copyWith(nextVersion, grantors, nextRecoveryVersion);
+    return copyWith(nextVersion, grantors, nextRecoveryVersion, retiredLossEpoch);
   }
 
   private RoleRecord copyWith(
-      long nextVersion, List<Grantors> nextGrantors, long nextRecoveryVersion) {
+      long nextVersion,
+      List<Grantors> nextGrantors,
+      long nextRecoveryVersion,
+      long nextRetiredEpoch) {
     return new RoleRecord(
         pairId,
         pairName,
@@ -140,8 +162,9 @@ public record RoleRecord(
         transition,
         lastTransitionId,
         abandonment,
-        lossEpochs,
+        lossEpochs.stream().filter(lossEpoch -> lossEpoch > nextRetiredEpoch).toList(),
         nextGrantors,
-        nextRecoveryVersion);
+        nextRecoveryVersion,
+        nextRetiredEpoch);
   }
 }

@@ -89,7 +89,7 @@ final class ControlFormats {
           writeString(grantors.cluster(), out);
           writeList(grantors.serverIds(), out, (id, ids) -> ids.writeInt(id));
         });
-    buffer.writeLong(record.recoveryVersion());
+    buffer.writeLong(record.recoveryVersion()).writeLong(record.retiredLossEpoch());
   }
 
   static RoleRecord readRoleRecord(ByteBuf buffer) {
@@ -114,6 +114,7 @@ final class ControlFormats {
         readList(buffer, ByteBuf::readLong),
         readList(
             buffer, in -> new RoleRecord.Grantors(readString(in), readList(in, ByteBuf::readInt))),
+        buffer.readLong(),
         buffer.readLong());
   }
 

@@ -176,6 +176,7 @@ final class ScriptedPair {
             abandonment,
             List.of(),
             List.of(),
+            0,
             0);
     pushRoles();
   }

@@ -3,19 +3,23 @@ package io.batondb.core.control.metadata;
 import io.batondb.core.control.port.RoleStore;
 import io.batondb.protocol.Json;
 import io.batondb.protocol.Limits;
+import io.batondb.protocol.cluster.Role;
 import io.batondb.protocol.cluster.RoleChange;
+import io.batondb.protocol.cluster.RoleRecord;
 import io.batondb.protocol.cluster.Topology;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Deletes the role store's documents of old loads, old role changes and removed servers. It rests
- * during a role change, whose transactions must not queue behind its own.
+ * Deletes the role store's documents of old loads, old role changes, old losses and removed
+ * servers. It rests during a role change, whose transactions must not queue behind its own.
  */
 public final class DocumentPruner {
   /** The excess lets a reader reach the end of the history while roles change. */
@@ -54,6 +58,25 @@ public final class DocumentPruner {
     if (mayDelete.getAsBoolean()) {
       pruneHistory();
       pruneServerRecords();
+      pruneLossReports();
+    }
+  }
+
+  /** The replicas drop the report's export when they get the role record. */
+  private void pruneLossReports() {
+    RoleRecord roles = metadata.getRoles();
+    if (running || roles.lossEpochs().size() <= Limits.RETAINED_LOSS_REPORT_COUNT) {
+      return;
+    }
+    Long epoch = roles.lossEpochs().getFirst();
+    boolean neededForRejoin =
+        roles.roles().containsValue(Role.OFFLINE)
+            && Objects.equals(epoch, roles.findAbandonmentReportEpoch());
+    if (!neededForRejoin) {
+      deleteDocument(
+          Documents.getLossPath(epoch),
+          () -> {},
+          Documents.put(Documents.ROLES, roles.version(), roles.withoutOldestLoss()));
     }
   }
 
@@ -111,7 +134,8 @@ public final class DocumentPruner {
     }
   }
 
-  private void deleteDocument(String path, Runnable onDeleted) {
+  private void deleteDocument(
+      String path, Runnable onDeleted, RoleStore.Operation... otherOperations) {
     readDocument(
         path,
         document -> {
@@ -120,8 +144,10 @@ public final class DocumentPruner {
             return;
           }
           running = true;
+          var operations = new ArrayList<>(List.of(otherOperations));
+          operations.add(new RoleStore.Delete(path, document.version()));
           store.commit(
-              List.of(new RoleStore.Delete(path, document.version())),
+              operations,
               outcome -> {
                 running = false;
                 if (outcome == RoleStore.Outcome.COMMITTED) {

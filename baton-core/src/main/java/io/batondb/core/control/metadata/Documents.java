@@ -70,6 +70,7 @@ public final class Documents {
                 roles.keySet().stream()
                     .map(name -> new RoleRecord.Grantors(name, topology.getReplicas(name, 0)))
                     .toList(),
+                0,
                 0)),
         put(TOPOLOGY, 0, topology),
         put(CATALOG, 0, new Catalog(pairId, 1, 1, List.of())),

@@ -60,7 +60,10 @@ public final class MetadataCache {
         store, Documents.FORMAT, DocumentFormat.class, (path, format) -> format.requireSupported());
     watchDocuments(store, Documents.LINKS, InboundLinks.class, (path, document) -> offer(document));
     watchDocuments(
-        store, Documents.LOSSES, LossReport.class, (path, report) -> recordLossReport(report));
+        store,
+        Documents.LOSSES,
+        LossReport.class,
+        (path, report) -> recordLossReport(store, report));
     watchDocuments(
         store,
         Documents.FAILOVER_POLICY,
@@ -87,6 +90,8 @@ public final class MetadataCache {
   public List<ResourceUsage> listResourceUsage() {
     return List.of(
         new ResourceUsage("catalog_bytes", catalogBytes, Limits.MAX_CATALOG_BYTES),
+        new ResourceUsage(
+            "loss_reports", lossReportsByEpoch.size(), Limits.RETAINED_LOSS_REPORT_COUNT),
         new ResourceUsage("open_loads", loads.countOpenLoads(), Limits.MAX_OPEN_LOAD_COUNT),
         new ResourceUsage(
             "ended_loads", loads.countEndedLoads(), Limits.RETAINED_ENDED_LOAD_COUNT));
@@ -103,9 +108,24 @@ public final class MetadataCache {
     }
   }
 
-  private void recordLossReport(LossReport report) {
+  private void recordLossReport(RoleStore store, LossReport report) {
+    if (report.isFinal()) {
+      store.markFinal(Documents.getLossPath(report.epoch()));
+    }
     var reports = new HashMap<>(lossReportsByEpoch);
     reports.put(report.epoch(), report);
+    setLossReports(reports);
+  }
+
+  /** Removes the retired ones from {@code reports}. */
+  private void setLossReports(Map<Long, LossReport> reports) {
+    long retiredEpoch = findView() == null ? 0 : getRoles().retiredLossEpoch();
+    for (long epoch : List.copyOf(reports.keySet())) {
+      if (epoch <= retiredEpoch) {
+        reports.remove(epoch);
+        versionsByPath.remove(Documents.getLossPath(epoch));
+      }
+    }
     lossReportsByEpoch = Map.copyOf(reports);
     clusterView = null;
   }
@@ -159,6 +179,10 @@ public final class MetadataCache {
       PairView view = getView();
       if (previous == null || document instanceof RoleRecord) {
         logRoles(view.roles());
+        if (previous == null
+            || previous.roles().retiredLossEpoch() < view.roles().retiredLossEpoch()) {
+          setLossReports(new HashMap<>(lossReportsByEpoch));
+        }
       }
       if (previous == null || document instanceof Catalog) {
         updateCodecs(view.catalog());

@@ -54,9 +54,12 @@ record CutLimit(RoleRecord roles, Recoveries recoveries, List<LossReport> report
 
   /**
    * Returns the lowest cut of {@code partition} in the reports after {@code epoch}, or
-   * Long.MAX_VALUE.
+   * Long.MAX_VALUE. A retired report may have had any cut.
    */
   long getCutAfter(int partition, long epoch) {
+    if (epoch < roles.retiredLossEpoch()) {
+      return 0;
+    }
     return reports.stream()
         .filter(report -> report.epoch() > epoch)
         .mapToLong(report -> report.partitions().get(partition).cutPosition())

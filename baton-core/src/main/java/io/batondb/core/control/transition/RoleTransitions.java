@@ -143,6 +143,7 @@ final class RoleTransitions {
         abandonment,
         List.copyOf(lossEpochs),
         current.grantors(),
-        current.recoveryVersion());
+        current.recoveryVersion(),
+        current.retiredLossEpoch());
   }
 }

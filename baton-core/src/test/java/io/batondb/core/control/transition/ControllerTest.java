@@ -156,7 +156,8 @@ class ControllerTest {
             source == Role.OFFLINE ? new RoleRecord.Abandonment(WEST, epoch, 0) : null,
             List.of(),
             current.grantors(),
-            current.recoveryVersion()));
+            current.recoveryVersion(),
+            0));
     return readRoles();
   }
 

@@ -159,7 +159,7 @@ public final class SimulatedPair {
       IntStream.range(1, catalog.nextTableId())
           .filter(tableId -> catalog.tables().stream().noneMatch(table -> table.id() == tableId))
           .forEach(droppedTableIds::add);
-    } else if (document.path().startsWith(Documents.LOSSES)) {
+    } else if (document.path().startsWith(Documents.LOSSES) && document.version() > 0) {
       LossReport stored = Json.decode(document.data(), LossReport.class);
       network.getEvents().logEvent(stored.toString());
       LossReport report = UnverifiedTails.excludeFrom(stored, this);

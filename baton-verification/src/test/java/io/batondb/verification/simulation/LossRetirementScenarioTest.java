@@ -1,0 +1,118 @@
+package io.batondb.verification.simulation;
+
+import static io.batondb.verification.simulation.cluster.Deployment.EAST;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.batondb.client.ClientCore;
+import io.batondb.core.control.metadata.Documents;
+import io.batondb.protocol.Limits;
+import io.batondb.protocol.Receipt;
+import io.batondb.protocol.cluster.LossReport;
+import io.batondb.protocol.cluster.RoleRecord;
+import io.batondb.protocol.message.LostRow;
+import io.batondb.verification.history.History;
+import io.batondb.verification.simulation.cluster.Deployment;
+import io.batondb.verification.simulation.cluster.DeploymentSettings;
+import io.batondb.verification.simulation.cluster.SimulatedPair;
+import io.batondb.verification.simulation.operator.Operator;
+import io.batondb.verification.simulation.runtime.EventQueue;
+import io.batondb.verification.simulation.workload.RowKey;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** The later reports have no cause, so this runs without the checks of {@link Simulation}. */
+class LossRetirementScenarioTest {
+  private final EventQueue events = new EventQueue(1);
+  private final Deployment deployment = new Deployment(events, DeploymentSettings.DEFAULT);
+  private final SimulatedPair pair = deployment.getPair();
+
+  @Test
+  void oldestReportAndItsExportAreDeletedAndItsReceiptsAreNeverCalledSafe() {
+    deployment.getServers().forEach(server -> server.start());
+    var operator =
+        new Operator(
+            pair,
+            deployment.addClientMachine("operator", "office"),
+            new History(events::getNanoTime));
+    var client =
+        new ClientCore(
+            pair.startRouter(deployment.addClientMachine("client", EAST).startProcess(), null),
+            Scenario.LONG_TIMEOUT);
+    awaitResult(client.createTable(RowKey.TABLE, RowKey.SCHEMA));
+    var cut = deployment.getNetwork().block(deployment.selectReplicationLink());
+    Receipt lost = awaitResult(client.put(RowKey.TABLE, new RowKey("p", 1).toColumns()));
+    Scenario.requireCompleted(awaitResult(operator.startFailover(true)));
+    cut.cancel();
+    Scenario.requireCompleted(awaitResult(operator.startRejoin(false)));
+    Receipt kept = awaitResult(client.put(RowKey.TABLE, new RowKey("p", 2).toColumns()));
+
+    IntStream.range(1, Limits.RETAINED_LOSS_REPORT_COUNT).forEach(_ -> addEmptyReport());
+    events.runFor(Duration.ofSeconds(10));
+    assertThat(awaitResult(client.isLost(lost))).isTrue();
+    assertThat(countExportedRows(lost.partition())).isEqualTo(6);
+
+    addEmptyReport();
+    events.runFor(Duration.ofSeconds(10));
+    assertThat(awaitResult(client.getLossReports())).hasSize(Limits.RETAINED_LOSS_REPORT_COUNT);
+    assertThat(pair.getRoleStore().getDocument(Documents.getLossPath(2)).version()).isZero();
+    assertThat(countExportedRows(lost.partition())).isZero();
+    assertThat(HeapCensus.countElements(pair.getServers().getFirst().findNode()))
+        .anySatisfy((field, count) -> {
+          assertThat(field).endsWith("lossReportsByEpoch");
+          assertThat(count).isEqualTo(Limits.RETAINED_LOSS_REPORT_COUNT);
+        });
+    assertThat(awaitResult(client.isLost(kept))).isFalse();
+    assertThatThrownBy(() -> awaitResult(client.isLost(lost))).hasMessageContaining("retired");
+    Scenario.requireCompleted(
+        awaitResult(
+            operator.startSwitchover(false, Duration.ofSeconds(10), Scenario.LONG_TIMEOUT)));
+  }
+
+  private <T> T awaitResult(CompletableFuture<T> future) {
+    events.runFor(Duration.ofSeconds(10));
+    assertThat(future).isDone();
+    return future.join();
+  }
+
+  private long countExportedRows(int partition) {
+    return pair.getServers().stream()
+        .flatMap(server -> server.findRows(partition).stream())
+        .filter(row -> LostRow.isExportTable(row.tableId()))
+        .count();
+  }
+
+  private void addEmptyReport() {
+    RoleRecord roles = pair.getRoles();
+    long epoch = roles.epoch() + 1;
+    var next =
+        new RoleRecord(
+            roles.pairId(),
+            roles.pairName(),
+            roles.version() + 1,
+            epoch,
+            roles.roles(),
+            null,
+            roles.lastTransitionId(),
+            roles.abandonment(),
+            Stream.concat(roles.lossEpochs().stream(), Stream.of(epoch)).toList(),
+            roles.grantors(),
+            roles.recoveryVersion(),
+            roles.retiredLossEpoch());
+    List<LossReport.Range> ranges =
+        IntStream.range(0, pair.getPartitionCount())
+            .mapToObj(LossReport.Range::forUnaffected)
+            .toList();
+    var report =
+        new LossReport(epoch, roles.getOwner(), true, 0L, true, ranges, List.of(), List.of());
+    pair.getRoleStore()
+        .applyTransaction(
+            List.of(
+                Documents.put(Documents.ROLES, roles.version(), next),
+                Documents.put(Documents.getLossPath(epoch), 0, report)));
+  }
+}
