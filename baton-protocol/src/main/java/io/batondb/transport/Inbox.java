@@ -20,7 +20,7 @@ final class Inbox {
   /** What a message costs beyond its size, so that the number of messages is bounded too. */
   static final int MESSAGE_OVERHEAD_BYTES = 512;
 
-  private static final long CAPACITY_BYTES = 16 << 20;
+  static final long CAPACITY_BYTES = 16 << 20;
   private static final long SLICE_NANOS = Duration.ofMillis(1).toNanos();
 
   /** A received message, or the end of the connection if {@code message} is null. */
@@ -44,6 +44,10 @@ final class Inbox {
 
   FrameBudget getFrameBudget() {
     return frameBudget;
+  }
+
+  long getQueuedBytes() {
+    return queuedBytes.get();
   }
 
   boolean hasCapacity(long bytes) {

@@ -50,6 +50,7 @@ public final class NettyRuntime implements AutoCloseable {
   private final FrameCodec frames;
   private final TransportSecurity security;
   private final LoopScheduler scheduler;
+  private final Inbox inbox;
   private final IoWorker ownerWorker;
   private final List<IoWorker> ioWorkers = new ArrayList<>();
   private final EventLoopGroup ioGroup;
@@ -66,7 +67,7 @@ public final class NettyRuntime implements AutoCloseable {
     this.security = security;
     frames = new FrameCodec(codec);
     scheduler = new LoopScheduler(new Loop(threadName));
-    var inbox = new Inbox(scheduler);
+    inbox = new Inbox(scheduler);
     ownerWorker = new IoWorker(scheduler.getLoop(), scheduler, inbox);
     if (ioThreadCount == 0) {
       ioGroup = scheduler.getLoop();
@@ -241,6 +242,14 @@ public final class NettyRuntime implements AutoCloseable {
           "the server has reached its limit of %d client connections; share one client in each process, or give the server a larger heap"
               .formatted(MAX_CLIENT_CONNECTION_COUNT));
     }
+  }
+
+  public long getInboxBytes() {
+    return inbox.getQueuedBytes();
+  }
+
+  public long getInboxCapacityBytes() {
+    return Inbox.CAPACITY_BYTES;
   }
 
   public int getClientConnectionCount() {

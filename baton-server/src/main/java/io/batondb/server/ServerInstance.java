@@ -2,6 +2,7 @@ package io.batondb.server;
 
 import com.sun.management.OperatingSystemMXBean;
 import io.batondb.core.common.NodeSettings;
+import io.batondb.core.common.ResourceUsage;
 import io.batondb.core.control.port.Disk;
 import io.batondb.core.message.PeerMessages;
 import io.batondb.core.node.Node;
@@ -29,6 +30,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -164,7 +166,16 @@ final class ServerInstance implements Disk {
                 node::getWriteHealth,
                 node::isReady,
                 node::collectMetrics,
-                runtime::getClientConnectionCount));
+                () ->
+                    List.of(
+                        new ResourceUsage(
+                            "client_connections",
+                            runtime.getClientConnectionCount(),
+                            NettyRuntime.MAX_CLIENT_CONNECTION_COUNT),
+                        new ResourceUsage(
+                            "inbox_bytes",
+                            runtime.getInboxBytes(),
+                            runtime.getInboxCapacityBytes()))));
     runtime
         .getScheduler()
         .execute(() ->

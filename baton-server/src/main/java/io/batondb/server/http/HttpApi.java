@@ -27,8 +27,8 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.IntSupplier;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -48,7 +48,7 @@ public final class HttpApi implements AutoCloseable {
       Supplier<WriteHealth> getWriteHealth,
       BooleanSupplier isReady,
       Consumer<Consumer<Optional<NodeMetrics>>> collectMetrics,
-      IntSupplier getClientConnectionCount) {}
+      Supplier<List<ResourceUsage>> listTransportUsage) {}
 
   private final NettyRuntime runtime;
   private final ExecutorService parserPool;
@@ -89,13 +89,11 @@ public final class HttpApi implements AutoCloseable {
   }
 
   private List<ResourceUsage> listResourceUsage() {
-    return List.of(
-        services.budget().getUsage(),
-        new ResourceUsage("http_connections", connectionCount, MAX_CONNECTION_COUNT),
-        new ResourceUsage(
-            "client_connections",
-            health.getClientConnectionCount().getAsInt(),
-            NettyRuntime.MAX_CLIENT_CONNECTION_COUNT));
+    var connections = new ResourceUsage("http_connections", connectionCount, MAX_CONNECTION_COUNT);
+    return Stream.concat(
+            Stream.of(services.budget().getUsage(), connections),
+            health.listTransportUsage().get().stream())
+        .toList();
   }
 
   /**

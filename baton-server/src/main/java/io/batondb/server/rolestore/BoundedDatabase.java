@@ -44,9 +44,12 @@ final class BoundedDatabase extends ZKDatabase {
   public byte[] getData(String path, Stat stat, Watcher watcher)
       throws KeeperException.NoNodeException {
     byte[] data = super.getData(path, stat, watcher);
-    return path.equals(MemberUsage.NODE_PATH)
-        ? Json.encode(MemberUsage.measureProcess(snapLog.getSnapDir()))
-        : data;
+    if (!path.equals(MemberUsage.NODE_PATH)) {
+      return data;
+    }
+    // ZooKeeper sends a cached response while the node's stat is unchanged.
+    stat.setMtime(System.currentTimeMillis());
+    return Json.encode(MemberUsage.measureProcess(snapLog.getSnapDir()));
   }
 
   private void trimProposals() {

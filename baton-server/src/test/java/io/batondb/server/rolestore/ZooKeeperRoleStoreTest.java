@@ -320,6 +320,10 @@ class ZooKeeperRoleStoreTest {
         .contains(
             "role_store_heap_bytes=" + Runtime.getRuntime().maxMemory(),
             "role_store_disk_bytes=" + Files.getFileStore(directory).getTotalSpace());
+
+    List<ResourceUsage> firstUsage = callOnOwner(listUsage);
+    Files.write(directory.resolve("filler"), new byte[8 << 20]);
+    waitUntil("the member has reported again", () -> !callOnOwner(listUsage).equals(firstUsage));
   }
 
   @Test

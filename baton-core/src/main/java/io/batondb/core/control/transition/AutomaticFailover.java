@@ -101,6 +101,11 @@ public final class AutomaticFailover {
   }
 
   private void recordActivity(int serverId, RoleStore.@Nullable Document document) {
+    if (!recordVersions.containsKey(serverId)) {
+      recordVersions
+          .keySet()
+          .removeIf(id -> context.metadata().getTopology().findServer(id) == null);
+    }
     if (document == null
         || !Objects.equals(recordVersions.put(serverId, document.version()), document.version())) {
       aliveAtMillis = context.waitClock().getMillis();
