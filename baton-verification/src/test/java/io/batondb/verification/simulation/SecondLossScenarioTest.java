@@ -41,12 +41,23 @@ class SecondLossScenarioTest {
 
   @SeededTest
   void rewoundClusterDropsTheRowsThatTheActiveHasLostSince(long seed) {
-    loseRowsOfRewind(new Simulation(seed), 2);
+    loseRowsOfRewind(writeReplicatedRows(new Simulation(seed)), 2);
   }
 
   @SeededTest
   void rewoundClusterRestoresAnActiveWithoutDisks(long seed) {
+    loseRowsOfRewind(writeReplicatedRows(new Simulation(seed)), 3);
+  }
+
+  /** The state at the cut lists no table, so the Active's snapshot lacks the copied rows. */
+  @SeededTest
+  void rewoundClusterDropsTheRowsOfATableThatWasEmptyAtTheCut(long seed) {
     loseRowsOfRewind(new Simulation(seed), 3);
+  }
+
+  private static Simulation writeReplicatedRows(Simulation simulation) {
+    Scenario.writeToEveryPartition(simulation);
+    return simulation;
   }
 
   @SeededTest
@@ -55,7 +66,7 @@ class SecondLossScenarioTest {
         new Simulation(
             new EventQueue(seed),
             DeploymentSettings.DEFAULT.withNode(Scenario.checkpointEvery(Duration.ofHours(1))));
-    failOverWithTail(simulation).cancel();
+    failOverWithTail(writeReplicatedRows(simulation)).cancel();
     LossReport failover = Scenario.awaitFinalReport(simulation);
     Scheduler.Cancellable delay =
         simulation
@@ -95,7 +106,6 @@ class SecondLossScenarioTest {
 
   /** Returns the block of the stream, which is still in force. */
   private static Scheduler.Cancellable failOverWithTail(Simulation simulation) {
-    Scenario.writeToEveryPartition(simulation);
     simulation.runFor(SETTLE_TIME);
     Scheduler.Cancellable lag = Scenario.blockStream(simulation);
     Scenario.writeKeys(simulation, RowKey.listKeys(), ClientWorkload::put);

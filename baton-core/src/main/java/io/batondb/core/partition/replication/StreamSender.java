@@ -130,7 +130,8 @@ public final class StreamSender {
    * it.
    */
   public void onApplied() {
-    if (reader == null) {
+    if (reader == null
+        || (log.getHead().role().position() > shippedRolePosition && isHeldForSnapshot())) {
       restartSession();
     } else if (reader.getPosition() == appliedPosition) {
       unsentTimeMillis = log.getHead().timeMillis();
@@ -212,10 +213,25 @@ public final class StreamSender {
         && (suspension == null || suspension.kind() != Suspension.Kind.UNVERIFIED_TAIL)
         && progress.tailPosition() <= getSharedLimit(progress)
         && !progress.needsSnapshot()
-        && (otherCluster == null
-            || !coverage.mayHaveCopiedLostRows(otherCluster, progress.roleEpoch()))
+        && !isHeldForSnapshot()
         && !progress.forked()
         && checkResult != PrefixCheck.Result.MISMATCH;
+  }
+
+  /**
+   * Returns whether the other cluster must not get the next epoch from the log, because it would
+   * then keep what its rewind has copied. See {@link LossCoverage#mayHaveCopiedLostRows}.
+   */
+  private boolean isHeldForSnapshot() {
+    PeerMessage.StreamProgress progress = remote.findProgress();
+    long epoch = log.getHead().role().epoch();
+    return progress != null
+        && otherCluster != null
+        && progress.roleEpoch() < epoch
+        && context.getView().getRoles().getRole(otherCluster) == Role.OFFLINE
+        && (epoch > context.getView().getRoles().epoch()
+            || !coverage.hasAllReportsAfter(progress.roleEpoch())
+            || coverage.mayHaveCopiedLostRows(otherCluster, progress.roleEpoch()));
   }
 
   private void restartSession() {

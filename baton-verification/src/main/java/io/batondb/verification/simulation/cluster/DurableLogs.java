@@ -9,9 +9,11 @@ import io.batondb.raft.Membership;
 import io.batondb.verification.simulation.storage.DiskImage;
 import io.batondb.verification.simulation.storage.GroupLog;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -36,6 +38,9 @@ public final class DurableLogs {
     }
   }
 
+  /** What a member had synced before a flipped bit destroyed its last batch. */
+  private record SyncedLog(Group group, long memberId, GroupLog log) {}
+
   private record AppendedMembership(LogPoint point, Membership membership) {}
 
   private final Map<Group, Map<Long, Member>> membersByGroup = new HashMap<>();
@@ -45,6 +50,18 @@ public final class DurableLogs {
 
   /** The servers that run on another disk than their own, or have lost their address. */
   private final Set<SimulatedServer> misconfiguredServers = new HashSet<>();
+
+  private final List<SyncedLog> logsBeforeDamage = new ArrayList<>();
+
+  /** Keeps the last batch of {@code server}, which is about to be damaged, in its majorities. */
+  public void preserveLastBatch(SimulatedServer server) {
+    membersByGroup.forEach((group, members) ->
+        members.forEach((memberId, member) -> {
+          if (member.server().equals(server)) {
+            logsBeforeDamage.add(new SyncedLog(group, memberId, member.log().copy()));
+          }
+        }));
+  }
 
   void setMisconfigured(SimulatedServer server, boolean misconfigured) {
     if (misconfigured) {
@@ -182,10 +199,19 @@ public final class DurableLogs {
 
   private boolean hasMajority(Group group, Membership membership, LogPoint point) {
     return membership.voters().stream()
-            .map(memberId -> findLog(group, memberId))
-            .filter(log -> log != null && log.hasEntry(point))
+            .filter(memberId -> hasSynced(group, memberId, point))
             .count()
         > membership.voters().size() / 2;
+  }
+
+  private boolean hasSynced(Group group, long memberId, LogPoint point) {
+    GroupLog log = findLog(group, memberId);
+    return (log != null && log.hasEntry(point))
+        || logsBeforeDamage.stream()
+            .anyMatch(synced ->
+                synced.memberId() == memberId
+                    && synced.group().equals(group)
+                    && synced.log().hasEntry(point));
   }
 
   /**

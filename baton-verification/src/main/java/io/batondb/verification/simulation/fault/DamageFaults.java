@@ -129,6 +129,7 @@ public final class DamageFaults {
               }
               cluster.forEach(SimulatedServer::cutPower);
               if (isRedundant(pair, server)) {
+                pair.getLogs().preserveLastBatch(server);
                 server.getDisk().damageLastBatch();
               }
             });
