@@ -28,9 +28,12 @@ final class IncrementRules {
     return incremental ? position + 1 : 0;
   }
 
-  /** Every delete that the receiver lacks has a version at or above the receiver's horizon. */
+  /**
+   * Every delete that the receiver lacks has a version at or above the receiver's horizon. After a
+   * crash or a rewind, the receiver may store rows of a table that only the sender's state has.
+   */
   private static boolean hasLaterTombstones(PartitionState sender, PartitionState receiver) {
-    return receiver.getTableIds().stream()
+    return sender.getTableIds().stream()
         .allMatch(
             id -> sender.getHorizon(id).reclaimVersion() <= receiver.getHorizon(id).version());
   }

@@ -117,6 +117,17 @@ final class IncrementRulesTest {
     assertThat(computeMinPosition(sender, 0, receiver)).isEqualTo(5);
   }
 
+  /** After a crash, the receiver may store rows of a table that its state does not have yet. */
+  @Test
+  void collectedTombstonesOfATableThatTheStateOfTheReceiverLacksNeedAllRows() {
+    var restarted = new PartitionState();
+    applyRecord(restarted, StreamRecord.encodeActivation(restarted.getHead(), 1, 1000, "east", 0));
+    appendHorizon(sender, 600, 0);
+    assertThat(computeMinPosition(sender, 0, restarted)).isEqualTo(2);
+    appendHorizon(sender, 600, 600);
+    assertThat(computeMinPosition(sender, 0, restarted)).isZero();
+  }
+
   @Test
   void missedOrRunningTimeRepairNeedsAllRows() {
     appendRepair(sender, new RepairStep.Begin());
