@@ -11,6 +11,7 @@ import io.batondb.core.partition.retention.HorizonPlanner;
 import io.batondb.core.partition.stream.CursorRelease;
 import io.batondb.core.partition.stream.CursorTable;
 import io.batondb.core.partition.stream.HorizonChange;
+import io.batondb.protocol.BatonException;
 import io.batondb.protocol.ErrorCode;
 import io.batondb.protocol.Receipt;
 import io.batondb.protocol.cluster.LoadRecord;
@@ -147,6 +148,9 @@ final class Admission {
           timeMillis);
       return null;
     }
+    if (cursor == 0 && batch.producer().kind() == ProducerId.Kind.LOAD) {
+      requireNotReleased(batch.producer(), tail);
+    }
     if (!CursorTable.isNextBatch(batch, cursor)) {
       responder.fail(
           ErrorCode.SEQUENCE_GAP,
@@ -196,15 +200,20 @@ final class Admission {
             .planChanges();
     CursorRelease release =
         releasePlanner.planRelease(
-            log.getState(), load -> tail.hasPendingBatch(load) || isOpenLoad(load));
+            log.getState(), tail::hasPendingBatch, context.loads()::findRecord);
     if (!changes.isEmpty() || !release.isEmpty()) {
       tail.appendHorizon(changes, release);
     }
   }
 
-  private boolean isOpenLoad(ProducerId producer) {
+  /** A complete load without a cursor may start again only if no release explains that. */
+  private void requireNotReleased(ProducerId producer, StreamTail tail) {
     LoadRecord load = context.loads().findRecord(producer);
-    return load != null && !load.hasEnded();
+    if (load != null && load.hasEnded() && load.openedAtMillis() < tail.getLoadCutoffMillis()) {
+      throw BatonException.conflict(
+          "loadId=%s is complete, and its cursor in partition=%d may have been released; to load the rows again, over newer ones too, use another id",
+          load.loadId(), log.getPartition());
+    }
   }
 
   /** Refuses loads and inbound links for a moment, so that applications get the servers' time. */

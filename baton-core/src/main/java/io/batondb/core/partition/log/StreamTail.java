@@ -196,6 +196,13 @@ public final class StreamTail {
         hasPendingHorizon() ? cursorRelease.clientCutoffMillis() : 0);
   }
 
+  /** Returns {@link CursorTable#getLoadCutoffMillis} at the end of the log. */
+  public long getLoadCutoffMillis() {
+    return Math.max(
+        log.getState().getCursors().getLoadCutoffMillis(),
+        hasPendingHorizon() ? cursorRelease.loadCutoffMillis() : 0);
+  }
+
   public boolean hasPendingBatch(ProducerId producer) {
     return pendingSequences.containsKey(producer);
   }

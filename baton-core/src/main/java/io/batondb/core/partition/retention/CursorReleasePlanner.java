@@ -4,13 +4,16 @@ import io.batondb.core.partition.stream.Cursor;
 import io.batondb.core.partition.stream.CursorMemory;
 import io.batondb.core.partition.stream.CursorRelease;
 import io.batondb.core.partition.stream.PartitionState;
+import io.batondb.protocol.cluster.LoadRecord;
 import io.batondb.protocol.message.ProducerId;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
-import java.util.Set;
+import java.util.List;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides which cursors a leader releases while their memory is scarce: the clients and the ended
@@ -40,18 +43,46 @@ public final class CursorReleasePlanner {
   /**
    * Runs once per second, on the applied {@code state}.
    *
-   * @param isLoadInUse whether a load is open, or has a batch that is not applied yet
+   * @param hasPendingBatch whether a load has a batch that is not applied yet
+   * @param findRecord returns null for a retired load
    */
-  public CursorRelease planRelease(PartitionState state, Predicate<ProducerId> isLoadInUse) {
+  public CursorRelease planRelease(
+      PartitionState state,
+      Predicate<ProducerId> hasPendingBatch,
+      Function<ProducerId, @Nullable LoadRecord> findRecord) {
     if (++callCount % CALLS_PER_RELEASE != 0) {
       return CursorRelease.NONE;
     }
     long latestMillis = state.getHead().timeMillis() - minIdleMillis;
+    List<Cursor> loads =
+        memory.isReleaseDue(ProducerId.Kind.LOAD)
+            ? selectLoads(
+                state,
+                latestMillis,
+                load ->
+                    hasPendingBatch.test(load.producer())
+                        || expectsChunks(load, findRecord.apply(load.producer())))
+            : List.of();
     return new CursorRelease(
         memory.isReleaseDue(ProducerId.Kind.CLIENT) ? computeClientCutoff(state, latestMillis) : 0,
-        memory.isReleaseDue(ProducerId.Kind.LOAD)
-            ? selectLoads(state, latestMillis, isLoadInUse)
-            : Set.of());
+        loads.stream().map(Cursor::producer).collect(Collectors.toCollection(LinkedHashSet::new)),
+        loads.stream()
+            .mapToLong(load -> computeLoadCutoff(load, findRecord.apply(load.producer())))
+            .max()
+            .orElse(0));
+  }
+
+  /** Returns whether a load is open, or is complete and has lost chunks in this partition. */
+  private static boolean expectsChunks(Cursor cursor, @Nullable LoadRecord load) {
+    if (load == null || load.cancelled()) {
+      return false;
+    }
+    Long chunkCount = load.chunkCount();
+    return chunkCount == null || cursor.sequence() <= chunkCount;
+  }
+
+  private static long computeLoadCutoff(Cursor cursor, @Nullable LoadRecord load) {
+    return (load == null ? cursor.usedAtMillis() : load.openedAtMillis()) + 1;
   }
 
   private static long computeClientCutoff(PartitionState state, long latestMillis) {
@@ -63,19 +94,18 @@ public final class CursorReleasePlanner {
     return Math.min(latestMillis, oldestMillis + stepMillis);
   }
 
-  private static Set<ProducerId> selectLoads(
-      PartitionState state, long latestMillis, Predicate<ProducerId> isLoadInUse) {
+  private static List<Cursor> selectLoads(
+      PartitionState state, long latestMillis, Predicate<Cursor> isLoadInUse) {
     return state
         .getCursors()
         .streamCursors(ProducerId.Kind.LOAD)
         .filter(load ->
             load.usedAtMillis() < latestMillis
-                && !isLoadInUse.test(load.producer())
+                && !isLoadInUse.test(load)
                 && !state.getCutVersions().mayTieWithLostRow(load))
         .limit(MAX_LOAD_COUNT)
         .sorted(Comparator.comparingLong(Cursor::usedAtMillis))
         .limit(state.getCursors().getCount(ProducerId.Kind.LOAD) / STEP_DIVISOR + 1L)
-        .map(Cursor::producer)
-        .collect(Collectors.toCollection(LinkedHashSet::new));
+        .toList();
   }
 }

@@ -11,9 +11,10 @@ import java.util.Set;
  *
  * @param clientCutoffMillis removes each client that has been idle since before this time
  * @param loads ended loads
+ * @param loadCutoffMillis each of {@code loads} was opened before this time
  */
-public record CursorRelease(long clientCutoffMillis, Set<ProducerId> loads) {
-  public static final CursorRelease NONE = new CursorRelease(0, Set.of());
+public record CursorRelease(long clientCutoffMillis, Set<ProducerId> loads, long loadCutoffMillis) {
+  public static final CursorRelease NONE = new CursorRelease(0, Set.of(), 0);
 
   public boolean isEmpty() {
     return clientCutoffMillis == 0 && loads.isEmpty();
@@ -32,6 +33,7 @@ public record CursorRelease(long clientCutoffMillis, Set<ProducerId> loads) {
           loads,
           output.writeLong(clientCutoffMillis),
           (load, buffer) -> buffer.writeLong(load.high()).writeLong(load.low()));
+      output.writeLong(loadCutoffMillis);
     }
   }
 
@@ -39,7 +41,8 @@ public record CursorRelease(long clientCutoffMillis, Set<ProducerId> loads) {
     return input.isReadable()
         ? new CursorRelease(
             input.readLong(),
-            new LinkedHashSet<>(WireFields.readList(input, CursorRelease::readLoad)))
+            new LinkedHashSet<>(WireFields.readList(input, CursorRelease::readLoad)),
+            input.readLong())
         : NONE;
   }
 

@@ -43,6 +43,7 @@ public final class CursorTable {
   private long hashLength;
 
   private long clientCutoffMillis;
+  private long loadCutoffMillis;
 
   /** Returns whether {@code batch} is the next one after {@code cursor}. */
   public static boolean isNextBatch(Batch batch, long cursor) {
@@ -104,6 +105,11 @@ public final class CursorTable {
   /** Returns the creation time below which a client's cursor may have been released. */
   public long getClientCutoffMillis() {
     return clientCutoffMillis;
+  }
+
+  /** Returns the opening time below which a load's cursor may have been released. */
+  public long getLoadCutoffMillis() {
+    return loadCutoffMillis;
   }
 
   /** Returns the heap that the cursors of {@code kind} take once all are packed. */
@@ -278,6 +284,7 @@ public final class CursorTable {
       return;
     }
     clientCutoffMillis = Math.max(clientCutoffMillis, release.clientCutoffMillis());
+    loadCutoffMillis = Math.max(loadCutoffMillis, release.loadCutoffMillis());
     retainSlots(slot -> !release.coversCursor(slots.copyCursor(slot, null)));
     getPacked(ProducerId.Kind.CLIENT).removeIdleBefore(release.clientCutoffMillis());
     getPacked(ProducerId.Kind.LOAD).removeCursors(release.loads());
@@ -310,12 +317,13 @@ public final class CursorTable {
 
   /** Adds the blocks to {@code parts}, and writes what belongs to them. */
   void writePacked(ByteBuf output, List<byte[]> parts) {
-    output.writeLong(clientCutoffMillis);
+    output.writeLong(clientCutoffMillis).writeLong(loadCutoffMillis);
     packedByKind.forEach(packed -> packed.writeTo(output, parts));
   }
 
   void readPacked(ByteBuf input, Iterator<byte[]> parts) {
     clientCutoffMillis = input.readLong();
+    loadCutoffMillis = input.readLong();
     packedByKind.forEach(packed -> packed.readFrom(input, parts));
   }
 

@@ -172,7 +172,7 @@ class AdmissionTest extends LeaderTestBase {
   void releasedClientIsRefusedBeforeAndAfterTheReleaseIsApplied() {
     admitBatch(createClientBatch(1));
     applyTail();
-    tail.appendHorizon(List.of(), new CursorRelease(context.getTimeMillis() + 1, Set.of()));
+    tail.appendHorizon(List.of(), new CursorRelease(context.getTimeMillis() + 1, Set.of(), 0));
 
     assertRefused(createClientBatch(1), ErrorCode.UNKNOWN_PRODUCER);
     assertRefused(createClientBatch(2), ErrorCode.UNKNOWN_PRODUCER);

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.batondb.core.common.CursorSettings;
 import io.batondb.core.partition.retention.CursorReleasePlanner;
+import io.batondb.protocol.cluster.LoadRecord;
 import io.batondb.protocol.message.Batch;
 import io.batondb.protocol.message.ProducerId;
 import io.batondb.protocol.schema.RowBlock;
@@ -60,7 +61,11 @@ class CursorMemoryTest {
         StreamRecord.encodeRows(timeMillis, batches).linkTo(state.getHead()), List.of());
     timeMillis += 1000;
     memory.runMaintenance(List.of(state), peerBudgetBytes, timeMillis);
-    CursorRelease release = planner.planRelease(state, openLoads::contains);
+    CursorRelease release =
+        planner.planRelease(
+            state,
+            _ -> false,
+            load -> openLoads.contains(load) ? new LoadRecord(1, "open", 1, 1) : null);
     state.applyRecord(
         StreamRecord.encodeHorizon(state.getHead(), timeMillis, List.of(), release), List.of());
   }

@@ -48,7 +48,9 @@ class PackedCursorsTest {
       Batch batch = createBatch(producer, cursor, random);
       var release =
           new CursorRelease(
-              timeMillis - random.nextInt(1 << 22), Set.of(producers.get(2), producers.get(6)));
+              timeMillis - random.nextInt(1 << 22),
+              Set.of(producers.get(2), producers.get(6)),
+              timeMillis);
       for (CursorTable target : List.of(expected, table)) {
         target.advance(batch, seed, position, timeMillis);
         if (position % 150 == 0) {

@@ -1,0 +1,125 @@
+package io.batondb.verification.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import io.batondb.core.common.CursorSettings;
+import io.batondb.core.common.NodeSettings;
+import io.batondb.producer.Destination;
+import io.batondb.protocol.message.AdminRequest;
+import io.batondb.protocol.message.ProducerId;
+import io.batondb.protocol.runtime.Scheduler;
+import io.batondb.verification.simulation.Scenario.SeededTest;
+import io.batondb.verification.simulation.cluster.DeploymentSettings;
+import io.batondb.verification.simulation.cluster.SimulatedPair;
+import io.batondb.verification.simulation.runtime.EventQueue;
+import io.batondb.verification.simulation.workload.SideTableClient;
+import io.batondb.verification.simulation.workload.SideTableClient.Mutation;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** Chunks that are sent again after the memory for the cursors of loads has become scarce. */
+final class ReleasedLoadScenarioTest {
+  private static final String LOAD_ID = "load";
+  private static final Mutation PUT = new Mutation(0, "loaded");
+  private static final Mutation DELETE = new Mutation(0, null);
+  private static final int MAX_LOAD_COUNT = 500;
+
+  private Simulation simulation;
+  private SideTableClient client;
+
+  private void startSimulation(long seed) {
+    simulation =
+        new Simulation(
+            new EventQueue(seed),
+            DeploymentSettings.DEFAULT.withNode(
+                NodeSettings.DEFAULT.withCursors(
+                    new CursorSettings(48 << 10, Duration.ofSeconds(2)))));
+    client = new SideTableClient(simulation.getDeployment(), simulation.getPair(), "depot");
+    simulation.awaitResult(client.createTable(Destination.ANY_SERVER));
+  }
+
+  private void putChunk(String loadId, int chunkNumber, Mutation row) {
+    simulation.awaitResult(client.putChunk(loadId, chunkNumber, List.of(row)));
+  }
+
+  private void completeLoad(String loadId, int chunkCount) {
+    simulation.awaitResult(
+        client.callServer(
+            Destination.ANY_SERVER,
+            new AdminRequest.CompleteLoad(client.getTableId(), loadId, chunkCount),
+            AdminRequest.LoadResponse.class));
+  }
+
+  private boolean hasCursor(String loadId) {
+    SimulatedPair pair = simulation.getPair();
+    ProducerId producer = ProducerId.forLoad(client.getTableId(), loadId);
+    return IntStream.range(0, pair.getPartitionCount())
+        .boxed()
+        .flatMap(partition -> pair.streamAppliedLogs(pair.getRoles().getOwner(), partition))
+        .anyMatch(log -> log.getState().getCursors().findCursor(producer) != null);
+  }
+
+  /** Runs other loads until every partition has released the first of them. */
+  private void releaseEarlierLoads() {
+    for (int index = 0; index == 0 || hasCursor("other0"); index++) {
+      assertThat(index).isLessThan(MAX_LOAD_COUNT);
+      putChunk("other" + index, 1, new Mutation(1, "other"));
+      completeLoad("other" + index, 1);
+    }
+  }
+
+  private void loseWrites(Runnable writes) {
+    simulation.runFor(Duration.ofSeconds(1));
+    Scheduler.Cancellable cut = Scenario.blockStream(simulation);
+    writes.run();
+    Scenario.completeFailover(simulation);
+    cut.cancel();
+  }
+
+  @SeededTest
+  void chunkOfAReleasedLoadIsNotAppliedAgain(long seed) {
+    startSimulation(seed);
+    putChunk(LOAD_ID, 1, PUT);
+    putChunk(LOAD_ID, 2, DELETE);
+    completeLoad(LOAD_ID, 2);
+    releaseEarlierLoads();
+    Scenario.completeSwitchover(simulation);
+    assertThat(hasCursor(LOAD_ID)).isFalse();
+
+    Throwable refusal = catchThrowable(() -> putChunk(LOAD_ID, 1, PUT));
+
+    assertThat(simulation.awaitResult(client.readValue(0))).isEmpty();
+    assertThat(refusal).hasMessageContaining("may have been released");
+  }
+
+  @SeededTest
+  void completeLoadWithALostChunkKeepsItsCursor(long seed) {
+    startSimulation(seed);
+    putChunk(LOAD_ID, 1, PUT);
+    loseWrites(() -> {
+      putChunk(LOAD_ID, 2, DELETE);
+      completeLoad(LOAD_ID, 2);
+    });
+    releaseEarlierLoads();
+
+    putChunk(LOAD_ID, 2, DELETE);
+
+    assertThat(simulation.awaitResult(client.readValue(0))).isEmpty();
+  }
+
+  @SeededTest
+  void completeLoadThatWasLostAfterAReleaseRunsAgain(long seed) {
+    startSimulation(seed);
+    releaseEarlierLoads();
+    loseWrites(() -> {
+      putChunk(LOAD_ID, 1, PUT);
+      completeLoad(LOAD_ID, 1);
+    });
+
+    putChunk(LOAD_ID, 1, PUT);
+
+    assertThat(simulation.awaitResult(client.readValue(0))).contains("loaded");
+  }
+}
