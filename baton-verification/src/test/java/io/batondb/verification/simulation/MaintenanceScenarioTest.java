@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.batondb.core.common.NodeSettings;
 import io.batondb.core.message.PeerMessage;
+import io.batondb.core.partition.log.AppliedLog;
 import io.batondb.protocol.cluster.RoleChange;
 import io.batondb.protocol.runtime.Scheduler;
 import io.batondb.protocol.schema.RowBlock;
@@ -15,6 +16,7 @@ import io.batondb.verification.simulation.cluster.DeploymentSettings;
 import io.batondb.verification.simulation.cluster.SimulatedServer;
 import io.batondb.verification.simulation.runtime.EventQueue;
 import io.batondb.verification.simulation.storage.DiskImage;
+import io.batondb.verification.simulation.storage.StoredRow;
 import io.batondb.verification.simulation.workload.ClientWorkload;
 import io.batondb.verification.simulation.workload.RowKey;
 import java.nio.charset.StandardCharsets;
@@ -183,11 +185,7 @@ class MaintenanceScenarioTest {
     servers.add(getServers(EAST).getLast());
     servers.getLast().kill();
     changeColdRowsAndExceedBudget();
-    // A merge of over 20 pages then takes over 20 s.
-    List<Scheduler.Cancellable> slowReads =
-        servers.stream()
-            .map(server -> server.getDisk().addReadLatency(Duration.ofSeconds(1)))
-            .toList();
+    List<Scheduler.Cancellable> slowReads = addReadLatency(servers);
     servers.forEach(SimulatedServer::start);
     simulation.runUntil("both increments were sent", () -> countCopiedColdRows() >= 600);
     simulation.runFor(Duration.ofMillis(1500 * (seed % 4)));
@@ -195,6 +193,96 @@ class MaintenanceScenarioTest {
     slowReads.forEach(Scheduler.Cancellable::cancel);
     servers.getLast().start();
     finishMaintenance(startRejoin());
+  }
+
+  private static AppliedLog getLog(SimulatedServer server) {
+    return server.findNode().findLog(0);
+  }
+
+  /** Starts {@code servers}, and returns while they merge. Cancelling ends their slow reads. */
+  private Scheduler.Cancellable startSlowMerge(List<SimulatedServer> servers) {
+    List<Scheduler.Cancellable> slowReads = addReadLatency(servers);
+    servers.forEach(SimulatedServer::start);
+    simulation.runUntil("the increment was sent", () -> countCopiedColdRows() >= 300);
+    simulation.runUntil(
+        "the merge had begun",
+        () -> servers.stream().allMatch(server -> getLog(server).isMerging()));
+    return () -> slowReads.forEach(Scheduler.Cancellable::cancel);
+  }
+
+  /** A merge of over 20 pages then takes over 20 s. */
+  private static List<Scheduler.Cancellable> addReadLatency(List<SimulatedServer> servers) {
+    return servers.stream()
+        .map(server -> server.getDisk().addReadLatency(Duration.ofSeconds(1)))
+        .toList();
+  }
+
+  @SeededTest
+  void failoverDuringAMergeServesEveryRowOfTheIncrement(long seed) {
+    startSimulation(seed, 1, 4 * SMALL_BUDGET_BYTES, Long.MAX_VALUE);
+    getServers(WEST).forEach(SimulatedServer::kill);
+    changeColdRowsAndExceedBudget();
+    Scheduler.Cancellable slowMerge = startSlowMerge(getServers(WEST));
+    long position = getLog(getServers(WEST).getFirst()).getHead().position();
+    getServers(EAST).forEach(SimulatedServer::cutPower);
+    CompletableFuture<RoleChange> failover = simulation.getOperator().startFailover(true);
+    simulation.runFor(Duration.ofSeconds(12));
+    assertThat(getServers(WEST)).allMatch(server -> getLog(server).isMerging());
+    slowMerge.cancel();
+    Scenario.requireCompleted(simulation.awaitResult(failover));
+    assertThat(
+            simulation.getPair().getLossReports().getLast().partitions().getFirst().cutPosition())
+        .isEqualTo(position);
+    getServers(EAST).forEach(SimulatedServer::start);
+    finishMaintenance(simulation.getOperator().startRejoin(false));
+  }
+
+  @SeededTest
+  void switchoverWhoseFenceIsInAnIncrementWaitsForTheMergeAndSurvivesAPowerLoss(long seed) {
+    startSimulation(seed, 1, 4 * SMALL_BUDGET_BYTES, Long.MAX_VALUE);
+    Scheduler.Cancellable outage = Scenario.blockStream(simulation);
+    changeColdRowsAndExceedBudget();
+    CompletableFuture<RoleChange> switchover =
+        simulation.getOperator().startSwitchover(true, LONG_TIMEOUT, LONG_TIMEOUT);
+    simulation.runUntil(
+        "the fence was applied",
+        () -> getLog(getServers(EAST).getFirst()).getHead().role().fence());
+    // The restart ends the session that was opened before the fence.
+    getServers(EAST).forEach(SimulatedServer::kill);
+    getServers(EAST).forEach(SimulatedServer::start);
+    getServers(WEST).forEach(SimulatedServer::kill);
+    outage.cancel();
+    Scheduler.Cancellable slowMerge = startSlowMerge(getServers(WEST));
+    simulation.runFor(Duration.ofSeconds(5));
+    assertThat(getServers(WEST)).allMatch(server -> getLog(server).getHead().role().fence());
+    assertThat(simulation.getPair().getRoles().getActive()).isNull();
+    slowMerge.cancel();
+    simulation.runUntil(
+        "west was promoted", () -> WEST.equals(simulation.getPair().getRoles().getActive()));
+    getServers(WEST).forEach(SimulatedServer::cutPower);
+    getServers(WEST).forEach(SimulatedServer::start);
+    finishMaintenance(switchover);
+    assertThat(countCopiedColdRows()).isEqualTo(300);
+  }
+
+  @SeededTest
+  void restartDuringASecondIncrementMergesNoneOfItsRows(long seed) {
+    startSimulation(seed, 1, 2 * SMALL_BUDGET_BYTES, 2000);
+    SimulatedServer server = getServers(EAST).getLast();
+    server.kill();
+    changeColdRowsAndExceedBudget();
+    server.start();
+    simulation.runUntil("the first increment had begun", () -> !pages.isEmpty());
+    Scenario.writeKeys(simulation, COLD_KEYS, ClientWorkload::put);
+    simulation.runUntil("the second increment had begun", () -> countCopiedColdRows() > 500);
+    assertThat(getLog(server).getKeyspaces().getMergedPageCount()).isPositive();
+    server.cutPower();
+    getServers(EAST).subList(0, 2).forEach(SimulatedServer::kill);
+    server.start();
+    simulation.runFor(Duration.ofSeconds(10));
+    long clock = getLog(server).getState().getClock();
+    assertThat(server.findRows(0).stream().mapToLong(StoredRow::version).max().orElseThrow())
+        .isLessThanOrEqualTo(clock);
   }
 
   @SeededTest

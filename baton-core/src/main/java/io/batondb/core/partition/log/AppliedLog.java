@@ -57,6 +57,7 @@ public final class AppliedLog {
   private long checkpointedIndex;
   private long installCount;
   private long checkpointedInstallCount;
+  private long checkpointedDropCount;
   private boolean applyPending;
   private boolean paused;
 
@@ -460,8 +461,12 @@ public final class AppliedLog {
   public Runnable prepareCheckpoint(Map<Integer, byte[]> states) {
     long index = appliedIndex;
     long checkpointedInstalls = installCount;
+    long dropCount = keyspaces.getDropCount();
     var onDurable = new ArrayList<Runnable>();
-    if (index > checkpointedIndex || installCount > checkpointedInstallCount) {
+    // The durable state must not refer to a dropped keyspace, which the next snapshot reuses.
+    if (index > checkpointedIndex
+        || installCount > checkpointedInstallCount
+        || (index > 0 && dropCount > checkpointedDropCount)) {
       onDurable.add(
           new ReplicaCheckpoint(getAppliedPoint(), state, recoveredIndex, suspension)
               .encode(groupId, keyspaces, positionIndex, states));
@@ -470,6 +475,7 @@ public final class AppliedLog {
     return () -> {
       checkpointedIndex = index;
       checkpointedInstallCount = checkpointedInstalls;
+      checkpointedDropCount = dropCount;
       onDurable.forEach(Runnable::run);
     };
   }
