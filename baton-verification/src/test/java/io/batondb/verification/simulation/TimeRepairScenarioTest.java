@@ -15,7 +15,10 @@ import io.batondb.protocol.message.RestoreRowsRequest;
 import io.batondb.protocol.message.TimeRepairRequest;
 import io.batondb.protocol.schema.RowKeys;
 import io.batondb.protocol.schema.Table;
+import io.batondb.protocol.schema.TableSchema;
 import io.batondb.verification.simulation.Scenario.SeededTest;
+import io.batondb.verification.simulation.cluster.SimulatedServer;
+import io.batondb.verification.simulation.storage.DiskImage;
 import io.batondb.verification.simulation.storage.StoredRow;
 import java.time.Duration;
 import java.time.Instant;
@@ -32,6 +35,7 @@ final class TimeRepairScenarioTest extends RetentionFixture {
   private static final int ROUND_COUNT = 30;
 
   private final Map<Integer, String> expectedNotes = new HashMap<>();
+  private TableSchema schema = SCHEMA;
   private Table table;
 
   private void damageTime(long seed) {
@@ -40,7 +44,7 @@ final class TimeRepairScenarioTest extends RetentionFixture {
 
   private void damageTime(long seed, Runnable runInFuture) {
     startSimulation(seed);
-    table = awaitResult(client.createTable(TABLE, SCHEMA));
+    table = awaitResult(client.createTable(TABLE, schema));
     setClockOffsets(OFFSET);
     simulation.runUntil(
         "the versions were in the future",
@@ -74,6 +78,7 @@ final class TimeRepairScenarioTest extends RetentionFixture {
   private CompletableFuture<?> putNote(int parcel, String note) {
     var row = new HashMap<>(createKey(parcel, Instant.EPOCH));
     row.put("note", note);
+    row.put("updated_at", getTime());
     expectedNotes.put(parcel, note);
     return client.put(TABLE, row);
   }
@@ -169,6 +174,45 @@ final class TimeRepairScenarioTest extends RetentionFixture {
     Scenario.completeRejoin(simulation, false);
     assertThat(listStoredRows(table)).hasSize(6 * PARCEL_COUNT).allMatch(this::isInFuture);
 
+    completeRepair();
+    assertExpectedNotes();
+    awaitEqualReplicas();
+  }
+
+  private boolean hasFutureReclaimTime() {
+    return simulation
+        .getPair()
+        .streamAppliedLogs(WEST, 0)
+        .allMatch(log ->
+            log.getState().getHorizon(table.id()).reclaimTimeMillis() > process.getWallMillis());
+  }
+
+  /** Writes rows that have expired only under the time from the future. */
+  private void writePrematurelyExpiredRows(long seed) {
+    schema = SCHEMA.withTtl(OFFSET.dividedBy(2), "updated_at");
+    damageTime(
+        seed,
+        () -> {
+          for (int minute = 0; !hasFutureReclaimTime(); minute++) {
+            assertThat(minute).isLessThan(30);
+            simulation.runFor(Duration.ofMinutes(1));
+          }
+        });
+    simulation.runFor(Duration.ofSeconds(5));
+    forEachParcel(parcel -> putNote(parcel, "current"));
+    simulation.runFor(Duration.ofSeconds(2));
+    assertThat(countVisibleRows()).isZero();
+  }
+
+  @SeededTest
+  void snapshotBeforeTheRepairKeepsRowsThatExpiredOnlyInTheFuture(long seed) {
+    writePrematurelyExpiredRows(seed);
+    for (SimulatedServer server : simulation.getPair().getServers(EAST)) {
+      server.kill();
+      server.getDisk().restoreImage(new DiskImage());
+      server.start();
+      simulation.runUntil("the server was rebuilt", server::isReady);
+    }
     completeRepair();
     assertExpectedNotes();
     awaitEqualReplicas();

@@ -72,7 +72,7 @@ final class Backfill implements Transfer {
       position = log.getHead().position();
       snapshot = context.rowStore().openSnapshot(log.getKeyspaces().getLive());
       // Tombstones that may be collected have reached every link.
-      retention = log.getState().copyHorizons().getReclaimable(tableId, context.getView());
+      retention = log.getCopyHorizons().getReclaimable(tableId, context.getView());
       LOGGER.info(
           "backfilling tableId={} of partition={} from position={}",
           tableId,

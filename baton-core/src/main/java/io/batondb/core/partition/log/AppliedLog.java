@@ -5,6 +5,7 @@ import io.batondb.core.message.Suspension;
 import io.batondb.core.partition.ShardContext;
 import io.batondb.core.partition.retention.Reclaimer;
 import io.batondb.core.partition.stream.EncodedState;
+import io.batondb.core.partition.stream.Horizons;
 import io.batondb.core.partition.stream.PartitionState;
 import io.batondb.core.partition.stream.RepairStep;
 import io.batondb.core.partition.stream.StreamHead;
@@ -82,11 +83,7 @@ public final class AppliedLog {
     rowStore = context.rowStore();
     recoveredIndex = raft.getLastIndex();
     keyspaces = new Keyspaces(partition, rowStore);
-    reclaimer =
-        new Reclaimer(
-            context.views(),
-            rowStore,
-            () -> context.clock().isConfirmed() ? context.getTimeMillis() : 0);
+    reclaimer = new Reclaimer(context.views(), rowStore, this::getConfirmedTimeMillis);
     byte[] checkpointed = rowStore.getRecoveredState(groupId);
     if (checkpointed != null) {
       var checkpoint =
@@ -167,6 +164,15 @@ public final class AppliedLog {
 
   public PartitionState getState() {
     return state;
+  }
+
+  /** Returns the horizons below which a snapshot, a backfill or a rewind may omit rows. */
+  public Horizons getCopyHorizons() {
+    return state.copyHorizons().limitExpiry(getConfirmedTimeMillis());
+  }
+
+  private long getConfirmedTimeMillis() {
+    return context.clock().isConfirmed() ? context.getTimeMillis() : 0;
   }
 
   public StreamHead getHead() {

@@ -140,9 +140,7 @@ public final class ReadPath {
                     context.rowStore(),
                     log,
                     request,
-                    log.getState()
-                        .getHorizon(request.tableId())
-                        .getReclaimable(context.getView().findExpiryRule(request.tableId())),
+                    log.getCopyHorizons().getReclaimable(request.tableId(), context.getView()),
                     counted::respond,
                     () ->
                         counted.fail(

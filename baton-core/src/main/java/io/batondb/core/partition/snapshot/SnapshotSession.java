@@ -79,7 +79,7 @@ final class SnapshotSession {
     partition = log.getPartition();
     id = context.scheduler().getRandom().nextLong();
     position = log.getHead().position();
-    horizons = log.getState().copyHorizons();
+    horizons = log.getCopyHorizons();
     liveRows = context.rowStore().openSnapshot(log.getKeyspaces().getLive());
     stagedRows = context.rowStore().openSnapshot(log.getKeyspaces().getStaged());
     usedAtNanos = context.getNanoTime();

@@ -2,6 +2,7 @@ package io.batondb.core.partition.stream;
 
 import io.batondb.core.common.ClusterView;
 import io.batondb.core.port.Retention;
+import java.util.HashMap;
 import java.util.Map;
 
 /**
@@ -10,6 +11,22 @@ import java.util.Map;
  */
 public record Horizons(long timeMillis, Map<Integer, TableHorizon> horizonsByTable) {
   public static final Horizons NONE = new Horizons(0, Map.of());
+
+  /**
+   * Returns the horizons for a copy of the rows. Rows that have expired only under a time from the
+   * future return with its repair, so the copy must have them.
+   *
+   * @param nowMillis the agreed time, or 0 if it is not confirmed
+   */
+  public Horizons limitExpiry(long nowMillis) {
+    if (!RepairState.isInFuture(timeMillis, nowMillis)) {
+      return this;
+    }
+    var limited = new HashMap<>(horizonsByTable);
+    limited.replaceAll(
+        (_, horizon) -> new TableHorizon(horizon.version(), horizon.reclaimVersion(), 0));
+    return new Horizons(timeMillis, limited);
+  }
 
   private TableHorizon getHorizon(int tableId) {
     return horizonsByTable.getOrDefault(tableId, TableHorizon.NONE);
