@@ -3,6 +3,7 @@ package io.batondb.storage.rows;
 import io.batondb.core.port.RowStoreMetrics;
 import io.batondb.storage.rows.table.TableWriter;
 import java.io.IOException;
+import java.lang.reflect.Field;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -231,6 +232,7 @@ final class RowFiles implements AutoCloseable {
     if (missingNames.isEmpty()) {
       return familiesByName;
     }
+    getOwnedHandles().removeIf(handle -> !handle.isOwningHandle());
     List<ColumnFamilyHandle> handles =
         database.createColumnFamilies(
             missingNames.stream()
@@ -263,6 +265,21 @@ final class RowFiles implements AutoCloseable {
       droppedFamilies.add(family);
     }
     database.dropColumnFamilies(obsolete.stream().map(Family::getHandle).toList());
+  }
+
+  /**
+   * Returns RocksDB's list of every handle that it has created. Its own method of removal deletes
+   * the files too, and would need a lock that blocks flushes.
+   */
+  @SuppressWarnings("unchecked")
+  List<ColumnFamilyHandle> getOwnedHandles() {
+    try {
+      Field field = RocksDB.class.getDeclaredField("ownedColumnFamilyHandles");
+      field.setAccessible(true);
+      return (List<ColumnFamilyHandle>) field.get(database);
+    } catch (ReflectiveOperationException e) {
+      throw new IllegalStateException("this RocksDB has no field ownedColumnFamilyHandles", e);
+    }
   }
 
   /** Any thread may call this. */

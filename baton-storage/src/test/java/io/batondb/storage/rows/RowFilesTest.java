@@ -53,6 +53,22 @@ final class RowFilesTest {
     }
   }
 
+  @Test
+  void handlesOfDroppedFamiliesAreNotRetained() throws Exception {
+    RocksLibrary.loadLibrary();
+    var settings = new RowStoreSettings(1 << 20, 8 << 20, 2, 2);
+    try (var files = new RowFiles(new StoreDirectory(directory), settings)) {
+      int initialCount = files.getOwnedHandles().size();
+      for (int count = 0; count < 5; count++) {
+        Family family = files.getOrCreateFamily(FamilyName.forPermanentRows(0));
+        files.dropFamilies(List.of(family));
+        files.closeFamily(family);
+      }
+
+      assertThat(files.getOwnedHandles().size()).isEqualTo(initialCount + 1);
+    }
+  }
+
   private static void writeOverlappingRuns(RocksDB database, Family family)
       throws RocksDBException {
     var random = new SplittableRandom(1);
