@@ -55,3 +55,29 @@ One table costs what it did. With a 4 GB heap it took 1.92 and 1.94 before. With
 | after | 6.30, 6.38, 6.01 | 2,226, 2,064, 2,230 |
 
 Of the latter, 0.1 µs is [sampling](space-amplification.md), whose share falls as the store grows. Nothing ran above 2.3 GB.
+
+## Second design: no segment on the write path
+
+With 200 tables, finding the segment took 13% of the Java samples. A buffer now marks its rows by table, and has a bitmap of its
+tables, so only a table's first batch in a buffer loads the segment. A drop or a snapshot seals the whole keyspace's buffer.
+The segments of a family are a bitmap too. The two changes were measured together. CPU µs per row by write time, alternately,
+at a load average of 60 to 270:
+
+| heap | | 1 table | 200 tables | difference of the means |
+| --- | --- | --- | --- | --- |
+| 4 GB | before | 2.17, 2.38, 2.35 | 3.17, 2.83, 3.13 | 32% |
+| 4 GB | after | 2.40, 2.41, 2.43 | 2.71, 2.63, 2.80 | 12% |
+| 1 GB | before | 2.58, 2.72, 2.70 | 3.88, 3.81, 3.57 | 41% |
+| 1 GB | after | 2.65, 2.70, 2.71 | 3.62, 3.54, 3.49 | 32% |
+
+The small heap still misses 20%. Of its 0.86 µs, 0.30 is JIT compilation in a run of 8 million rows, and 0.35 is the flush,
+in which a segment has 17 rows and the files are almost three times as many.
+
+Shared buffers had also broken the choice of large tables: each table was charged its whole buffer, so a small table in every
+partition tied with the large one, which could stay in the unsharded windows. A flush now samples four rows per buffer.
+
+## The number of segments
+
+A segment in 13 windows took 1,071 bytes of heap, and takes 273 with the bitmaps. Even so, a full catalog on 1,024 replicas would
+not fit a small heap. A replica cannot refuse a committed row, so `TableLimit` refuses the table. It uses the heap per replica
+that heartbeats already carry for the cursors.

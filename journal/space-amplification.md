@@ -37,6 +37,31 @@ So the bound of 1.5 holds once the writes end, but not during a fast reload acro
 which has a low priority. Compacting right after the join, in place of choosing again, was expected to lower that peak. It did
 not measurably (439, 340, 333 without it). Delaying flushes would, but it makes applications wait, and was not built.
 
+## Second design: rounds
+
+The peak had three causes. Compactions ran on RocksDB's threads, whose priority gives them almost no CPU on a busy machine. The join
+ran only between flushes. And each estimate led to one family. A round now takes all families that an estimate calls for. Two
+threads join them under a lock per family, and the reclaim thread compacts each through `compactFiles`, which runs on the caller.
+Alternately, at 70,000 rows/s and a load average of 45 to 265:
+
+| table; one load | | highest MiB | µs per row | MiB written |
+| --- | --- | --- | --- | --- |
+| no time to live; 140 MiB | before | 252, 205, 197 | 8.5, 10.1, 10.1 | 642, 821, 782 |
+| | after | 188, 196, 184 | 10.2, 10.8, 11.0 | 863, 925, 953 |
+| by write time; 140 MiB | before | 397, 299, 342 | 12.4, 11.0, 12.5 | 525, 519, 518 |
+| | after | 289, 224, 252 | 11.1, 12.0, 10.6 | 520, 647, 551 |
+| by write time; 420 MiB | before | 650, 681, 664 | 11.4, 11.6, 12.0 | 1,472, 1,475, 1,484 |
+| | after | 544, 548, 608 | 12.1, 12.3, 12.5 | 1,599, 1,620, 1,597 |
+
+The small table with windows still misses 1.5. Half of it lies in one shared window, whose join takes 3 s and whose output comes on
+top. A second thread did not help there (229 with one, 234 and 237 with two). With one, the join took 5 µs per overwritten row, and
+100,000 rows/s reached 319 MiB. Not built: slowing loads, which a bound at any rate needs, and letting the flush write deletes to
+an earlier window without reading it.
+
+**A store could stay above the limit for good.** A test timed out now and then, which we first took for starved threads. A
+compaction under an open view keeps both versions of a key in one file, and that file's iterator merges them, so the estimate was 0.
+The sampler now reads in reverse, where RocksDB's counter of skipped keys includes every entry.
+
 ## Room for compactions
 
 RocksDB's `SstFileManager` refuses a compaction near a limit, but stops all writes at that limit. With a huge margin added to both
