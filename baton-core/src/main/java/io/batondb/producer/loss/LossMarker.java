@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +26,9 @@ import org.jspecify.annotations.Nullable;
  * later from its producer.
  */
 final class LossMarker {
+  /** Far more than the version of an activation can be ahead of its time. */
+  private static final long MAX_VERSION_LEAD_MILLIS = TimeUnit.DAYS.toMillis(1);
+
   private final ActivePartition partition;
   private final int tableId;
   private final @Nullable Table table;
@@ -119,9 +123,13 @@ final class LossMarker {
 
   /** Returns whether the partition's cursors still show what has followed {@code row}. */
   private boolean hasCursor(LostRow row) {
+    // A lost batch is sent again only after the activation, which may be long after the cut.
+    long minResendMillis =
+        Math.max(
+            partition.range().cutTimeMillis(),
+            partition.range().activationVersion() / 1000 - MAX_VERSION_LEAD_MILLIS);
     return (row.producer() != null || row.kind() == ProducerId.Kind.LOAD)
-        && partition.streamTimeMillis() - partition.range().cutTimeMillis()
-            < row.kind().getRetentionMillis();
+        && partition.streamTimeMillis() - minResendMillis < row.kind().getRetentionMillis();
   }
 
   /** The check follows the look-up, so a batch that is not overtaken now was not overtaken then. */

@@ -10,9 +10,12 @@ import io.batondb.protocol.cluster.LossReport;
 import io.batondb.protocol.message.AdminRequest;
 import io.batondb.protocol.message.Envelope;
 import io.batondb.protocol.message.ReplayCheckRequest;
+import io.batondb.protocol.runtime.Lane;
 import io.batondb.protocol.runtime.Scheduler;
 import io.batondb.verification.simulation.Scenario.SeededTest;
 import io.batondb.verification.simulation.cluster.Deployment;
+import io.batondb.verification.simulation.cluster.DeploymentSettings;
+import io.batondb.verification.simulation.runtime.EventQueue;
 import io.batondb.verification.simulation.runtime.PathFilter;
 import io.batondb.verification.simulation.workload.SideTableClient;
 import io.batondb.verification.simulation.workload.SideTableClient.Mutation;
@@ -34,7 +37,11 @@ final class LoadLossScenarioTest {
   private SideTableClient client;
 
   private void startSimulation(long seed) {
-    simulation = new Simulation(seed);
+    createTable(new Simulation(seed));
+  }
+
+  private void createTable(Simulation started) {
+    simulation = started;
     client = new SideTableClient(simulation.getDeployment(), simulation.getPair(), CLIENT_SITE);
     simulation.awaitResult(client.createTable(Destination.ANY_SERVER));
   }
@@ -124,6 +131,30 @@ final class LoadLossScenarioTest {
     assertStates(simulation.replayLoss(report), State.MISSING);
     assertValues("second");
     assertStates(simulation.replayLoss(report), State.RECOVERED);
+  }
+
+  @SeededTest
+  void replayRestoresALaterChunkAfterACutWithoutARecord(long seed) {
+    var blocks = new ArrayList<Scheduler.Cancellable>();
+    createTable(
+        new Simulation(
+            new EventQueue(seed),
+            DeploymentSettings.DEFAULT,
+            deployment ->
+                blocks.add(
+                    deployment
+                        .getNetwork()
+                        .block(deployment.selectReplicationLink().restrictToLane(Lane.STREAM)))));
+    openLoad(Duration.ZERO);
+    putChunk(1, "first");
+    putChunk(2, "second");
+    Scenario.completeFailover(simulation);
+    blocks.forEach(Scheduler.Cancellable::cancel);
+    putChunk(1, "first");
+
+    simulation.replayLoss(Scenario.awaitFinalReport(simulation));
+
+    assertValues("second");
   }
 
   @SeededTest
