@@ -1,7 +1,6 @@
 package io.batondb.core.partition.shard;
 
 import io.batondb.core.common.DiskIdentity;
-import io.batondb.core.common.ProblemSource;
 import io.batondb.core.common.Responder;
 import io.batondb.core.message.PeerMessage;
 import io.batondb.core.message.ReplicaCopy;
@@ -31,7 +30,6 @@ import io.batondb.protocol.message.TimeRepairRequest;
 import io.batondb.protocol.message.WriteRequest;
 import io.batondb.raft.Membership;
 import io.batondb.raft.RaftNode;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -60,7 +58,6 @@ public final class Replica implements PendingCheckpoint.Source {
   private final GroupIncarnation incarnation;
   private final SnapshotSender snapshotSender;
   private final SnapshotFetcher snapshotFetcher;
-  private final List<ProblemSource> problemSources = new ArrayList<>();
   private final ApplyMonitor applyMonitor = new ApplyMonitor();
   private @Nullable Leadership leadership;
   private boolean flushRequested;
@@ -89,7 +86,6 @@ public final class Replica implements PendingCheckpoint.Source {
     remoteLeader = new RemoteLeader(context);
     members = new GroupMembers(context, partition, raft);
     damageRepair = new DamageRepair(context, raft, log, members, host);
-    problemSources.add(damageRepair);
     health = new ReplicaHealth(raft, log, members, damageRepair, applyMonitor, writePath);
     readPath =
         new ReadPath(
@@ -104,12 +100,6 @@ public final class Replica implements PendingCheckpoint.Source {
     snapshotFetcher = SnapshotFetcher.forFollower(context, raft, log, host::requestCheckpoint);
     incarnation =
         new GroupIncarnation(context, raft, log, members, snapshotFetcher, host::requestCheckpoint);
-    problemSources.add(problems -> {
-      if (leadership != null) {
-        leadership.getWitness().collectProblems(problems);
-      }
-    });
-    problemSources.add(writePath::collectRepairProblems);
   }
 
   /** Starts an election at once if this is the preferred leader. */
@@ -329,10 +319,7 @@ public final class Replica implements PendingCheckpoint.Source {
   /** A leader that applies nothing takes any successor; another one still serves writes. */
   private void transferToIntactReplica() {
     if (leadership == null) {
-      members
-          .findSuccessor(members.getPlacement())
-          .or(members::findIntactVoter)
-          .ifPresent(raft::transferLeadership);
+      health.findIntactSuccessor().ifPresent(raft::transferLeadership);
     } else {
       leadership.transferIfDue(true);
     }
@@ -491,7 +478,7 @@ public final class Replica implements PendingCheckpoint.Source {
 
   /** Adds the problems of this replica, whether it leads, follows or has no leader. */
   public void collectProblems(List<Problem> problems) {
-    problemSources.forEach(source -> source.collectProblems(problems));
+    health.collectProblems(leadership, problems);
   }
 
   private final class LogListener implements AppliedLog.Listener {

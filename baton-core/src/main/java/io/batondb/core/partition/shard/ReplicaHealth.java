@@ -3,7 +3,10 @@ package io.batondb.core.partition.shard;
 import io.batondb.core.message.WriteObstacle;
 import io.batondb.core.partition.admission.WritePath;
 import io.batondb.core.partition.log.AppliedLog;
+import io.batondb.protocol.cluster.Problem;
 import io.batondb.raft.RaftNode;
+import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Derives from the parts of a {@link Replica} what it can serve. */
@@ -56,6 +59,18 @@ public final class ReplicaHealth {
       return null;
     }
     return applyMonitor.isStalled() ? WriteObstacle.APPLY_STALLED : writePath.findWriteObstacle();
+  }
+
+  void collectProblems(@Nullable Leadership leadership, List<Problem> problems) {
+    damageRepair.collectProblems(problems);
+    if (leadership != null) {
+      leadership.getWitness().collectProblems(problems);
+    }
+    writePath.collectRepairProblems(problems);
+  }
+
+  Optional<Long> findIntactSuccessor() {
+    return members.findSuccessor(members.getPlacement()).or(members::findIntactVoter);
   }
 
   boolean isReadable() {
