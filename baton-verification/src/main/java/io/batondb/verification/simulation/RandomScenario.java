@@ -11,6 +11,7 @@ import io.batondb.verification.history.Write;
 import io.batondb.verification.simulation.check.TimeCheck;
 import io.batondb.verification.simulation.cluster.Deployment;
 import io.batondb.verification.simulation.cluster.DeploymentSettings;
+import io.batondb.verification.simulation.fault.Accident;
 import io.batondb.verification.simulation.fault.Fault;
 import io.batondb.verification.simulation.fault.FaultInjector;
 import io.batondb.verification.simulation.operator.ForkResolver;
@@ -129,7 +130,7 @@ public final class RandomScenario {
       simulation.getPair().getLossReports().forEach(simulation::replayLoss);
     }
     simulation.finishAndVerify();
-    if (accidents.isEmpty()) {
+    if (!Accident.canLoseWrites(accidents)) {
       simulation.requireOnlyFailoverLosses();
     }
 

@@ -42,7 +42,7 @@ final class StatusCheck {
    * Writes once to each partition from the site "office", and returns how many writes were
    * acknowledged.
    */
-  static int countCheckpointedWrites(Simulation simulation, Duration timeout) {
+  static int countAcknowledgedWrites(Simulation simulation, Duration timeout) {
     ClientWorkload client = simulation.getWorkloads().addClient("office", timeout);
     List<Write> writes =
         RowKey.listKeysByPartition(simulation.getPair().getPartitionCount()).stream()
@@ -63,7 +63,7 @@ final class StatusCheck {
   static List<PairStatus> verifyStatuses(Simulation simulation) {
     simulation.runFor(SETTLE_TIME);
     int partitionCount = simulation.getPair().getPartitionCount();
-    int committedCount = countCheckpointedWrites(simulation, WRITE_TIMEOUT);
+    int acknowledgedCount = countAcknowledgedWrites(simulation, WRITE_TIMEOUT);
     var statuses = new ArrayList<PairStatus>();
     for (SimulatedServer server : simulation.getPair().getServers()) {
       if (server.findNode() == null) {
@@ -71,13 +71,15 @@ final class StatusCheck {
       }
       PairStatus status = getStatus(simulation, server);
       assertThat(status.readiness().writes())
-          .as("savedCount=%d, server=%s: %s", committedCount, server, status)
+          .as("savedCount=%d, server=%s: %s", acknowledgedCount, server, status)
           .isIn(
-              Verdict.UNKNOWN, committedCount == partitionCount ? Verdict.READY : Verdict.BLOCKED);
+              Verdict.UNKNOWN,
+              acknowledgedCount == partitionCount ? Verdict.READY : Verdict.BLOCKED);
       assertThat(countWritablePartitions(server))
           .as("the health of server=%s: %s", server, status)
           .isBetween(
-              status.writable() && getNode(server).isActive() ? partitionCount : 0, committedCount);
+              status.writable() && getNode(server).isActive() ? partitionCount : 0,
+              acknowledgedCount);
       statuses.add(status);
     }
     return statuses;

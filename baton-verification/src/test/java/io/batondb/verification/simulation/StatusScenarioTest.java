@@ -202,7 +202,7 @@ final class StatusScenarioTest {
   }
 
   private void assertEveryPartitionSavesWrites() {
-    assertThat(StatusCheck.countCheckpointedWrites(simulation, Simulation.PROGRESS_TIMEOUT))
+    assertThat(StatusCheck.countAcknowledgedWrites(simulation, Simulation.PROGRESS_TIMEOUT))
         .isEqualTo(simulation.getPair().getPartitionCount());
   }
 

@@ -11,7 +11,6 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -32,18 +31,11 @@ public final class Convergence {
   public static boolean hasEqualReplicas(SimulatedPair pair, CommittedRows committed) {
     List<StreamRow> stream = committed.getSurvivingRows();
     return IntStream.range(0, pair.getPartitionCount())
-        .allMatch(partition -> {
-          var winners = new HashMap<List<Object>, StoredRow>();
-          stream.stream()
-              .filter(row -> row.partition() == partition)
-              .map(StreamRow::row)
-              .forEach(row ->
-                  winners.merge(
-                      List.of(row.tableId(), ByteBuffer.wrap(row.key())),
-                      row,
-                      (stored, added) -> added.version() >= stored.version() ? added : stored));
-          return hasRowsOnEveryReplica(pair, partition, winners.values());
-        });
+        .allMatch(partition ->
+            hasRowsOnEveryReplica(
+                pair,
+                partition,
+                selectLastRows(stream.stream().filter(row -> row.partition() == partition))));
   }
 
   /** Like {@link #hasEqualReplicas}, but compares the replicas only with each other. */
@@ -88,20 +80,36 @@ public final class Convergence {
         .allMatch(sent -> receivedCounts.getOrDefault(sent.getKey(), 0L) >= sent.getValue());
   }
 
-  /** Returns whether {@code target} has received the last version of each key of {@code source}. */
+  /**
+   * Returns whether {@code target} has received the last version and value of each key of {@code
+   * source}.
+   */
   public static boolean hasBackfilledRows(CommittedRows source, CommittedRows target) {
     // Exports and replays are inbound rows too, so the target may have further ones.
     return target.getSurvivingRows().stream()
         .filter(row -> row.kind() == ProducerId.Kind.INBOUND)
-        .map(row -> Map.entry(ByteBuffer.wrap(row.row().key()), row.row().version()))
+        .map(row -> toLinkContent(row.row()))
         .collect(Collectors.toSet())
-        .containsAll(indexLastVersions(source.getSurvivingRows().stream()).entrySet());
+        .containsAll(
+            selectLastRows(source.getSurvivingRows().stream()).stream()
+                .map(Convergence::toLinkContent)
+                .toList());
   }
 
-  private static Map<ByteBuffer, Long> indexLastVersions(Stream<StreamRow> rows) {
+  /** A link preserves neither the table id nor the position. */
+  private static StoredRow toLinkContent(StoredRow row) {
+    return new StoredRow(0, row.key(), row.value(), row.version(), 0);
+  }
+
+  /** Returns, for each table and key, the last of {@code rows} with the highest version. */
+  private static Collection<StoredRow> selectLastRows(Stream<StreamRow> rows) {
     return rows.map(StreamRow::row)
         .collect(
-            Collectors.toMap(row -> ByteBuffer.wrap(row.key()), StoredRow::version, Math::max));
+            Collectors.toMap(
+                row -> List.<Object>of(row.tableId(), ByteBuffer.wrap(row.key())),
+                row -> row,
+                (stored, added) -> added.version() >= stored.version() ? added : stored))
+        .values();
   }
 
   /**
