@@ -24,6 +24,11 @@ public record BranchHistory(long startPosition, List<Branch> branches) {
   public static final int MAX_BRANCH_COUNT = 128;
 
   /**
+   * The id of a position before the history. It is not 0, so it replaces an earlier id in a cursor.
+   */
+  private static final long UNKNOWN_BRANCH_ID = -1;
+
+  /**
    * The first record of a branch.
    *
    * @param position the position that the record follows
@@ -72,6 +77,26 @@ public record BranchHistory(long startPosition, List<Branch> branches) {
         .mapToLong(Branch::timeMillis)
         .findFirst()
         .orElse(0);
+  }
+
+  /**
+   * Returns a non-zero id of the branch of {@code position}. Two streams that have parted before
+   * that position have different ids.
+   */
+  public long getBranchId(long position) {
+    for (Branch branch : branches.reversed()) {
+      if (branch.position() < position) {
+        return Math.max(
+            1, ((branch.timeMillis() << Integer.SIZE) ^ branch.checksum()) & Long.MAX_VALUE);
+      }
+    }
+    return UNKNOWN_BRANCH_ID;
+  }
+
+  /** Returns whether {@code position} is known to be outside the branch with {@code branchId}. */
+  public boolean isOnOtherBranch(long position, long branchId) {
+    long ownId = getBranchId(position);
+    return branchId > 0 && ownId > 0 && ownId != branchId;
   }
 
   /** Returns the running checksum at {@code position} if a branch begins there, else null. */

@@ -14,7 +14,8 @@ import java.util.Objects;
  * @param confirmed the producer needs no more receipts for sequences up to this one
  * @param contentHash for a load's anchor partition, the non-zero hash of the whole chunk, and for a
  *     named producer that of its table and row, which the partition keeps and compares with that of
- *     every duplicate; else 0
+ *     every duplicate; for an inbound link, the id of the source stream's branch at {@code
+ *     sequence}; else 0
  * @param version for a load, its row version; for an inbound link 0, and each row has its own, but
  *     without rows the source time in microseconds that the link has reached; else 0, and the
  *     leader assigns it

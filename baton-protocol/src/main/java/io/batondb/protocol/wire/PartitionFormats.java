@@ -144,11 +144,14 @@ final class PartitionFormats {
   }
 
   static void writeCursorResponse(CursorResponse response, ByteBuf buffer) {
-    buffer.writeLong(response.sequence()).writeLong(response.clock());
+    buffer
+        .writeLong(response.sequence())
+        .writeLong(response.clock())
+        .writeLong(response.branchId());
   }
 
   static CursorResponse readCursorResponse(ByteBuf buffer) {
-    return new CursorResponse(buffer.readLong(), buffer.readLong());
+    return new CursorResponse(buffer.readLong(), buffer.readLong(), buffer.readLong());
   }
 
   static void writeCheckpointPage(CheckpointPage page, ByteBuf buffer) {

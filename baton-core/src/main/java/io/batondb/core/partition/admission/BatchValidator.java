@@ -96,11 +96,11 @@ public final class BatchValidator {
             "a load needs consecutive chunks up to %d and a positive version: previous=%d, sequence=%d, version=%d",
             Limits.MAX_CHUNK_COUNT, batch.previous(), batch.sequence(), batch.version());
       }
-    } else if ((batch.contentHash() != 0 && kind != ProducerId.Kind.NAMED)
+    } else if ((batch.contentHash() != 0 && kind == ProducerId.Kind.CLIENT)
         || (batch.version() != 0
             && (kind != ProducerId.Kind.INBOUND || batch.rows().rowCount() > 0))) {
       throw BatonException.invalid(
-          "only a load sets version=%d, and only a load or a named producer sets contentHash=%d",
+          "only a load sets version=%d, and only a load, a link or a named producer sets contentHash=%d",
           batch.version(), batch.contentHash());
     }
     // A named producer's batch with a hash and no rows reserves its sequence.

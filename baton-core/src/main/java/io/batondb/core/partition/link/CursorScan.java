@@ -1,5 +1,6 @@
 package io.batondb.core.partition.link;
 
+import io.batondb.core.message.BranchHistory;
 import io.batondb.producer.Destination;
 import io.batondb.producer.Router;
 import io.batondb.protocol.BatonException;
@@ -12,7 +13,9 @@ import io.batondb.protocol.runtime.Scheduler;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 
 /** Reads one producer's cursor in a range of target partitions. At most one scan is in progress. */
 final class CursorScan {
@@ -20,12 +23,14 @@ final class CursorScan {
   private final ProducerId producer;
   private final TargetRange range;
   private final List<Scheduler.Cancellable> calls = new ArrayList<>();
+  private final long[] branchIds;
   private int pendingCount;
 
   CursorScan(Router router, ProducerId producer, TargetRange range) {
     this.router = router;
     this.producer = producer;
     this.range = range;
+    branchIds = new long[range.size()];
   }
 
   boolean isRunning() {
@@ -51,6 +56,7 @@ final class CursorScan {
               Router.NO_DEADLINE,
               response -> {
                 cursors[cursorIndex] = response.sequence();
+                branchIds[cursorIndex] = response.branchId();
                 if (--pendingCount == 0) {
                   onCursors.accept(cursors);
                 }
@@ -60,6 +66,18 @@ final class CursorScan {
                 onFailure.accept(failure);
               }));
     }
+  }
+
+  /**
+   * Returns a position of the last scan's {@code cursors} that the target has received from a
+   * stream without {@code branches}.
+   */
+  OptionalLong findForkedPosition(long[] cursors, BranchHistory branches) {
+    return IntStream.range(0, cursors.length)
+        .filter(index ->
+            branches.isOnOtherBranch(LinkSequence.getPosition(cursors[index]), branchIds[index]))
+        .mapToLong(index -> LinkSequence.getPosition(cursors[index]))
+        .findFirst();
   }
 
   /** Returns the lowest source position of {@code cursors}. */

@@ -10,6 +10,7 @@ import io.batondb.protocol.message.ProducerId;
 import io.batondb.protocol.schema.RowBlock;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongUnaryOperator;
 
 /**
  * The pipelines from one source partition and table to its target partitions. It starts from their
@@ -21,6 +22,7 @@ final class RowSender {
 
   private final TargetRange range;
   private final Listener listener;
+  private final LongUnaryOperator getBranchId;
   private final List<TargetPartition> partitions = new ArrayList<>();
   private TableMapping mapping;
   private long progressTimeMillis;
@@ -41,7 +43,9 @@ final class RowSender {
       TargetRange range,
       long[] cursors,
       TableMapping mapping,
+      LongUnaryOperator getBranchId,
       Listener listener) {
+    this.getBranchId = getBranchId;
     this.range = range;
     this.mapping = mapping;
     this.listener = listener;
@@ -73,14 +77,14 @@ final class RowSender {
     progressTimeMillis = timeMillis;
   }
 
-  private PartitionWrite createWrite(RowBlock rows) {
+  private PartitionWrite createWrite(RowBlock rows, long sequence) {
     long version = rows.rowCount() == 0 ? progressTimeMillis * 1000 : 0;
     return new PartitionWrite(
         mapping.target().id(),
         mapping.catalogVersion(),
         rows,
         version,
-        0,
+        getBranchId.applyAsLong(LinkSequence.getPosition(sequence)),
         PartitionWrite.ANY_EPOCH);
   }
 

@@ -19,6 +19,7 @@ import io.batondb.protocol.schema.Table;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -213,12 +214,19 @@ final class TableLink implements RowSender.Listener {
     long highestCursor = Arrays.stream(cursors).max().orElseThrow();
     long sentPosition = rollbackDetector.getMaxSentPosition(producer);
     if (highestCursor > LinkSequence.forAnnouncement(LinkSequence.forPosition(sentPosition))) {
-      rollbackDetector.confirmLeadership(
-          () -> target.getBinder().requestBinding(binding.markRolledBack()));
-      onFailure(
+      reportRollback(
           BatonException.invalid(
               "the target has position=%d, but the source has sent at most position=%d",
               LinkSequence.getPosition(highestCursor), sentPosition));
+      return;
+    }
+    OptionalLong forkedPosition =
+        activeScan.findForkedPosition(cursors, log.getState().getBranches());
+    if (forkedPosition.isPresent()) {
+      reportRollback(
+          BatonException.invalid(
+              "the target has received position=%d from a stream that the source has lost",
+              forkedPosition.getAsLong()));
       return;
     }
     long position = Math.max(CursorScan.getMinimumPosition(cursors), getPositionBeforeFirstRow());
@@ -241,7 +249,15 @@ final class TableLink implements RowSender.Listener {
       return;
     }
     rollbackDetector.recordTransfer(producer);
-    var sender = new RowSender(target.getRouter(), producer, range, cursors, mapping, this);
+    var sender =
+        new RowSender(
+            target.getRouter(),
+            producer,
+            range,
+            cursors,
+            mapping,
+            endPosition -> log.getState().getBranches().getBranchId(endPosition),
+            this);
     transfer =
         reader == null
             ? new Backfill(context, log, target, source.id(), sender, this::onFailure)
@@ -252,6 +268,17 @@ final class TableLink implements RowSender.Listener {
                 sender,
                 range.size() * context.getView().getTopology().partitionCount(),
                 this::onFailure);
+  }
+
+  private void reportRollback(BatonException cause) {
+    rollbackDetector.confirmLeadership(
+        () -> target.getBinder().requestBinding(binding.markRolledBack()));
+    if (mapping == null) {
+      // The table has stalled already, and its error names the remedy.
+      activeScanDueNanos = computeDueNanos(retryMillis);
+    } else {
+      onFailure(cause);
+    }
   }
 
   private void confirmPosition(long position) {

@@ -7,8 +7,8 @@ import io.batondb.protocol.BatonException;
 import io.batondb.protocol.schema.RowBlock;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
-import java.util.function.Function;
 
 /**
  * One producer's rows for one partition of another cluster, in batches that each cover a range of
@@ -18,7 +18,10 @@ public final class TargetPartition {
   private static final int MAX_BATCH_BYTES = 1 << 20;
 
   private final ProducerPipeline pipeline;
-  private final Function<RowBlock, PartitionWrite> createWrite;
+
+  /** Takes the rows of a range, and the sequence at which it ends. */
+  private final BiFunction<RowBlock, Long, PartitionWrite> createWrite;
+
   private final Consumer<BatonException> onFailure;
   private final Deque<Range> unsentRanges = new ArrayDeque<>();
 
@@ -36,7 +39,7 @@ public final class TargetPartition {
   public TargetPartition(
       ProducerPipeline pipeline,
       long cursor,
-      Function<RowBlock, PartitionWrite> createWrite,
+      BiFunction<RowBlock, Long, PartitionWrite> createWrite,
       Consumer<BatonException> onFailure) {
     this.pipeline = pipeline;
     this.cursor = cursor;
@@ -67,7 +70,7 @@ public final class TargetPartition {
     if (sequence > cursor
         && (openRows.getRowCount() > 0 || (advanceIdle && unconfirmedStarts.isEmpty()))) {
       unconfirmedBytes += openRows.getByteCount();
-      unsentRanges.add(new Range(cursor, sequence, createWrite.apply(openRows.build())));
+      unsentRanges.add(new Range(cursor, sequence, createWrite.apply(openRows.build(), sequence)));
       unconfirmedStarts.add(openStart);
       openRows = new RowBlock.Builder();
       openStart = Long.MAX_VALUE;

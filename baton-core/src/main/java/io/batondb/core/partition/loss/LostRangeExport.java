@@ -91,7 +91,7 @@ final class LostRangeExport {
             ProducerPipeline.forProducer(
                 router, log.getPartition(), producer, WINDOW_BYTES, gapCursor -> close()),
             cursor,
-            rows -> new PartitionWrite(tableId, 0, rows),
+            (rows, _) -> new PartitionWrite(tableId, 0, rows),
             failure -> close());
     readRows();
   }

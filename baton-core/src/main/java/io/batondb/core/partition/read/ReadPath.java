@@ -6,6 +6,7 @@ import io.batondb.core.message.RoleEntry;
 import io.batondb.core.message.Suspension;
 import io.batondb.core.partition.ShardContext;
 import io.batondb.core.partition.log.AppliedLog;
+import io.batondb.core.partition.stream.Cursor;
 import io.batondb.core.partition.stream.EncodedState;
 import io.batondb.core.partition.stream.PartitionState;
 import io.batondb.core.port.Retention;
@@ -20,6 +21,7 @@ import io.batondb.protocol.message.CursorResponse;
 import io.batondb.protocol.message.CutStateRequest;
 import io.batondb.protocol.message.LookupRequest;
 import io.batondb.protocol.message.LostRow;
+import io.batondb.protocol.message.ProducerId;
 import io.batondb.protocol.message.ReadRequest;
 import io.batondb.protocol.message.ReadResponse;
 import io.batondb.protocol.message.ReplayCheckRequest;
@@ -189,12 +191,17 @@ public final class ReadPath {
         responder,
         counted -> {
           PartitionState state = log.getState();
+          Cursor link =
+              request.producer().kind() == ProducerId.Kind.INBOUND
+                  ? state.getCursors().findCursor(request.producer())
+                  : null;
           counted.respond(
               new CursorResponse(
                   state.getCursors().getSequence(request.producer(), state.getHead().timeMillis()),
                   Math.max(
                       context.loads().raiseClock(state.getClock()),
-                      context.clock().requireTimeMicros())));
+                      context.clock().requireTimeMicros()),
+                  link == null ? 0 : link.getBranchId()));
         });
   }
 

@@ -10,7 +10,8 @@ import java.util.Arrays;
  *
  * <p>A load's array is indexed by sequence, and covers every chunk. A named producer skips
  * sequences, so its array has pairs of a sequence and a hash, the oldest first, for its last {@link
- * Limits#PRODUCER_WINDOW} unconfirmed batches.
+ * Limits#PRODUCER_WINDOW} unconfirmed batches. An inbound link's array has only the source's branch
+ * id of its last batch.
  */
 final class ContentHashes {
   static final long[] EMPTY = {};
@@ -24,6 +25,9 @@ final class ContentHashes {
 
   /** Returns the hash that the sequence of {@code batch} was saved with, or {@link #UNKNOWN}. */
   static long findHash(long[] hashes, Batch batch) {
+    if (batch.producer().kind() == ProducerId.Kind.INBOUND) {
+      return UNKNOWN;
+    }
     if (batch.producer().kind() != ProducerId.Kind.NAMED) {
       return batch.sequence() < hashes.length ? hashes[(int) batch.sequence()] : UNKNOWN;
     }
@@ -37,6 +41,9 @@ final class ContentHashes {
 
   /** Adds the hash of {@code batch}, and returns {@code hashes} or a longer copy. */
   static long[] addHash(long[] hashes, Batch batch) {
+    if (batch.producer().kind() == ProducerId.Kind.INBOUND) {
+      return new long[] {batch.contentHash()};
+    }
     if (batch.producer().kind() == ProducerId.Kind.NAMED) {
       return addPair(hashes, batch);
     }

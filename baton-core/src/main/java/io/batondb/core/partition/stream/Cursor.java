@@ -25,6 +25,11 @@ public record Cursor(
     return kind == ProducerId.Kind.CLIENT ? Math.max(high, usedAtMillis) : usedAtMillis;
   }
 
+  /** Returns the source's branch id in an inbound link's last batch, or 0 if it had none. */
+  public long getBranchId() {
+    return history == null || history.contentHashes().length == 0 ? 0 : history.contentHashes()[0];
+  }
+
   long getIdleSinceMillis() {
     return computeIdleSinceMillis(producer.kind(), producer.high(), usedAtMillis);
   }

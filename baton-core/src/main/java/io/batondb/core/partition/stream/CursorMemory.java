@@ -100,11 +100,13 @@ public final class CursorMemory {
   }
 
   /**
-   * Returns why there is no memory for {@code batch}, or null. A known producer's cursor grows with
-   * each content hash, so those batches have a higher limit.
+   * Returns why there is no memory for {@code batch}, or null. The cursor of a load or a named
+   * producer grows with each content hash, so those batches have a higher limit.
    */
   public @Nullable String findRefusal(Batch batch, boolean newProducer) {
-    if (!newProducer && batch.contentHash() == ContentHashes.UNKNOWN) {
+    if (!newProducer
+        && (batch.contentHash() == ContentHashes.UNKNOWN
+            || batch.producer().kind() == ProducerId.Kind.INBOUND)) {
       return null;
     }
     ProducerId.Kind kind = batch.producer().kind();
