@@ -368,7 +368,7 @@ The recovery scenario first failed because it erased the disks right after a wri
 
 | change | result |
 | --- | --- |
-| No wait for the inbound link after a last resort | Too weak: a link does send released rows again. The original check failed 3 of 150 seeds, because a backfill omits overwritten versions. Such runs now require each key's last version, and the three pass. |
+| No wait for the inbound link after a last resort | Too weak: a link does send released rows again. The original check failed 3 of 150 seeds, because a backfill omits overwritten versions. Such runs now require each key's last version, and the three pass. A second reader confirmed that, but found that no check of these runs compared the rows' values, and added it. |
 | Fewer checks after `hasRevivedEntry` or `hasLostReleasedRows` | Weaker, but only in runs with a last resort, which did not exist before. |
 | `RoleTransitionCheck`, `LossCheck` and `hasFailoverSince` accept a loss without a failover | Needed by the design. A random run without accidents still fails on one. A run with any accident does not, even if that accident should lose nothing. |
 | `checkReplayedRows`, `replayLoss` | The old rule forbade replacing an earlier row of the same load. The exemptions need a bulk row of the same key and version. |

@@ -33,7 +33,23 @@ running servers.
 | | As a local Raft command | Chosen. It survives restarts and leader changes. |
 | How is a fork resolved? | A separate protocol | Rejected: the cluster that gives way is in the state of an old Active, so it seals, exports and rejoins with the same code. |
 | Which receipts has a resolution lost? | Tell the branches apart by version | Rejected: an inbound row can raise the clock of the lost branch above that of the kept one, and `isLost` would be false for a lost write. |
-| | Every receipt above the shared position | Chosen. It includes surviving writes; the export lists only lost rows. |
+| | Every receipt above the shared position | Chosen, less [the kept writes](#the-writes-that-a-resolution-keeps). The export lists only lost rows. |
+
+## The writes that a resolution keeps
+
+`isLost` was true for every write of the kept side, so an application that writes lost rows again could overwrite newer ones. The report now has a
+range of kept receipts per partition.
+
+No rule on receipts can be exact. After an undetected restore, both sides use the same epoch and positions. If an inbound row or a load has put the
+partition's clock ahead of the time, both also count their versions up from that clock, so a lost and a kept write can have equal receipts. Only a new
+epoch at every unconfirmed restart would separate them, and that restart would then need the role store. The range therefore begins above every version
+that an earlier stream can have reached: the later of the branch's time and the last load's version, plus 5 s for an inbound row and 5 s for one wrong clock.
+
+Only the last branch counts. A range from the fork on would hide the writes that a second restore has lost, which neither cluster has.
+After `recover` or a damaged last batch, the kept side has its own epoch, and the range needs no margin. A failover that resolves a fork has no such range.
+
+The audit had read that an unreachable Standby's rows are never exported after such a repair. `StandbyTailScenarioTest` could not reproduce that, also
+beyond the log's budget: the returning Standby reveals a fork, and its resolution exports every row. Only the repair's own report has no export.
 
 ## What failed
 
@@ -46,7 +62,8 @@ running servers.
 - A former Standby sealed its branch with a fence in its own name, which the check "an epoch names one cluster" refused.
 - A link compared the target's cursor with the source's current position, so its error cleared once new writes had passed
   the cursor, and those writes were skipped. It now compares with the position at the leader's election, and stores the stall.
-  The source must still read the cursors before both its position has passed them and its leader has changed.
+  That still skipped rows if the leader changed first (3 of 3 seeds). Each batch now carries the id of its position's branch in the unused `contentHash`,
+  and the target's cursor keeps it. The running checksum would need the log and a record boundary, and the stream's time goes back in a time repair.
 - A fork that appeared after a resolution needed a second one, which replaced the first in the role record. The partitions
   of the first then forked again, without end (2 of 200 seeds). A tail with a final report is now replaced by a snapshot.
 - The simulator's first backup was taken at the moment that the role store was cut off. A transaction in flight then

@@ -50,6 +50,7 @@ public record LossReport(
    * @param cutVersion the highest version up to the cut, or null if it is unknown. A later write
    *     has a higher one, even if a cluster that was restored from a backup has given it a lower
    *     position.
+   * @param kept the writes above the cut that have survived the resolution of a fork, or null
    */
   public record Range(
       int partition,
@@ -59,7 +60,31 @@ public record LossReport(
       long activationVersion,
       boolean hasInboundLinks,
       @Nullable Long lastPosition,
-      @Nullable Long cutVersion) {
+      @Nullable Long cutVersion,
+      @Nullable KeptWrites kept) {
+
+    /** Creates a range in which no write has survived. */
+    public Range(
+        int partition,
+        long cutPosition,
+        long cutTimeMillis,
+        long knownPosition,
+        long activationVersion,
+        boolean hasInboundLinks,
+        @Nullable Long lastPosition,
+        @Nullable Long cutVersion) {
+      this(
+          partition,
+          cutPosition,
+          cutTimeMillis,
+          knownPosition,
+          activationVersion,
+          hasInboundLinks,
+          lastPosition,
+          cutVersion,
+          null);
+    }
+
     /** Returns the range of a partition that has lost nothing. */
     public static Range forUnaffected(int partition) {
       return new Range(partition, Long.MAX_VALUE, 0, 0, 0, false, null, null);
@@ -79,7 +104,19 @@ public record LossReport(
           activationVersion,
           hasInboundLinks,
           tail.lastPosition(),
-          cutVersion);
+          cutVersion,
+          kept);
+    }
+  }
+
+  /** The receipts that only the kept side of a fork can have issued. All bounds are inclusive. */
+  public record KeptWrites(long epoch, long lastPosition, long minVersion, long maxVersion) {
+
+    private boolean contains(Receipt receipt) {
+      return receipt.epoch() == epoch
+          && receipt.position() <= lastPosition
+          && receipt.version() >= minVersion
+          && receipt.version() <= maxVersion;
     }
   }
 
@@ -104,11 +141,12 @@ public record LossReport(
 
   /**
    * Returns whether the write that {@code receipt} acknowledged is lost. After a fork, this is also
-   * true of the surviving writes above the cut.
+   * true of a surviving write whose receipt a lost stream may have issued too.
    */
   public boolean isLost(Receipt receipt) {
     Range range = partitions.get(receipt.partition());
     return receipt.epoch() < epoch
+        && (range.kept() == null || !range.kept().contains(receipt))
         && (receipt.position() > range.cutPosition()
             || (range.cutVersion() != null && receipt.version() > range.cutVersion()));
   }

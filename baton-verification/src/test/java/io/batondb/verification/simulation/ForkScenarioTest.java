@@ -154,6 +154,29 @@ class ForkScenarioTest {
   }
 
   @SeededTest
+  void resolutionReportsTheWritesOfEveryLostBranchButNotThoseOfTheKeptOne(long seed) {
+    var simulation = new Simulation(seed);
+    Fork fork = divergeWithoutWest(simulation, createBackup(simulation, EAST));
+    simulation.runFor(Duration.ofSeconds(12));
+    ClusterBackup secondBackup = createBackup(simulation, EAST);
+    List<Write> unreplicated = writeHop(simulation, 1);
+    secondBackup.restoreCopies();
+    simulation.getPair().getServers(EAST).forEach(SimulatedServer::start);
+    Scenario.writeToEveryPartition(simulation);
+    simulation.runFor(Duration.ofSeconds(12));
+    List<Write> kept = writeHop(simulation, 2);
+    simulation.getPair().getServers(WEST).forEach(SimulatedServer::start);
+    simulation.runFor(Duration.ofSeconds(6));
+
+    simulation.awaitResult(simulation.getOperator().resolveFork(EAST));
+    Scenario.awaitFinalReport(simulation);
+
+    assertThat(fork.westWrites()).allMatch(write -> isLost(simulation, write));
+    assertThat(unreplicated).allMatch(write -> isLost(simulation, write));
+    assertThat(kept).as("surviving writes").noneMatch(write -> isLost(simulation, write));
+  }
+
+  @SeededTest
   void forkThatAResolutionHasMissedIsReportedLater(long seed) {
     var simulation = new Simulation(seed);
     Fork fork = divergeWithoutWest(simulation, createBackup(simulation, EAST));
@@ -327,6 +350,15 @@ class ForkScenarioTest {
 
   @SeededTest
   void restoredSourceStallsItsLinkUntilTheOperatorSendsTheTableAgain(long seed) {
+    requireStalledLink(seed, false);
+  }
+
+  @SeededTest
+  void restoredSourceThatPassesTheCursorsAndRestartsStallsItsLink(long seed) {
+    requireStalledLink(seed, true);
+  }
+
+  private static void requireStalledLink(long seed, boolean restartBeforeContact) {
     var fixture = new LinkFixture(seed);
     SimulatedPair source = fixture.source.pair();
     fixture.createTargetTable();
@@ -343,6 +375,10 @@ class ForkScenarioTest {
     backup.restoreCopies();
     source.getServers().forEach(SimulatedServer::start);
     fixture.putRows(200, 10);
+    if (restartBeforeContact) {
+      source.getServers().forEach(SimulatedServer::kill);
+      source.getServers().forEach(SimulatedServer::start);
+    }
     cut.cancel();
 
     fixture.waitForError("--accept-stale-rows");
@@ -355,8 +391,7 @@ class ForkScenarioTest {
     fixture.verifyTarget();
   }
 
-  private static void requireRejoinWithout(
-      Simulation simulation, List<Write> lost, List<Write> kept) {
+  static void requireRejoinWithout(Simulation simulation, List<Write> lost, List<Write> kept) {
     LossReport report = Scenario.awaitFinalReport(simulation);
     assertThat(lost).allMatch(write -> report.isLost(write.getReceipt()));
     assertThat(report.counts().stream().mapToLong(LossReport.Count::rowCount).sum())
@@ -417,7 +452,7 @@ class ForkScenarioTest {
   }
 
   /** Writes one key with {@code hop} to each partition. */
-  private static List<Write> writeHop(Simulation simulation, int hop) {
+  static List<Write> writeHop(Simulation simulation, int hop) {
     return Scenario.writeKeys(
         simulation,
         RowKey.listKeysByPartition(simulation.getPair().getPartitionCount()).stream()
@@ -426,7 +461,7 @@ class ForkScenarioTest {
         ClientWorkload::put);
   }
 
-  private static boolean isLost(Simulation simulation, Write write) {
+  static boolean isLost(Simulation simulation, Write write) {
     return simulation.getPair().getLossReports().stream()
         .anyMatch(report -> report.isLost(write.getReceipt()));
   }

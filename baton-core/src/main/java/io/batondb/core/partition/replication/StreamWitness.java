@@ -1,6 +1,8 @@
 package io.batondb.core.partition.replication;
 
+import io.batondb.core.common.TimeSource;
 import io.batondb.core.message.BranchHistory;
+import io.batondb.core.message.PartitionRecovery;
 import io.batondb.core.message.PeerMessage;
 import io.batondb.core.message.StreamPoint;
 import io.batondb.core.message.Suspension;
@@ -272,11 +274,55 @@ public final class StreamWitness {
             // A lost group may have activated the same epoch at a lower position.
             !head.role().fence() && head.role().position() == head.position()
                 ? log.getState().getActivation().previousClock()
-                : null);
+                : null,
+            isForked() ? findKeptWrites(head) : null);
     return new SuspensionStatus(
         state == State.AWAITING_REPORT && !settled ? State.FETCHING : state,
         context.getView().getRoles().epoch(),
         range);
+  }
+
+  /**
+   * Returns the receipts of this stream that no lost one can have issued. Every branch may hide a
+   * restore, so only the last one counts, and only above the versions that a stream can have
+   * reached before it.
+   */
+  private LossReport.@Nullable KeptWrites findKeptWrites(StreamHead head) {
+    long branchMicros = log.getState().getBranches().getBranchTimeMillis(head.position()) * 1000;
+    if (branchMicros == 0) {
+      return null;
+    }
+    // A load, an inbound row and one wrong clock can each put the versions ahead of the time.
+    long maxEarlierVersion =
+        Math.clamp(
+                context.loads().getMaxRowVersion(),
+                branchMicros,
+                branchMicros + TimeSource.MAX_CLOCK_SKEW_MICROS)
+            + 2 * TimeSource.MAX_SKEW_MICROS;
+    return new LossReport.KeptWrites(
+        head.role().epoch(),
+        head.position(),
+        isOnlyBranchOfEpoch(head) ? 0 : maxEarlierVersion + 1,
+        log.getState().getClock());
+  }
+
+  /**
+   * Returns whether the last branch began the epoch of a repair that the other cluster's stream has
+   * not reached.
+   */
+  private boolean isOnlyBranchOfEpoch(StreamHead head) {
+    LossReport report = context.getView().findLossReport(head.role().epoch());
+    PeerMessage.StreamProgress progress = remote.findProgress();
+    PartitionRecovery recovery =
+        context.getView().findRecovery(context.getCluster(), log.getPartition());
+    BranchHistory branches = log.getState().getBranches();
+    return report != null
+        // A recovery's cut may be lower, but no disk from before it can have activated the epoch.
+        && (report.partitions().get(log.getPartition()).cutPosition() == head.role().position() - 1
+            || (recovery != null && recovery.epoch() == report.epoch() - 1))
+        && progress != null
+        && progress.applied().epoch() < report.epoch()
+        && branches.getBranchId(head.position()) == branches.getBranchId(head.role().position());
   }
 
   /** A suspension that is not committed may be the mistake of a deposed leader. */
