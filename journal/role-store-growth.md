@@ -28,7 +28,7 @@ The computed rate of wrong refusals is 3 in 100 million after a million loads, 0
 Deletion and filter change in one transaction, and each opening checks its shard's version. Records are retired by their
 end, not their opening, or a slow load would be retired as it completes.
 
-Loss reports are never deleted: `isLost` must stay exact for any old receipt, and a failover must not be refused.
+Loss reports were left unbounded at first, and [are retired now](ageing.md#loss-reports).
 
 ## Results
 

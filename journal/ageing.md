@@ -1,0 +1,44 @@
+# Ageing
+
+## Problem
+
+No run had lasted more than minutes, and the state that grows was known only from reading the code.
+
+## A simulated year
+
+A simulated second costs about 25 ms, so a year must skip its idle time. `EventQueue.skipTime` advances every wall clock and no monotonic
+one, as a suspension of all machines would. The agreed clock accepts that, since all sites agree. Timers that count ticks therefore
+run late, which can only delay a release. A year is 907 simulated seconds, with 22,000 checked writes.
+
+Asserting on the exported metrics would find only what somebody had thought of. `HeapCensus` instead walks each `Node` by reflection and sums
+the elements per field, which gives about 180 series. Two servers of each cluster never restart, because a restart hides a leak. It found
+that `DiskWitness` and `DefinitionExchange` kept every removed server; reading then found the same in `StoreRenewals` and `AutomaticFailover`.
+The twelve pauses were 113 to 122 ms. Six series grow all year, towards bounds of 10,000 loads and about 500 role changes.
+
+Wrong first attempts:
+
+- Skipping a day while requests were pending. A named producer's retry was applied twice, and a client got an unknown outcome. Both are
+  the documented results of a retry that is a day late, so the test now skips only idle time.
+- Counting all pending events. 618 of 679 were timers of killed clients.
+- Calling a series growing if its last quarter was above its second. Bounded copies of a disk's identity met that by chance. A series
+  must now also rise from each quarter to the next, so a small leak in a noisy series can pass.
+
+## Loss reports
+
+| option | result |
+| --- | --- |
+| Refuse a failover at the limit | The worst moment for a refusal. |
+| Keep only the cuts of old reports | `isLost` stays exact, but they still grow. |
+| Merge old cuts into their minimum | Calls safe writes lost, and an application would write them again over newer rows. |
+| Keep 128, and the epoch of the last retired one (built) | An older receipt gets an error and never a wrong answer. |
+
+## Role store members
+
+A member has no HTTP port. A new listener would need an address, a certificate check and a scrape target, so the servers read its usage
+through their idle sessions. The first version reported one value for ever: ZooKeeper caches a response while the node's stat is unchanged.
+
+## Real processes
+
+`benchmarks/ageing` keeps a class histogram of each process per cycle. The heap's total hid a leak that the histograms showed:
+RocksDB's binding kept the handle of every dropped column family, 59 per cycle. Its own method of removal also deletes the files, and
+would need a lock that a flush waits for, so closed handles are removed from its list by reflection.
