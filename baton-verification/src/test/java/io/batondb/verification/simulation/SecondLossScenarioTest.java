@@ -7,12 +7,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.batondb.protocol.cluster.LossReport;
 import io.batondb.protocol.cluster.RoleChange;
+import io.batondb.protocol.runtime.Lane;
 import io.batondb.protocol.runtime.Scheduler;
 import io.batondb.verification.simulation.Scenario.SeededTest;
 import io.batondb.verification.simulation.cluster.DeploymentSettings;
 import io.batondb.verification.simulation.cluster.SimulatedServer;
 import io.batondb.verification.simulation.operator.RecoveryOperator;
 import io.batondb.verification.simulation.runtime.EventQueue;
+import io.batondb.verification.simulation.runtime.PathFilter;
 import io.batondb.verification.simulation.storage.DiskImage;
 import io.batondb.verification.simulation.workload.ClientWorkload;
 import io.batondb.verification.simulation.workload.RowKey;
@@ -20,7 +22,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
-/** The new Active loses its majority before the old one has rejoined. */
+/** A cluster loses its majority after a failover, before the old Active has rejoined. */
 class SecondLossScenarioTest {
   private static final Duration SETTLE_TIME = Duration.ofSeconds(3);
 
@@ -79,6 +81,36 @@ class SecondLossScenarioTest {
         .allMatch(range ->
             range.cutPosition() == failover.partitions().get(range.partition()).cutPosition());
     delay.cancel();
+    Scenario.completeRejoin(simulation, false);
+    simulation.finishAndVerify();
+  }
+
+  @SeededTest
+  void oldActiveRejoinsFromASurvivorWhoseEntriesWereReplacedBeforeTheCut(long seed) {
+    var simulation = writeReplicatedRows(new Simulation(seed));
+    simulation.runFor(SETTLE_TIME);
+    List<SimulatedServer> servers = simulation.getPair().getReplicas(EAST, 0);
+    SimulatedServer deposed = servers.getFirst();
+    Scheduler.Cancellable cut =
+        simulation
+            .getNetwork()
+            .block(PathFilter.around(deposed.getMachine()::equals).restrictToLane(Lane.RAFT));
+    simulation
+        .getWorkloads()
+        .addClient(EAST, Scenario.LONG_TIMEOUT)
+        .put(RowKey.listKeysByPartition(simulation.getPair().getPartitionCount()).getFirst());
+    simulation.runFor(Duration.ofMillis(200));
+    deposed.cutPower();
+    cut.cancel();
+    writeReplicatedRows(simulation).runFor(SETTLE_TIME);
+    servers.forEach(SimulatedServer::cutPower);
+    Scenario.completeFailover(simulation);
+
+    servers.subList(1, 3).forEach(server -> server.getDisk().restoreImage(new DiskImage()));
+    servers.forEach(SimulatedServer::start);
+    RecoveryOperator.createAtConsole(simulation.getDeployment()).start();
+
+    assertThat(Scenario.awaitFinalReport(simulation).exportComplete()).isFalse();
     Scenario.completeRejoin(simulation, false);
     simulation.finishAndVerify();
   }

@@ -25,6 +25,9 @@ public final class LostRangeRecovery {
   /** How long a leader whose log lacks the tail waits for a follower that has it. */
   private static final long OFFER_TIMEOUT_MILLIS = 2000;
 
+  /** How long a recovered group behind the cut waits for the Active's next record. */
+  private static final long CATCH_UP_TIMEOUT_MILLIS = 10_000;
+
   private final ShardContext context;
   private final AppliedLog log;
   private final StreamTail tail;
@@ -34,6 +37,8 @@ public final class LostRangeRecovery {
   private @Nullable Rewind rewind;
   private LossReport.@Nullable Tail emptyTail;
   private long offeredAtNanos;
+  private long caughtUpPosition = -1;
+  private long caughtUpAtNanos;
   private boolean compared;
 
   /** A position before the cut after which this stream differs from the Active's. */
@@ -103,6 +108,7 @@ public final class LostRangeRecovery {
       return;
     }
     if (isCatchingUp(report)) {
+      checkCatchUp(roles, report);
       return;
     }
     // The seal is a fence, after which no leader can append to the epoch, whatever role record it
@@ -158,6 +164,21 @@ public final class LostRangeRecovery {
         && recovery.epoch() >= tail.getRole().epoch()
         && (report == null
             || tail.getPosition() < report.partitions().get(log.getPartition()).cutPosition());
+  }
+
+  /**
+   * The seed of the group may end with entries that were never committed, which the Active's
+   * records do not continue. It has nothing beyond the cut to export, and a snapshot replaces it.
+   */
+  private void checkCatchUp(RoleRecord roles, @Nullable LossReport report) {
+    if (report == null || tail.getPosition() != caughtUpPosition) {
+      caughtUpPosition = tail.getPosition();
+      caughtUpAtNanos = context.getNanoTime();
+      close();
+    } else if (context.getElapsedMillis(caughtUpAtNanos) >= CATCH_UP_TIMEOUT_MILLIS) {
+      emptyTail = new LossReport.Tail(null, false, List.of());
+      snapshotRequired = report.isFinal() && roles.hasTransition(Transition.Kind.REJOIN);
+    }
   }
 
   private Router getActiveRouter(RoleRecord roles) {

@@ -63,8 +63,9 @@ public final class CommittedRows {
       throw new AssertionError(
           "P9: partition=%d has applied both %s and %s".formatted(partition, known.row(), row));
     }
-    conflictingRows.add(
-        new StreamRow(partition, slot.epoch(), known.kind(), row, history.getTime()));
+    // An Offline cluster's row displaces no write of the Active, so it belongs to no epoch.
+    long epoch = server.getInfo().cluster().equals(pair.findOfflineCluster()) ? 0 : slot.epoch();
+    conflictingRows.add(new StreamRow(partition, epoch, known.kind(), row, history.getTime()));
   }
 
   /** Returns every applied row, including both sides of a fork. */
