@@ -3,6 +3,7 @@ package io.batondb.cli.admin;
 import io.batondb.cli.ExitStatus;
 import io.batondb.cli.OutputOptions;
 import io.batondb.cli.PairSession;
+import io.batondb.cli.Polling;
 import io.batondb.cli.SessionOptions;
 import io.batondb.cli.Subcommand;
 import io.batondb.cli.TextTable;
@@ -35,6 +36,9 @@ import tools.jackson.databind.node.ObjectNode;
     description =
         "Last resorts: brings back the partitions that have no quorum, or promotes an Offline cluster.")
 public final class RecoverCommand implements Subcommand {
+  /** A blocker may be only an election, as after the start of the surviving servers. */
+  private static final Duration ELECTION_TIMEOUT = Duration.ofSeconds(10);
+
   private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
 
   @Option(
@@ -100,7 +104,10 @@ public final class RecoverCommand implements Subcommand {
                   allowsEmpty)
               : createRequest(target, confirmed);
       RecoveryPlan plan =
-          session.call(new Destination.AnyServer(target), request, RecoveryPlan.class);
+          Polling.fetchUntil(
+              ELECTION_TIMEOUT,
+              () -> session.call(new Destination.AnyServer(target), request, RecoveryPlan.class),
+              result -> result.blockers().isEmpty());
       if (!plan.blockers().isEmpty() || (!confirmed && !plan.steps().isEmpty())) {
         output.printResult(plan, formatPlan(plan) + formatRefusal(plan.blockers()));
         return ExitStatus.ROLES_UNCHANGED;

@@ -91,6 +91,13 @@ final class LoadRequests {
 
   /** Runs one step of {@link AdminRequest.RepairLoads}. */
   void repairLoads(Responder responder) {
+    // Otherwise this server may still have the future time, under which no load needs a repair.
+    if (!context.clock().isHealthy(context.self().id())) {
+      throw new BatonException(
+          ErrorCode.UNAVAILABLE,
+          "the wall clock of server=%s differs from its agreed time; see 'baton status'"
+              .formatted(context.self().name()));
+    }
     long nowMicros = context.clock().requireTimeMicros();
     for (LoadRecord load : context.metadata().getOpenLoads()) {
       if (load.rowVersion() > nowMicros) {
