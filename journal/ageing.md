@@ -42,3 +42,11 @@ through their idle sessions. The first version reported one value for ever: ZooK
 `benchmarks/ageing` keeps a class histogram of each process per cycle. The heap's total hid a leak that the histograms showed:
 RocksDB's binding kept the handle of every dropped column family, 59 per cycle. Its own method of removal also deletes the files, and
 would need a lock that a flush waits for, so closed handles are removed from its list by reflection.
+
+The run in [the manual](../docs/limits.md#long-runs) is of commit `2a03228`, before these fixes. Its native memory rose from 367 to 536 MiB,
+ever more slowly. `jcmd System.native_heap_info` showed 188 to 195 MiB allocated from minute 45 to 65, beside about 400 MiB of free chunks in
+136 arenas. `-XX:TrimNativeHeapInterval=60000` gave 297 MiB in place of 367 after one cycle of a later build, but each trim took 8 to 51 ms and
+locks the arenas. Its effect on write latency was not measured, so it is not a default. `MALLOC_ARENA_MAX` was not tried.
+
+The run was meant to pass the client cursors' retention of one hour, and 68 minutes were too few: an expired cursor is only marked, and its block
+is rewritten once it is sparse.
