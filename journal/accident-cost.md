@@ -16,3 +16,22 @@ lost or failed, and no read was wrong.
 
 The median wait is 6% longer and the median CPU 1% lower. Both lie within the range of 4a102f6's own runs. The pauses are
 not comparable, because the figure now comes from one server.
+
+## With the later changes
+
+ba0e3f5 adds the last resorts, the bounds on cursors, tables and disk, the new structure and the write stages. The method is
+the same, and again no write was lost or failed.
+
+| | 4a102f6 | ba0e3f5 |
+| --- | --- | --- |
+| longest wait in the first switchover, ms | 311, 362, 366 | 414, 496, 493 |
+| longest wait in the other nine, ms | 372, 392, 408 | 373, 434, 363 |
+| server CPU per row, µs | 83.8, 78.5, 80.4 | 78.9, 81.2, 79.3 |
+
+The first switchover has become 100 to 130 ms slower, although its pause is not longer. The cause is not known. Code that the
+warm-up does not run is the first suspect: the stage reports of slow writes, in the servers and in the generator, which
+has its listener on only in ba0e3f5.
+
+At twice that load the machine is saturated. 4a102f6 waited 8.9, 2.3 and 2.4 s at 61.3, 56.3 and 53.3 µs per row, and 6d5773f,
+which lacks the write stages, 5.1, 2.1 and 1.7 s at 55.7, 52.8 and 51.9 µs. The host withheld more CPU from the former, so
+this shows no gain.

@@ -14,6 +14,9 @@ import org.junit.jupiter.api.Test;
 
 /** Flipped bits in real row files and logs, under load. */
 class DamageProcessTest extends ProcessTestBase {
+  /** One file per shard of the row store, and two of metadata. */
+  private static final int FIRST_FLUSH_FILE_COUNT = 10;
+
   @Test
   void damageCostsNoQuorumAndIsRepaired() throws Exception {
     workloads.startAllPaths();
@@ -53,6 +56,9 @@ class DamageProcessTest extends ProcessTestBase {
     List<Disk> disks = List.of(new Disk(deployment, "east-1"), new Disk(deployment, "east-2"));
     for (Disk disk : disks) {
       deployment.waitUntil("the rows were in files", () -> disk.listLargeRowFiles().size() > 1);
+      // Reads use the write buffer until its whole flush has ended, and so would miss the damage.
+      deployment.waitUntil(
+          "a second flush had begun", () -> disk.countRowFiles() > FIRST_FLUSH_FILE_COUNT);
     }
     List<Path> files =
         List.of(disks.get(0).listLargeRowFiles().get(0), disks.get(1).listLargeRowFiles().get(1));

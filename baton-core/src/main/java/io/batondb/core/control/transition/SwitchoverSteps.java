@@ -5,6 +5,7 @@ import io.batondb.protocol.cluster.PairStatus;
 import io.batondb.protocol.cluster.Role;
 import io.batondb.protocol.cluster.RoleChange;
 import io.batondb.protocol.cluster.RoleRecord;
+import io.batondb.protocol.cluster.ServerInfo;
 import io.batondb.protocol.cluster.Transition;
 import java.util.List;
 
@@ -74,9 +75,21 @@ final class SwitchoverSteps implements TransitionSteps {
       }
     } else if (unhealthySinceMillis < 0) {
       unhealthySinceMillis = nowMillis;
-    } else if (nowMillis - unhealthySinceMillis > maxUnhealthyMillis) {
+    } else if (nowMillis - unhealthySinceMillis
+        > (hasLateReport(status) ? MAX_OUTAGE_MILLIS : maxUnhealthyMillis)) {
       controller.abort(roles, String.join("; ", status.switchoverBlockers()));
     }
+  }
+
+  /** A saturated link, which is the usual cause of lag, can delay the report of a live server. */
+  private boolean hasLateReport(PairStatus status) {
+    for (PairStatus.ServerStatus reported : status.getCluster(request.target()).servers()) {
+      ServerInfo server = context.metadata().getTopology().findServer(reported.name());
+      if (!reported.reachable() && server != null && context.peers().isAlive(server.id())) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private boolean isCaughtUp(long lagMillis, long nowMillis) {
