@@ -390,3 +390,15 @@ attempt. They inject no wrong clock, fork or last resort.
 | 150 seeds of `MAJORITY_LOSS` from 14,000,000 | with | 227,513 | 228,450 | only the three failures above |
 | 150 seeds of `CLOCK` from 14,002,000 | with | 163,850 | 198,018 | no failure |
 | 200 seeds of all accidents from 14,001,000 | with | 284,053 | 312,072 | A rejoin's snapshot stalled in seed 14001087. It passes on a later commit, which sends snapshot probes. |
+
+## Exemptions of the simulator that are too broad
+
+A second review read the checks that were relaxed for forks and last resorts. These findings are not fixed:
+
+- One row that `OverreportedLosses` detects turns off the history, stream, export, link and stale-read checks of all
+  partitions, and any result of the replay passes. `UnreportedLossCheck` remains, but misses inbound writes, writes without a
+  receipt and revived rows. Only the affected partitions should be exempt.
+- After a last resort, one forgotten row permits an empty export. The rows that the new Active never applied should be required.
+- `preserveLastBatch` credits a disk with its whole log, and not only with the damaged batch.
+
+`DamageProcessTest` infers from a file count that a flush has ended. Waiting for a later checkpoint would prove it.
