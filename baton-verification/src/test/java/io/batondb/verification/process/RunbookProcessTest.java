@@ -29,6 +29,7 @@ class RunbookProcessTest extends ProcessTestBase {
   @Test
   void lastResortsKeepTheReplicatedWritesAndReportTheOthers() throws Exception {
     var kept = new ArrayList<>(writeToEveryPartition());
+    waitUntilReplicated(kept);
     eraseDisks("east-1", "east-2");
     CommandResult plan = commands.run("recover").requireStatus(ExitStatus.ROLES_UNCHANGED);
     assertThat(plan.parseJson().get("steps")).hasSize(deployment.getTable().partitionCount());
@@ -126,6 +127,19 @@ class RunbookProcessTest extends ProcessTestBase {
     return RowKey.listKeysByPartition(deployment.getTable().partitionCount()).stream()
         .map(key -> client.put(key).getReceipt())
         .toList();
+  }
+
+  /** A write that only the erased disks have is lost, and is rightly reported. */
+  private void waitUntilReplicated(List<Receipt> receipts) throws Exception {
+    for (Receipt receipt : receipts) {
+      deployment.waitForStatus(
+          "the Standby had " + receipt,
+          status ->
+              status.getCluster(WEST).partitions().stream()
+                  .anyMatch(partition ->
+                      partition.partition() == receipt.partition()
+                          && partition.position() >= receipt.position()));
+    }
   }
 
   /** Returns the members, which are stopped. */
