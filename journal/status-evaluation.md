@@ -43,3 +43,10 @@ progress, and a stalled follower accepts no leadership.
 
 Verdicts trail a fault: 3 s for a stall or a member, and up to 2 s more in the health check. Overload is not a verdict. The
 simulated role store has no members, so only unit tests and `StatusCommandTest` cover those.
+
+## Late reports
+
+On a link of 1 Mbit/s with a backlog, two process tests saw a live cluster as unreachable, one of them for three minutes.
+No connection was logged as replaced. The inferred cause: a report took longer than the poll's second, so it was discarded, and
+the next round queued another one behind it. A round now waits up to 4 s for a server that sends heartbeats, and a switchover
+does not take such a server for an outage. No deterministic test reproduces this yet.

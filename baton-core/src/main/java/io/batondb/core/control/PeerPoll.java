@@ -25,6 +25,12 @@ import org.jspecify.annotations.Nullable;
 public final class PeerPoll<T extends Message, R> {
   private static final Duration TIMEOUT = Duration.ofSeconds(1);
 
+  /**
+   * How many timeouts a round waits for a server that sends heartbeats. On a saturated link, a new
+   * round would discard the late response, and queue another one behind it.
+   */
+  private static final int MAX_TIMEOUT_COUNT = 4;
+
   private final ControlContext context;
   private final LongFunction<Message> createRequest;
   private final LongFunction<T> createResponse;
@@ -78,7 +84,16 @@ public final class PeerPoll<T extends Message, R> {
         .scheduler()
         .schedule(
             next.pendingServerIds().isEmpty() ? Duration.ZERO : TIMEOUT,
-            () -> finishRound(next.id()));
+            () -> handleTimeout(next, 1));
+  }
+
+  private void handleTimeout(Round<T, R> expired, int timeoutCount) {
+    if (timeoutCount < MAX_TIMEOUT_COUNT
+        && expired.pendingServerIds().stream().anyMatch(context.peers()::isAlive)) {
+      context.scheduler().schedule(TIMEOUT, () -> handleTimeout(expired, timeoutCount + 1));
+    } else {
+      finishRound(expired.id());
+    }
   }
 
   public void respondToRequest(int serverId, long requestId) {
