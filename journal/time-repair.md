@@ -38,6 +38,10 @@ then flatten every version.
   repair. `Reclaimer` now reclaims nothing from a state whose time is in the future, which also stops the damage at the upgrade.
 - A leader that was Active, receives the repair as the Standby, and is Active again in the same term still had the old time in its
   `StreamTail`. The tail resets on any repair record, appended or received.
+- A client without a cursor is refused by the creation time in its id. The repair made those times current again, so the retry of a
+  client whose cursor had expired or been released under the wrong time was applied twice. Keeping the old cutoff would need ids from
+  the future, whose cursors could not be released for as long as the error was. Ids now carry the number of repairs (`ClientGeneration`).
+  Until real time reaches the old cutoff, a new client pays one more round trip for its first write to each partition.
 
 Rows that every replica had reclaimed are gone. The order between rows written under the wrong time and late rows of a link is
 gone too: all of the former count as written at the repair.

@@ -10,8 +10,8 @@ import io.batondb.protocol.Message;
  *
  * @param epoch the epoch of the server's latest role record
  * @param detail for NOT_LEADER, the leader's server id or 0; for SEQUENCE_GAP, the producer's
- *     cursor; for UNKNOWN_PRODUCER, the partition's time in milliseconds, which a new producer id
- *     can use; else 0
+ *     cursor; for UNKNOWN_PRODUCER, the {@link ProducerId#high} that a new client id can use; else
+ *     0
  */
 public record Failure(ErrorCode code, String message, long epoch, long detail) implements Message {
   /**

@@ -8,6 +8,7 @@ import io.batondb.core.partition.log.AppliedLog;
 import io.batondb.core.partition.log.StreamTail;
 import io.batondb.core.partition.retention.CursorReleasePlanner;
 import io.batondb.core.partition.retention.HorizonPlanner;
+import io.batondb.core.partition.stream.ClientGeneration;
 import io.batondb.core.partition.stream.CursorRelease;
 import io.batondb.core.partition.stream.CursorTable;
 import io.batondb.core.partition.stream.HorizonChange;
@@ -145,7 +146,7 @@ final class Admission {
           batch.producer()
               + " has no cursor, and was created too long before or after timeMillis="
               + timeMillis,
-          timeMillis);
+          getClientGeneration().createIdHigh(timeMillis));
       return null;
     }
     if (cursor == 0 && batch.producer().kind() == ProducerId.Kind.LOAD) {
@@ -221,11 +222,17 @@ final class Admission {
     bulkThrottle.recordBacklog(context.getNanoTime());
   }
 
-  private static boolean isExpiredClient(ProducerId producer, long timeMillis, StreamTail tail) {
+  private ClientGeneration getClientGeneration() {
+    return log.getState().getCursors().getClientGeneration();
+  }
+
+  private boolean isExpiredClient(ProducerId producer, long timeMillis, StreamTail tail) {
     long retentionMillis = ProducerId.Kind.CLIENT.getRetentionMillis();
+    long creationMillis = ClientGeneration.getCreationMillis(producer.high());
     return producer.kind() == ProducerId.Kind.CLIENT
-        && (producer.high() < Math.max(timeMillis - retentionMillis, tail.getClientCutoffMillis())
-            || producer.high() > timeMillis + retentionMillis);
+        && (creationMillis < Math.max(timeMillis - retentionMillis, tail.getClientCutoffMillis())
+            || creationMillis > timeMillis + retentionMillis
+            || !getClientGeneration().allowsId(producer.high()));
   }
 
   /**

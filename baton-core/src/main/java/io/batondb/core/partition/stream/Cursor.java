@@ -22,7 +22,9 @@ public record Cursor(
    * creation time, so that the id is refused once the cursor is gone.
    */
   static long computeIdleSinceMillis(ProducerId.Kind kind, long high, long usedAtMillis) {
-    return kind == ProducerId.Kind.CLIENT ? Math.max(high, usedAtMillis) : usedAtMillis;
+    return kind == ProducerId.Kind.CLIENT
+        ? Math.max(ClientGeneration.getCreationMillis(high), usedAtMillis)
+        : usedAtMillis;
   }
 
   /** Returns the source's branch id in an inbound link's last batch, or 0 if it had none. */

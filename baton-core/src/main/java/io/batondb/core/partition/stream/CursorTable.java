@@ -44,6 +44,7 @@ public final class CursorTable {
 
   private long clientCutoffMillis;
   private long loadCutoffMillis;
+  private ClientGeneration clientGeneration = ClientGeneration.FIRST;
 
   /** Returns whether {@code batch} is the next one after {@code cursor}. */
   public static boolean isNextBatch(Batch batch, long cursor) {
@@ -105,6 +106,10 @@ public final class CursorTable {
   /** Returns the creation time below which a client's cursor may have been released. */
   public long getClientCutoffMillis() {
     return clientCutoffMillis;
+  }
+
+  public ClientGeneration getClientGeneration() {
+    return clientGeneration;
   }
 
   /** Returns the opening time below which a load's cursor may have been released. */
@@ -291,9 +296,13 @@ public final class CursorTable {
   }
 
   /**
-   * Lets clients that are created at {@code timeMillis} start, after a repair has lowered the time.
+   * Applies a repair that lowers the time from {@code previousMillis} to {@code timeMillis}. No
+   * expired cursor returns, and no client whose cursor has been removed can start again.
    */
-  void limitTime(long timeMillis) {
+  void lowerTime(long previousMillis, long timeMillis) {
+    removeExpired(previousMillis);
+    long expiredMillis = previousMillis - ProducerId.Kind.CLIENT.getRetentionMillis();
+    clientGeneration = clientGeneration.createNext(Math.max(clientCutoffMillis, expiredMillis));
     clientCutoffMillis = Math.min(clientCutoffMillis, timeMillis);
   }
 
@@ -318,12 +327,14 @@ public final class CursorTable {
   /** Adds the blocks to {@code parts}, and writes what belongs to them. */
   void writePacked(ByteBuf output, List<byte[]> parts) {
     output.writeLong(clientCutoffMillis).writeLong(loadCutoffMillis);
+    clientGeneration.writeTo(output);
     packedByKind.forEach(packed -> packed.writeTo(output, parts));
   }
 
   void readPacked(ByteBuf input, Iterator<byte[]> parts) {
     clientCutoffMillis = input.readLong();
     loadCutoffMillis = input.readLong();
+    clientGeneration = ClientGeneration.readFrom(input);
     packedByKind.forEach(packed -> packed.readFrom(input, parts));
   }
 

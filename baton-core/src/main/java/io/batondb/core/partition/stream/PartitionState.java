@@ -230,9 +230,7 @@ public final class PartitionState {
   private void applyRepair(RepairStep step, StreamHead previous) {
     repair = repair.advance(step, head);
     if (step instanceof RepairStep.Begin) {
-      // A cursor that has expired must not return with the earlier time.
-      cursors.removeExpired(previous.timeMillis());
-      cursors.limitTime(head.timeMillis());
+      cursors.lowerTime(previous.timeMillis(), head.timeMillis());
       clock = repair.version();
       tables.values().forEach(table -> table.limitTime(head.timeMillis(), head.position()));
     }

@@ -11,6 +11,7 @@ import io.batondb.core.node.ServerFixture;
 import io.batondb.core.partition.ShardContext;
 import io.batondb.core.partition.admission.Admission.Verdict;
 import io.batondb.core.partition.stream.CursorRelease;
+import io.batondb.core.partition.stream.RepairStep;
 import io.batondb.core.partition.stream.StreamRecord;
 import io.batondb.protocol.BatonException;
 import io.batondb.protocol.ErrorCode;
@@ -178,6 +179,59 @@ class AdmissionTest extends LeaderTestBase {
     assertRefused(createClientBatch(2), ErrorCode.UNKNOWN_PRODUCER);
     applyTail();
     assertRefused(createClientBatch(1), ErrorCode.UNKNOWN_PRODUCER);
+  }
+
+  private void appendFutureTime(Duration lead) {
+    tail.appendReceived(
+        List.of(
+            StreamRecord.encodeControl(
+                StreamRecord.Type.HEARTBEAT,
+                log.getHead(),
+                1,
+                context.getTimeMillis() + lead.toMillis(),
+                context.getCluster())));
+    applyTail();
+  }
+
+  private void repairTime() {
+    tail.appendRepair(new RepairStep.Begin());
+    applyTail();
+  }
+
+  private Batch createFirstBatch(long idHigh) {
+    return createBatch(
+        ProducerId.forClient(idHigh, server.scheduler.getRandom()), 1, RowBlock.NO_VERSION, "");
+  }
+
+  @Test
+  void releasedClientIsRefusedAfterATimeRepair() {
+    appendFutureTime(Duration.ofMinutes(10));
+    Batch batch = createFirstBatch(log.getHead().timeMillis());
+    assertThat(admitBatch(batch)).isTrue();
+    applyTail();
+    tail.appendHorizon(List.of(), new CursorRelease(log.getHead().timeMillis() + 1, Set.of(), 0));
+    applyTail();
+    repairTime();
+
+    assertRefused(batch, ErrorCode.UNKNOWN_PRODUCER);
+  }
+
+  @Test
+  void expiredClientIsRefusedAfterEachTimeRepairAndItsReplacementIsAdmitted() {
+    var appliedBatches = new ArrayList<Batch>();
+    Batch next = createClientBatch(1);
+    for (int repairCount = 0; repairCount < 3; repairCount++) {
+      assertThat(admitBatch(next)).isTrue();
+      applyTail();
+      tail.forgetBatch(next);
+      appliedBatches.add(next);
+      appendFutureTime(Duration.ofHours(8 - repairCount));
+      repairTime();
+
+      for (Batch retry : appliedBatches) {
+        next = createFirstBatch(assertRefused(retry, ErrorCode.UNKNOWN_PRODUCER).detail());
+      }
+    }
   }
 
   @Test
