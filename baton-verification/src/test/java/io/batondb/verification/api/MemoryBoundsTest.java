@@ -14,7 +14,6 @@ import io.batondb.protocol.message.Envelope;
 import io.batondb.protocol.message.Failure;
 import io.batondb.protocol.message.ProducerId;
 import io.batondb.protocol.message.ReadRequest;
-import io.batondb.protocol.message.ReadResponse;
 import io.batondb.protocol.message.WriteRequest;
 import io.batondb.protocol.message.WriteResponse;
 import io.batondb.protocol.runtime.Connection;
@@ -36,6 +35,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -149,6 +149,8 @@ class MemoryBoundsTest {
     var responseCount = new AtomicInteger();
     var resumed = new CompletableFuture<Void>();
     try (NettyRuntime runtime = pair.config.createRuntime("readers")) {
+      // A follower may not have applied the row yet, and its empty pages would fill no queue.
+      TestPair.waitUntil(() -> fetchResponse(runtime, "east-1", request).countPageBytes() > 0);
       try {
         sendRequests(
             runtime,
@@ -159,7 +161,7 @@ class MemoryBoundsTest {
             response -> {
               resumed.join();
               responseCount.incrementAndGet();
-              if (!(response instanceof ReadResponse)) {
+              if (response.countPageBytes() == 0) {
                 failures.add(response);
               }
             });
@@ -259,6 +261,13 @@ class MemoryBoundsTest {
             }
           }
         });
+  }
+
+  private static Message fetchResponse(NettyRuntime runtime, String server, Message request)
+      throws IOException {
+    var response = new CompletableFuture<Message>();
+    sendRequests(runtime, server, 1, 1, request, response::complete);
+    return response.orTimeout(LimitsTest.LONG_TIMEOUT.toSeconds(), TimeUnit.SECONDS).join();
   }
 
   private static boolean isRetryable(Message response) {
