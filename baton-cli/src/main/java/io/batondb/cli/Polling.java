@@ -34,10 +34,19 @@ public final class Polling {
    */
   public static <T> T fetchUntil(Duration timeout, Source<T> source, Predicate<T> isExpected)
       throws IOException, InterruptedException {
+    return fetchUntil(timeout, INTERVAL, source, isExpected);
+  }
+
+  /**
+   * Like {@link #fetchUntil(Duration, Source, Predicate)}, with {@code interval} between fetches.
+   */
+  public static <T> T fetchUntil(
+      Duration timeout, Duration interval, Source<T> source, Predicate<T> isExpected)
+      throws IOException, InterruptedException {
     long startNanos = System.nanoTime();
     T value = source.fetch();
     while (!isExpected.test(value) && System.nanoTime() - startNanos < timeout.toNanos()) {
-      Thread.sleep(INTERVAL);
+      Thread.sleep(interval);
       value = source.fetch();
     }
     return value;

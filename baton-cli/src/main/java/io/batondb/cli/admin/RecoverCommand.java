@@ -67,16 +67,7 @@ public final class RecoverCommand implements Subcommand {
       description = "Makes the Offline cluster the Active, when the Active is gone.")
   boolean promotes;
 
-  @Option(
-      names = "--accept-data-loss",
-      description = "Without it, prints the plan and changes nothing.")
-  boolean confirmed;
-
-  @Option(
-      names = "--powered-off",
-      description =
-          "Asserts that the servers that do not respond do not run. Needed only if their leases cannot be ended.")
-  boolean poweredOff;
+  @Mixin RecoveryOptions recovery = new RecoveryOptions();
 
   @Option(
       names = "--allow-empty",
@@ -99,16 +90,17 @@ public final class RecoverCommand implements Subcommand {
           promotes
               ? new AdminRequest.PromoteCluster(
                   TransitionRunner.createRequest(Transition.Kind.FAILOVER, target, true),
-                  confirmed,
-                  poweredOff,
+                  recovery.confirmed,
+                  recovery.poweredOff,
                   allowsEmpty)
-              : createRequest(target, confirmed);
+              : createRequest(target, recovery.confirmed);
       RecoveryPlan plan =
           Polling.fetchUntil(
               ELECTION_TIMEOUT,
+              POLL_INTERVAL,
               () -> session.call(new Destination.AnyServer(target), request, RecoveryPlan.class),
-              result -> result.blockers().isEmpty());
-      if (!plan.blockers().isEmpty() || (!confirmed && !plan.steps().isEmpty())) {
+              result -> result.blockers().isEmpty() || !result.electionPending());
+      if (!plan.blockers().isEmpty() || (!recovery.confirmed && !plan.steps().isEmpty())) {
         output.printResult(plan, formatPlan(plan) + formatRefusal(plan.blockers()));
         return ExitStatus.ROLES_UNCHANGED;
       }
@@ -135,7 +127,7 @@ public final class RecoverCommand implements Subcommand {
 
   private AdminRequest createRequest(String target, boolean starts) {
     return new AdminRequest.RecoverPartitions(
-        target, partitions, source, starts, poweredOff, allowsEmpty);
+        target, partitions, source, starts, recovery.poweredOff, allowsEmpty);
   }
 
   /** A partition may be copied from the other cluster, so there is no timeout. */

@@ -25,15 +25,7 @@ import picocli.CommandLine.Option;
     name = "role-store",
     description = "Fills a role store that has lost its data from the servers' copies.")
 final class RecoverRoleStoreCommand implements Subcommand {
-  @Option(
-      names = "--accept-data-loss",
-      description = "Without it, prints the plan and changes nothing.")
-  boolean confirmed;
-
-  @Option(
-      names = "--powered-off",
-      description = "Asserts that the servers that do not respond do not run.")
-  boolean poweredOff;
+  @Mixin RecoveryOptions recovery = new RecoveryOptions();
 
   @Option(
       names = "--from",
@@ -64,7 +56,7 @@ final class RecoverRoleStoreCommand implements Subcommand {
     output.requireUsage(
         copyFiles.isEmpty() == (pairFile == null), "--from and --pair-config require each other");
     output.requireUsage(
-        pairFile == null ? !allowsMissing : !poweredOff,
+        pairFile == null ? !allowsMissing : !recovery.poweredOff,
         "--allow-missing requires --from, and --powered-off excludes it");
     return pairFile == null
         ? restoreThroughServer()
@@ -88,7 +80,7 @@ final class RecoverRoleStoreCommand implements Subcommand {
                     .formatted(missingServers));
     try (var admin = RoleStoreAdmin.connect(config, options.isInsecure(), options.getTimeout())) {
       boolean needed = !admin.hasRoleRecord();
-      boolean restores = needed && confirmed && blockers.isEmpty();
+      boolean restores = needed && recovery.confirmed && blockers.isEmpty();
       if (restores) {
         admin.restoreCopy(copy);
       }
@@ -100,7 +92,7 @@ final class RecoverRoleStoreCommand implements Subcommand {
     try (PairSession session = options.openSession()) {
       AdminRequest.RoleStorePlan plan =
           session.call(
-              new AdminRequest.RestoreRoleStore(confirmed, poweredOff),
+              new AdminRequest.RestoreRoleStore(recovery.confirmed, recovery.poweredOff),
               AdminRequest.RoleStorePlan.class);
       return printPlan(plan, session.getView().roles());
     }

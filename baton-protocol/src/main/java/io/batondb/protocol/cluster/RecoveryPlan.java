@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param steps one for each partition that needs the last resort
  * @param blockers why it cannot start; empty if it can
  * @param started whether the role store has the decision
+ * @param electionPending whether an election is in progress, whose result may remove a blocker
  */
 public record RecoveryPlan(
     String cluster,
@@ -20,8 +21,18 @@ public record RecoveryPlan(
     boolean mayLoseWrites,
     List<Step> steps,
     List<String> blockers,
-    boolean started)
+    boolean started,
+    boolean electionPending)
     implements Message {
+  public RecoveryPlan(
+      String cluster,
+      long epoch,
+      boolean mayLoseWrites,
+      List<Step> steps,
+      List<String> blockers,
+      boolean started) {
+    this(cluster, epoch, mayLoseWrites, steps, blockers, started, false);
+  }
 
   /**
    * The recovery of one partition.
@@ -47,10 +58,15 @@ public record RecoveryPlan(
         mayLoseWrites,
         steps,
         Stream.concat(blockers.stream(), Stream.of(blocker)).toList(),
-        started);
+        started,
+        electionPending);
   }
 
   public RecoveryPlan markStarted() {
-    return new RecoveryPlan(cluster, epoch, mayLoseWrites, steps, blockers, true);
+    return new RecoveryPlan(cluster, epoch, mayLoseWrites, steps, blockers, true, electionPending);
+  }
+
+  public RecoveryPlan withElectionPending(boolean pending) {
+    return new RecoveryPlan(cluster, epoch, mayLoseWrites, steps, blockers, started, pending);
   }
 }

@@ -96,7 +96,7 @@ public final class RecoveryService {
         (cutLimit, survey) -> {
           var planner = new RecoveryPlanner(request, topology, cutLimit, survey);
           checkActivity(
-              planner.getPlan(),
+              markPendingElection(planner.getPlan(), survey),
               planner.listMissingServers(),
               plan -> {
                 if (request.confirmed()
@@ -125,7 +125,7 @@ public final class RecoveryService {
           RecoveryPlan draft = PromotionPlanner.planPromotion(request, topology, cutLimit, survey);
           String other = cutLimit.roles().getPeer(cluster);
           checkActivity(
-              draft,
+              markPendingElection(draft, survey),
               other == null ? List.of() : survey.listUnresponsiveServers(other),
               plan -> {
                 if (request.confirmed() && plan.blockers().isEmpty()) {
@@ -187,6 +187,12 @@ public final class RecoveryService {
                         });
                   }
                 }));
+  }
+
+  /** A peer whose first heartbeat is still due may complete a quorum. */
+  private RecoveryPlan markPendingElection(RecoveryPlan plan, Survey survey) {
+    return plan.withElectionPending(
+        survey.hasPendingElection() || context.peers().hasUndecidedPeer());
   }
 
   /** A server of the other cluster could mistake a cut link for a loss. */

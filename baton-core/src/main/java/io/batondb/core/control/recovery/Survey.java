@@ -102,6 +102,14 @@ final class Survey {
                 > list.serverIds().size() / 2);
   }
 
+  /** Returns whether a group has no leader, and can elect one. */
+  boolean hasPendingElection() {
+    return copiesByGroup.keySet().stream()
+        .anyMatch(group ->
+            findLeader(group.cluster(), group.partition()).isEmpty()
+                && canElect(group.cluster(), group.partition()));
+  }
+
   List<ReplicaCopy> getCopies(String cluster, int partition) {
     return copiesByGroup.getOrDefault(new Group(cluster, partition), List.of());
   }
