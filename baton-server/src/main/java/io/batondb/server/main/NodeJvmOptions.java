@@ -51,6 +51,8 @@ public final class NodeJvmOptions {
   public static List<String> createServerOptions(List<String> laterOptions) {
     var options = new ArrayList<>(COMMON_OPTIONS);
     options.add("-XX:+UseCompactObjectHeaders");
+    // glibc otherwise keeps the peak of every arena resident. See journal/ageing.md.
+    options.add("-XX:TrimNativeHeapInterval=30000");
     // The compiler must keep the branches that only a role change takes, or the first switchover
     // discards the compiled write path. See journal/switchover-wait.md.
     options.addAll(
