@@ -74,7 +74,11 @@ public final class LossReportCommand implements Subcommand {
         view.report().requireFinal();
       }
       if (replay || rowsFile != null) {
-        printTotals(view, scanRows(session, view.report()));
+        LostRowCollector.Totals totals = scanRows(session, view.report());
+        printTotals(view, totals);
+        if (replay && totals.undecidedRowCount() > 0) {
+          return ExitStatus.FAILED;
+        }
       } else {
         output.printResult(view.toJson(), view.formatText());
       }
@@ -113,17 +117,23 @@ public final class LossReportCommand implements Subcommand {
     ObjectNode json = view.toJson().setAll(Json.MAPPER.<ObjectNode>valueToTree(totals));
     String text =
         view.formatText()
-            + "\nRows: %d missing, %d recovered, %d superseded, %d expired, %d of dropped tables.\n"
+            + "\nRows: %d missing, %d recovered, %d superseded, %d undecided, %d expired, %d of dropped tables.\n"
                 .formatted(
                     totals.missingRowCount(),
                     totals.recoveredRowCount(),
                     totals.supersededRowCount(),
+                    totals.undecidedRowCount(),
                     totals.expiredRowCount(),
                     totals.droppedTableRowCount());
     if (replay) {
       json.put("replayedRowCount", dryRun ? 0 : totals.missingRowCount());
       text +=
           (dryRun ? "Dry run: would replay " : "Replayed ") + totals.missingRowCount() + " rows.";
+    }
+    if (totals.undecidedRowCount() > 0) {
+      text =
+          text.stripTrailing()
+              + "\nA replay does not write the undecided rows: the Active has other rows of their version, in an unknown order. List them with --rows, and write those that are still valid.";
     }
     output.printResult(json, text);
   }

@@ -33,6 +33,7 @@ final class LostRowCollector implements LossScan.Listener {
       long missingRowCount,
       long recoveredRowCount,
       long supersededRowCount,
+      long undecidedRowCount,
       long expiredRowCount,
       long droppedTableRowCount) {}
 
@@ -96,6 +97,7 @@ final class LostRowCollector implements LossScan.Listener {
             countsByState.getOrDefault(MarkedRow.State.MISSING, 0L),
             countsByState.getOrDefault(MarkedRow.State.RECOVERED, 0L),
             countsByState.getOrDefault(MarkedRow.State.SUPERSEDED, 0L),
+            countsByState.getOrDefault(MarkedRow.State.UNDECIDED, 0L),
             countsByState.getOrDefault(MarkedRow.State.EXPIRED, 0L),
             droppedTableRowCount));
   }

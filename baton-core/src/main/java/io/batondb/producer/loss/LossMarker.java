@@ -12,6 +12,7 @@ import io.batondb.protocol.schema.RowCodec;
 import io.batondb.protocol.schema.Table;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
@@ -23,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The rule: a lost row is missing unless the stored row is newer. A client write that followed
  * the failover is newer. Otherwise the higher version is, and of equal versions the row that came
- * later from its producer.
+ * later. If that order is unknown, the lost row is undecided.
  */
 final class LossMarker {
   /** Far more than the version of an activation can be ahead of its time. */
@@ -34,36 +35,38 @@ final class LossMarker {
   private final @Nullable Table table;
   private final @Nullable ExpiryRule expiryRule;
   private final List<LostKey> keys;
-  private final Consumer<List<MarkedRow>> onRows;
+  private final Consumer<Marks> onMarks;
   private final List<MarkedRow> markedRows = new ArrayList<>();
   private int pendingCount;
+  private long lookupPosition = Long.MAX_VALUE;
 
-  private record StoredRow(long version, byte @Nullable [] value) {}
+  /** Marked {@code rows}, which reflect every write up to {@code lookupPosition}. */
+  record Marks(List<MarkedRow> rows, long lookupPosition) {}
+
+  private record StoredRow(long version, long position, byte @Nullable [] value) {}
 
   /** A lost key whose stored row a replay would replace, if that is older. */
   private record Comparison(LostKey key, StoredRow stored) {}
 
-  private LossMarker(
-      ActivePartition partition, List<LostKey> keys, Consumer<List<MarkedRow>> onRows) {
+  private LossMarker(ActivePartition partition, List<LostKey> keys, Consumer<Marks> onMarks) {
     this.partition = partition;
     this.keys = keys;
-    this.onRows = onRows;
+    this.onMarks = onMarks;
     tableId = keys.getFirst().getWinner().tableId();
     table = partition.catalog().findTable(tableId);
     expiryRule = table == null ? null : new RowCodec(table.schema()).findExpiryRule();
   }
 
   /**
-   * Passes the marked winner of each of {@code keys}, which are of one table, to {@code onRows}.
+   * Passes the marked winner of each of {@code keys}, which are of one table, to {@code onMarks}.
    */
-  static void markKeys(
-      ActivePartition partition, List<LostKey> keys, Consumer<List<MarkedRow>> onRows) {
-    new LossMarker(partition, keys, onRows).lookUpNextKeys();
+  static void markKeys(ActivePartition partition, List<LostKey> keys, Consumer<Marks> onMarks) {
+    new LossMarker(partition, keys, onMarks).lookUpNextKeys();
   }
 
   private void lookUpNextKeys() {
     if (markedRows.size() == keys.size()) {
-      onRows.accept(markedRows);
+      onMarks.accept(new Marks(markedRows, lookupPosition));
       return;
     }
     List<LostKey> nextKeys =
@@ -74,18 +77,22 @@ final class LossMarker {
             tableId,
             nextKeys.stream().map(key -> key.getWinner().key()).toList()),
         LookupResponse.class,
-        response -> compareRows(nextKeys.subList(0, response.keyCount()), response.rows()));
+        response -> compareRows(nextKeys.subList(0, response.keyCount()), response));
   }
 
-  private void compareRows(List<LostKey> returnedKeys, RowBlock storedRows) {
+  private void compareRows(List<LostKey> returnedKeys, LookupResponse response) {
+    lookupPosition = Math.min(lookupPosition, response.headPosition());
+    Iterator<Long> positions = response.rowPositions().iterator();
     var ties = new ArrayList<Comparison>();
-    RowBlock.Reader reader = storedRows.createReader();
+    RowBlock.Reader reader = response.rows().createReader();
     boolean hasRow = reader.advance();
     for (LostKey key : returnedKeys) {
       if (hasRow && Arrays.equals(reader.copyKey(), key.getWinner().key())) {
         var comparison =
             new Comparison(
-                key, new StoredRow(reader.getVersion(RowBlock.NO_VERSION), reader.copyValue()));
+                key,
+                new StoredRow(
+                    reader.getVersion(RowBlock.NO_VERSION), positions.next(), reader.copyValue()));
         if (!tryMarkByVersion(comparison)) {
           ties.add(comparison);
         }
@@ -111,9 +118,7 @@ final class LossMarker {
         && !key.isOutrankedRow(stored.version(), stored.value())
         && !(sameVersion && row.version() < partition.range().activationVersion())) {
       markRow(row, MarkedRow.State.SUPERSEDED, 0);
-    } else if (sameVersion && !hasCursor(row)) {
-      markRow(row, MarkedRow.State.SUPERSEDED, 0);
-    } else if (row.kind().isBulk()) {
+    } else if (sameVersion || row.kind().isBulk()) {
       return false;
     } else {
       markMissing(key, stored);
@@ -141,39 +146,68 @@ final class LossMarker {
             .distinct()
             .toList();
     if (batches.isEmpty()) {
-      checkOtherExports(ties, Set.of());
+      checkOtherExports(ties, ReplayCheckRequest.Response.EMPTY);
       return;
     }
     partition.callLeader(
         new ReplayCheckRequest(
             partition.range().partition(), tableId, partition.range().cutPosition(), batches),
         ReplayCheckRequest.Response.class,
-        response -> checkOtherExports(ties, Set.copyOf(response.overtakenBatches())));
+        response -> checkOtherExports(ties, response));
   }
 
   private static boolean hasSameVersion(Comparison tie) {
     return tie.stored().version() == tie.key().getWinner().version();
   }
 
-  private void checkOtherExports(List<Comparison> ties, Set<LostBatch> overtakenBatches) {
+  private void checkOtherExports(List<Comparison> ties, ReplayCheckRequest.Response check) {
+    Set<LostBatch> resentBatches = Set.copyOf(check.resentBatches());
+    Set<LostBatch> contestedBatches = Set.copyOf(check.contestedBatches());
     pendingCount = ties.size() + 1;
     for (Comparison tie : ties) {
       LostRow row = tie.key().getWinner();
-      if (hasSameVersion(tie) && overtakenBatches.contains(row.getBatch())) {
-        markTie(tie, true);
+      MarkedRow.State state =
+          hasSameVersion(tie)
+              ? orderEqualVersions(
+                  tie,
+                  resentBatches.contains(row.getBatch()),
+                  contestedBatches.contains(row.getBatch()))
+              : MarkedRow.State.MISSING;
+      if (state == MarkedRow.State.SUPERSEDED) {
+        markTie(tie, state);
       } else {
         OtherExports.findNewerMutation(
-            partition, row, tie.stored().value(), newer -> markTie(tie, newer));
+            partition,
+            row,
+            tie.stored().value(),
+            newer -> markTie(tie, newer ? MarkedRow.State.SUPERSEDED : state));
       }
     }
     finishPending();
   }
 
-  private void markTie(Comparison tie, boolean storedRowIsNewer) {
-    if (storedRowIsNewer) {
-      markRow(tie.key().getWinner(), MarkedRow.State.SUPERSEDED, 0);
-    } else {
+  /**
+   * A snapshot or a rewind raises a row's position or sets it to 0. So a position proves that the
+   * stored row precedes the cut, but never that it follows it; the cursors decide the rest.
+   */
+  private MarkedRow.State orderEqualVersions(Comparison tie, boolean resent, boolean contested) {
+    if (resent) {
+      return MarkedRow.State.SUPERSEDED;
+    }
+    long position = tie.stored().position();
+    if (position > 0 && position <= partition.range().cutPosition()) {
+      return MarkedRow.State.MISSING;
+    }
+    return contested || !hasCursor(tie.key().getWinner())
+        ? MarkedRow.State.UNDECIDED
+        : MarkedRow.State.MISSING;
+  }
+
+  private void markTie(Comparison tie, MarkedRow.State state) {
+    if (state == MarkedRow.State.MISSING) {
       markMissing(tie.key(), tie.stored());
+    } else {
+      markRow(tie.key().getWinner(), state, 0);
     }
     finishPending();
   }

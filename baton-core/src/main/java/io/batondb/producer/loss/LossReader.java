@@ -3,10 +3,15 @@ package io.batondb.producer.loss;
 import io.batondb.protocol.BatonException;
 import io.batondb.protocol.ErrorCode;
 import io.batondb.protocol.message.LostRow;
+import io.batondb.protocol.message.ProducerId;
 import io.batondb.protocol.schema.RowRange;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.Deque;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -28,6 +33,8 @@ final class LossReader {
   private final @Nullable LossReplayer replayer;
   private final NavigableMap<Integer, List<LostKey>> keysByTable = new TreeMap<>();
   private final List<MarkedRow> markedRows = new ArrayList<>();
+  private final Map<ProducerId, LostLoad> loads = new LinkedHashMap<>();
+  private final Deque<LostLoad> loadsWithoutCursor = new ArrayDeque<>();
   private @Nullable RowRange remainingRange = RowRange.ALL;
   private @Nullable LostKey openKey;
 
@@ -52,17 +59,92 @@ final class LossReader {
           if (nextRange == null) {
             closeKey();
           }
-          markNextTable(onRows);
+          readCursors(() -> markNextTable(marked -> finishPage(marked, onRows)));
         });
   }
 
+  private void registerLoad(LostRow row) {
+    if (replayer != null
+        && row.kind() == ProducerId.Kind.LOAD
+        && row.producer() != null
+        && !loads.containsKey(row.producer())
+        && partition.catalog().findTable(row.tableId()) != null) {
+      var load = new LostLoad(partition, row);
+      loads.put(row.producer(), load);
+      loadsWithoutCursor.add(load);
+    }
+  }
+
+  private void readCursors(Runnable onRead) {
+    if (loadsWithoutCursor.isEmpty()) {
+      onRead.run();
+    } else {
+      loadsWithoutCursor.remove().readCursor(() -> readCursors(onRead));
+    }
+  }
+
+  private void finishPage(List<MarkedRow> rows, Consumer<List<MarkedRow>> onRows) {
+    for (MarkedRow marked : rows) {
+      LostLoad load = loads.get(marked.row().producer());
+      if (load != null) {
+        load.addRow(marked);
+      }
+    }
+    if (hasNextPage()) {
+      onRows.accept(rows);
+    } else {
+      skipChunks(loads.values().iterator(), () -> onRows.accept(rows));
+    }
+  }
+
+  /** Replays the partition again if a load may have undone a replayed row. */
+  private void skipChunks(Iterator<LostLoad> remainingLoads, Runnable onSkipped) {
+    if (!remainingLoads.hasNext()) {
+      onSkipped.run();
+      return;
+    }
+    remainingLoads
+        .next()
+        .skipChunks(skipped -> {
+          if (skipped) {
+            partition.router().getScheduler().execute(() -> skipChunks(remainingLoads, onSkipped));
+          } else {
+            new LossReader(partition, true).readAllPages(onSkipped);
+          }
+        });
+  }
+
+  private void readAllPages(Runnable onRead) {
+    if (hasNextPage()) {
+      readPage(_ -> readAllPages(onRead));
+    } else {
+      onRead.run();
+    }
+  }
+
   private void addRow(LostRow row) {
+    registerLoad(row);
+    LostLoad owner = loads.get(row.producer());
+    if (owner != null && row.chunk() != null) {
+      owner.addChunk(row.sequence(), row.chunk());
+    }
+    if (row.isMutation()) {
+      addMutation(row);
+    }
+  }
+
+  private void addMutation(LostRow row) {
     if (openKey != null && openKey.hasKeyOf(row)) {
+      LostRow outranked = openKey.addRow(row);
+      LostLoad load = loads.get(outranked.producer());
+      if (load != null) {
+        load.recordOutrankedRow();
+      }
       markedRows.add(
           new MarkedRow(
               partition.range().partition(),
               partition.catalog().findTable(row.tableId()),
-              openKey.addRow(row),
+              outranked,
               MarkedRow.State.SUPERSEDED,
               0));
     } else {
@@ -101,16 +183,16 @@ final class LossReader {
     LossMarker.markKeys(
         partition,
         keys,
-        rows -> {
+        marks -> {
           if (replayer == null) {
-            onRows.accept(rows);
+            onRows.accept(marks.rows());
             return;
           }
           replayer.replayRows(
-              rows,
+              marks,
               committed -> {
                 if (committed) {
-                  onRows.accept(rows);
+                  onRows.accept(marks.rows());
                 } else {
                   scheduleMarking(keys, deadlineNanos, onRows);
                 }

@@ -50,11 +50,11 @@ final class LossReplayer {
   }
 
   /**
-   * Writes those of {@code rows}, which are of one table, that are replayable. Reports false, and
-   * has written nothing, if the marks are outdated.
+   * Writes the rows of {@code marks}, which are of one table, that are replayable. Reports false,
+   * and has written nothing, if the marks are outdated.
    */
-  void replayRows(List<MarkedRow> rows, Consumer<Boolean> onResult) {
-    List<MarkedRow> missingRows = rows.stream().filter(MarkedRow::isReplayable).toList();
+  void replayRows(LossMarker.Marks marks, Consumer<Boolean> onResult) {
+    List<MarkedRow> missingRows = marks.rows().stream().filter(MarkedRow::isReplayable).toList();
     if (missingRows.isEmpty()) {
       onResult.accept(true);
       return;
@@ -82,7 +82,7 @@ final class LossReplayer {
           _ -> onResult.accept(true),
           partition.onFailure());
     } else {
-      writeUnlessOvertaken(write, tiedBatches, deadlineNanos, onResult);
+      writeUnlessOvertaken(write, tiedBatches, marks.lookupPosition(), deadlineNanos, onResult);
     }
   }
 
@@ -90,6 +90,7 @@ final class LossReplayer {
   private void writeUnlessOvertaken(
       PartitionWrite write,
       List<LostBatch> batches,
+      long lookupPosition,
       long deadlineNanos,
       Consumer<Boolean> onResult) {
     var batch = new Batch(createProducer(), 0, 1, 0, 0, write.tableId(), 0, write.rows());
@@ -104,7 +105,7 @@ final class LossReplayer {
                         view.roles().epoch(),
                         write.catalogVersion(),
                         batch),
-                    partition.range().cutPosition(),
+                    lookupPosition,
                     batches),
             Message.class,
             deadlineNanos,

@@ -24,6 +24,8 @@ public record MarkedRow(
     RECOVERED,
     /** Another lost mutation or the Active's current row outranks the mutation. */
     SUPERSEDED,
+    /** The Active has another row of the same version, and their order is unknown. */
+    UNDECIDED,
     /** The mutation is past its time to live, and the Active has no row that it would hide. */
     EXPIRED
   }

@@ -57,6 +57,7 @@ final class OtherExports {
         range,
         (mutations, remainingRange) -> {
           if (mutations.stream()
+              .filter(LostRow::isMutation)
               .anyMatch(
                   other -> Arrays.equals(other.value(), storedValue) && isNewer(other, epoch))) {
             onResult.accept(true);

@@ -37,6 +37,21 @@ public record Batch(
   private static final ProducerId.Kind[] KINDS = ProducerId.Kind.values();
   private static final int HEADER_BYTES = 69;
 
+  /**
+   * Returns a batch without rows that moves a load's cursor over chunks which a replay has
+   * restored.
+   */
+  public static Batch forSkip(
+      ProducerId load, long previous, long sequence, long contentHash, int tableId, long version) {
+    return new Batch(
+        load, previous, sequence, sequence, contentHash, tableId, version, RowBlock.EMPTY);
+  }
+
+  /** Returns whether this is from {@link #forSkip}. No other batch confirms its own sequence. */
+  public boolean isSkip() {
+    return confirmed == sequence && rows.rowCount() == 0;
+  }
+
   public int getPositionCount() {
     return Math.max(1, rows.rowCount());
   }

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param value null for a delete
  * @param producer the load or link; null for other kinds, and in an export of release 0.1.0
  * @param sequence the sequence of the batch of {@code producer}, or 0
+ * @param chunk null except in the first row of a load's batch
  */
 public record LostRow(
     int tableId,
@@ -27,7 +28,8 @@ public record LostRow(
     byte[] key,
     byte @Nullable [] value,
     @Nullable ProducerId producer,
-    long sequence) {
+    long sequence,
+    @Nullable LostChunk chunk) {
   private static final int FIRST_TABLE_ID = 1 << 30;
   private static final long EXPORT_VERSION = 1;
   private static final int KEY_FIELD_BYTES = Integer.BYTES + Short.BYTES + Long.BYTES;
@@ -35,6 +37,7 @@ public record LostRow(
   private static final int PRODUCER_FIELD_BYTES = 3 * Long.BYTES;
   private static final int DELETE_FLAG = 1;
   private static final int PRODUCER_FLAG = 2;
+  private static final int CHUNK_FLAG = 4;
 
   /** Returns the id of the hidden table of the {@link LossReport} of {@code epoch}. */
   public static int getExportTableId(long epoch) {
@@ -52,6 +55,11 @@ public record LostRow(
       case LOAD -> "load";
       case INBOUND -> "inbound";
     };
+  }
+
+  /** Returns false for a marker, which only carries the {@link #chunk} of a batch without rows. */
+  public boolean isMutation() {
+    return chunk == null || chunk.rowCount() > 0;
   }
 
   public LostBatch getBatch() {
@@ -80,13 +88,20 @@ public record LostRow(
         ByteBuffer.allocate(
                 VALUE_FIELD_BYTES
                     + (producer == null ? 0 : PRODUCER_FIELD_BYTES)
+                    + (chunk == null ? 0 : LostChunk.BYTES)
                     + (value == null ? 0 : value.length))
             .put((byte) kind.ordinal())
             .put(
-                (byte) ((value == null ? DELETE_FLAG : 0) | (producer == null ? 0 : PRODUCER_FLAG)))
+                (byte)
+                    ((value == null ? DELETE_FLAG : 0)
+                        | (producer == null ? 0 : PRODUCER_FLAG)
+                        | (chunk == null ? 0 : CHUNK_FLAG)))
             .putLong(version);
     if (producer != null) {
       exportValue.putLong(producer.high()).putLong(producer.low()).putLong(sequence);
+    }
+    if (chunk != null) {
+      chunk.writeTo(exportValue);
     }
     rows.add(
         encodeExportKey(position),
@@ -114,12 +129,13 @@ public record LostRow(
             ? null
             : new ProducerId(kind, exportValue.getLong(), exportValue.getLong());
     long sequence = producer == null ? 0 : exportValue.getLong();
+    LostChunk chunk = (flags & CHUNK_FLAG) == 0 ? null : LostChunk.readFrom(exportValue);
     byte[] value =
         (flags & DELETE_FLAG) != 0
             ? null
             : Arrays.copyOfRange(
                 exportValue.array(), exportValue.position(), exportValue.capacity());
-    return new LostRow(tableId, kind, position, version, key, value, producer, sequence);
+    return new LostRow(tableId, kind, position, version, key, value, producer, sequence, chunk);
   }
 
   /**

@@ -4,16 +4,23 @@ import io.batondb.protocol.Message;
 import java.util.List;
 
 /**
- * Asks, with a strong read, which of {@code batches} are overtaken: since {@code cutPosition}, the
+ * Asks, with a strong read, which of {@code batches} are overtaken: since {@code position}, the
  * partition may have stored a later row of {@code tableId} with the same version.
  */
-public record ReplayCheckRequest(
-    int partition, int tableId, long cutPosition, List<LostBatch> batches)
+public record ReplayCheckRequest(int partition, int tableId, long position, List<LostBatch> batches)
     implements PartitionRequest {
   public ReplayCheckRequest {
     batches = List.copyOf(batches);
   }
 
-  /** The batches of the request that are overtaken. */
-  public record Response(List<LostBatch> overtakenBatches) implements Message {}
+  /**
+   * The batches of the request that are overtaken.
+   *
+   * @param resentBatches those that their producer's cursor has reached
+   * @param contestedBatches the others, if another load has written with their version
+   */
+  public record Response(List<LostBatch> resentBatches, List<LostBatch> contestedBatches)
+      implements Message {
+    public static final Response EMPTY = new Response(List.of(), List.of());
+  }
 }

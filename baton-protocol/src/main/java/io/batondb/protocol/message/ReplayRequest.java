@@ -6,8 +6,10 @@ import java.util.List;
  * A write of lost rows that replace rows of their own version. The response is a {@link
  * WriteResponse}, or a {@link ReplayCheckRequest.Response} and no write if one of {@code batches}
  * is overtaken at the end of the leader's log.
+ *
+ * @param lookupPosition the caller has compared the rows with every write up to this position
  */
-public record ReplayRequest(WriteRequest write, long cutPosition, List<LostBatch> batches)
+public record ReplayRequest(WriteRequest write, long lookupPosition, List<LostBatch> batches)
     implements PartitionRequest {
   @Override
   public int partition() {
@@ -15,6 +17,6 @@ public record ReplayRequest(WriteRequest write, long cutPosition, List<LostBatch
   }
 
   public ReplayCheckRequest toCheck() {
-    return new ReplayCheckRequest(partition(), write.batch().tableId(), cutPosition, batches);
+    return new ReplayCheckRequest(partition(), write.batch().tableId(), lookupPosition, batches);
   }
 }

@@ -31,6 +31,7 @@ import io.batondb.protocol.message.WriteRequest;
 import io.batondb.protocol.message.WriteResponse;
 import io.batondb.protocol.schema.Catalog;
 import io.batondb.protocol.schema.CatalogDelta;
+import io.netty.buffer.ByteBuf;
 
 /** The type ids of the client messages. */
 final class ClientFormats {
@@ -103,9 +104,20 @@ final class ClientFormats {
         .addBinary(
             30,
             LookupResponse.class,
-            (response, buffer) ->
-                WireFields.writeRows(response.rows(), buffer.writeInt(response.keyCount())),
-            buffer -> new LookupResponse(buffer.readInt(), WireFields.readRows(buffer)))
+            (response, buffer) -> {
+              WireFields.writeRows(response.rows(), buffer.writeInt(response.keyCount()));
+              WireFields.writeList(
+                  response.rowPositions(),
+                  buffer,
+                  (position, output) -> output.writeLong(position));
+              buffer.writeLong(response.headPosition());
+            },
+            buffer ->
+                new LookupResponse(
+                    buffer.readInt(),
+                    WireFields.readRows(buffer),
+                    WireFields.readList(buffer, ByteBuf::readLong),
+                    buffer.readLong()))
         .addJson(31, CutStateRequest.class)
         .addJson(32, CutStateRequest.Response.class)
         .addJson(33, ReplayCheckRequest.class)

@@ -54,7 +54,7 @@ final class PartitionFormats {
 
   static ReplayRequest readReplayRequest(ByteBuf buffer) {
     ReplayCheckRequest check = new JsonFormat<>(ReplayCheckRequest.class).readMessage(buffer);
-    return new ReplayRequest(readWriteRequest(buffer), check.cutPosition(), check.batches());
+    return new ReplayRequest(readWriteRequest(buffer), check.position(), check.batches());
   }
 
   static void writeWriteResponse(WriteResponse response, ByteBuf buffer) {

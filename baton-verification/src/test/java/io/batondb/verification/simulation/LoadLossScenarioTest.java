@@ -5,11 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.batondb.producer.Destination;
 import io.batondb.producer.loss.MarkedRow;
 import io.batondb.producer.loss.MarkedRow.State;
+import io.batondb.protocol.BatonException;
+import io.batondb.protocol.ErrorCode;
 import io.batondb.protocol.Receipt;
 import io.batondb.protocol.cluster.LossReport;
 import io.batondb.protocol.message.AdminRequest;
 import io.batondb.protocol.message.Envelope;
 import io.batondb.protocol.message.ReplayCheckRequest;
+import io.batondb.protocol.message.WriteResponse;
 import io.batondb.protocol.runtime.Lane;
 import io.batondb.protocol.runtime.Scheduler;
 import io.batondb.verification.simulation.Scenario.SeededTest;
@@ -35,6 +38,7 @@ final class LoadLossScenarioTest {
 
   private Simulation simulation;
   private SideTableClient client;
+  private long loadVersion;
 
   private void startSimulation(long seed) {
     createTable(new Simulation(seed));
@@ -47,8 +51,8 @@ final class LoadLossScenarioTest {
   }
 
   private void openLoad(Duration clockOffset) {
-    simulation.awaitResult(
-        client.openLoad(LOAD_ID, client.getTimeMicros() + clockOffset.toNanos() / 1000));
+    loadVersion = client.getTimeMicros() + clockOffset.toNanos() / 1000;
+    simulation.awaitResult(client.openLoad(LOAD_ID, loadVersion));
   }
 
   private void putChunk(int chunkNumber, String value) {
@@ -76,6 +80,48 @@ final class LoadLossScenarioTest {
     openLoad(Duration.ZERO);
     putChunk(1, "first");
     return loseWrites(() -> putChunk(2, "second"));
+  }
+
+  private LossReport loseSecondAndThirdChunk() {
+    openLoad(Duration.ZERO);
+    putChunk(1, "first");
+    return loseWrites(() -> {
+      putChunk(2, "second");
+      putChunk(3, "third");
+    });
+  }
+
+  private static List<MarkedRow> selectLastRows(List<MarkedRow> rows) {
+    long maxSequence =
+        rows.stream().mapToLong(marked -> marked.row().sequence()).max().orElseThrow();
+    return rows.stream().filter(marked -> marked.row().sequence() == maxSequence).toList();
+  }
+
+  /** Writes {@code keys} in a second load with the version of the first. */
+  private void putOtherChunk(List<Integer> keys) {
+    simulation.awaitResult(client.openLoad("other", loadVersion));
+    simulation.awaitResult(
+        client.putChunk("other", 1, keys.stream().map(key -> new Mutation(key, "other")).toList()));
+  }
+
+  /** Isolates a replay at the first message of {@code responseType}, while {@code writes} run. */
+  private List<MarkedRow> interruptReplay(
+      LossReport report, Class<?> responseType, Runnable writes) {
+    var responded = new AtomicBoolean();
+    simulation
+        .getNetwork()
+        .addObserver((_, _, message) -> {
+          if (message instanceof Envelope envelope && responseType.isInstance(envelope.body())) {
+            responded.set(true);
+          }
+        });
+    CompletableFuture<List<MarkedRow>> replay = simulation.getOperator().scanLoss(report, true);
+    simulation.runUntil("a partition had sent a " + responseType.getName(), responded::get);
+    Scheduler.Cancellable cut =
+        simulation.getNetwork().block(PathFilter.around(Deployment.selectSite("office")));
+    writes.run();
+    cut.cancel();
+    return simulation.awaitResult(replay);
   }
 
   private void assertValues(String expected) {
@@ -161,22 +207,16 @@ final class LoadLossScenarioTest {
   void replayKeepsALaterChunkThatArrivesBetweenItsLookupAndItsWrite(long seed) {
     startSimulation(seed);
     LossReport report = loseSecondChunk();
-    var checked = new AtomicBoolean();
-    simulation
-        .getNetwork()
-        .addObserver((_, _, message) -> {
-          if (message instanceof Envelope(_, ReplayCheckRequest.Response _)) {
-            checked.set(true);
-          }
-        });
-    CompletableFuture<List<MarkedRow>> replay = simulation.getOperator().scanLoss(report, true);
-    simulation.runUntil("a partition had confirmed missing rows", checked::get);
-    Scheduler.Cancellable cut =
-        simulation.getNetwork().block(PathFilter.around(Deployment.selectSite("office")));
-    putChunk(2, "second");
-    putChunk(3, "third");
-    cut.cancel();
-    assertStates(simulation.awaitResult(replay), State.SUPERSEDED);
+    List<MarkedRow> rows =
+        interruptReplay(
+            report,
+            ReplayCheckRequest.Response.class,
+            () -> {
+              putChunk(2, "second");
+              putChunk(3, "third");
+            });
+
+    assertStates(rows, State.SUPERSEDED);
     assertValues("third");
   }
 
@@ -193,6 +233,98 @@ final class LoadLossScenarioTest {
     simulation.replayLoss(later);
     assertStates(simulation.replayLoss(earlier), State.SUPERSEDED);
     assertValues("third");
+  }
+
+  @SeededTest
+  void resumedLoadThatStopsKeepsTheReplayedRowsOfALaterChunk(long seed) {
+    startSimulation(seed);
+    LossReport report = loseSecondAndThirdChunk();
+    assertStates(selectLastRows(simulation.replayLoss(report)), State.MISSING);
+
+    putChunk(2, "second");
+    assertValues("third");
+
+    putChunk(3, "third");
+    putChunk(4, "fourth");
+    assertValues("fourth");
+  }
+
+  @SeededTest
+  void replayedChunkIsRefusedWithOtherContent(long seed) {
+    startSimulation(seed);
+    simulation.replayLoss(loseSecondAndThirdChunk());
+
+    CompletableFuture<Throwable> failure =
+        client.putChunk(LOAD_ID, 2, createRows("other")).handle((_, cause) -> cause);
+
+    assertThat(simulation.awaitResult(failure))
+        .isInstanceOfSatisfying(
+            BatonException.class,
+            exception -> assertThat(exception.getCode()).isEqualTo(ErrorCode.CHUNK_MISMATCH));
+    assertValues("third");
+  }
+
+  @SeededTest
+  void replayRestoresRowsThatAResumedLoadOverwritesWhileItRuns(long seed) {
+    startSimulation(seed);
+    LossReport report = loseSecondAndThirdChunk();
+
+    interruptReplay(report, WriteResponse.class, () -> putChunk(2, "second"));
+
+    assertValues("third");
+  }
+
+  @SeededTest
+  void replayRestoresRowsAlthoughAnotherLoadHasTheirVersion(long seed) {
+    startSimulation(seed);
+    LossReport report = loseSecondChunk();
+    putOtherChunk(List.of(KEY_COUNT, KEY_COUNT + 1));
+
+    assertStates(simulation.replayLoss(report), State.MISSING);
+    assertValues("second");
+  }
+
+  @SeededTest
+  void replayNamesRowsThatAnotherLoadOfTheirVersionMayHaveReplaced(long seed) {
+    startSimulation(seed);
+    LossReport report = loseSecondChunk();
+
+    List<MarkedRow> rows =
+        interruptReplay(
+            report,
+            ReplayCheckRequest.Response.class,
+            () -> putOtherChunk(IntStream.range(0, KEY_COUNT).boxed().toList()));
+
+    assertStates(rows, State.UNDECIDED);
+    assertStates(simulation.replayLoss(report), State.UNDECIDED);
+    assertValues("other");
+    putChunk(2, "second");
+    assertStates(simulation.replayLoss(report), State.RECOVERED);
+  }
+
+  @SeededTest
+  void rowsAreStillMissingAfterTheCursorsHaveExpired(long seed) {
+    startSimulation(seed);
+    LossReport report = loseSecondChunk();
+    expireCursors();
+
+    assertStates(
+        simulation.awaitResult(simulation.getOperator().scanLoss(report, false)), State.MISSING);
+  }
+
+  @SeededTest
+  void rowsOfAResumedLoadAreUndecidedAfterTheCursorsHaveExpired(long seed) {
+    startSimulation(seed);
+    LossReport report = loseSecondAndThirdChunk();
+    putChunk(2, "second");
+    expireCursors();
+
+    assertStates(selectLastRows(simulation.replayLoss(report)), State.UNDECIDED);
+  }
+
+  private void expireCursors() {
+    simulation.getDeployment().getEvents().skipTime(Duration.ofDays(32));
+    simulation.runFor(Duration.ofSeconds(20));
   }
 
   @SeededTest

@@ -48,7 +48,7 @@ public final class BatchValidator {
   /** Requires that the table of {@code batch} has not been dropped, and that its load takes it. */
   static void requireWritable(Batch batch, ShardContext context) {
     context.getView().requireNotDropped(batch.tableId());
-    if (batch.producer().kind() == ProducerId.Kind.LOAD) {
+    if (batch.producer().kind() == ProducerId.Kind.LOAD && !batch.isSkip()) {
       context.loads().requireAccepted(batch);
     }
   }
@@ -89,7 +89,7 @@ public final class BatchValidator {
           batch.sequence(), batch.previous());
     }
     if (kind == ProducerId.Kind.LOAD) {
-      if (batch.sequence() != batch.previous() + 1
+      if ((batch.sequence() != batch.previous() + 1 && !batch.isSkip())
           || batch.previous() > Limits.MAX_CHUNK_COUNT
           || batch.version() < 1) {
         throw BatonException.invalid(

@@ -20,7 +20,6 @@ import io.batondb.protocol.cluster.Problem;
 import io.batondb.protocol.cluster.Role;
 import io.batondb.protocol.message.Batch;
 import io.batondb.protocol.message.CheckpointRequest;
-import io.batondb.protocol.message.LostBatch;
 import io.batondb.protocol.message.ProducerId;
 import io.batondb.protocol.message.ReplayCheckRequest;
 import io.batondb.protocol.message.ReplayRequest;
@@ -121,14 +120,14 @@ public final class WritePath {
       refuseWrite(verdict, request.write().epoch(), responder);
       return;
     }
-    List<LostBatch> overtakenBatches =
+    ReplayCheckRequest.Response overtakenBatches =
         OvertakenBatches.findInTail(
             request.toCheck(), log.getState(), Objects.requireNonNull(tail), context.loads());
-    if (overtakenBatches.isEmpty()) {
+    if (overtakenBatches.equals(ReplayCheckRequest.Response.EMPTY)) {
       long nowNanos = context.getNanoTime();
       admitWrite(new HeldWrites.Write(request.write(), responder, 0, nowNanos), nowNanos);
     } else {
-      responder.respond(new ReplayCheckRequest.Response(overtakenBatches));
+      responder.respond(overtakenBatches);
     }
   }
 

@@ -4,7 +4,6 @@ import io.batondb.core.partition.ShardContext;
 import io.batondb.core.partition.link.TargetPartition;
 import io.batondb.core.partition.log.AppliedLog;
 import io.batondb.core.partition.log.StreamReader;
-import io.batondb.core.partition.stream.StreamRecord;
 import io.batondb.producer.Destination;
 import io.batondb.producer.PartitionWrite;
 import io.batondb.producer.ProducerPipeline;
@@ -16,8 +15,6 @@ import io.batondb.protocol.message.CursorResponse;
 import io.batondb.protocol.message.LostRow;
 import io.batondb.protocol.message.ProducerId;
 import io.batondb.protocol.runtime.Scheduler;
-import io.batondb.protocol.schema.RowBlock;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
@@ -39,6 +36,7 @@ final class LostRangeExport {
   private final @Nullable Long forkPosition;
   private final boolean rolledBack;
   private final StreamReader reader;
+  private final LostRowExtractor extractor;
   private final boolean complete;
   private final Scheduler.Cancellable cursorCall;
   private List<LossReport.Count> counts = List.of();
@@ -56,6 +54,8 @@ final class LostRangeExport {
     this.context = context;
     this.log = log;
     this.router = router;
+    extractor =
+        new LostRowExtractor(log.getPartition(), context.getView().getTopology().partitionCount());
     tableId = LostRow.getExportTableId(report.epoch());
     cutPosition =
         forkPosition != null
@@ -108,12 +108,13 @@ final class LostRangeExport {
             close();
             return;
           }
-          List<LostRow> rows = LostRangeExport.collectRows(records);
+          List<LostRow> rows = extractor.extractRows(records);
           counts =
               LossReport.sumCounts(
                   Stream.concat(
                       counts.stream(),
                       rows.stream()
+                          .filter(LostRow::isMutation)
                           .map(row ->
                               new LossReport.Count(
                                   row.tableId(), LostRow.getPathName(row.kind()), 1))));
@@ -153,28 +154,5 @@ final class LostRangeExport {
       target.close();
       target = null;
     }
-  }
-
-  /** Returns the mutations of {@code records}, in order. */
-  static List<LostRow> collectRows(List<StreamRecord> records) {
-    var rows = new ArrayList<LostRow>();
-    records.forEach(record ->
-        record.forEachBatch((batch, firstPosition) -> {
-          long position = firstPosition;
-          boolean bulk = batch.producer().kind().isBulk();
-          for (RowBlock.Reader row = batch.rows().createReader(); row.advance(); position++) {
-            rows.add(
-                new LostRow(
-                    batch.tableId(),
-                    batch.producer().kind(),
-                    position,
-                    row.getVersion(batch.version()),
-                    row.copyKey(),
-                    row.copyValue(),
-                    bulk ? batch.producer() : null,
-                    bulk ? batch.sequence() : 0));
-          }
-        }));
-    return rows;
   }
 }

@@ -77,12 +77,16 @@ final class Rewind {
           READ_BYTES,
           records -> {
             var seen = new HashSet<Map.Entry<Integer, ByteBuffer>>();
-            LostRangeExport.collectRows(records).stream()
-                .filter(row -> seen.add(Map.entry(row.tableId(), ByteBuffer.wrap(row.key()))))
-                .forEach(row ->
-                    keysByTable
-                        .computeIfAbsent(row.tableId(), tableId -> new ArrayList<>())
-                        .add(row.key()));
+            records.stream()
+                .flatMap(record -> record.getBatches().stream())
+                .forEach(batch -> {
+                  for (RowBlock.Reader row = batch.rows().createReader(); row.advance(); ) {
+                    byte[] key = row.copyKey();
+                    if (seen.add(Map.entry(batch.tableId(), ByteBuffer.wrap(key)))) {
+                      keysByTable.computeIfAbsent(batch.tableId(), _ -> new ArrayList<>()).add(key);
+                    }
+                  }
+                });
             router.getScheduler().execute(this::advance);
           });
     } else if (reader.getPosition() == log.getHead().position()) {

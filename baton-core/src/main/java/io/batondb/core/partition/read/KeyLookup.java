@@ -11,6 +11,8 @@ import io.batondb.protocol.message.LookupResponse;
 import io.batondb.protocol.schema.RowBlock;
 import io.batondb.protocol.schema.RowPage;
 import io.batondb.protocol.schema.RowRange;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Consumer;
 
 /**
@@ -27,6 +29,8 @@ public final class KeyLookup {
   private final Retention retention;
   private final Consumer<LookupResponse> onResponse;
   private final RowBlock.Builder rows = new RowBlock.Builder();
+  private final List<Long> rowPositions = new ArrayList<>();
+  private final long headPosition;
   private final Runnable onFailure;
   private boolean failed;
   private int keyCount;
@@ -45,6 +49,7 @@ public final class KeyLookup {
     this.rowStore = rowStore;
     this.log = log;
     dropCount = log.getKeyspaces().getDropCount();
+    headPosition = log.getHead().position();
     this.request = request;
     this.onResponse = onResponse;
   }
@@ -66,7 +71,7 @@ public final class KeyLookup {
       return;
     }
     if (keyCount == request.keys().size() || rows.getByteCount() >= Limits.MAX_PAGE_BYTES) {
-      onResponse.accept(new LookupResponse(keyCount, rows.build()));
+      onResponse.accept(new LookupResponse(keyCount, rows.build(), rowPositions, headPosition));
       return;
     }
     var pages = new RowPage[Math.min(CONCURRENT_READS, request.keys().size() - keyCount)];
@@ -76,7 +81,7 @@ public final class KeyLookup {
       RowRange range = RowRange.forKey(request.keys().get(keyCount + index));
       rowStore.read(
           log.getKeyspaces().getLive(),
-          new RowQuery(request.tableId(), range, 1, true, retention),
+          new RowQuery(request.tableId(), range, 1, true, retention, /* minPosition= */ 0),
           page -> {
             pages[pageIndex] = page;
             if (--pendingCount == 0) {
@@ -96,6 +101,7 @@ public final class KeyLookup {
 
   private void addPages(RowPage[] pages) {
     for (RowPage page : pages) {
+      rowPositions.addAll(page.positions());
       for (RowBlock.Reader row = page.rows().createReader(); row.advance(); ) {
         rows.add(row, row.getVersion(RowBlock.NO_VERSION));
       }

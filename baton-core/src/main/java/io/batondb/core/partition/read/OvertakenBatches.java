@@ -9,8 +9,8 @@ import io.batondb.protocol.cluster.LoadRecord;
 import io.batondb.protocol.message.LostBatch;
 import io.batondb.protocol.message.ProducerId;
 import io.batondb.protocol.message.ReplayCheckRequest;
+import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.function.ToLongFunction;
 
@@ -24,19 +24,18 @@ public final class OvertakenBatches {
   private OvertakenBatches() {}
 
   /** Decides from the applied {@code state}. */
-  static List<LostBatch> findInState(ReplayCheckRequest request, PartitionState state) {
+  static ReplayCheckRequest.Response findInState(ReplayCheckRequest request, PartitionState state) {
     return selectOvertaken(
         request,
-        state.getCursors().findLoadVersions(request.tableId(), request.cutPosition()),
+        state.getCursors().findLoadVersions(request.tableId(), request.position()),
         producer -> state.getCursors().getSequence(producer, state.getHead().timeMillis()));
   }
 
   /** Decides from {@code state} and the unapplied batches of {@code tail}. */
-  public static List<LostBatch> findInTail(
+  public static ReplayCheckRequest.Response findInTail(
       ReplayCheckRequest request, PartitionState state, StreamTail tail, ShardLoads loads) {
     var loadVersions =
-        new HashMap<>(
-            state.getCursors().findLoadVersions(request.tableId(), request.cutPosition()));
+        new HashMap<>(state.getCursors().findLoadVersions(request.tableId(), request.position()));
     for (ProducerId producer : tail.getPendingProducers()) {
       LoadRecord load = loads.findRecord(producer);
       if (load != null && load.tableId() == request.tableId()) {
@@ -47,7 +46,7 @@ public final class OvertakenBatches {
     return selectOvertaken(request, loadVersions, tail::getSequence);
   }
 
-  private static List<LostBatch> selectOvertaken(
+  private static ReplayCheckRequest.Response selectOvertaken(
       ReplayCheckRequest request,
       Map<ProducerId, Long> loadVersions,
       ToLongFunction<ProducerId> getCursor) {
@@ -57,13 +56,17 @@ public final class OvertakenBatches {
     }
     var loadCountsByVersion = new HashMap<Long, Integer>();
     loadVersions.values().forEach(version -> loadCountsByVersion.merge(version, 1, Integer::sum));
-    return request.batches().stream()
-        .filter(batch -> {
-          ProducerId producer = batch.producer();
-          int ownCount = producer != null && loadVersions.containsKey(producer) ? 1 : 0;
-          return loadCountsByVersion.getOrDefault(batch.version(), 0) > ownCount
-              || (producer != null && getCursor.applyAsLong(producer) >= batch.sequence());
-        })
-        .toList();
+    var resentBatches = new ArrayList<LostBatch>();
+    var contestedBatches = new ArrayList<LostBatch>();
+    for (LostBatch batch : request.batches()) {
+      ProducerId producer = batch.producer();
+      int ownCount = producer != null && loadVersions.containsKey(producer) ? 1 : 0;
+      if (producer != null && getCursor.applyAsLong(producer) >= batch.sequence()) {
+        resentBatches.add(batch);
+      } else if (loadCountsByVersion.getOrDefault(batch.version(), 0) > ownCount) {
+        contestedBatches.add(batch);
+      }
+    }
+    return new ReplayCheckRequest.Response(resentBatches, contestedBatches);
   }
 }

@@ -156,10 +156,7 @@ public final class ReadPath {
     startRead(
         Consistency.STRONG,
         responder,
-        counted ->
-            counted.respond(
-                new ReplayCheckRequest.Response(
-                    OvertakenBatches.findInState(request, log.getState()))));
+        counted -> counted.respond(OvertakenBatches.findInState(request, log.getState())));
   }
 
   public void handleCutStateRead(int pageIndex, Responder responder) {

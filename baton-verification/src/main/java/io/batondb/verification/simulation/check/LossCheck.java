@@ -265,7 +265,8 @@ public final class LossCheck {
       LossReport report, List<StreamRow> candidates) {
     return candidates.stream()
         .filter(row -> row.row().tableId() == LostRow.getExportTableId(report.epoch()))
-        .map(LossCheck::decodeExportedRow)
+        .filter(row -> decodeExportedRow(row).isMutation())
+        .map(LossCheck::describeExportedRow)
         .collect(Collectors.toSet());
   }
 
@@ -340,12 +341,16 @@ public final class LossCheck {
     }
   }
 
-  private static List<Object> decodeExportedRow(StreamRow row) {
+  private static LostRow decodeExportedRow(StreamRow row) {
     var block = new RowBlock.Builder();
     block.add(row.row().key(), row.row().value(), row.row().version());
     RowBlock.Reader reader = block.build().createReader();
     reader.advance();
-    LostRow lost = LostRow.decode(reader);
+    return LostRow.decode(reader);
+  }
+
+  private static List<Object> describeExportedRow(StreamRow row) {
+    LostRow lost = decodeExportedRow(row);
     return List.of(
         row.partition(),
         lost.kind(),

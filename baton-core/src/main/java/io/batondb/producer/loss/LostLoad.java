@@ -1,0 +1,133 @@
+package io.batondb.producer.loss;
+
+import io.batondb.producer.Destination;
+import io.batondb.protocol.Message;
+import io.batondb.protocol.message.Batch;
+import io.batondb.protocol.message.Consistency;
+import io.batondb.protocol.message.CursorRequest;
+import io.batondb.protocol.message.CursorResponse;
+import io.batondb.protocol.message.LostChunk;
+import io.batondb.protocol.message.LostRow;
+import io.batondb.protocol.message.WriteRequest;
+import io.batondb.protocol.message.WriteResponse;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The lost chunks of one load in one partition, during a replay.
+ *
+ * <p>The rule: a replayed chunk counts as sent again. The replay moves the load's cursor over it,
+ * so a resumed load cannot put an earlier row of a key over the replayed one.
+ */
+final class LostLoad {
+  private final ActivePartition partition;
+  private final CursorRequest cursorRequest;
+  private final int tableId;
+  private final long version;
+  private final long epoch;
+  private final NavigableMap<Long, LostChunk> chunksBySequence = new TreeMap<>();
+  private final Map<Long, Integer> decidedCountsBySequence = new HashMap<>();
+  private boolean hasOutrankedRow;
+  private long cursor;
+
+  /** Creates the load that has written {@code row}. */
+  LostLoad(ActivePartition partition, LostRow row) {
+    this.partition = partition;
+    cursorRequest =
+        new CursorRequest(
+            partition.range().partition(),
+            Objects.requireNonNull(row.producer()),
+            Consistency.STRONG);
+    tableId = row.tableId();
+    version = row.version();
+    epoch = Objects.requireNonNull(partition.router().getView()).roles().epoch();
+  }
+
+  /** Must complete before any key of the load is marked. */
+  void readCursor(Runnable onRead) {
+    partition.callLeader(
+        cursorRequest,
+        CursorResponse.class,
+        response -> {
+          cursor = response.sequence();
+          onRead.run();
+        });
+  }
+
+  /** Records that another lost row replaces one of this load. */
+  void recordOutrankedRow() {
+    hasOutrankedRow = true;
+  }
+
+  void addChunk(long sequence, LostChunk chunk) {
+    chunksBySequence.put(sequence, chunk);
+  }
+
+  /** Adds a row of the load, which has been replayed if it was missing. */
+  void addRow(MarkedRow marked) {
+    if (marked.state() != MarkedRow.State.UNDECIDED) {
+      decidedCountsBySequence.merge(marked.row().sequence(), 1, Integer::sum);
+    }
+  }
+
+  /**
+   * Moves the cursor over the chunks whose rows have all been added and decided. Reports false if
+   * the load has written or the epoch has changed since {@link #readCursor}, because either may
+   * have undone a replayed row.
+   */
+  void skipChunks(Consumer<Boolean> onResult) {
+    Batch skip = findNextSkip();
+    if (skip == null) {
+      onResult.accept(true);
+      return;
+    }
+    var request =
+        new WriteRequest(partition.range().partition(), epoch, partition.catalog().version(), skip);
+    partition
+        .router()
+        .callWithView(
+            Destination.OWNER_LEADER,
+            // In another epoch, a read ends the retries.
+            view -> view.roles().epoch() == epoch ? request : cursorRequest,
+            Message.class,
+            partition.router().computeDeadline(partition.timeout()),
+            response -> {
+              if (response instanceof WriteResponse write && !write.duplicate()) {
+                cursor = skip.sequence();
+                skipChunks(onResult);
+              } else {
+                onResult.accept(false);
+              }
+            },
+            failure -> {
+              switch (failure.getCode()) {
+                case SEQUENCE_GAP, CHUNK_MISMATCH -> onResult.accept(false);
+                // The load is released or below the horizon, so its chunks are refused too.
+                case CONFLICT -> onResult.accept(true);
+                default -> partition.onFailure().accept(failure);
+              }
+            });
+  }
+
+  private @Nullable Batch findNextSkip() {
+    Map.Entry<Long, LostChunk> next = chunksBySequence.higherEntry(cursor);
+    if (next == null) {
+      return null;
+    }
+    LostChunk chunk = next.getValue();
+    if (chunk.previous() > cursor
+        || decidedCountsBySequence.getOrDefault(next.getKey(), 0) != chunk.rowCount()) {
+      return null;
+    }
+    // The anchor partition always gets its hashes back, so that it refuses other content.
+    return hasOutrankedRow || chunk.contentHash() != 0
+        ? Batch.forSkip(
+            cursorRequest.producer(), cursor, next.getKey(), chunk.contentHash(), tableId, version)
+        : null;
+  }
+}
