@@ -18,7 +18,23 @@ Two faults of 4a102f6 were reproduced on real processes.
 | Read the load's cursor, then write | The load can advance between the two. |
 | **Export each row's batch, and let the leader check the cursor in the step that appends** | Chosen. It costs 24 bytes per lost bulk row, and nothing on the write path. |
 
-Two loads with one `--as-of` have no common sequence. If the other one has written to the table since the cut, the stored row counts as newer.
+Two loads with one `--as-of` have no common sequence, and cursors expire after 30 days. In both cases the stored row at first counted as newer, and
+8 of 8 lost rows were skipped although the other load had written other keys. Positions settle that after all, in one direction: a snapshot or a rewind
+only raises a row's position or clears it, so a position from 1 to the cut proves that the row is older. The remaining rows are `undecided`.
+
+## A resumed load that stops
+
+With one key in lost chunks 2 and 3, a replay wrote the row of chunk 3. A load that then sent chunk 2 and stopped left the older row.
+
+| option | why not |
+| --- | --- |
+| Replay one version higher | Chunk 4 could no longer replace the row. |
+| The leader compares a resent chunk with the export | A read before each write. |
+| Move the cursor, with the hashes of the anchor's exported rows | Built first. An anchor without rows had no hash, and other content for a skipped chunk was acknowledged in 3 of 3 seeds. |
+| **Move the cursor, and export a marker for each empty batch of the anchor** | Chosen. Other partitions move it only if the tail repeats a key of the load. |
+
+The cursor moves by compare-and-set, from its value before the first look-up and in the same epoch. Otherwise the partition is replayed again.
+It stops before a chunk with an undecided or unexported row, which only the load can supply.
 
 ## What the first fix missed
 
