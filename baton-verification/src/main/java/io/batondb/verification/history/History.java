@@ -12,6 +12,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -45,6 +46,8 @@ public final class History {
   private final Map<Long, Timeline.Failover> failovers = new ConcurrentSkipListMap<>();
   private final AtomicLong replayedAt = new AtomicLong(Write.NEVER);
   private final Queue<Violation> recordedViolations = new ConcurrentLinkedQueue<>();
+
+  private volatile Predicate<String> isCheckedKey = _ -> true;
 
   /** Creates a history whose times are nanoseconds since this call. */
   public History() {
@@ -104,7 +107,9 @@ public final class History {
    * inbound links and replication have caught up.
    */
   public void recordFinalContents(String cluster, Map<String, String> valuesByKey) {
-    finalContents.put(cluster, new HashMap<>(valuesByKey));
+    var checkedValues = new HashMap<>(valuesByKey);
+    checkedValues.keySet().removeIf(isCheckedKey.negate());
+    finalContents.put(cluster, checkedValues);
   }
 
   /**
@@ -120,6 +125,14 @@ public final class History {
   /** Records that a replay of a loss report is about to begin. */
   public void recordReplay() {
     replayedAt.accumulateAndGet(getTime(), Math::min);
+  }
+
+  /**
+   * Forgets the writes and reads of all other keys. Call it before {@link #recordFinalContents}.
+   */
+  public void retainKeys(Predicate<String> filter) {
+    isCheckedKey = filter;
+    reads.removeIf(read -> !filter.test(read.key()));
   }
 
   private List<Timeline> listTimelines() {
@@ -148,7 +161,10 @@ public final class History {
 
   /** Returns every write, grouped by writer, in the order in which each writer began them. */
   public List<Write> getWrites() {
-    return writers.values().stream().flatMap(writer -> writer.getWrites().stream()).toList();
+    return writers.values().stream()
+        .flatMap(writer -> writer.getWrites().stream())
+        .filter(write -> isCheckedKey.test(write.getKey()))
+        .toList();
   }
 
   public int getReadCount() {

@@ -4,6 +4,7 @@ import io.batondb.producer.loss.MarkedRow;
 import io.batondb.protocol.cluster.LossReport;
 import io.batondb.protocol.cluster.PairStatus;
 import io.batondb.protocol.schema.Catalog;
+import io.batondb.protocol.schema.RowKeys;
 import io.batondb.verification.history.History;
 import io.batondb.verification.history.Write;
 import io.batondb.verification.simulation.check.AcknowledgementCheck;
@@ -33,10 +34,13 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /**
  * A running deployment with its table, an operator and all checks. Time passes only in the {@code
@@ -59,6 +63,7 @@ public final class Simulation {
   private final CommittedRows pairRows;
   private final CommittedRows thirdRows;
   private final LossCheck lossCheck;
+  private final StreamCheck streamCheck;
   private final OverreportedLosses overreportedLosses;
   private final Operator operator;
   private final Operator thirdOperator;
@@ -98,6 +103,7 @@ public final class Simulation {
     pairRows = new CommittedRows(pair, history);
     thirdRows = new CommittedRows(thirdCluster, history);
     lossCheck = new LossCheck(pair, pairRows, history);
+    streamCheck = new StreamCheck(deployment.getNetwork());
     overreportedLosses = new OverreportedLosses(pair, deployment.getNetwork(), pairRows);
     if (Boolean.getBoolean("batondb.simulation.trace")) {
       deployment
@@ -227,22 +233,17 @@ public final class Simulation {
     stopWorkloads();
     finishSideWorkloads();
     requireWritablePartitions();
-    if (overreportedLosses.isDetected()) {
-      events.logEvent("a report covers rows that survive, so no model has the stream");
-      runUntil(
-          "the pair's replicas agreed",
-          () -> Convergence.hasAgreeingReplicas(pair),
-          PROGRESS_TIMEOUT,
-          CONVERGENCE_POLL_INTERVAL);
-      lossCheck.verifyUnreportedWrites();
-      return;
-    }
+
     runUntil(
         "the third cluster's replicas were equal",
-        () -> Convergence.hasEqualReplicas(deployment.getThirdCluster(), thirdRows),
+        () -> Convergence.hasEqualReplicas(deployment.getThirdCluster(), thirdRows, Set.of()),
         PROGRESS_TIMEOUT,
         CONVERGENCE_POLL_INTERVAL);
     events.runFor(Convergence.computeInboundDelay(thirdRows, pair, getNetwork().getMachines()));
+    Set<Integer> exemptPartitions = overreportedLosses.findPartitions();
+    if (!exemptPartitions.isEmpty()) {
+      verifyAndExcludePartitions(exemptPartitions);
+    }
     runUntil(
         "the inbound link had caught up",
         () ->
@@ -252,7 +253,7 @@ public final class Simulation {
         CONVERGENCE_POLL_INTERVAL);
     runUntil(
         "the pair's replicas were equal",
-        () -> Convergence.hasEqualReplicas(pair, pairRows),
+        () -> Convergence.hasEqualReplicas(pair, pairRows, exemptPartitions),
         PROGRESS_TIMEOUT,
         CONVERGENCE_POLL_INTERVAL);
     pair.getClusters()
@@ -265,8 +266,29 @@ public final class Simulation {
       return;
     }
     history.verify();
-    StreamCheck.verify(pairRows, thirdRows, history);
+    streamCheck.verify(pairRows, thirdRows, history);
     lossCheck.verify(thirdRows);
+  }
+
+  /**
+   * Runs the checks that need no model of the stream, and hides {@code partitions} from the rest.
+   */
+  private void verifyAndExcludePartitions(Set<Integer> partitions) {
+    events.logEvent("a report covers surviving rows of partitions=" + new TreeSet<>(partitions));
+    runUntil(
+        "the pair's replicas agreed",
+        () -> Convergence.hasAgreeingReplicas(pair),
+        PROGRESS_TIMEOUT,
+        CONVERGENCE_POLL_INTERVAL);
+    lossCheck.verifyUnreportedWrites();
+    int partitionCount = pair.getPartitionCount();
+    Predicate<byte[]> isChecked =
+        key -> !partitions.contains(RowKeys.getPartition(key, 0, partitionCount));
+    pairRows.retainKeys(isChecked);
+    thirdRows.retainKeys(isChecked);
+    history.retainKeys(
+        name -> !partitions.contains(RowKey.parseName(name).getPartition(partitionCount)));
+    lossCheck.excludePartitions(partitions);
   }
 
   /**
@@ -277,7 +299,9 @@ public final class Simulation {
   public List<MarkedRow> replayLoss(LossReport report) {
     if (lossCheck.hasLostExport(report)) {
       Throwable failure = awaitResult(operator.scanLoss(report, true).handle((_, cause) -> cause));
-      if (!String.valueOf(failure).contains("a later loss") && !overreportedLosses.isDetected()) {
+      if (failure == null
+          ? lossCheck.hasLostExport(report, overreportedLosses.findPartitions())
+          : !failure.toString().contains("a later loss")) {
         throw new AssertionError(
             "P7: the replay has not reported that rows are missing from the export of " + report,
             failure);

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -34,6 +35,7 @@ public final class CommittedRows {
   private final List<StreamRow> conflictingRows = new ArrayList<>();
 
   private boolean forkExpected;
+  private Predicate<byte[]> isCheckedKey = _ -> true;
 
   /** Starts to observe {@code pair}. */
   public CommittedRows(SimulatedPair pair, History history) {
@@ -45,6 +47,15 @@ public final class CommittedRows {
   /** Accepts two rows at one position from now on, and keeps the first. */
   public void expectFork() {
     forkExpected = true;
+  }
+
+  /** Omits the rows of all other encoded keys from every later result. */
+  public void retainKeys(Predicate<byte[]> filter) {
+    isCheckedKey = filter;
+  }
+
+  private boolean isChecked(StreamRow row) {
+    return isCheckedKey.test(row.row().key());
   }
 
   private void recordRow(SimulatedServer server, int partition, StoredRow row) {
@@ -59,7 +70,7 @@ public final class CommittedRows {
     if (known.row().equals(row)) {
       return;
     }
-    if (!forkExpected && !pair.getLogs().hasRevivedEntry()) {
+    if (!forkExpected && !pair.getLogs().hasRevivedEntry(partition)) {
       throw new AssertionError(
           "P9: partition=%d has applied both %s and %s".formatted(partition, known.row(), row));
     }
@@ -70,7 +81,9 @@ public final class CommittedRows {
 
   /** Returns every applied row, including both sides of a fork. */
   List<StreamRow> getAllRows() {
-    return Stream.concat(rows.values().stream(), conflictingRows.stream()).toList();
+    return Stream.concat(rows.values().stream(), conflictingRows.stream())
+        .filter(this::isChecked)
+        .toList();
   }
 
   private ProducerId.Kind getKind(SimulatedServer server, Slot slot) {
@@ -105,6 +118,7 @@ public final class CommittedRows {
             .min()
             .orElse(Long.MAX_VALUE);
     return rows.values().stream()
+        .filter(this::isChecked)
         .filter(row ->
             row.epoch() < endEpoch
                 && reports.stream()

@@ -26,11 +26,13 @@ public final class Convergence {
 
   /**
    * Returns whether every replica of every cluster has exactly the rows, tombstones and versions of
-   * the surviving stream.
+   * the surviving stream. The replicas of {@code exemptPartitions} are not compared.
    */
-  public static boolean hasEqualReplicas(SimulatedPair pair, CommittedRows committed) {
+  public static boolean hasEqualReplicas(
+      SimulatedPair pair, CommittedRows committed, Set<Integer> exemptPartitions) {
     List<StreamRow> stream = committed.getSurvivingRows();
     return IntStream.range(0, pair.getPartitionCount())
+        .filter(partition -> !exemptPartitions.contains(partition))
         .allMatch(partition ->
             hasRowsOnEveryReplica(
                 pair,

@@ -26,6 +26,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * P7: a loss report covers exactly the committed rows that the new Active lacked at its promotion,
@@ -52,10 +53,12 @@ public final class LossCheck {
   private boolean hadOfflineCluster;
 
   /**
-   * The epochs of the reports whose rows were discarded, or may have left the log for a good
-   * reason.
+   * By the epoch of each report that may be incomplete, the rows that were discarded or may have
+   * left the log for a good reason.
    */
-  private final Set<Long> truncatedEpochs = new HashSet<>();
+  private final Map<Long, Predicate<StreamRow>> optionalRowsByEpoch = new HashMap<>();
+
+  private Set<Integer> excludedPartitions = Set.of();
 
   /** Starts to observe {@code pair}. */
   public LossCheck(SimulatedPair pair, CommittedRows rows, History history) {
@@ -94,26 +97,42 @@ public final class LossCheck {
     history.recordFailover(report, promotedAt, lateCutTimes.getOrDefault(promotedAt, promotedAt));
     if (suspensionEpochs.contains(report.epoch())) {
 
-      truncatedEpochs.add(report.epoch());
+      optionalRowsByEpoch.put(report.epoch(), _ -> true);
     } else if (!report.isFinal()) {
       report.partitions().forEach(range -> checkCut(report, range));
     } else if (pair.getTopology().getGeneration(report.cluster())
             != Objects.requireNonNull(pair.getRoles().abandonment()).generation()
-        || pair.hasDiscardedEntries(report.cluster())
-        || pair.hasRecovery(recovery -> recovery.cluster().equals(report.cluster()))
-        || hasForgottenRows(report)) {
-      truncatedEpochs.add(report.epoch());
+        || pair.hasDiscardedEntries(report.cluster())) {
+      optionalRowsByEpoch.put(report.epoch(), _ -> true);
+    } else if (pair.getRoles().recoveryVersion() > 0) {
+      recordLastResortRows(report);
     }
   }
 
   /**
    * The old Active's log need not have the rows that the new one had confirmed before a last
-   * resort.
+   * resort, nor those of its own recovered partitions.
    */
-  private boolean hasForgottenRows(LossReport report) {
-    return pair.getRoles().recoveryVersion() > 0
-        && rows.getLostRows(report).stream()
-            .anyMatch(row -> rows.hasApplied(pair.getRoles().getOwner(), row));
+  private void recordLastResortRows(LossReport report) {
+    String owner = pair.getRoles().getOwner();
+    Set<Integer> recoveredPartitions =
+        report.partitions().stream()
+            .map(LossReport.Range::partition)
+            .filter(partition ->
+                pair.hasRecovery(recovery ->
+                    recovery.cluster().equals(report.cluster())
+                        && recovery.partition() == partition))
+            .collect(Collectors.toSet());
+    Predicate<StreamRow> isOptional =
+        row -> recoveredPartitions.contains(row.partition()) || rows.hasApplied(owner, row);
+    if (!recoveredPartitions.isEmpty() || rows.getLostRows(report).stream().anyMatch(isOptional)) {
+      optionalRowsByEpoch.put(report.epoch(), isOptional);
+    }
+  }
+
+  /** Says that {@link CommittedRows} omits the rows of {@code partitions} from now on. */
+  public void excludePartitions(Set<Integer> partitions) {
+    excludedPartitions = partitions;
   }
 
   private void checkCut(LossReport report, LossReport.Range range) {
@@ -256,8 +275,17 @@ public final class LossCheck {
    * Returns whether a last resort has lost rows that the final {@code report} counts as exported.
    */
   public boolean hasLostExport(LossReport report) {
+    return hasLostExport(report, Set.of());
+  }
+
+  /** Assumes that every row of {@code keptPartitions} has survived. */
+  public boolean hasLostExport(LossReport report, Set<Integer> keptPartitions) {
+    Stream<StreamRow> keptRows =
+        rows.getAllRows().stream().filter(row -> keptPartitions.contains(row.partition()));
     return hasLostReleasedRows()
-        && collectExportedRows(report, rows.getSurvivingRows()).size()
+        && collectExportedRows(
+                    report, Stream.concat(rows.getSurvivingRows().stream(), keptRows).toList())
+                .size()
             < Objects.requireNonNull(report.lostRowCount());
   }
 
@@ -303,16 +331,19 @@ public final class LossCheck {
 
   private void checkExport(LossReport report, List<StreamRow> lostRows) {
     Set<List<Object>> expected =
-        lostRows.stream()
-            .map(row -> List.<Object>of(row.partition(), row.kind(), row.row()))
-            .collect(Collectors.toSet());
+        lostRows.stream().map(LossCheck::describeLostRow).collect(Collectors.toSet());
     Set<List<Object>> exported =
         collectExportedRows(
             report, hasLostExport(report) ? rows.getAllRows() : rows.getSurvivingRows());
     boolean complete = Boolean.TRUE.equals(report.exportComplete());
-    if (complete
-        ? !exported.equals(expected)
-        : !expected.containsAll(exported) || !truncatedEpochs.contains(report.epoch())) {
+    Predicate<StreamRow> isOptional =
+        complete ? _ -> false : optionalRowsByEpoch.get(report.epoch());
+    if (isOptional == null
+        || !expected.containsAll(exported)
+        || !lostRows.stream()
+            .filter(isOptional.negate())
+            .map(LossCheck::describeLostRow)
+            .allMatch(exported::contains)) {
       throw new AssertionError(
           "P7: the export has rowCount=%d and the tail has rowCount=%d: %s"
               .formatted(exported.size(), expected.size(), report));
@@ -323,12 +354,14 @@ public final class LossCheck {
                 .map(row ->
                     new LossReport.Count(row.row().tableId(), LostRow.getPathName(row.kind()), 1)));
     if (complete
+        && excludedPartitions.isEmpty()
         && !(counts.equals(report.counts())
             && Objects.equals(report.lostRowCount(), (long) lostRows.size()))) {
       throw new AssertionError("P7: the tail has counts=%s: %s".formatted(counts, report));
     }
     // The old cluster's seal follows the last position.
     if (report.partitions().stream()
+        .filter(range -> !excludedPartitions.contains(range.partition()))
         .anyMatch(range ->
             range.lastPosition() != null && range.knownPosition() > range.lastPosition() + 1)) {
       throw new AssertionError("P7: a known position is beyond the end of " + report);
@@ -339,6 +372,10 @@ public final class LossCheck {
         throw new AssertionError("P7: %s is beyond the end of %s".formatted(row, report));
       }
     }
+  }
+
+  private static List<Object> describeLostRow(StreamRow row) {
+    return List.of(row.partition(), row.kind(), row.row());
   }
 
   private static LostRow decodeExportedRow(StreamRow row) {

@@ -13,10 +13,13 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
 
 /**
- * Detects a report that covers rows which the Active keeps. The reports then do not define the
- * surviving stream, which most checks compare with.
+ * Finds the partitions in which a report covers rows that the Active keeps. The reports do not
+ * define their surviving stream, which most checks compare with.
  */
 public final class OverreportedLosses {
   private final SimulatedPair pair;
@@ -28,8 +31,8 @@ public final class OverreportedLosses {
   /** The rows that each report of a repair covered when it was committed, by its epoch. */
   private final Map<Long, List<StreamRow>> repairLosses = new HashMap<>();
 
+  private final Set<Integer> partitions = new TreeSet<>();
   private long forkEpoch;
-  private boolean detected;
 
   /** Starts to observe {@code pair}. */
   public OverreportedLosses(SimulatedPair pair, Network network, CommittedRows rows) {
@@ -51,7 +54,8 @@ public final class OverreportedLosses {
       }
     });
     pair.addLossObserver(report -> {
-      detected |= coversCopiedRows(report) || coversKeptSide(report);
+      checkCopiedRows(report);
+      checkKeptSide(report);
       if (report.cluster().equals(pair.getRoles().getActive())) {
         repairLosses.put(report.epoch(), rows.getLostRows(report));
       }
@@ -63,20 +67,28 @@ public final class OverreportedLosses {
   }
 
   /** A last resort may continue from a cluster whose rewind has rows from beyond its stream. */
-  private boolean coversCopiedRows(LossReport report) {
-    return pair.getRoles().recoveryVersion() > 0
-        && rows.getLostRows(report).stream()
-            .anyMatch(row -> copiedRows.contains(toCopy(row.row())));
+  private void checkCopiedRows(LossReport report) {
+    if (pair.getRoles().recoveryVersion() > 0) {
+      addPartitions(rows.getLostRows(report), row -> copiedRows.contains(toCopy(row.row())));
+    }
+  }
+
+  private void addPartitions(List<StreamRow> lostRows, Predicate<StreamRow> isKept) {
+    lostRows.stream().filter(isKept).forEach(row -> partitions.add(row.partition()));
   }
 
   /**
    * The cut of a fork is the last position that is known to be shared, and applies to both sides.
    */
-  private boolean coversKeptSide(LossReport report) {
-    return report.epoch() == forkEpoch
-        && !report.isFinal()
-        && (pair.hasRecovery(recovery -> report.partitions().get(recovery.partition()).isAffected())
-            || rows.getLostRows(report).stream().anyMatch(this::isInActiveLog));
+  private void checkKeptSide(LossReport report) {
+    if (report.epoch() == forkEpoch && !report.isFinal()) {
+      report.partitions().stream()
+          .filter(range ->
+              range.isAffected()
+                  && pair.hasRecovery(recovery -> recovery.partition() == range.partition()))
+          .forEach(range -> partitions.add(range.partition()));
+      addPartitions(rows.getLostRows(report), this::isInActiveLog);
+    }
   }
 
   private boolean isInActiveLog(StreamRow row) {
@@ -101,11 +113,12 @@ public final class OverreportedLosses {
   }
 
   /** Call it once every partition has continued after its last report. */
-  public boolean isDetected() {
-    return detected
-        || pair.getLogs().hasRevivedEntry()
-        || repairLosses.entrySet().stream()
-            .anyMatch(loss ->
-                loss.getValue().stream().anyMatch(row -> isFetchedLate(loss.getKey(), row)));
+  public Set<Integer> findPartitions() {
+    IntStream.range(0, pair.getPartitionCount())
+        .filter(pair.getLogs()::hasRevivedEntry)
+        .forEach(partitions::add);
+    repairLosses.forEach(
+        (epoch, lostRows) -> addPartitions(lostRows, row -> isFetchedLate(epoch, row)));
+    return Set.copyOf(partitions);
   }
 }

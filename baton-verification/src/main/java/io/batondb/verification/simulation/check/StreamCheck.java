@@ -1,15 +1,21 @@
 package io.batondb.verification.simulation.check;
 
 import io.batondb.protocol.Receipt;
+import io.batondb.protocol.message.Envelope;
+import io.batondb.protocol.message.ProducerId;
+import io.batondb.protocol.message.WriteRequest;
 import io.batondb.verification.history.History;
 import io.batondb.verification.history.Write;
 import io.batondb.verification.history.WritePath;
+import io.batondb.verification.simulation.runtime.Network;
 import io.batondb.verification.simulation.storage.StoredRow;
 import io.batondb.verification.simulation.workload.RowKey;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -21,16 +27,58 @@ public final class StreamCheck {
   private final Map<Receipt, StoredRow> rowsByReceipt = new HashMap<>();
   private final Map<String, Long> positionsByValue = new HashMap<>();
 
-  private StreamCheck() {}
+  private final Set<String> skippedValues = new HashSet<>();
+
+  private final Set<SkippedLoad> skippedLoads = new HashSet<>();
+
+  /** A load whose cursor a replay has asked {@code partition} to move. */
+  private record SkippedLoad(int partition, long version) {}
+
+  /** Starts to observe {@code network}. */
+  public StreamCheck(Network network) {
+    network.addObserver((_, _, message) -> {
+      if (message instanceof Envelope(_, WriteRequest write) && write.batch().isSkip()) {
+        skippedLoads.add(new SkippedLoad(write.partition(), write.batch().version()));
+      }
+    });
+  }
 
   /** Compares the stream with the history's writes. Call it once everything has caught up. */
-  public static void verify(CommittedRows pairRows, CommittedRows thirdRows, History history) {
-    var check = new StreamCheck();
+  public void verify(CommittedRows pairRows, CommittedRows thirdRows, History history) {
+    rowsByReceipt.clear();
+    positionsByValue.clear();
+    skippedValues.clear();
     Predicate<StreamRow> isReplayed = LossCheck.selectReplayedRows(thirdRows);
     pairRows.getSurvivingRows().stream()
         .filter(row -> !row.isExported() && !isReplayed.test(row))
-        .forEach(check::indexRow);
-    check.checkWrites(history.getSurvivingWrites());
+        .forEach(this::indexRow);
+    indexSkippedValues(pairRows, isReplayed);
+    checkWrites(history.getSurvivingWrites());
+  }
+
+  /**
+   * A load's chunk is acknowledged without its rows after a replay. That must have written each row
+   * or a later one, at most one version lower, unless the key had a higher version.
+   */
+  private void indexSkippedValues(CommittedRows rows, Predicate<StreamRow> isReplayed) {
+    var coveredVersions = new HashMap<String, Long>();
+    rows.getSurvivingRows().stream()
+        .filter(row -> !row.isExported())
+        .forEach(row ->
+            coveredVersions.merge(
+                RowKey.decodeEntry(row.row()).key(),
+                row.row().version() + (isReplayed.test(row) ? 1 : -1),
+                Math::max));
+    for (StreamRow row : rows.getAllRows()) {
+      if (row.kind() == ProducerId.Kind.LOAD
+          && skippedLoads.contains(new SkippedLoad(row.partition(), row.row().version()))) {
+        RowKey.Entry entry = RowKey.decodeEntry(row.row());
+        if (entry.value() != null
+            && row.row().version() <= coveredVersions.getOrDefault(entry.key(), 0L)) {
+          skippedValues.add(entry.value());
+        }
+      }
+    }
   }
 
   private void indexRow(StreamRow row) {
@@ -49,7 +97,9 @@ public final class StreamCheck {
     for (Write write : writes) {
       Long position = positionsByValue.get(write.getValue());
       if (position == null
-          ? write.getOutcome() == Write.Outcome.ACKNOWLEDGED && !write.isDelete()
+          ? write.getOutcome() == Write.Outcome.ACKNOWLEDGED
+              && !write.isDelete()
+              && !skippedValues.contains(write.getValue())
           : write.getOutcome() == Write.Outcome.REFUSED) {
         throw new AssertionError("P3: %s has position=%s in the stream".formatted(write, position));
       }

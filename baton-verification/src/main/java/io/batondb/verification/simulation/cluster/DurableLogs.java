@@ -9,11 +9,9 @@ import io.batondb.raft.Membership;
 import io.batondb.verification.simulation.storage.DiskImage;
 import io.batondb.verification.simulation.storage.GroupLog;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -38,8 +36,8 @@ public final class DurableLogs {
     }
   }
 
-  /** What a member had synced before a flipped bit destroyed its last batch. */
-  private record SyncedLog(Group group, long memberId, GroupLog log) {}
+  /** An entry that a member had synced before a flipped bit destroyed its last batch. */
+  private record DamagedEntry(Group group, long memberId, LogPoint point) {}
 
   private record AppendedMembership(LogPoint point, Membership membership) {}
 
@@ -51,14 +49,18 @@ public final class DurableLogs {
   /** The servers that run on another disk than their own, or have lost their address. */
   private final Set<SimulatedServer> misconfiguredServers = new HashSet<>();
 
-  private final List<SyncedLog> logsBeforeDamage = new ArrayList<>();
+  private final Set<DamagedEntry> damagedEntries = new HashSet<>();
 
-  /** Keeps the last batch of {@code server}, which is about to be damaged, in its majorities. */
-  public void preserveLastBatch(SimulatedServer server) {
+  /** Keeps the entries of {@code intact} that {@code server} has just lost in their majorities. */
+  public void preserveLastBatch(SimulatedServer server, DiskImage intact) {
+    DiskImage damaged = server.getDisk().getImage().copy();
     membersByGroup.forEach((group, members) ->
         members.forEach((memberId, member) -> {
           if (member.server().equals(server)) {
-            logsBeforeDamage.add(new SyncedLog(group, memberId, member.log().copy()));
+            intact.getLog(member.groupId()).getEntries().stream()
+                .map(entry -> new LogPoint(entry.index(), entry.term()))
+                .filter(point -> !damaged.getLog(member.groupId()).hasEntry(point))
+                .forEach(point -> damagedEntries.add(new DamagedEntry(group, memberId, point)));
           }
         }));
   }
@@ -207,11 +209,7 @@ public final class DurableLogs {
   private boolean hasSynced(Group group, long memberId, LogPoint point) {
     GroupLog log = findLog(group, memberId);
     return (log != null && log.hasEntry(point))
-        || logsBeforeDamage.stream()
-            .anyMatch(synced ->
-                synced.memberId() == memberId
-                    && synced.group().equals(group)
-                    && synced.log().hasEntry(point));
+        || damagedEntries.contains(new DamagedEntry(group, memberId, point));
   }
 
   /**
@@ -247,11 +245,13 @@ public final class DurableLogs {
   }
 
   /**
-   * Returns whether a recovery has founded a group on an entry that a later leader of the old group
-   * had replaced.
+   * Returns whether a recovery has founded a group of {@code partition} on an entry that a later
+   * leader of the old group had replaced.
    */
-  public boolean hasRevivedEntry() {
-    return membersByGroup.values().stream()
+  public boolean hasRevivedEntry(int partition) {
+    return membersByGroup.keySet().stream()
+        .filter(group -> group.partition() == partition)
+        .map(this::getMembers)
         .anyMatch(members ->
             members.values().stream()
                 .anyMatch(seed ->

@@ -3,9 +3,11 @@ package io.batondb.verification.simulation.fault;
 import io.batondb.producer.Destination;
 import io.batondb.protocol.runtime.Lane;
 import io.batondb.protocol.runtime.Scheduler;
+import io.batondb.verification.history.History;
 import io.batondb.verification.simulation.cluster.Deployment;
 import io.batondb.verification.simulation.cluster.SimulatedPair;
 import io.batondb.verification.simulation.cluster.SimulatedServer;
+import io.batondb.verification.simulation.operator.Operator;
 import io.batondb.verification.simulation.runtime.EventQueue;
 import io.batondb.verification.simulation.runtime.Machine;
 import io.batondb.verification.simulation.runtime.PathFilter;
@@ -23,7 +25,7 @@ public final class CatalogAccidents {
           CatalogAccidents::changeBehindCut,
           CatalogAccidents::pauseLinkBehindCut,
           CatalogAccidents::loadBehindBlockedStream,
-          CatalogAccidents::loadBehindBlockedStream);
+          CatalogAccidents::failOverDuringLoads);
 
   private CatalogAccidents() {}
 
@@ -73,6 +75,37 @@ public final class CatalogAccidents {
         "start loads, and block the stream lane",
         new DeferredCut(
             deployment, deployment.selectReplicationLink().restrictToLane(Lane.STREAM), started));
+  }
+
+  /** Loses the last chunks of loads that never resume, so that only a replay restores them. */
+  private static Fault.Injection failOverDuringLoads(Deployment deployment) {
+    var workload = new LoadOrderWorkload(deployment);
+    EventQueue events = deployment.getEvents();
+    int keptChunkCount = events.getRandom().nextInt(1, 4);
+    var cut =
+        new DeferredCut(
+            deployment,
+            deployment.selectReplicationLink().restrictToLane(Lane.STREAM),
+            workload.waitForChunks(keptChunkCount + 1));
+    Machine machine = deployment.addClientMachine("operator", "office");
+    var operator =
+        new Operator(
+            deployment.getPair(), machine, new History(events::getNanoTime), machine.getName());
+    var _ =
+        workload
+            .waitForChunks(keptChunkCount + events.getRandom().nextInt(2, 4))
+            .thenRun(() -> {
+              if (!cut.healed) {
+                var _ = workload.stop();
+                var _ = operator.startFailover(true);
+              }
+            });
+    return new Fault.Injection(
+        "start loads, block the stream lane, and fail over",
+        () -> {
+          cut.cancel();
+          machine.killProcess();
+        });
   }
 
   private static Targets.Path drawCut(Deployment deployment, SimulatedPair pair) {

@@ -5,6 +5,7 @@ import io.batondb.verification.simulation.cluster.Deployment;
 import io.batondb.verification.simulation.cluster.SimulatedPair;
 import io.batondb.verification.simulation.cluster.SimulatedServer;
 import io.batondb.verification.simulation.runtime.EventQueue;
+import io.batondb.verification.simulation.storage.DiskImage;
 import io.batondb.verification.simulation.storage.GroupLog;
 import java.time.Duration;
 import java.util.List;
@@ -129,8 +130,9 @@ public final class DamageFaults {
               }
               cluster.forEach(SimulatedServer::cutPower);
               if (isRedundant(pair, server)) {
-                pair.getLogs().preserveLastBatch(server);
+                DiskImage intact = server.getDisk().getImage().copy();
                 server.getDisk().damageLastBatch();
+                pair.getLogs().preserveLastBatch(server, intact);
               }
             });
     return new Fault.Injection(

@@ -51,6 +51,8 @@ public final class LoadOrderWorkload implements SideWorkload {
   private final List<Entry> entries = new ArrayList<>();
   private final List<Load> loads = new ArrayList<>();
   private final CompletableFuture<?> end;
+  private final Map<Integer, CompletableFuture<Boolean>> futuresByChunkCount = new TreeMap<>();
+  private int savedChunkCount;
   private int stepCount;
   private long maxVersion;
   private boolean stopped;
@@ -166,6 +168,7 @@ public final class LoadOrderWorkload implements SideWorkload {
           if (failure == null) {
             chunk.forEach(entry -> entry.acknowledgedEpoch = epoch);
             load.nextChunk++;
+            waitForChunks(++savedChunkCount).complete(true);
           } else if (events.drawChance(0.5)) {
             loads.remove(load);
           } else if (failure instanceof ChunkGapException gap) {
@@ -173,6 +176,11 @@ public final class LoadOrderWorkload implements SideWorkload {
           }
           return load;
         });
+  }
+
+  /** Returns a future that completes once {@code chunkCount} chunks have been acknowledged. */
+  public CompletableFuture<Boolean> waitForChunks(int chunkCount) {
+    return futuresByChunkCount.computeIfAbsent(chunkCount, _ -> new CompletableFuture<>());
   }
 
   @Override

@@ -94,6 +94,13 @@ public record RowKey(String parcel, long hop) {
     return parcel + "/" + hop;
   }
 
+  /** Reverses {@link #getName}. */
+  public static RowKey parseName(String name) {
+    int separatorIndex = name.lastIndexOf('/');
+    return new RowKey(
+        name.substring(0, separatorIndex), Long.parseLong(name.substring(separatorIndex + 1)));
+  }
+
   public int getPartition(int partitionCount) {
     return RowKeys.getPartition(CODEC.encodeKey(toColumns()), 0, partitionCount);
   }
