@@ -5,6 +5,7 @@ import io.batondb.bench.load.RequestKind;
 import io.batondb.bench.load.SlowWrites;
 import io.batondb.bench.load.WorkerResult;
 import io.batondb.cli.TextTable;
+import io.batondb.protocol.cluster.PausePhases;
 import io.batondb.protocol.cluster.RoleChange;
 import java.time.Duration;
 import java.util.List;
@@ -64,16 +65,18 @@ record BenchReport(
       @Nullable String reason,
       long durationMillis,
       long pauseMillis,
+      @Nullable PausePhases pausePhases,
       double longestWriteWaitMillis,
       List<SlowWrites.Sample> slowestWrites) {
     String formatText() {
       return outcome == RoleChange.Outcome.COMPLETED
           ? String.format(
               Locale.ROOT,
-              "Switchover to %s: writes were refused for %d ms; the longest write waited %.0f ms.",
+              "Switchover to %s: writes were refused for %d ms; the longest write waited %.0f ms.%s",
               target,
               pauseMillis,
-              longestWriteWaitMillis)
+              longestWriteWaitMillis,
+              pausePhases == null ? "" : "\n  " + pausePhases.describe())
           : "Switchover to %s did not complete: %s".formatted(target, reason);
     }
   }
@@ -144,6 +147,7 @@ record BenchReport(
         attempt.reason(),
         (attempt.endNanos() - attempt.startNanos()) / 1_000_000,
         attempt.pauseMillis(),
+        attempt.pausePhases(),
         waitMicros / 1e3,
         result
             .slowWrites()

@@ -3,6 +3,7 @@ package io.batondb.bench;
 import io.batondb.bench.load.Timeline;
 import io.batondb.cli.PairSession;
 import io.batondb.cli.admin.TransitionRunner;
+import io.batondb.protocol.cluster.PausePhases;
 import io.batondb.protocol.cluster.RoleChange;
 import io.batondb.protocol.cluster.RoleRecord;
 import java.io.IOException;
@@ -27,6 +28,7 @@ final class SwitchoverSchedule {
       RoleChange.Outcome outcome,
       @Nullable String reason,
       long pauseMillis,
+      @Nullable PausePhases pausePhases,
       long startNanos,
       long endNanos) {}
 
@@ -55,6 +57,7 @@ final class SwitchoverSchedule {
               change.outcome(),
               change.reason(),
               change.pauseMillis(),
+              change.pausePhases(),
               dueNanos - timeline.measureNanos(),
               endNanos - timeline.measureNanos()));
       dueNanos += interval.toNanos();

@@ -111,7 +111,10 @@ abstract class TransitionCommand implements Subcommand {
               ? "Nothing to do: %s, at epoch %d.".formatted(result.reason(), result.epoch())
               : "Completed: "
                   + switch (result.request().kind()) {
-                    case SWITCHOVER, FAILOVER -> pause;
+                    case SWITCHOVER, FAILOVER ->
+                        result.pausePhases() == null
+                            ? pause
+                            : pause + "\nPhases: " + result.pausePhases().describe() + ".";
                     case OFFLINE ->
                         result.request().target() + " is Offline; " + roles + ", with no Standby.";
                     case REJOIN -> result.request().target() + " is Standby; " + roles + ".";

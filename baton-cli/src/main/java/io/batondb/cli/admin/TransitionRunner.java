@@ -262,6 +262,7 @@ public final class TransitionRunner {
         List.of(),
         reason,
         System.currentTimeMillis(),
+        null,
         null);
   }
 

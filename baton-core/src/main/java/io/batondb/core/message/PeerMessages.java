@@ -43,6 +43,8 @@ public final class PeerMessages {
           .addJson(171, PeerMessage.CopyList.class)
           .addJson(172, Recoveries.class)
           .addJson(105, DrainNotice.class)
+          .addJson(181, SwitchoverMessage.PauseLogRequest.class)
+          .addJson(182, SwitchoverMessage.PauseLog.class)
           .addJson(106, ReportRequest.class)
           .addJson(107, Report.class)
           .addJson(114, PeerMessage.MemberRemoval.class)

@@ -28,6 +28,8 @@ import io.batondb.core.control.transition.SuspensionReporter;
 import io.batondb.core.control.transition.TransitionRequests;
 import io.batondb.core.message.DiskObservation;
 import io.batondb.core.message.PeerMessage;
+import io.batondb.core.message.RoleEntry;
+import io.batondb.core.message.SwitchoverMessage;
 import io.batondb.core.node.metrics.LogGrowth;
 import io.batondb.core.node.metrics.NodeMetrics;
 import io.batondb.core.node.metrics.RequestTracker;
@@ -329,6 +331,7 @@ final class RunningNode {
       case PeerMessage.CopyListRequest request -> recovery.respondToRequest(serverId, request);
       case PeerMessage.CopyList copies -> recovery.receiveCopies(serverId, copies);
       case PeerMessage.DrainNotice notice -> recordDrain(notice);
+      case SwitchoverMessage measurement -> controller.receiveMessage(serverId, measurement);
       case PeerMessage.ReportRequest request -> statusCollector.respondToRequest(serverId, request);
       case PeerMessage.Report report -> statusCollector.receiveReport(serverId, report);
       default -> context.metadata().offer(message);
@@ -345,6 +348,8 @@ final class RunningNode {
         electionCount += update.partitions().size();
         subscriptions.publish(update);
       }
+      case ShardReport.RoleCompleted(int partition, RoleEntry entry) ->
+          controller.recordRoleEntry(partition, entry);
       case ShardReport.Drained(PeerMessage.DrainNotice notice) -> {
         controller.announceDrain(notice);
         recordDrain(notice);

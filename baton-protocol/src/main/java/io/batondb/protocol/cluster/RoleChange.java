@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param watermark the position of the fence in each partition; empty unless completed
  * @param reason why the change was rolled back or not started
  * @param previousId the role change before this one
+ * @param pausePhases those of a completed switchover, once the servers have reported them
  */
 public record RoleChange(
     Transition request,
@@ -25,11 +26,20 @@ public record RoleChange(
     List<Watermark> watermark,
     @Nullable String reason,
     long finishedAtMillis,
-    @Nullable String previousId) {
-
-  public RoleChange withPauseMillis(long millis) {
+    @Nullable String previousId,
+    @Nullable PausePhases pausePhases) {
+  public RoleChange withPause(long millis, @Nullable PausePhases phases) {
     return new RoleChange(
-        request, outcome, epoch, active, millis, watermark, reason, finishedAtMillis, previousId);
+        request,
+        outcome,
+        epoch,
+        active,
+        millis,
+        watermark,
+        reason,
+        finishedAtMillis,
+        previousId,
+        phases);
   }
 
   /** How a role change ended. */

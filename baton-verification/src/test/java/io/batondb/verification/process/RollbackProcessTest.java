@@ -70,7 +70,7 @@ class RollbackProcessTest extends ProcessTestBase {
         RoleChangeLog.parseResult(commands.run("switchover --abort"), ExitStatus.OK);
     RoleChange reported =
         RoleChangeLog.parseResult(switchover.waitForResult(), ExitStatus.ROLES_UNCHANGED);
-    assertThat(reported.withPauseMillis(0)).isEqualTo(change.withPauseMillis(0));
+    assertThat(reported.withPause(0, null)).isEqualTo(change.withPause(0, null));
     return change;
   }
 }

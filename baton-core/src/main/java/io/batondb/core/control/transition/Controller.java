@@ -4,7 +4,10 @@ import io.batondb.core.control.ControlContext;
 import io.batondb.core.control.metadata.Documents;
 import io.batondb.core.control.port.RoleStore;
 import io.batondb.core.message.PeerMessage;
+import io.batondb.core.message.RoleEntry;
+import io.batondb.core.message.SwitchoverMessage;
 import io.batondb.protocol.cluster.PairStatus;
+import io.batondb.protocol.cluster.PausePhases;
 import io.batondb.protocol.cluster.RoleChange;
 import io.batondb.protocol.cluster.RoleRecord;
 import io.batondb.protocol.cluster.Transition;
@@ -31,6 +34,7 @@ public final class Controller {
   private final ControlContext context;
   private final Consumer<Consumer<PairStatus>> collectStatus;
   private final DrainTracker drainTracker;
+  private final PauseTimer pauseTimer;
   private @Nullable Progress progress;
   private boolean committing;
   private boolean collecting;
@@ -59,11 +63,26 @@ public final class Controller {
     this.context = context;
     this.collectStatus = collectStatus;
     this.drainTracker = drainTracker;
+    pauseTimer = new PauseTimer(context);
+  }
+
+  /** Records that this server's leader of {@code partition} has completed {@code entry}. */
+  public void recordRoleEntry(int partition, RoleEntry entry) {
+    pauseTimer.recordRoleEntry(partition, entry);
+  }
+
+  public void receiveMessage(int serverId, SwitchoverMessage message) {
+    switch (message) {
+      case SwitchoverMessage.PauseLogRequest request ->
+          pauseTimer.respondToRequest(serverId, request);
+      case SwitchoverMessage.PauseLog log -> pauseTimer.receiveLog(serverId, log);
+    }
   }
 
   /** Runs after each new role record and drain notice, and on every tick. */
   public void advance() {
     RoleRecord roles = context.metadata().getRoles();
+    pauseTimer.followRoles(roles);
     Transition transition = roles.transition();
     if (transition != null && (progress == null || !progress.id.equals(transition.id()))) {
       progress = new Progress(transition.id(), createSteps(transition));
@@ -186,14 +205,20 @@ public final class Controller {
    * a second write. Any server may attempt it, and the first that commits fixes the figure for all.
    */
   void recordPause(RoleChange result, Runnable onDone) {
-    if (endsPause(result)) {
-      String id = result.request().id();
-      long pauseMillis = Math.max(result.pauseMillis(), getPauseMillis(id));
-      RoleStore.Operation put =
-          Documents.put(Documents.getHistoryPath(id), 2, result.withPauseMillis(pauseMillis));
-      context.roleStore().commit(List.of(put), _ -> onDone.run());
-    } else {
+    String id = result.request().id();
+    long pauseMillis = Math.max(result.pauseMillis(), getPauseMillis(id));
+    Consumer<@Nullable PausePhases> storePause =
+        phases -> {
+          RoleStore.Operation put =
+              Documents.put(Documents.getHistoryPath(id), 2, result.withPause(pauseMillis, phases));
+          context.roleStore().commit(List.of(put), _ -> onDone.run());
+        };
+    if (!endsPause(result)) {
       onDone.run();
+    } else if (result.outcome() == RoleChange.Outcome.COMPLETED) {
+      pauseTimer.collectPhases(result.epoch() - 1, storePause);
+    } else {
+      storePause.accept(null);
     }
   }
 
@@ -220,7 +245,8 @@ public final class Controller {
         watermarks,
         reason,
         context.getTimeMillis(),
-        roles.lastTransitionId());
+        roles.lastTransitionId(),
+        null);
   }
 
   /** Makes one attempt to install {@code next}, unless another commit is in progress. */

@@ -57,6 +57,9 @@ public final class WritePath {
   private final Runnable requestFlush;
   private boolean releaseScheduled;
 
+  /** The position of the last admitted write that was held. */
+  private long backlogPosition;
+
   /** At most the epoch of every pending write. */
   private long pendingEpoch;
 
@@ -80,6 +83,7 @@ public final class WritePath {
       repair.cancelRead();
     }
     tail = nextTail;
+    backlogPosition = 0;
     repair =
         nextTail == null
             ? null
@@ -288,6 +292,11 @@ public final class WritePath {
     admission.checkDisks();
   }
 
+  /** Returns whether writes that were held, and have been released, are still to be applied. */
+  public boolean hasBacklog() {
+    return heldWrites.hasReleasedWrites() || backlogPosition > log.getHead().position();
+  }
+
   /** Admits, refuses or holds again each held write. */
   public void retryHeldWrites() {
     heldWrites.releaseAll();
@@ -304,6 +313,7 @@ public final class WritePath {
     long nowNanos = context.getNanoTime();
     for (int count = 0; count < limit && heldWrites.hasReleasedWrites(); count++) {
       decideWrite(heldWrites.removeReleased(), nowNanos);
+      backlogPosition = tail == null ? 0 : tail.getPosition();
     }
     if (heldWrites.hasReleasedWrites() && !releaseScheduled) {
       releaseScheduled = true;

@@ -49,6 +49,7 @@ final class Leadership {
   private final StreamWitness witness;
   private final RecentRecords recentRecords;
   private long drainedEpoch;
+  private long completedRolePosition;
 
   Leadership(
       ShardContext context,
@@ -135,14 +136,23 @@ final class Leadership {
     links.followChanges();
   }
 
-  /** Confirms, ships and checks for a fence the entries that have just been applied. */
-  void onApplied() {
+  /**
+   * Confirms, ships and checks for a fence the entries that have just been applied.
+   *
+   * @param hasBacklog whether writes that were held are still to be applied
+   */
+  void onApplied(boolean hasBacklog) {
     receiver.onApplied();
     sender.onApplied();
     snapshotFetcher.advance();
 
     requestShipping();
-    if (log.getHead().role().epoch() > drainedEpoch) {
+    RoleEntry role = log.getHead().role();
+    if (role.position() > completedRolePosition && !hasBacklog) {
+      completedRolePosition = role.position();
+      host.getOutbox().addCompletedRole(log.getPartition(), role);
+    }
+    if (role.epoch() > drainedEpoch) {
       reportDrain();
     }
   }

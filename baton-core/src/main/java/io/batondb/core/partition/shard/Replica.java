@@ -252,7 +252,7 @@ public final class Replica implements PendingCheckpoint.Source {
     writePath.acknowledgeApplied();
     readPath.continueReads();
     if (leadership != null) {
-      leadership.onApplied();
+      leadership.onApplied(writePath.hasBacklog());
     }
   }
 

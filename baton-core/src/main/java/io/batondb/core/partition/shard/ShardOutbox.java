@@ -1,6 +1,7 @@
 package io.batondb.core.partition.shard;
 
 import io.batondb.core.message.PeerMessage;
+import io.batondb.core.message.RoleEntry;
 import io.batondb.protocol.cluster.RoleChange;
 import io.batondb.protocol.message.LeaderUpdate;
 import java.util.ArrayList;
@@ -12,6 +13,7 @@ import java.util.TreeMap;
 final class ShardOutbox {
   private final int serverId;
   private final Runnable scheduleFlush;
+  private final List<ShardReport> completedRoles = new ArrayList<>();
   private final List<LeaderUpdate.Leadership> elections = new ArrayList<>();
   private final Map<Long, List<RoleChange.Watermark>> drainsByEpoch = new TreeMap<>();
 
@@ -34,9 +36,15 @@ final class ShardOutbox {
     scheduleFlush.run();
   }
 
+  void addCompletedRole(int partition, RoleEntry entry) {
+    completedRoles.add(new ShardReport.RoleCompleted(partition, entry));
+    scheduleFlush.run();
+  }
+
   /** Returns and forgets the collected events. */
   List<ShardReport> takeReports(long recoveryVersion) {
-    var reports = new ArrayList<ShardReport>();
+    var reports = new ArrayList<>(completedRoles);
+    completedRoles.clear();
     if (!elections.isEmpty()) {
       reports.add(new ShardReport.Elected(new LeaderUpdate(serverId, List.copyOf(elections))));
       elections.clear();

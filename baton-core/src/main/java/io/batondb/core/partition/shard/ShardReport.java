@@ -1,12 +1,16 @@
 package io.batondb.core.partition.shard;
 
 import io.batondb.core.message.PeerMessage;
+import io.batondb.core.message.RoleEntry;
 import io.batondb.protocol.message.LeaderUpdate;
 
 /** What a {@link Shard} tells its server at the end of an iteration. */
 public sealed interface ShardReport {
   /** The shard's replicas lead these partitions now. */
   record Elected(LeaderUpdate update) implements ShardReport {}
+
+  /** A leader has applied {@code entry}, and the writes that it held for it. */
+  record RoleCompleted(int partition, RoleEntry entry) implements ShardReport {}
 
   /** The shard's leaders have applied the other cluster's fence. */
   record Drained(PeerMessage.DrainNotice notice) implements ShardReport {}

@@ -1,0 +1,42 @@
+package io.batondb.core.message;
+
+import io.batondb.protocol.Message;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A message between servers that measures a switchover. No safety rule depends on one. */
+public sealed interface SwitchoverMessage extends Message {
+  /** Asks for a {@link PauseLog}. */
+  record PauseLogRequest(long requestId) implements SwitchoverMessage {}
+
+  /** What the sender has seen, up to {@code timeMillis}, of the pause that ended {@code epoch}. */
+  record PauseLog(
+      long requestId, String server, long epoch, long timeMillis, List<PauseEvent> events)
+      implements SwitchoverMessage {
+    /** Returns this log on a clock that showed {@code nextTimeMillis} at its creation. */
+    public PauseLog shiftTo(long nextTimeMillis) {
+      return new PauseLog(
+          requestId,
+          server,
+          epoch,
+          nextTimeMillis,
+          events.stream().map(event -> event.shiftTime(nextTimeMillis - timeMillis)).toList());
+    }
+  }
+
+  /** The last of a server's {@code count} occurrences of {@code step}. */
+  record PauseEvent(PauseStep step, long timeMillis, @Nullable Integer partition, int count) {
+    private PauseEvent shiftTime(long offsetMillis) {
+      return new PauseEvent(step, timeMillis + offsetMillis, partition, count);
+    }
+  }
+
+  /** The steps of a pause, in order. The first two are the old Active's. */
+  enum PauseStep {
+    REFUSING,
+    FENCED,
+    DRAINED,
+    PROMOTED,
+    ACTIVATED
+  }
+}
