@@ -5,6 +5,7 @@ import io.batondb.core.control.metadata.Documents;
 import io.batondb.core.control.port.RoleStore;
 import io.batondb.core.control.status.StatusCollector;
 import io.batondb.core.control.topology.MovePlanner;
+import io.batondb.core.message.PartitionRecovery;
 import io.batondb.protocol.Message;
 import io.batondb.protocol.cluster.PairStatus;
 import io.batondb.protocol.cluster.RoleRecord;
@@ -147,6 +148,9 @@ public final class Balancer {
     IntStream.range(0, topology.partitionCount())
         .forEach(partition -> joining.put(partition, List.of()));
     for (PairStatus.PartitionStatus partition : partitions) {
+      if (isBeingRecovered(partition.partition())) {
+        continue;
+      }
       List<Integer> replicas = topology.getReplicas(context.getCluster(), partition.partition());
       if (partition.voterIds().size() == replicas.size()
           && partition.voterIds().containsAll(replicas)) {
@@ -173,10 +177,22 @@ public final class Balancer {
       commit(
           Documents.TOPOLOGY,
           topology.version(),
-          topology.withPlacement(context.getCluster(), placement));
+          topology.withPlacement(context.getCluster(), placement),
+          // A recovery that this server has not learned of has changed the role record.
+          new RoleStore.Check(Documents.ROLES, context.metadata().getRoles().version()));
       return true;
     }
     return !joining.isEmpty();
+  }
+
+  /** A leader of the old group may still report, and a move could take the seed's placement. */
+  private boolean isBeingRecovered(int partition) {
+    PartitionRecovery recovery =
+        context
+            .metadata()
+            .getRecoveries()
+            .findRecovery(context.getCluster(), partition, context.generation());
+    return recovery != null && recovery.stage() != PartitionRecovery.Stage.ESTABLISHED;
   }
 
   private boolean isDead(int serverId) {
