@@ -10,6 +10,7 @@ import io.batondb.protocol.cluster.RoleChange;
 import io.batondb.protocol.runtime.Lane;
 import io.batondb.protocol.runtime.Scheduler;
 import io.batondb.verification.simulation.Scenario.SeededTest;
+import io.batondb.verification.simulation.check.Convergence;
 import io.batondb.verification.simulation.cluster.DeploymentSettings;
 import io.batondb.verification.simulation.cluster.SimulatedServer;
 import io.batondb.verification.simulation.operator.RecoveryOperator;
@@ -20,7 +21,9 @@ import io.batondb.verification.simulation.workload.ClientWorkload;
 import io.batondb.verification.simulation.workload.RowKey;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 
 /** A cluster loses its majority after a failover, before the old Active has rejoined. */
 class SecondLossScenarioTest {
@@ -51,9 +54,47 @@ class SecondLossScenarioTest {
     loseRowsOfRewind(writeReplicatedRows(new Simulation(seed)), 3);
   }
 
-  /** The state at the cut lists no table, so the Active's snapshot lacks the copied rows. */
+  /** The state at the cut lists no table, although the rewind has copied rows. */
   @SeededTest
-  void rewoundClusterDropsTheRowsOfATableThatWasEmptyAtTheCut(long seed) {
+  void snapshotsOfAPromotedRewoundClusterHaveATableThatWasEmptyAtTheCut(long seed) {
+    var simulation = new Simulation(seed);
+    var pair = simulation.getPair();
+    Scheduler.Cancellable lag = failOverWithTail(simulation);
+    Scenario.writeKeys(simulation, RowKey.listKeys(), ClientWorkload::put);
+    var unused = simulation.getOperator().startRejoin(false);
+    simulation.runFor(SETTLE_TIME);
+    pair.getServers(WEST).forEach(SimulatedServer::kill);
+    simulation.runFor(Duration.ofSeconds(20));
+    lag.cancel();
+    assertThat(
+            simulation.awaitResult(simulation.getOperator().promoteCluster(EAST, true)).blockers())
+        .isEmpty();
+    simulation.runUntil("east was promoted", () -> pair.getRoles().transition() == null);
+    var expectedValues = Convergence.exportValues(pair, EAST);
+    assertThat(expectedValues).hasSameSizeAs(RowKey.listKeys());
+
+    SimulatedServer rebuilt = pair.getServers(EAST).getLast();
+    int expectedRowCount = countRows(rebuilt, pair.getPartitionCount());
+    rebuilt.cutPower();
+    rebuilt.getDisk().restoreImage(new DiskImage());
+    rebuilt.start();
+    simulation.runUntil("the server was rebuilt", rebuilt::isReady);
+    assertThat(countRows(rebuilt, pair.getPartitionCount())).isEqualTo(expectedRowCount);
+
+    pair.getServers(WEST).forEach(SimulatedServer::start);
+    Scenario.completeRejoin(simulation, true);
+    Scenario.completeSwitchover(simulation);
+    assertThat(Convergence.exportValues(pair, WEST)).isEqualTo(expectedValues);
+  }
+
+  private static int countRows(SimulatedServer server, int partitionCount) {
+    return IntStream.range(0, partitionCount)
+        .map(partition -> Objects.requireNonNull(server.findRows(partition)).size())
+        .sum();
+  }
+
+  @SeededTest
+  void rewoundClusterAndRestoredActiveAgreeOnATableThatWasEmptyAtTheCut(long seed) {
     loseRowsOfRewind(new Simulation(seed), 3);
   }
 

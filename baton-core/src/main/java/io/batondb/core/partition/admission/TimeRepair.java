@@ -167,7 +167,7 @@ public final class TimeRepair implements ProblemSource {
       scanningTableId = 0;
     }
     Integer tableId =
-        log.getState().getTableIds().stream()
+        log.getKeyspaces().listLiveTables(log.getState().getTableIds(), _ -> false).stream()
             .filter(id -> id > scannedTableId)
             .findFirst()
             .orElse(null);

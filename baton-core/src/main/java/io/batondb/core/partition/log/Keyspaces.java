@@ -9,8 +9,11 @@ import io.batondb.protocol.wire.WireFields;
 import io.netty.buffer.ByteBuf;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,6 +45,9 @@ public final class Keyspaces {
 
   /** The tables of the keyspace that is being staged through the log, or null if there is none. */
   private @Nullable SortedSet<Integer> stagedTables;
+
+  /** The tables to which a snapshot or a rewind has copied rows. The stream may not name them. */
+  private SortedSet<Integer> copiedTables = new TreeSet<>();
 
   Keyspaces(int partition, RowStore rowStore) {
     this.partition = partition;
@@ -82,6 +88,17 @@ public final class Keyspaces {
    */
   public long getCopiedPosition() {
     return copiedPosition;
+  }
+
+  /**
+   * Returns, in ascending order, {@code streamTables} and those with copied rows, unless dropped.
+   */
+  public List<Integer> listLiveTables(Set<Integer> streamTables, Predicate<Integer> isDropped) {
+    copiedTables.removeIf(isDropped);
+    return Stream.concat(streamTables.stream().filter(isDropped.negate()), copiedTables.stream())
+        .distinct()
+        .sorted()
+        .toList();
   }
 
   void setCopiedPosition(long position) {
@@ -162,11 +179,12 @@ public final class Keyspaces {
   }
 
   void installStaged() {
-    Objects.requireNonNull(stagedTables, "no keyspace is being staged");
+    copiedTables = Objects.requireNonNull(stagedTables, "no keyspace is being staged");
     advanceGeneration(1, null);
   }
 
   void replaceRows(int tableId, RowBlock keys, RowBlock rows) {
+    copiedTables.add(tableId);
     rowStore.removeKeys(getLive(), tableId, keys);
     writeRows(getLive(), tableId, rows);
   }
@@ -208,7 +226,10 @@ public final class Keyspaces {
 
   /** Must be followed at once by {@link AppliedLog#restore}. */
   public void finishRestore(
-      @Nullable List<Integer> restoredStagedTables, long senderCopiedPosition) {
+      List<Integer> restoredTables,
+      @Nullable List<Integer> restoredStagedTables,
+      long senderCopiedPosition) {
+    copiedTables = new TreeSet<>(restoredTables);
     copiedPosition = senderCopiedPosition;
     advanceGeneration(RESTORE_OFFSET, restoredStagedTables);
   }
@@ -246,6 +267,7 @@ public final class Keyspaces {
 
   void writeCopyState(ByteBuf output) {
     WireFields.writeNullable(increment, output.writeLong(copiedPosition), Increment::writeTo);
+    WireFields.writeList(copiedTables, output, (id, buffer) -> buffer.writeInt(id));
   }
 
   /**
@@ -255,6 +277,9 @@ public final class Keyspaces {
   void readCopyState(ByteBuf input, long headPosition) {
     copiedPosition = input.isReadable() ? input.readLong() : headPosition;
     increment = input.isReadable() ? WireFields.readNullable(input, Increment::readFrom) : null;
+    if (input.isReadable()) {
+      copiedTables.addAll(WireFields.readList(input, ByteBuf::readInt));
+    }
   }
 
   void readFrom(ByteBuf input) {

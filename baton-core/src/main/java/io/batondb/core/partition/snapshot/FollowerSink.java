@@ -125,7 +125,8 @@ final class FollowerSink implements SnapshotFetcher.Sink {
           .finishIncrementRestore(
               PartitionState.decode(header.state()).getHead().position(), header.tables());
     } else {
-      log.getKeyspaces().finishRestore(header.stagedTables(), header.copiedPosition());
+      log.getKeyspaces()
+          .finishRestore(header.tables(), header.stagedTables(), header.copiedPosition());
     }
     log.restore(header.point(), header.recoveredIndex(), header.state(), header.suspension());
     checkpointAndSkipAhead(header);

@@ -140,9 +140,8 @@ public final class SnapshotSender {
 
   private SnapshotHeader createHeader(Receiver receiver) {
     List<Integer> tables =
-        log.getState().getTableIds().stream()
-            .filter(tableId -> !context.getView().isDropped(tableId))
-            .toList();
+        log.getKeyspaces()
+            .listLiveTables(log.getState().getTableIds(), context.getView()::isDropped);
     return new SnapshotHeader(
         raft.getLogPoint(log.getAppliedIndex()),
         log.getRecoveredIndex(),
