@@ -22,6 +22,7 @@ import io.batondb.cli.data.ExportCommand;
 import io.batondb.cli.data.GetCommand;
 import io.batondb.cli.data.PutCommand;
 import io.batondb.cli.data.QueryCommand;
+import io.batondb.cli.data.SalvageCommand;
 import io.batondb.cli.load.LoadCommand;
 import io.batondb.cli.load.LoadsCommand;
 import io.batondb.cli.local.LocalCommand;
@@ -65,6 +66,7 @@ public final class Main {
           LoadsCommand.class,
           InboundCommand.class,
           ExportCommand.class,
+          SalvageCommand.class,
           CertsCommand.class,
           InitCommand.class,
           ServerCommand.class,

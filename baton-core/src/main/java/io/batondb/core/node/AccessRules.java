@@ -15,6 +15,7 @@ import io.batondb.protocol.message.ReadRequest;
 import io.batondb.protocol.message.ReplayCheckRequest;
 import io.batondb.protocol.message.ReplayRequest;
 import io.batondb.protocol.message.RestoreRowsRequest;
+import io.batondb.protocol.message.SalvageRequest;
 import io.batondb.protocol.message.Subscribe;
 import io.batondb.protocol.message.TimeRepairRequest;
 import io.batondb.protocol.message.WriteRequest;
@@ -30,7 +31,11 @@ final class AccessRules {
     return switch (message) {
       case WriteRequest write -> getWritePermission(write.batch());
       case ReplayRequest replay -> getWritePermission(replay.write().batch());
-      case ReadRequest _, ReplayCheckRequest _, LookupRequest _, CheckpointRead _ ->
+      case ReadRequest _,
+          ReplayCheckRequest _,
+          LookupRequest _,
+          SalvageRequest _,
+          CheckpointRead _ ->
           Permission.READ;
       case CursorRequest request ->
           request.producer().kind().isBulk() ? Permission.LOAD : Permission.MONITOR;

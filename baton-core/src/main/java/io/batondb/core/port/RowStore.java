@@ -2,6 +2,7 @@ package io.batondb.core.port;
 
 import io.batondb.protocol.schema.RowBlock;
 import io.batondb.protocol.schema.RowPage;
+import io.batondb.protocol.schema.SalvagePage;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -78,6 +79,9 @@ public interface RowStore {
    * written, and its remaining files are kept until it is dropped.
    */
   boolean isDamaged(int keyspace);
+
+  /** Reads a page of a table that may have lost rows. It sees every earlier write. */
+  void salvagePage(int keyspace, SalvageQuery salvage, Consumer<SalvagePage> onRead);
 
   /** Returns a view of {@code keyspace} with exactly the earlier writes. */
   Snapshot openSnapshot(int keyspace);

@@ -8,6 +8,7 @@ public sealed interface PartitionRequest extends DataRequest
         CheckpointRequest,
         CheckpointRead,
         LookupRequest,
+        SalvageRequest,
         ReplayCheckRequest,
         ReplayRequest,
         CutStateRequest,

@@ -24,6 +24,7 @@ import io.batondb.protocol.message.ReadResponse;
 import io.batondb.protocol.message.ReplayCheckRequest;
 import io.batondb.protocol.message.ReplayRequest;
 import io.batondb.protocol.message.RestoreRowsRequest;
+import io.batondb.protocol.message.SalvageRequest;
 import io.batondb.protocol.message.Subscribe;
 import io.batondb.protocol.message.TimeRepairRequest;
 import io.batondb.protocol.message.TopologyNotice;
@@ -118,6 +119,12 @@ final class ClientFormats {
                     WireFields.readRows(buffer),
                     WireFields.readList(buffer, ByteBuf::readLong),
                     buffer.readLong()))
+        .addJson(18, SalvageRequest.class)
+        .addBinary(
+            19,
+            SalvageRequest.Response.class,
+            PartitionFormats::writeSalvageResponse,
+            PartitionFormats::readSalvageResponse)
         .addJson(31, CutStateRequest.class)
         .addJson(32, CutStateRequest.Response.class)
         .addJson(33, ReplayCheckRequest.class)

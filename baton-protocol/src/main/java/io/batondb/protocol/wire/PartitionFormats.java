@@ -17,10 +17,12 @@ import io.batondb.protocol.message.ReadRequest;
 import io.batondb.protocol.message.ReadResponse;
 import io.batondb.protocol.message.ReplayCheckRequest;
 import io.batondb.protocol.message.ReplayRequest;
+import io.batondb.protocol.message.SalvageRequest;
 import io.batondb.protocol.message.ServerTimes;
 import io.batondb.protocol.message.WriteRequest;
 import io.batondb.protocol.message.WriteResponse;
 import io.batondb.protocol.schema.RowRange;
+import io.batondb.protocol.schema.SalvagePage;
 import io.netty.buffer.ByteBuf;
 import org.jspecify.annotations.Nullable;
 
@@ -45,6 +47,23 @@ final class PartitionFormats {
         buffer.readLong(),
         buffer.readLong(),
         Batch.readFrom(buffer, /* shareArray= */ false));
+  }
+
+  static void writeSalvageResponse(SalvageRequest.Response response, ByteBuf buffer) {
+    WireFields.writeRows(response.page().rows(), buffer);
+    WireFields.writeNullable(response.page().gapKey(), buffer, WireFields::writeBytes);
+    WireFields.writeNullable(response.page().nextKey(), buffer, WireFields::writeBytes);
+    buffer.writeLong(response.position()).writeLong(response.timeMillis());
+  }
+
+  static SalvageRequest.Response readSalvageResponse(ByteBuf buffer) {
+    return new SalvageRequest.Response(
+        new SalvagePage(
+            WireFields.readRows(buffer),
+            WireFields.readNullable(buffer, WireFields::readBytes),
+            WireFields.readNullable(buffer, WireFields::readBytes)),
+        buffer.readLong(),
+        buffer.readLong());
   }
 
   static void writeReplayRequest(ReplayRequest request, ByteBuf buffer) {

@@ -60,8 +60,7 @@ final class PageReader {
     }
   }
 
-  private PageReader(
-      ReadQueue.Read read, KeyInterval interval, RowSources sources, RowSources.Mode mode) {
+  PageReader(ReadQueue.Read read, KeyInterval interval, RowSources sources, RowSources.Mode mode) {
     this.sources = sources;
     this.mode = mode;
     query = read.query();
@@ -152,7 +151,7 @@ final class PageReader {
   }
 
   /** Returns the winning mutation of the next key that has one. It is valid until the next call. */
-  private @Nullable StoredRow findNextRow() throws RocksDBException {
+  @Nullable StoredRow findNextRow() throws RocksDBException {
     while (moveToNextKey()) {
       StoredRow winner = null;
       for (RowCursor cursor : currentCursors) {

@@ -1,9 +1,11 @@
 package io.batondb.storage.rows;
 
 import io.batondb.core.port.RowQuery;
+import io.batondb.core.port.SalvageQuery;
 import io.batondb.protocol.Batcher;
 import io.batondb.protocol.Limits;
 import io.batondb.protocol.schema.RowPage;
+import io.batondb.protocol.schema.SalvagePage;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -27,6 +29,7 @@ final class ReadQueue {
   private final Workers workers;
   private final DamagedSegments damagedSegments;
   private final Batcher<Read> batcher;
+  private final Executor pool;
 
   /**
    * A read that holds a reference to {@code segment}, {@code files} and {@code buffers} until its
@@ -61,6 +64,7 @@ final class ReadQueue {
   ReadQueue(Workers workers, DamagedSegments damagedSegments, Executor pool, int maxBatchSize) {
     this.damagedSegments = damagedSegments;
     this.workers = workers;
+    this.pool = pool;
     batcher =
         new Batcher<>(
             workers::runOnOwner,
@@ -73,10 +77,31 @@ final class ReadQueue {
    * already queued.
    */
   void submitRead(Read read) {
+    retainSources(read);
+    batcher.add(read, 1);
+  }
+
+  private static void retainSources(Read read) {
     read.segment().retain();
     read.files().retain();
     read.buffers().forEach(Shared::retain);
-    batcher.add(read, 1);
+  }
+
+  /**
+   * Runs a {@link SalvageReader}, and calls {@code onRead} instead of a callback of {@code read}.
+   */
+  void submitSalvage(Read read, SalvageQuery salvage, Consumer<SalvagePage> onRead) {
+    retainSources(read);
+    pool.execute(
+        workers.guardTask(() -> {
+          SalvagePage page = new SalvageReader(read, salvage.toKey()).readPage(salvage.fromKey());
+          workers.runOnOwner(() -> {
+            read.buffers().forEach(Shared::release);
+            read.files().release();
+            read.segment().release();
+            onRead.accept(page);
+          });
+        }));
   }
 
   private void readPages(List<Read> reads)

@@ -5,8 +5,12 @@ import io.batondb.core.port.RowBatch;
 import io.batondb.core.port.RowQuery;
 import io.batondb.core.port.RowStore;
 import io.batondb.core.port.RowStoreMetrics;
+import io.batondb.core.port.SalvageQuery;
+import io.batondb.protocol.Limits;
 import io.batondb.protocol.schema.RowBlock;
 import io.batondb.protocol.schema.RowPage;
+import io.batondb.protocol.schema.RowRange;
+import io.batondb.protocol.schema.SalvagePage;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Collections;
@@ -206,6 +210,23 @@ public final class RocksRowStore implements RowStore, AutoCloseable {
     return !damaged.isEmpty()
         && catalog.getSegments(keyspace).values().stream()
             .anyMatch(segment -> damaged.contains(segment.get().getId()));
+  }
+
+  @Override
+  public void salvagePage(int keyspace, SalvageQuery salvage, Consumer<SalvagePage> onRead) {
+    Shared<Segment> segment = catalog.getSegments(keyspace).get(salvage.tableId());
+    if (segment == null) {
+      workers.runOnOwner(() -> onRead.accept(SalvagePage.EMPTY));
+      return;
+    }
+    var query =
+        new RowQuery(
+            salvage.tableId(), RowRange.ALL, Limits.MAX_PAGE_ROWS, false, salvage.retention());
+    scans.submitSalvage(
+        new ReadQueue.Read(
+            segment, pipeline.getView(), segment.get().getBuffers(), query, _ -> {}, () -> {}),
+        salvage,
+        onRead);
   }
 
   private void submitRead(ReadQueue.Read read) {

@@ -18,6 +18,7 @@ import io.batondb.verification.simulation.operator.ForkResolver;
 import io.batondb.verification.simulation.operator.RandomOperator;
 import io.batondb.verification.simulation.operator.RecoveryOperator;
 import io.batondb.verification.simulation.runtime.EventQueue;
+import io.batondb.verification.simulation.workload.LoadOrderWorkload;
 import io.batondb.verification.simulation.workload.LoadWorkload;
 import java.time.Duration;
 import java.util.List;
@@ -108,7 +109,7 @@ public final class RandomScenario {
       faults.enableFlushBacklogs();
     }
     if (events.drawChance(0.3)) {
-      loseTail(simulation, events);
+      loseTail(simulation, events, accidents.containsAll(Accident.CATALOG.getFaults()));
     }
     if (!accidents.isEmpty()) {
       new ForkResolver(simulation.getDeployment(), simulation.getHistory()).start();
@@ -150,15 +151,23 @@ public final class RandomScenario {
 
   /**
    * Forces a failover with a long tail, so that the faults that follow meet its export and its
-   * rewind.
+   * rewind. If {@code abandonsLoads}, the tail has chunks that only a replay restores.
    */
-  private static void loseTail(Simulation simulation, EventQueue events) {
+  private static void loseTail(Simulation simulation, EventQueue events, boolean abandonsLoads) {
+    LoadOrderWorkload loads =
+        abandonsLoads ? new LoadOrderWorkload(simulation.getDeployment()) : null;
+    if (loads != null) {
+      simulation.runUntil("a load had saved a chunk", loads::hasSavedChunk);
+    }
     simulation.runFor(events.drawDuration(10, 3000));
     Scheduler.Cancellable cut =
         simulation
             .getNetwork()
             .block(simulation.getDeployment().selectReplicationLink().restrictToLane(Lane.STREAM));
     simulation.runFor(events.drawDuration(500, 6000));
+    if (loads != null) {
+      var _ = loads.stop();
+    }
     CompletableFuture<RoleChange> failover = simulation.getOperator().startFailover(true);
     simulation.runUntil(
         "the failover had begun",

@@ -27,6 +27,7 @@ import io.batondb.protocol.message.ProducerId;
 import io.batondb.protocol.message.ReadRequest;
 import io.batondb.protocol.message.ReplayCheckRequest;
 import io.batondb.protocol.message.ReplayRequest;
+import io.batondb.protocol.message.SalvageRequest;
 import io.batondb.protocol.message.WriteRequest;
 import io.batondb.protocol.runtime.Connection;
 import io.batondb.protocol.runtime.ConnectionListener;
@@ -68,6 +69,7 @@ abstract class TlsPermissionCases {
     requests.put(new AdminRequest.GetStatus(), Permission.MONITOR);
     requests.put(
         new ReadRequest(0, 0, missingTable, Consistency.STALE, RowRange.ALL, 1), Permission.READ);
+    requests.put(new SalvageRequest(0, missingTable, new byte[0], null), Permission.READ);
     requests.put(new LookupRequest(0, missingTable, List.of()), Permission.READ);
     requests.put(
         new CheckpointRead(0, 0, missingTable, RowRange.ALL, 1, true, false), Permission.READ);

@@ -7,6 +7,7 @@ import io.batondb.cli.local.Site;
 import io.batondb.protocol.Receipt;
 import io.batondb.protocol.cluster.LossReport;
 import io.batondb.protocol.cluster.PairStatus;
+import io.batondb.protocol.cluster.Problem;
 import io.batondb.protocol.message.AdminRequest;
 import io.batondb.server.rolestore.RoleStoreCopyFile;
 import io.batondb.verification.process.workload.RecordingClient;
@@ -14,11 +15,15 @@ import io.batondb.verification.simulation.workload.RowKey;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** Runs the commands of the runbook's last resorts, as they are printed there. */
 class RunbookProcessTest extends ProcessTestBase {
@@ -77,6 +82,69 @@ class RunbookProcessTest extends ProcessTestBase {
     assertThat(reports).allSatisfy(report -> assertThat(kept).noneMatch(report::isLost));
     assertThat(lost).allMatch(reports.getLast()::isLost);
     assertThat(reports.getLast().lostRowCount()).isEqualTo(lost.size());
+  }
+
+  @Test
+  void everyRowIsSalvagedFromReplicasWithDifferentDamage(@TempDir Path fileDirectory)
+      throws Exception {
+    commands
+        .run(
+            "table create parcels --columns id:bigint,hop:bigint,data:blob --partition-key id --sort-key hop")
+        .requireStatus(ExitStatus.OK);
+    int partition = commands.run("put parcels id=1 hop=0").parseJson().get("partition").asInt();
+    Path input =
+        Files.write(
+            fileDirectory.resolve("input.jsonl"),
+            IntStream.range(0, 1500).mapToObj(RunbookProcessTest::createLargeRow).toList());
+    commands.run("load parcels " + input).requireStatus(ExitStatus.OK);
+    damageEveryServer();
+
+    String asOf = "";
+    for (String line : readSection("Every copy is damaged")) {
+      CommandResult result =
+          runLine(
+              line.replace("scans-0.jsonl", fileDirectory.resolve("salvaged.jsonl").toString())
+                  .replace(" scans ", " parcels ")
+                  .replace("--partition 0", "--partition " + partition)
+                  .replace("--as-of TIME", "--as-of " + asOf));
+      asOf = result.parseJson().path("asOf").asText(asOf);
+    }
+
+    deployment.waitUntilHealthy();
+    assertThat(
+            commands
+                .run("export parcels")
+                .parseJson()
+                .valueStream()
+                .map(row -> row.toString().hashCode()))
+        .containsExactlyInAnyOrderElementsOf(
+            Files.readAllLines(input).stream().map(String::hashCode).toList());
+  }
+
+  private static String createLargeRow(int hop) {
+    var data = new byte[16 << 10];
+    new SplittableRandom(hop).nextBytes(data);
+    return "{\"id\":1,\"hop\":%d,\"data\":\"%s\"}"
+        .formatted(hop, Base64.getEncoder().encodeToString(data));
+  }
+
+  /** Flips a bit in another block on each server, and waits until all have found it. */
+  private void damageEveryServer() throws Exception {
+    String[] servers = {"east-1", "east-2", "east-3", "west-1", "west-2", "west-3"};
+    for (int index = 0; index < servers.length; index++) {
+      var disk = new Disk(deployment, servers[index]);
+      deployment.waitUntil("the rows were in files", () -> !disk.listLargeRowFiles().isEmpty());
+      Disk.flipBit(disk.listLargeRowFiles().getFirst(), (index + 1L) * (64 << 10));
+    }
+    deployment.waitUntil(
+        "every replica was damaged",
+        () -> {
+          commands.run("verify --timeout 3s --rate 10000000");
+          return deployment.getSession().getStatus().problems().stream()
+                  .filter(problem -> problem.kind() == Problem.Kind.DAMAGED_REPLICA)
+                  .count()
+              == servers.length;
+        });
   }
 
   @Test
@@ -174,18 +242,25 @@ class RunbookProcessTest extends ProcessTestBase {
                 .allMatch(PairStatus.ServerStatus::roleStoreConnected));
   }
 
-  /**
-   * Runs the first code block under {@code heading}. A comment may name another exit status than 0.
-   */
   private void runSection(String heading) throws Exception {
+    for (String line : readSection(heading)) {
+      runLine(line);
+    }
+  }
+
+  /** Returns the first code block under {@code heading}. */
+  private static List<String> readSection(String heading) throws Exception {
     Matcher block =
         Pattern.compile("# " + Pattern.quote(heading) + "\n.*?```sh\n(.*?)```", Pattern.DOTALL)
             .matcher(Files.readString(RUNBOOK));
     assertThat(block.find()).as("the runbook has the section '%s'", heading).isTrue();
-    for (String line : block.group(1).lines().toList()) {
-      commands
-          .run(line.replaceFirst("^baton ", "").replaceFirst(" *#.*", ""))
-          .requireStatus(line.contains("exit 3") ? ExitStatus.ROLES_UNCHANGED : ExitStatus.OK);
-    }
+    return block.group(1).lines().toList();
+  }
+
+  /** A comment may name another exit status than 0. */
+  private CommandResult runLine(String line) throws Exception {
+    return commands
+        .run(line.replaceFirst("^baton ", "").replaceFirst(" *#.*", ""))
+        .requireStatus(line.contains("exit 3") ? ExitStatus.ROLES_UNCHANGED : ExitStatus.OK);
   }
 }

@@ -11,6 +11,7 @@ import io.batondb.core.partition.log.Keyspaces;
 import io.batondb.core.partition.log.LogTrimmer;
 import io.batondb.core.partition.read.CheckpointSnapshots;
 import io.batondb.core.partition.read.ReadPath;
+import io.batondb.core.partition.read.SalvageRead;
 import io.batondb.core.partition.replication.RemoteLeader;
 import io.batondb.core.partition.snapshot.SnapshotFetcher;
 import io.batondb.core.partition.snapshot.SnapshotSender;
@@ -26,6 +27,7 @@ import io.batondb.protocol.message.ReadRequest;
 import io.batondb.protocol.message.ReplayCheckRequest;
 import io.batondb.protocol.message.ReplayRequest;
 import io.batondb.protocol.message.RestoreRowsRequest;
+import io.batondb.protocol.message.SalvageRequest;
 import io.batondb.protocol.message.TimeRepairRequest;
 import io.batondb.protocol.message.WriteRequest;
 import io.batondb.raft.Membership;
@@ -126,6 +128,7 @@ public final class Replica implements PendingCheckpoint.Source {
       case ReplayRequest replay -> writePath.handleReplay(replay, responder);
       case ReplayCheckRequest check -> readPath.handleReplayCheck(check, responder);
       case LookupRequest lookup -> readPath.handleLookup(lookup, responder);
+      case SalvageRequest salvage -> SalvageRead.handleRequest(context, log, salvage, responder);
       case CutStateRequest cut -> readPath.handleCutStateRead(cut.pageIndex(), responder);
     }
     requestFlush();

@@ -2,11 +2,14 @@ package io.batondb.verification.simulation.storage;
 
 import io.batondb.core.port.Retention;
 import io.batondb.core.port.RowQuery;
+import io.batondb.core.port.SalvageQuery;
 import io.batondb.protocol.Limits;
 import io.batondb.protocol.schema.RowBlock;
 import io.batondb.protocol.schema.RowKeys;
 import io.batondb.protocol.schema.RowPage;
 import io.batondb.protocol.schema.RowRange;
+import io.batondb.protocol.schema.SalvagePage;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -79,6 +82,29 @@ final class PartitionRows {
       }
     }
     return new RowPage(page.build(), null, positions);
+  }
+
+  /** Simulated damage covers a whole table. */
+  SalvagePage salvagePage(SalvageQuery salvage) {
+    if (isDamaged(salvage.tableId())) {
+      return new SalvagePage(RowBlock.EMPTY, salvage.fromKey(), null);
+    }
+    var page = new RowBlock.Builder();
+    for (StoredRow stored : selectRows(salvage.tableId(), RowRange.ALL)) {
+      StoredRow row = stored.applyRetention(salvage.retention());
+      byte[] key =
+          ByteBuffer.allocate(Long.BYTES + stored.key().length)
+              .putLong(RowKeys.hashPartitionKey(stored.key(), 0))
+              .put(stored.key())
+              .array();
+      if (row != null
+          && row.value() != null
+          && Arrays.compareUnsigned(key, salvage.fromKey()) >= 0
+          && (salvage.toKey() == null || Arrays.compareUnsigned(key, salvage.toKey()) < 0)) {
+        page.add(row.key(), row.value(), row.version());
+      }
+    }
+    return new SalvagePage(page.build(), null, null);
   }
 
   private List<StoredRow> selectRows(int tableId, RowRange range) {

@@ -5,9 +5,11 @@ import io.batondb.core.port.RowBatch;
 import io.batondb.core.port.RowQuery;
 import io.batondb.core.port.RowStore;
 import io.batondb.core.port.RowStoreMetrics;
+import io.batondb.core.port.SalvageQuery;
 import io.batondb.protocol.Limits;
 import io.batondb.protocol.schema.RowBlock;
 import io.batondb.protocol.schema.RowPage;
+import io.batondb.protocol.schema.SalvagePage;
 import io.batondb.verification.simulation.runtime.SimulatedProcess;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -121,6 +123,12 @@ public final class SimulatedRowStore implements RowStore {
   @Override
   public boolean isDamaged(int keyspace) {
     return detectedKeyspaces.contains(keyspace) && memory.getRows(keyspace).isDamaged();
+  }
+
+  @Override
+  public void salvagePage(int keyspace, SalvageQuery salvage, Consumer<SalvagePage> onRead) {
+    SalvagePage page = memory.getRows(keyspace).salvagePage(salvage);
+    process.execute(() -> onRead.accept(page));
   }
 
   /** Flips a bit in the files of one table. The next read or a later checkpoint detects it. */

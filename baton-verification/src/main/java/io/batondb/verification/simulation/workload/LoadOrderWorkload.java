@@ -183,6 +183,10 @@ public final class LoadOrderWorkload implements SideWorkload {
     return futuresByChunkCount.computeIfAbsent(chunkCount, _ -> new CompletableFuture<>());
   }
 
+  public boolean hasSavedChunk() {
+    return savedChunkCount > 0;
+  }
+
   @Override
   public CompletableFuture<?> stop() {
     stopped = true;
