@@ -53,16 +53,18 @@ def measure_process(process):
 class LocalPair:
     @classmethod
     @contextlib.contextmanager
-    def open_deployment(cls, parser, *up_options):
+    def open_deployment(cls, parser, *up_options, **defaults):
         """Adds the deployment's options to parser, and yields a running deployment."""
         parser.add_argument("--heap-mebibytes", type=int, default=512, help="the heap of each server")
         parser.add_argument("--base-port", type=int, default=7100)
         parser.add_argument("--directory", type=Path, help="keeps the data, logs and class histograms in this new directory")
+        parser.add_argument("--partitions", type=int, default=16)
+        parser.set_defaults(**defaults)
         options = parser.parse_args()
         with tempfile.TemporaryDirectory() as directory:
             pair = cls(options.directory or Path(directory), options)
             try:
-                pair.start_deployment(*up_options)
+                pair.start_deployment("--partitions", options.partitions, *up_options)
                 yield pair
             finally:
                 pair.run_local("down")
@@ -134,15 +136,17 @@ class LocalPair:
     def drop_table(self, table):
         self.run_baton("table", "drop", table, "--confirm", table)
 
+    def fetch_metrics(self, process):
+        with contextlib.closing(self.create_connection(process)) as connection:
+            connection.request("GET", "/metrics")
+            return connection.getresponse().read().decode()
+
     def measure_node(self, process):
         sample = measure_process(process)
         if process["httpUrl"]:
             sample["native_bytes"] = sample.pop("resident_bytes") - self.options.heap_mebibytes * MEBIBYTE
-            connection = self.create_connection(process)
-            connection.request("GET", "/metrics")
-            for resource, gauge, value in SERVER_GAUGES.findall(connection.getresponse().read().decode()):
+            for resource, gauge, value in SERVER_GAUGES.findall(self.fetch_metrics(process)):
                 sample[resource or gauge] = int(float(value))
-            connection.close()
         return sample
 
     def measure_nodes(self):

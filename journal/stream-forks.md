@@ -46,7 +46,14 @@ epoch at every unconfirmed restart would separate them, and that restart would t
 that an earlier stream can have reached: the later of the branch's time and the last load's version, plus 5 s for an inbound row and 5 s for one wrong clock.
 
 Only the last branch counts. A range from the fork on would hide the writes that a second restore has lost, which neither cluster has.
-After `recover` or a damaged last batch, the kept side has its own epoch, and the range needs no margin. A failover that resolves a fork has no such range.
+After `recover` or a damaged last batch, the kept side has its own epoch, and the range needs no margin. A failover that resolves a fork had no such range, so it reported every write since the backup. Its kept side is the earlier one, and the lost side's
+history has the time of its first branch. The range ends 5 s before that time, and at most 1 s after the kept stream's last record, because a second restore
+can share versions that are ahead of the time. The kept side's own history was not enough: it has the start of each branch, but not its end.
+What stays ambiguous is `MAY_BE_LOST`.
+
+Longer messages shifted two seeds of `ForkScenarioTest` onto older faults. A Standby kept the error of its last mismatch after its promotion, which blocked
+every switchover. A Standby whose stream had stopped released its log after 30 s, before the fork was recorded, and then exported nothing. It now
+keeps its last records while none arrive. Rows that had left its log earlier are still not exported; that needs an export from the row store.
 
 The audit had read that an unreachable Standby's rows are never exported after such a repair. `StandbyTailScenarioTest` could not reproduce that, also
 beyond the log's budget: the returning Standby reveals a fork, and its resolution exports every row. Only the repair's own report has no export.

@@ -8,6 +8,7 @@ import io.batondb.protocol.OutcomeUnknownException;
 import io.batondb.protocol.Receipt;
 import io.batondb.protocol.SlowWrite;
 import io.batondb.protocol.cluster.LossReport;
+import io.batondb.protocol.cluster.LossStatus;
 import io.batondb.protocol.cluster.PairStatus;
 import io.batondb.protocol.cluster.RoleRecord;
 import io.batondb.protocol.runtime.Scheduler;
@@ -231,18 +232,24 @@ public final class BatonClient implements AutoCloseable {
 
   /**
    * Returns the reports of all forced failovers before this call, the oldest first. It needs an
-   * Active. A write is lost if {@link LossReport#isLost} is true for any of them.
+   * Active. A write has the highest {@link LossReport#getLossStatus} of any of them. Once reports
+   * have been deleted, the first one is {@linkplain LossReport#isRetired a placeholder} for those.
    */
   public List<LossReport> getLossReports() {
     return dispatcher.call(prepareCall(core::getLossReports));
   }
 
   /**
-   * Returns whether a forced failover has lost the write of {@code receipt}. For many receipts, use
+   * Returns whether the write of {@code receipt} is lost or may be lost. For many receipts, use
    * {@link #getLossReports}.
    */
   public boolean isLost(Receipt receipt) {
     return dispatcher.call(prepareCall(() -> core.isLost(receipt)));
+  }
+
+  /** Like {@link #isLost}, but tells a lost write from one that may have survived. */
+  public LossStatus getLossStatus(Receipt receipt) {
+    return dispatcher.call(prepareCall(() -> core.getLossStatus(receipt)));
   }
 
   /**

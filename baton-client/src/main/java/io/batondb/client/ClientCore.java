@@ -5,6 +5,7 @@ import io.batondb.producer.WriteTracer;
 import io.batondb.protocol.BatonException;
 import io.batondb.protocol.Receipt;
 import io.batondb.protocol.cluster.LossReport;
+import io.batondb.protocol.cluster.LossStatus;
 import io.batondb.protocol.cluster.PairStatus;
 import io.batondb.protocol.cluster.PairView;
 import io.batondb.protocol.cluster.RoleRecord;
@@ -313,7 +314,11 @@ public final class ClientCore {
   }
 
   public CompletableFuture<Boolean> isLost(Receipt receipt) {
-    return getLossReports().thenApply(reports -> losses.isLost(reports, receipt));
+    return getLossReports().thenApply(reports -> LossTracker.isLost(reports, receipt));
+  }
+
+  public CompletableFuture<LossStatus> getLossStatus(Receipt receipt) {
+    return getLossReports().thenApply(reports -> LossTracker.getLossStatus(reports, receipt));
   }
 
   public Scheduler.Cancellable addLossListener(Consumer<LossReport> listener) {

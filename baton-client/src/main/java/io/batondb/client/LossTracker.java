@@ -3,10 +3,9 @@ package io.batondb.client;
 import io.batondb.producer.Destination;
 import io.batondb.producer.Router;
 import io.batondb.protocol.BatonException;
-import io.batondb.protocol.ErrorCode;
-import io.batondb.protocol.Limits;
 import io.batondb.protocol.Receipt;
 import io.batondb.protocol.cluster.LossReport;
+import io.batondb.protocol.cluster.LossStatus;
 import io.batondb.protocol.cluster.PairView;
 import io.batondb.protocol.cluster.RoleRecord;
 import io.batondb.protocol.cluster.Transition;
@@ -16,7 +15,9 @@ import io.batondb.protocol.message.CursorRequest;
 import io.batondb.protocol.message.CursorResponse;
 import io.batondb.protocol.message.ProducerId;
 import io.batondb.protocol.runtime.Scheduler;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -56,18 +57,17 @@ final class LossTracker {
   }
 
   /** Throws NOT_FOUND if only a retired report could tell. */
-  boolean isLost(List<LossReport> reports, Receipt receipt) {
-    boolean lost = reports.stream().anyMatch(report -> report.isLost(receipt));
-    if (!lost && receipt.epoch() < getRoles().retiredLossEpoch()) {
-      throw new BatonException(
-          ErrorCode.NOT_FOUND,
-          "the receipt has epoch=%d, and the loss report of epoch=%d was retired after %d later ones; read the row instead"
-              .formatted(
-                  receipt.epoch(),
-                  getRoles().retiredLossEpoch(),
-                  Limits.RETAINED_LOSS_REPORT_COUNT));
-    }
-    return lost;
+  static boolean isLost(List<LossReport> reports, Receipt receipt) {
+    return reports.stream()
+        .sorted(Comparator.comparing(LossReport::isRetired))
+        .anyMatch(report -> report.isLost(receipt));
+  }
+
+  static LossStatus getLossStatus(List<LossReport> reports, Receipt receipt) {
+    return reports.stream()
+        .map(report -> report.getLossStatus(receipt))
+        .max(Comparator.naturalOrder())
+        .orElse(LossStatus.NOT_LOST);
   }
 
   private RoleRecord getRoles() {
@@ -79,9 +79,18 @@ final class LossTracker {
    * report.
    */
   private static List<Long> listLossEpochs(RoleRecord roles) {
-    var epochs = new ArrayList<>(roles.lossEpochs());
+    List<Long> epochs = listStoredEpochs(roles);
     if (roles.hasTransition(Transition.Kind.FAILOVER) && roles.getActive() != null) {
       epochs.add(roles.epoch());
+    }
+    return epochs;
+  }
+
+  /** Begins with the epoch of the last retired report, if there is one. */
+  private static List<Long> listStoredEpochs(RoleRecord roles) {
+    var epochs = new ArrayList<>(roles.lossEpochs());
+    if (roles.retiredLossEpoch() > 0) {
+      epochs.add(0, roles.retiredLossEpoch());
     }
     return epochs;
   }
@@ -103,7 +112,7 @@ final class LossTracker {
           fetchRemainingReports(epochs, reports, deadlineNanos, result);
         },
         failure -> {
-          if (epochs.get(0) <= getRoles().retiredLossEpoch()) {
+          if (epochs.get(reports.size()) <= getRoles().retiredLossEpoch()) {
             fetchRemainingReports(
                 listLossEpochs(getRoles()), new ArrayList<>(), deadlineNanos, result);
           } else {
@@ -117,6 +126,11 @@ final class LossTracker {
       long deadlineNanos,
       Consumer<LossReport> onReport,
       Consumer<BatonException> onFailure) {
+    if (epoch <= getRoles().retiredLossEpoch()) {
+      return router
+          .getScheduler()
+          .schedule(Duration.ZERO, () -> onReport.accept(LossReport.forRetired(epoch)));
+    }
     return router.call(
         Destination.ANY_SERVER,
         new AdminRequest.GetLossReport(epoch, false),
@@ -154,7 +168,7 @@ final class LossTracker {
     void handleView(PairView view) {
       if (view.roles().version() != roleVersion) {
         roleVersion = view.roles().version();
-        finalityByEpoch.keySet().removeIf(epoch -> epoch <= view.roles().retiredLossEpoch());
+        finalityByEpoch.keySet().removeIf(epoch -> epoch < view.roles().retiredLossEpoch());
         if (call != null) {
           call.cancel();
         }
@@ -164,7 +178,7 @@ final class LossTracker {
 
     private void fetchReportAfter(long previousEpoch) {
       call =
-          getRoles().lossEpochs().stream()
+          listStoredEpochs(getRoles()).stream()
               .filter(epoch -> epoch > previousEpoch && !finalityByEpoch.getOrDefault(epoch, false))
               .findFirst()
               .map(epoch ->

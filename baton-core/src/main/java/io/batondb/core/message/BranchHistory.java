@@ -80,6 +80,17 @@ public record BranchHistory(long startPosition, List<Branch> branches) {
   }
 
   /**
+   * Returns a lower bound of the versions of the client writes after {@code position}, or 0. A
+   * branch after {@code nowMillis} gives none, because a time repair may have followed it.
+   *
+   * @param skewMicros how far the clock of a later leader may be behind
+   */
+  public long getMinVersionAfter(long position, long nowMillis, long skewMicros) {
+    long minVersion = getBranchTimeMillis(position + 1) * 1000 - skewMicros;
+    return minVersion > nowMillis * 1000 ? 0 : Math.max(0, minVersion);
+  }
+
+  /**
    * Returns a non-zero id of the branch of {@code position}. Two streams that have parted before
    * that position have different ids.
    */

@@ -13,8 +13,15 @@ import org.jspecify.annotations.Nullable;
  * @param epoch the latest epoch in which the partition may have acknowledged a write that it lacks
  * @param sharedPosition for a fork, a position up to which the streams of both clusters are equal
  * @param remotePosition the highest position that the other cluster had, or knew to be committed
+ * @param minRemoteVersion for a fork, a lower bound of the versions of the other cluster's client
+ *     writes after {@code sharedPosition}, or 0
  */
-public record Suspension(Kind kind, long epoch, long sharedPosition, long remotePosition) {
+public record Suspension(
+    Kind kind, long epoch, long sharedPosition, long remotePosition, long minRemoteVersion) {
+  public Suspension(Kind kind, long epoch, long sharedPosition, long remotePosition) {
+    this(kind, epoch, sharedPosition, remotePosition, 0);
+  }
+
   /** The ordinal is stored on disk, so constants are only ever appended. */
   public enum Kind {
     /** The log may lack committed records. It takes what the other cluster has. */
@@ -45,11 +52,13 @@ public record Suspension(Kind kind, long epoch, long sharedPosition, long remote
       return this;
     }
     Suspension stricter = kind == Kind.POSSIBLE_LOSS || current.isFork() ? current : this;
+    long mergedPosition = limitCut(current.limitCut(stricter.sharedPosition));
     return new Suspension(
         stricter.kind,
         Math.max(epoch, current.epoch),
-        limitCut(current.limitCut(stricter.sharedPosition)),
-        Math.max(remotePosition, current.remotePosition));
+        mergedPosition,
+        Math.max(remotePosition, current.remotePosition),
+        mergedPosition == stricter.sharedPosition ? stricter.minRemoteVersion : 0);
   }
 
   /** Returns whether {@code report} has told the clients of everything that may be lost. */
@@ -69,11 +78,16 @@ public record Suspension(Kind kind, long epoch, long sharedPosition, long remote
         .writeByte(kind.ordinal())
         .writeLong(epoch)
         .writeLong(sharedPosition)
-        .writeLong(remotePosition);
+        .writeLong(remotePosition)
+        .writeLong(minRemoteVersion);
   }
 
   public static Suspension readFrom(ByteBuf input) {
     return new Suspension(
-        Kind.values()[input.readByte()], input.readLong(), input.readLong(), input.readLong());
+        Kind.values()[input.readByte()],
+        input.readLong(),
+        input.readLong(),
+        input.readLong(),
+        input.readLong());
   }
 }

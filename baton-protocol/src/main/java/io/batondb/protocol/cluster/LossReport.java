@@ -3,6 +3,8 @@ package io.batondb.protocol.cluster;
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import io.batondb.protocol.BatonException;
+import io.batondb.protocol.ErrorCode;
+import io.batondb.protocol.Limits;
 import io.batondb.protocol.Message;
 import io.batondb.protocol.Receipt;
 import java.util.Collections;
@@ -37,6 +39,9 @@ public record LossReport(
   /** Keeps a report within the role store's limit, however many loads were abandoned. */
   public static final int MAX_OPEN_LOAD_COUNT = 10_000;
 
+  /** How far a version may be after the time of its record without counting as ahead of it. */
+  private static final long MAX_RECORD_MILLIS = 1000;
+
   /**
    * The lost positions of one partition: above {@code cutPosition}, up to {@code lastPosition}.
    *
@@ -51,6 +56,8 @@ public record LossReport(
    *     has a higher one, even if a cluster that was restored from a backup has given it a lower
    *     position.
    * @param kept the writes above the cut that have survived the resolution of a fork, or null
+   * @param lastKeptPosition the highest position at which a write above the cut may have survived,
+   *     or null if none has
    */
   public record Range(
       int partition,
@@ -61,7 +68,8 @@ public record LossReport(
       boolean hasInboundLinks,
       @Nullable Long lastPosition,
       @Nullable Long cutVersion,
-      @Nullable KeptWrites kept) {
+      @Nullable KeptWrites kept,
+      @Nullable Long lastKeptPosition) {
 
     /** Creates a range in which no write has survived. */
     public Range(
@@ -82,6 +90,7 @@ public record LossReport(
           hasInboundLinks,
           lastPosition,
           cutVersion,
+          null,
           null);
     }
 
@@ -95,7 +104,52 @@ public record LossReport(
       return cutPosition != Long.MAX_VALUE;
     }
 
+    /**
+     * Lowers the cut of a failover to {@code forkPosition}. Up to the old cut, both streams have
+     * issued receipts, and only their versions tell them apart.
+     *
+     * @param minLostVersion a lower bound of the lost stream's versions after the fork, or 0
+     */
+    public Range withFork(long forkPosition, long minLostVersion) {
+      if (forkPosition >= cutPosition) {
+        return this;
+      }
+      KeptWrites keptWrites = kept;
+      if (lastKeptPosition == null && cutVersion != null && minLostVersion > 0) {
+        // A stream that a second restore has lost may share the versions that are ahead of the
+        // time.
+        long maxVersion = Math.min(cutVersion, (cutTimeMillis + MAX_RECORD_MILLIS) * 1000);
+        keptWrites = new KeptWrites(null, cutPosition, 0, Math.min(maxVersion, minLostVersion - 1));
+      }
+      return new Range(
+          partition,
+          forkPosition,
+          cutTimeMillis,
+          knownPosition,
+          activationVersion,
+          hasInboundLinks,
+          lastPosition,
+          cutVersion,
+          keptWrites,
+          lastKeptPosition == null ? cutPosition : lastKeptPosition);
+    }
+
+    private LossStatus getLossStatus(Receipt receipt) {
+      boolean aboveCutVersion = cutVersion != null && receipt.version() > cutVersion;
+      if ((kept != null && kept.contains(receipt))
+          || (receipt.position() <= cutPosition && !aboveCutVersion)) {
+        return LossStatus.NOT_LOST;
+      }
+      boolean mayBeKept =
+          lastKeptPosition != null
+              && (lastKeptPosition == Long.MAX_VALUE
+                  || (receipt.position() <= lastKeptPosition && !aboveCutVersion));
+      return mayBeKept ? LossStatus.MAY_BE_LOST : LossStatus.LOST;
+    }
+
     private Range withTail(Tail tail) {
+      Range forked =
+          tail.forkPosition() == null ? this : withFork(tail.forkPosition(), tail.minForkVersion());
       return new Range(
           partition,
           tail.forkPosition() == null ? cutPosition : tail.forkPosition(),
@@ -105,15 +159,21 @@ public record LossReport(
           hasInboundLinks,
           tail.lastPosition(),
           cutVersion,
-          kept);
+          forked.kept,
+          forked.lastKeptPosition);
     }
   }
 
-  /** The receipts that only the kept side of a fork can have issued. All bounds are inclusive. */
-  public record KeptWrites(long epoch, long lastPosition, long minVersion, long maxVersion) {
+  /**
+   * The receipts that only the kept side of a fork can have issued. All bounds are inclusive.
+   *
+   * @param epoch null for every epoch
+   */
+  public record KeptWrites(
+      @Nullable Long epoch, long lastPosition, long minVersion, long maxVersion) {
 
     private boolean contains(Receipt receipt) {
-      return receipt.epoch() == epoch
+      return (epoch == null || receipt.epoch() == epoch)
           && receipt.position() <= lastPosition
           && receipt.version() >= minVersion
           && receipt.version() <= maxVersion;
@@ -128,27 +188,53 @@ public record LossReport(
    *
    * @param forkPosition where the tail begins, if the old cluster's stream had forked before the
    *     cut
+   * @param minForkVersion a lower bound of the versions of the client writes after {@code
+   *     forkPosition}, or 0
    */
   public record Tail(
       @Nullable Long lastPosition,
       boolean exportComplete,
       List<Count> counts,
-      @Nullable Long forkPosition) {
+      @Nullable Long forkPosition,
+      long minForkVersion) {
     public Tail(@Nullable Long lastPosition, boolean exportComplete, List<Count> counts) {
-      this(lastPosition, exportComplete, counts, null);
+      this(lastPosition, exportComplete, counts, null, 0);
     }
   }
 
+  /** Returns the placeholder for all deleted reports, of which the latest had {@code epoch}. */
+  public static LossReport forRetired(long epoch) {
+    return new LossReport(epoch, "", true, null, false, List.of(), List.of(), List.of());
+  }
+
+  /** Returns whether this is the placeholder for the deleted reports, which has no partitions. */
+  @JsonIgnore
+  public boolean isRetired() {
+    return partitions.isEmpty();
+  }
+
+  /** Returns what this report says about the write that {@code receipt} acknowledged. */
+  public LossStatus getLossStatus(Receipt receipt) {
+    if (receipt.epoch() >= epoch) {
+      return LossStatus.NOT_LOST;
+    }
+    return isRetired()
+        ? LossStatus.MAY_BE_LOST
+        : partitions.get(receipt.partition()).getLossStatus(receipt);
+  }
+
   /**
-   * Returns whether the write that {@code receipt} acknowledged is lost. After a fork, this is also
-   * true of a surviving write whose receipt a lost stream may have issued too.
+   * Returns whether the write that {@code receipt} acknowledged is lost or may be lost; {@link
+   * #getLossStatus} tells which. Throws NOT_FOUND if only a deleted report could tell.
    */
   public boolean isLost(Receipt receipt) {
-    Range range = partitions.get(receipt.partition());
-    return receipt.epoch() < epoch
-        && (range.kept() == null || !range.kept().contains(receipt))
-        && (receipt.position() > range.cutPosition()
-            || (range.cutVersion() != null && receipt.version() > range.cutVersion()));
+    if (isRetired() && receipt.epoch() < epoch) {
+      throw new BatonException(
+          ErrorCode.NOT_FOUND,
+          "the receipt has epoch=%d, and the loss report of epoch=%d was retired after %d later ones; read the row instead"
+              .formatted(receipt.epoch(), epoch, Limits.RETAINED_LOSS_REPORT_COUNT));
+    }
+    return getLossStatus(receipt) != LossStatus.NOT_LOST;
   }
 
   /** Throws CONFLICT unless the lost rows have been exported. */

@@ -143,7 +143,8 @@ final class RowFiles implements AutoCloseable {
     StoreMetadata checkpointed;
     try (var readOptions = new ReadOptions().setTotalOrderSeek(true);
         RocksIterator iterator = database.newIterator(readOptions)) {
-      checkpointed = StoreMetadata.load(iterator, directory.path());
+      checkpointed =
+          StoreMetadata.load(iterator, directory.path(), Runtime.getRuntime().maxMemory());
       List<Long> checkpointedIds =
           checkpointed.segments().stream().map(StoreMetadata.SegmentEntry::segmentId).toList();
       damagedSegments.loadMarkers(checkpointedIds);

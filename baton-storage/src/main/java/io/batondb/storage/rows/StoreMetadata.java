@@ -26,6 +26,9 @@ record StoreMetadata(int openCount, List<SegmentEntry> segments, Map<Integer, by
   private static final int STATE_RECORD = 1;
   private static final int SEGMENT_ENTRY_BYTES = 2 * Integer.BYTES + Long.BYTES;
 
+  /** Cursors normally take at most a third of the heap, and buffers and queues need about half. */
+  private static final int MIN_HEAP_PER_STATE_BYTE = 2;
+
   record SegmentEntry(int keyspace, int tableId, long segmentId) {}
 
   long getFirstSegmentId() {
@@ -43,9 +46,10 @@ record StoreMetadata(int openCount, List<SegmentEntry> segments, Map<Integer, by
   /**
    * Reads the metadata through {@code iterator}, which must be in total order.
    *
-   * @throws IOException if the format version is not supported
+   * @throws IOException if the format version is not supported, or if the states do not fit into
+   *     {@code heapBytes}
    */
-  static StoreMetadata load(RocksIterator iterator, Path directory)
+  static StoreMetadata load(RocksIterator iterator, Path directory, long heapBytes)
       throws IOException, RocksDBException {
     iterator.seekToFirst();
     iterator.status();
@@ -67,19 +71,33 @@ record StoreMetadata(int openCount, List<SegmentEntry> segments, Map<Integer, by
     while (header.hasRemaining()) {
       segments.add(new SegmentEntry(header.getInt(), header.getInt(), header.getLong()));
     }
-    return new StoreMetadata(openCount, segments, loadStates(iterator));
+    return new StoreMetadata(openCount, segments, loadStates(iterator, directory, heapBytes));
   }
 
-  private static Map<Integer, byte[]> loadStates(RocksIterator iterator) throws RocksDBException {
+  private static Map<Integer, byte[]> loadStates(
+      RocksIterator iterator, Path directory, long heapBytes) throws IOException, RocksDBException {
+    long stateBytes = 0;
     Map<Integer, byte[]> states = new HashMap<>();
     for (iterator.seek(createKey(STATE_RECORD, 0)); iterator.isValid(); iterator.next()) {
       ByteBuffer key = ByteBuffer.wrap(iterator.key());
       if (key.getLong() != 0 || key.getInt() != STATE_RECORD) {
         break;
       }
-      states.put(key.getInt(), iterator.value());
+      byte[] state = iterator.value();
+      stateBytes += state.length;
+      if (stateBytes * MIN_HEAP_PER_STATE_BYTE <= heapBytes) {
+        states.put(key.getInt(), state);
+      }
     }
     iterator.status();
+    long minHeapBytes = stateBytes * MIN_HEAP_PER_STATE_BYTE;
+    if (minHeapBytes > heapBytes) {
+      // Some collectors report up to a ninth less than -Xmx.
+      throw new IOException(
+          "the producers' cursors in directory=%s take stateBytes=%d, which is too much for heapBytes=%d. Start the server with BATON_JAVA_OPTIONS=-Xmx%dm or more; its data is intact"
+              .formatted(
+                  directory, stateBytes, heapBytes, Math.ceilDiv(minHeapBytes * 9 / 8, 1 << 20)));
+    }
     return states;
   }
 

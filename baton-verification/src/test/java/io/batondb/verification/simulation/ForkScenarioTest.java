@@ -32,7 +32,7 @@ import java.util.stream.Collectors;
 /** Restored disks that pass the start-up check, so that only the streams show what is missing. */
 class ForkScenarioTest {
   /** The acknowledged writes that only west has, and those that only east has. */
-  private record Fork(List<Write> westWrites, List<Write> eastWrites) {}
+  record Fork(List<Write> westWrites, List<Write> eastWrites) {}
 
   @SeededTest
   void restoredDiskThatFormsAMajorityWithALaggingOneLosesNothing(long seed) {
@@ -424,7 +424,7 @@ class ForkScenarioTest {
     return fork;
   }
 
-  private static Fork divergeWithoutWest(Simulation simulation, ClusterBackup backup) {
+  static Fork divergeWithoutWest(Simulation simulation, ClusterBackup backup) {
     List<Write> westWrites = writeHop(simulation, 1);
     simulation.expectFork();
     // Either stream may end up as the longer one.
@@ -434,7 +434,7 @@ class ForkScenarioTest {
     return new Fork(westWrites, writeHop(simulation, 2));
   }
 
-  private static ClusterBackup createBackup(Simulation simulation, String cluster) {
+  static ClusterBackup createBackup(Simulation simulation, String cluster) {
     Scenario.writeToEveryPartition(simulation);
     simulation.runFor(Duration.ofSeconds(1));
     var backup =

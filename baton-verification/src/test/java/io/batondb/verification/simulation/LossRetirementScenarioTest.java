@@ -9,6 +9,7 @@ import io.batondb.core.control.metadata.Documents;
 import io.batondb.protocol.Limits;
 import io.batondb.protocol.Receipt;
 import io.batondb.protocol.cluster.LossReport;
+import io.batondb.protocol.cluster.LossStatus;
 import io.batondb.protocol.cluster.RoleRecord;
 import io.batondb.protocol.message.LostRow;
 import io.batondb.verification.history.History;
@@ -19,6 +20,7 @@ import io.batondb.verification.simulation.operator.Operator;
 import io.batondb.verification.simulation.runtime.EventQueue;
 import io.batondb.verification.simulation.workload.RowKey;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -58,7 +60,13 @@ class LossRetirementScenarioTest {
 
     addEmptyReport();
     events.runFor(Duration.ofSeconds(10));
-    assertThat(awaitResult(client.getLossReports())).hasSize(Limits.RETAINED_LOSS_REPORT_COUNT);
+    var deliveredReports = new ArrayList<LossReport>();
+    client.addLossListener(deliveredReports::add);
+    assertThat(awaitResult(client.getLossReports()))
+        .hasSize(Limits.RETAINED_LOSS_REPORT_COUNT + 1)
+        .startsWith(LossReport.forRetired(2))
+        .isEqualTo(deliveredReports);
+    assertThat(awaitResult(client.getLossStatus(lost))).isEqualTo(LossStatus.MAY_BE_LOST);
     assertThat(pair.getRoleStore().getDocument(Documents.getLossPath(2)).version()).isZero();
     assertThat(countExportedRows(lost.partition())).isZero();
     assertThat(HeapCensus.countElements(pair.getServers().getFirst().findNode()))

@@ -76,7 +76,9 @@ public final class LossReporter {
                 .anyMatch(earlier ->
                     earlier != null && earlier.partitions().get(partition.partition()).isAffected())
             : recovery.epoch() < report.epoch();
-    return complete ? tail : new LossReport.Tail(null, false, tail.counts(), tail.forkPosition());
+    return complete
+        ? tail
+        : new LossReport.Tail(null, false, tail.counts(), tail.forkPosition(), 0);
   }
 
   /**

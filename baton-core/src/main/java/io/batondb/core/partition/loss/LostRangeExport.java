@@ -1,5 +1,6 @@
 package io.batondb.core.partition.loss;
 
+import io.batondb.core.common.TimeSource;
 import io.batondb.core.partition.ShardContext;
 import io.batondb.core.partition.link.TargetPartition;
 import io.batondb.core.partition.log.AppliedLog;
@@ -139,7 +140,11 @@ final class LostRangeExport {
             rolledBack ? null : Math.max(cutPosition, log.getHead().position() - 1),
             complete && !rolledBack,
             counts,
-            complete && counts.isEmpty() ? null : forkPosition)
+            complete && counts.isEmpty() ? null : forkPosition,
+            log.getState()
+                .getBranches()
+                .getMinVersionAfter(
+                    cutPosition, context.getTimeMillis(), TimeSource.MAX_SKEW_MICROS))
         : null;
   }
 

@@ -25,7 +25,10 @@ public final class RecentRecords {
 
   /** Returns the position after which the log is kept. */
   public long advanceStart() {
-    if (context.getElapsedMillis(advancedAtNanos) >= INTERVAL_MILLIS) {
+    // A stream that has stopped may have forked, and its export then needs these records.
+    boolean stopped =
+        log.getHead().position() == nextStartPosition && !context.isDiskFull(log.getPartition());
+    if (!stopped && context.getElapsedMillis(advancedAtNanos) >= INTERVAL_MILLIS) {
       startPosition = nextStartPosition;
       nextStartPosition = log.getHead().position();
       advancedAtNanos = context.getNanoTime();

@@ -31,6 +31,7 @@ public final class StreamReceiver {
   private long reportedPosition;
   private long rejectedSession;
   private @Nullable String error;
+  private long errorEpoch;
 
   public StreamReceiver(
       ShardContext context,
@@ -78,7 +79,8 @@ public final class StreamReceiver {
     }
     if (tail.appendReceived(records)) {
       error = null;
-    } else if (error == null && !isAfterFailover(records.getFirst())) {
+    } else if (findError() == null && !isAfterFailover(records.getFirst())) {
+      errorEpoch = tail.getRole().epoch();
       error =
           "the other cluster's record after position=%d does not continue this stream at position=%d"
               .formatted(records.getFirst().getPreviousPosition(), tail.getPosition());
@@ -130,9 +132,9 @@ public final class StreamReceiver {
                 witness.isForked()));
   }
 
-  /** Returns why replication has stopped, or null. */
+  /** Returns why replication has stopped, or null. A promotion ends the error of a fork. */
   public @Nullable String findError() {
-    return error;
+    return errorEpoch == tail.getRole().epoch() ? error : null;
   }
 
   /**

@@ -71,7 +71,7 @@ public final class StreamWitness {
     Suspension suspension = tail.findSuspension();
     // A deposed leader sees the commits of its successor, but cannot commit this entry.
     if (missing != null && (suspension == null || suspension.epoch() < missing.epoch())) {
-      suspend(Suspension.Kind.POSSIBLE_LOSS, 0, Objects.requireNonNull(remote.findPosition()));
+      suspend(Suspension.Kind.POSSIBLE_LOSS, 0, Objects.requireNonNull(remote.findPosition()), 0);
       suspension = tail.findSuspension();
     }
     if (suspension != null) {
@@ -104,13 +104,14 @@ public final class StreamWitness {
         && coverage.isComparable(context.getCluster(), log.getHead().getPoint());
   }
 
-  private void suspend(Suspension.Kind kind, long sharedPosition, long remotePosition) {
+  private void suspend(
+      Suspension.Kind kind, long sharedPosition, long remotePosition, long minRemoteVersion) {
     if (tail.canAppend()) {
       long epoch = context.getView().getRoles().epoch();
       eraDue = context.getRole().isOwner();
       tail.appendLocal(
           new LocalCommand.Suspend(
-              new Suspension(kind, epoch, sharedPosition, remotePosition)
+              new Suspension(kind, epoch, sharedPosition, remotePosition, minRemoteVersion)
                   .mergeWith(tail.findSuspension())));
     }
   }
@@ -208,16 +209,25 @@ public final class StreamWitness {
         && other.epoch() >= tail.getRole().epoch()
         && !coverage.isReported(other)
         && coverage.hasAllReportsAfter(other.epoch())) {
-      recordFork(head, other.sharedPosition());
+      recordFork(summary, other.sharedPosition());
     } else {
       comparison.findFork(
-          summary.branches(), head.position(), head.checksum(), shared -> recordFork(head, shared));
+          summary.branches(),
+          head.position(),
+          head.checksum(),
+          shared -> recordFork(summary, shared));
     }
   }
 
-  private void recordFork(StreamPoint remoteHead, @Nullable Long sharedPosition) {
+  private void recordFork(PeerMessage.StreamSummary summary, @Nullable Long sharedPosition) {
+    StreamPoint remoteHead = summary.head();
     if (sharedPosition != null && !isForked() && isComparable(remoteHead)) {
-      suspend(Suspension.Kind.FORK, sharedPosition, remoteHead.position());
+      long minRemoteVersion =
+          summary
+              .branches()
+              .getMinVersionAfter(
+                  sharedPosition, context.getTimeMillis(), TimeSource.MAX_SKEW_MICROS);
+      suspend(Suspension.Kind.FORK, sharedPosition, remoteHead.position(), minRemoteVersion);
       updateState();
     }
   }
@@ -275,7 +285,9 @@ public final class StreamWitness {
             !head.role().fence() && head.role().position() == head.position()
                 ? log.getState().getActivation().previousClock()
                 : null,
-            isForked() ? findKeptWrites(head) : null);
+            isForked() ? findKeptWrites(head) : null,
+            // A repair also fetches the records that the other cluster offers after the report.
+            isForked() ? head.position() : Long.MAX_VALUE);
     return new SuspensionStatus(
         state == State.AWAITING_REPORT && !settled ? State.FETCHING : state,
         context.getView().getRoles().epoch(),

@@ -316,18 +316,18 @@ final class Leadership {
     PartitionState state = log.getState();
     long endPosition = state.getHead().role().position() - 1;
     Suspension suspension = log.findSuspensionAt(endPosition);
-    long cutPosition =
-        suspension != null && suspension.isFork()
-            ? Math.min(endPosition, suspension.sharedPosition())
-            : endPosition;
-    return new LossReport.Range(
-        log.getPartition(),
-        cutPosition,
-        state.getActivation().previousTimeMillis(),
-        Math.max(cutPosition, remote.getPositionBefore(state.getHead().role().epoch())),
-        state.getActivation().version(),
-        state.getCursors().getCount(ProducerId.Kind.INBOUND) > 0,
-        null,
-        state.getActivation().previousClock());
+    var range =
+        new LossReport.Range(
+            log.getPartition(),
+            endPosition,
+            state.getActivation().previousTimeMillis(),
+            Math.max(endPosition, remote.getPositionBefore(state.getHead().role().epoch())),
+            state.getActivation().version(),
+            state.getCursors().getCount(ProducerId.Kind.INBOUND) > 0,
+            null,
+            state.getActivation().previousClock());
+    return suspension != null && suspension.isFork()
+        ? range.withFork(suspension.sharedPosition(), suspension.minRemoteVersion())
+        : range;
   }
 }

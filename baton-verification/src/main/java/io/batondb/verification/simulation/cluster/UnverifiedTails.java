@@ -24,7 +24,7 @@ final class UnverifiedTails {
         report.partitions().stream()
             .map(range ->
                 new LossReport.Tail(
-                    null, false, List.of(), findEndPosition(report.cluster(), range, pair)))
+                    null, false, List.of(), findEndPosition(report.cluster(), range, pair), 0))
             .toList());
   }
 

@@ -1,0 +1,53 @@
+package io.batondb.verification.simulation;
+
+import static io.batondb.verification.simulation.cluster.Deployment.EAST;
+import static io.batondb.verification.simulation.cluster.Deployment.WEST;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.batondb.protocol.cluster.LossReport;
+import io.batondb.protocol.cluster.LossStatus;
+import io.batondb.verification.history.Write;
+import io.batondb.verification.simulation.Scenario.SeededTest;
+import io.batondb.verification.simulation.cluster.SimulatedServer;
+import io.batondb.verification.simulation.fault.ClusterBackup;
+import java.time.Duration;
+import java.util.List;
+
+/** What the report of a failover over a fork says about the receipts of each stream. */
+class ForkFailoverScenarioTest {
+  @SeededTest
+  void failoverAfterDetectionReportsOnlyTheLostStream(long seed) {
+    requireExactReport(seed, true);
+  }
+
+  @SeededTest
+  void failoverBeforeDetectionReportsOnlyTheLostStream(long seed) {
+    requireExactReport(seed, false);
+  }
+
+  private static void requireExactReport(long seed, boolean forkDetected) {
+    var simulation = new Simulation(seed);
+    List<SimulatedServer> east = simulation.getPair().getServers(EAST);
+    ClusterBackup backup = ForkScenarioTest.createBackup(simulation, EAST);
+    List<Write> kept = ForkScenarioTest.writeHop(simulation, 0);
+    simulation.runFor(Duration.ofSeconds(5));
+    ForkScenarioTest.Fork fork = ForkScenarioTest.divergeWithoutWest(simulation, backup);
+    if (!forkDetected) {
+      east.forEach(SimulatedServer::kill);
+    }
+    simulation.getPair().getServers(WEST).forEach(SimulatedServer::start);
+    simulation.runFor(Duration.ofSeconds(6));
+
+    LossReport initial = Scenario.completeFailover(simulation);
+    east.forEach(SimulatedServer::start);
+
+    for (LossReport report : List.of(initial, Scenario.awaitFinalReport(simulation))) {
+      assertThat(fork.eastWrites()).allMatch(write -> report.isLost(write.getReceipt()));
+      assertThat(kept).as("surviving writes").noneMatch(write -> report.isLost(write.getReceipt()));
+      assertThat(fork.eastWrites())
+          .allMatch(write -> report.getLossStatus(write.getReceipt()) == LossStatus.LOST);
+      assertThat(fork.westWrites())
+          .noneMatch(write -> report.getLossStatus(write.getReceipt()) == LossStatus.LOST);
+    }
+  }
+}
