@@ -3,6 +3,8 @@ package io.batondb.raft;
 import io.batondb.raft.RaftMessage.AppendAccepted;
 import io.batondb.raft.RaftMessage.AppendRejected;
 import io.batondb.raft.RaftMessage.AppendRequest;
+import java.util.HashMap;
+import java.util.Map;
 
 /** The state of a node that follows one leader in one term. */
 final class Follower {
@@ -18,6 +20,9 @@ final class Follower {
   private long acceptedSequence;
   private boolean responseRequired;
 
+  /** When each voter last nominated this node to replace the leader. */
+  private final Map<Long, Long> nominationNanos = new HashMap<>();
+
   Follower(RaftContext context, RaftLog log, long leaderId) {
     this.context = context;
     this.log = log;
@@ -27,6 +32,20 @@ final class Follower {
 
   long getLeaderId() {
     return leaderId;
+  }
+
+  /** Returns whether this node and enough other voters for a quorum have nominated it recently. */
+  boolean recordNomination(long memberId) {
+    Membership membership = log.getState().getMembership();
+    long nowNanos = context.getNanos();
+    nominationNanos.put(memberId, nowNanos);
+    nominationNanos
+        .entrySet()
+        .removeIf(entry ->
+            !membership.isVoter(entry.getKey())
+                || nowNanos - entry.getValue() > context.settings.heartbeatInterval().toNanos());
+    return nominationNanos.containsKey(context.selfId)
+        && nominationNanos.size() >= membership.getQuorumSize();
   }
 
   void handleAppend(AppendRequest request) {

@@ -138,6 +138,20 @@ public final class RaftNode {
     roles.startElection(RaftMessage.VoteKind.PRE_VOTE);
   }
 
+  /**
+   * Proposes the voter {@code memberId}, which may be this node, in place of a dead or slow leader.
+   * The node keeps following. A member that a quorum, itself included, has nominated within one
+   * heartbeat interval starts an election at once. The host repeats the call on each tick.
+   */
+  public void nominateSuccessor(long memberId) {
+    roles.nominateSuccessor(memberId);
+  }
+
+  /** Returns the cause of this node's last election. */
+  public ElectionCause getElectionCause() {
+    return roles.getElectionCause();
+  }
+
   /** Returns whether this node leads and is not transferring its leadership. */
   public boolean canPropose() {
     Leader leader = roles.getLeader();

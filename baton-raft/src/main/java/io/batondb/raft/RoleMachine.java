@@ -21,7 +21,8 @@ import org.jspecify.annotations.Nullable;
  * any but leader         -> pre-candidate  the election timeout, or campaign()
  * pre-candidate          -> candidate      a quorum of pre-votes
  * pre-candidate          -> idle           a concurrent pre-candidate with a lower id
- * any but leader         -> candidate      TimeoutNow
+ * any but leader         -> candidate      TimeoutNow, or its nominee has a shorter log
+ * follower               -> candidate      a quorum of nominations
  * candidate              -> leader         a quorum of durable votes
  * leader                 -> idle           no recent quorum, or its removal is committed
  * </pre>
@@ -42,6 +43,11 @@ final class RoleMachine {
   private boolean voteResponseDue;
   private boolean withdrewInTerm;
   private long announcedCompactableIndex;
+
+  /** The term for which this node has last nominated another one. */
+  private long nominationTerm;
+
+  private ElectionCause electionCause = ElectionCause.NO_LEADER;
 
   RoleMachine(RaftContext context, RaftLog log, ReadIndexQueue reads) {
     this.context = context;
@@ -169,6 +175,9 @@ final class RoleMachine {
       case VoteRequest request -> handleVoteRequest(fromMemberId, request);
       case VoteResponse response when election != null ->
           election.handleResponse(fromMemberId, response);
+      case VoteResponse response
+          when response.preVote() && response.granted() && response.term() == state.getTerm() + 1 ->
+          handleNomination(fromMemberId);
       case TimeoutNow _ when currentTerm -> startElection(VoteKind.TRANSFER);
       case LogQuery query ->
           context.sendMessage(
@@ -184,6 +193,31 @@ final class RoleMachine {
           uncertainty.handleReport(fromMemberId, report);
       case AppendAccepted _, AppendRejected _, VoteResponse _, TimeoutNow _, LogReport _ -> {}
     }
+  }
+
+  /** See {@link RaftNode#nominateSuccessor}. A nomination is a pre-vote without a request. */
+  void nominateSuccessor(long memberId) {
+    if (memberId == context.selfId) {
+      handleNomination(memberId);
+    } else if (follower != null && uncertainty == null) {
+      nominationTerm = state.getTerm() + 1;
+      context.sendMessage(memberId, new VoteResponse(nominationTerm, true, true));
+    }
+  }
+
+  private void handleNomination(long fromMemberId) {
+    if (follower != null && follower.recordNomination(fromMemberId)) {
+      startTakeover();
+    }
+  }
+
+  private void startTakeover() {
+    startElection(VoteKind.TRANSFER);
+    electionCause = ElectionCause.TAKEOVER;
+  }
+
+  ElectionCause getElectionCause() {
+    return electionCause;
   }
 
   private boolean shouldAdoptTerm(RaftMessage message) {
@@ -254,6 +288,10 @@ final class RoleMachine {
       context.requestFlush();
     } else {
       context.sendMessage(candidateId, new VoteResponse(state.getTerm(), false, false));
+      // The nominee's log is shorter. Both have left the old leader's term, so it stays shorter.
+      if (request.term() == nominationTerm && request.term() == state.getTerm() && voteAvailable) {
+        startTakeover();
+      }
     }
   }
 
@@ -293,6 +331,7 @@ final class RoleMachine {
     if (leader != null || left || !candidacy || diverged || uncertainty != null || !isElectable()) {
       return;
     }
+    electionCause = kind == VoteKind.TRANSFER ? ElectionCause.TRANSFER : ElectionCause.NO_LEADER;
     long term = state.getTerm() + 1;
     becomeIdle();
     if (kind != VoteKind.PRE_VOTE) {

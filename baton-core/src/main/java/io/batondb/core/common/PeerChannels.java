@@ -2,6 +2,7 @@ package io.batondb.core.common;
 
 import io.batondb.protocol.Message;
 import io.batondb.protocol.runtime.Lane;
+import java.util.List;
 
 /** The connections to the other servers of the pair, and what their heartbeats have said. */
 public interface PeerChannels {
@@ -25,4 +26,9 @@ public interface PeerChannels {
   boolean acceptsLeadership(int serverId);
 
   boolean isAlive(int serverId);
+
+  /**
+   * Orders the other {@code serverIds} as successors of this server, by health and then by load.
+   */
+  List<Integer> rankSuccessors(int partition, List<Integer> serverIds);
 }

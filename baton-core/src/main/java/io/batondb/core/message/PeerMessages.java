@@ -29,6 +29,7 @@ public final class PeerMessages {
   public static final MessageCodec CODEC =
       MessageCodec.createBuilder()
           .addJson(100, Hello.class)
+          .addBinary(125, Probe.class, Probe::writeTo, Probe::readFrom)
           .addBinary(
               101, Heartbeat.class, PeerMessages::writeHeartbeat, PeerMessages::readHeartbeat)
           .addBinary(102, RaftEnvelope.class, PeerMessages::writeRaft, PeerMessages::readRaft)

@@ -1,17 +1,35 @@
 package io.batondb.core.node;
 
+import io.batondb.core.common.ProblemSource;
 import io.batondb.core.control.ControlContext;
+import io.batondb.core.control.detector.FailureDetector;
+import io.batondb.core.control.detector.SuccessorRanking;
 import io.batondb.core.control.disk.SyncMonitor;
 import io.batondb.core.partition.ShardContext;
 import io.batondb.core.partition.shard.Replica;
 import io.batondb.core.partition.shard.Shard;
+import io.batondb.protocol.cluster.Problem;
+import io.batondb.protocol.cluster.Role;
 import io.batondb.protocol.cluster.Transition;
+import io.batondb.protocol.runtime.Lane;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
+import java.util.List;
 import java.util.function.Supplier;
 
 /** Decides when a server offers to lead partitions, and when it passes them to other replicas. */
-public final class LeaderPolicy {
+public final class LeaderPolicy implements ProblemSource {
+  /** 500 ms between two steps of the return to the preferred leaders. */
+  private static final int RETURN_INTERVAL_TICKS = 10;
+
+  /** A step returns one leadership for each this many replicas of the server. */
+  private static final int REPLICAS_PER_RETURN = 64;
+
+  /** 10 s. */
+  private static final int PROBLEM_TICK_COUNT = 200;
+
   private static final long MAX_RESIGN_MILLIS = 3000;
   private static final Duration RESIGN_POLL_INTERVAL = Duration.ofMillis(5);
 
@@ -20,6 +38,11 @@ public final class LeaderPolicy {
   private final Shard shard;
   private final SyncMonitor syncMonitor;
   private final Supplier<BitSet> sampleServingPartitions;
+  private final FailureDetector detector;
+  private final SuccessorRanking successors;
+  private final LeaderChangeLog changeLog = new LeaderChangeLog();
+  private long tickCount;
+  private long demotedTickCount;
   private boolean stopping;
 
   public LeaderPolicy(
@@ -31,6 +54,8 @@ public final class LeaderPolicy {
     this.context = context;
     this.shardContext = shardContext;
     this.shard = shard;
+    detector = context.peers().getDetector();
+    successors = context.peers().getSuccessors();
     syncMonitor = new SyncMonitor(shardContext.logStore());
   }
 
@@ -56,6 +81,7 @@ public final class LeaderPolicy {
   /** A replica that is damaged or still being filled does not keep the others from leading. */
   private boolean acceptsLeadership() {
     return !isResigning()
+        && !detector.isDemoted()
         && shard.getReplicas().stream()
             .filter(replica -> replica.isVoter() && !replica.isDamaged())
             .allMatch(replica -> replica.getHealth().isCaughtUp());
@@ -69,17 +95,135 @@ public final class LeaderPolicy {
     return stopping || !context.lease().isValid() || syncMonitor.isHung();
   }
 
+  /** Unlike {@link #isResigning}, this moves nothing while the neighbors are behind too. */
+  private boolean isStorageBehind() {
+    return syncMonitor.isHung();
+  }
+
+  /** Runs every {@link FailureDetector#TICK_INTERVAL}. */
+  public void tick() {
+    detector.tick(
+        isStorageBehind(),
+        isResigning(),
+        (serverId, probe) -> context.peers().send(serverId, Lane.CONTROL, probe));
+    detector.listSuspectedServerIds().forEach(this::nominateSuccessors);
+    demotedTickCount = detector.isDemoted() ? demotedTickCount + 1 : 0;
+    if (detector.isDemoted() && !isOffline()) {
+      String cause = isStorageBehind() ? "STORAGE_BEHIND" : "SLOW";
+      listLeaders().stream()
+          .filter(replica ->
+              successors
+                  .findResponsiveSuccessor(replica.getPartition(), context.self().id())
+                  .isPresent())
+          .forEach(replica -> transferLeadership(replica, true, cause));
+    }
+    if (++tickCount % RETURN_INTERVAL_TICKS == 0) {
+      balanceLeaders();
+    }
+    changeLog.logChanges(shard.getReplicas());
+  }
+
+  /** Starts the elections for the partitions of a server whose connection has closed. */
+  public void onDisconnect(int serverId) {
+    detector.recordDisconnect(serverId);
+    if (detector.findSuspicion(serverId) != null) {
+      nominateSuccessors(serverId);
+    }
+  }
+
   /**
-   * Returns partitions to their preferred leaders. During a switchover, only a leader outside the
-   * placement moves: the other cluster reports its progress only to the placement, so that leader
-   * would stall the drain.
+   * No write waits for an Offline cluster, and its leader may have the only copy of a lost tail.
    */
-  public void balanceLeaders() {
-    boolean resigning = isResigning();
+  private boolean isOffline() {
+    return context.getRole() == Role.OFFLINE;
+  }
+
+  private void nominateSuccessors(int suspectId) {
+    if (isOffline()) {
+      return;
+    }
+    for (Replica replica : shard.getReplicas()) {
+      if (replica.getHealth().getLeaderServerId() == suspectId) {
+        successors
+            .findResponsiveSuccessor(replica.getPartition(), suspectId)
+            .ifPresent(replica.getHealth()::nominateSuccessor);
+        changeLog.recordEvent(
+            "suspecting leader="
+                + context.peers().getPeer(suspectId).getServer().name()
+                + ", cause="
+                + detector.findSuspicion(suspectId),
+            replica.getPartition());
+      }
+    }
+  }
+
+  /**
+   * During a switchover, no partition returns to its preferred leader. A leader outside the
+   * placement still moves: the other cluster reports its progress only to the placement, so that
+   * leader would stall the drain.
+   */
+  private void balanceLeaders() {
     boolean switching = context.metadata().getRoles().hasTransition(Transition.Kind.SWITCHOVER);
-    shard.getReplicas().stream()
-        .filter(replica -> resigning || !switching || !replica.isPlaced())
-        .forEach(replica -> replica.balanceLeadership(resigning));
+    var returnable = new ArrayList<Replica>();
+    for (Replica replica : listLeaders()) {
+      if (isResigning()) {
+        transferLeadership(replica, true, describeResignation());
+      } else if (!replica.isPlaced()) {
+        transferLeadership(replica, false, "PLACEMENT");
+      } else if (!switching && !context.clock().isHealthy(context.self().id())) {
+        transferLeadership(replica, false, "CLOCK_OFFSET");
+      } else if (!switching && isReturnable(replica)) {
+        returnable.add(replica);
+      }
+    }
+    // A partition that cannot move must not keep the others waiting.
+    Collections.shuffle(returnable, context.scheduler().getRandom());
+    returnable.stream()
+        .limit(Math.ceilDiv(shard.getReplicas().size(), REPLICAS_PER_RETURN))
+        .forEach(replica -> transferLeadership(replica, false, "PREFERRED_LEADER"));
+  }
+
+  private String describeResignation() {
+    if (stopping) {
+      return "STOPPING";
+    }
+    return context.lease().isValid() ? "STORAGE_BEHIND" : "NO_LEASE";
+  }
+
+  private boolean isReturnable(Replica replica) {
+    int preferredId =
+        context
+            .metadata()
+            .getTopology()
+            .getReplicas(context.getCluster(), replica.getPartition())
+            .getFirst();
+    return context.peers().acceptsLeadership(preferredId) && !detector.isImpaired(preferredId);
+  }
+
+  private List<Replica> listLeaders() {
+    return shard.getReplicas().stream().filter(Replica::isLeader).toList();
+  }
+
+  private void transferLeadership(Replica replica, boolean resigning, String cause) {
+    replica.balanceLeadership(resigning);
+    if (replica.getHealth().isTransferring()) {
+      changeLog.recordEvent("transferring leaderships, cause=" + cause, replica.getPartition());
+    }
+  }
+
+  @Override
+  public void collectProblems(List<Problem> problems) {
+    if (demotedTickCount >= PROBLEM_TICK_COUNT) {
+      problems.add(
+          new Problem(
+              Problem.Kind.SLOW_SERVER,
+              context.getCluster(),
+              context.self().name(),
+              null,
+              isStorageBehind()
+                  ? "the server's storage is behind, so other replicas lead its partitions; check its disk"
+                  : "the server responds much later than its peers, so other replicas lead its partitions; check its CPU and network"));
+    }
   }
 
   /**
@@ -100,6 +244,7 @@ public final class LeaderPolicy {
           .scheduler()
           .schedule(RESIGN_POLL_INTERVAL, () -> transferLeaderships(startNanos, onResigned));
     } else {
+      changeLog.logChanges(shard.getReplicas());
       onResigned.run();
     }
   }

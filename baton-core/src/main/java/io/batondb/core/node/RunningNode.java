@@ -8,6 +8,7 @@ import io.batondb.core.control.admin.AdminService;
 import io.batondb.core.control.admin.ChangeBarrier;
 import io.batondb.core.control.admin.TableLimit;
 import io.batondb.core.control.clock.AgreedClock;
+import io.batondb.core.control.detector.FailureDetector;
 import io.batondb.core.control.disk.DiskRegistration;
 import io.batondb.core.control.disk.DiskWitness;
 import io.batondb.core.control.metadata.DocumentPruner;
@@ -28,6 +29,7 @@ import io.batondb.core.control.transition.SuspensionReporter;
 import io.batondb.core.control.transition.TransitionRequests;
 import io.batondb.core.message.DiskObservation;
 import io.batondb.core.message.PeerMessage;
+import io.batondb.core.message.Probe;
 import io.batondb.core.message.RoleEntry;
 import io.batondb.core.message.SwitchoverMessage;
 import io.batondb.core.node.metrics.LogGrowth;
@@ -64,7 +66,7 @@ import org.slf4j.LoggerFactory;
  * dispatch of messages.
  */
 final class RunningNode {
-  private static final Duration TICK_INTERVAL = Duration.ofMillis(50);
+  private static final Duration TICK_INTERVAL = FailureDetector.TICK_INTERVAL;
   private static final int MAINTENANCE_TICKS = 4;
   private static final int TICKS_PER_SECOND = 20;
 
@@ -132,6 +134,7 @@ final class RunningNode {
     observer = new ServerObserver(context, shardContext, shard);
     leaderPolicy =
         new LeaderPolicy(context, shardContext, shard, observer::sampleServingPartitions);
+    problemSources.add(leaderPolicy);
     statusCollector = new StatusCollector(context, this::createReport);
     controller = new Controller(context, statusCollector::collectStatus, drainTracker);
     var transitions = new TransitionRequests(context, controller, statusCollector);
@@ -180,6 +183,7 @@ final class RunningNode {
       context.clock().update(shard::getLastStreamTimeMillis);
     }
     changeBarrier.advance();
+    leaderPolicy.tick();
     shard.tick();
     subscriptions.publishDeferredRoles(context.metadata().getRoles());
     subscriptions.getCatalogFeed().sendPendingChanges();
@@ -214,7 +218,6 @@ final class RunningNode {
     balancer.advance();
     documentPruner.pruneDocuments();
     deleteQuarantineIfDue();
-    leaderPolicy.balanceLeaders();
   }
 
   /**
@@ -318,6 +321,7 @@ final class RunningNode {
           replica.receive(serverId, forPartition);
         }
       }
+      case Probe probe -> context.peers().getDetector().recordProbe(serverId, probe);
       case PeerMessage.Heartbeat heartbeat -> {
         witness.recordSequence(serverId, heartbeat.durableSequence());
         observer.recordServing(heartbeat.servingPartitions());
@@ -340,6 +344,7 @@ final class RunningNode {
 
   private void reportUnreachable(int serverId) {
     shard.getReplicas().forEach(replica -> replica.reportUnreachable(serverId));
+    leaderPolicy.onDisconnect(serverId);
   }
 
   private void handleShardReport(ShardReport report) {

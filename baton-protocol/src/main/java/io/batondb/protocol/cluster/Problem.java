@@ -49,6 +49,9 @@ public record Problem(
     DISK_FULL(Action.WRITE),
     /** A partition's leader has pending entries, and applies none. */
     APPLY_STALLED(Action.WRITE, Action.SWITCHOVER),
+    /** A server has been much slower than its peers for 10 s, and has passed on its leaderships. */
+    SLOW_SERVER,
+
     /** A partition's leader has no lease. */
     NO_LEASE(Action.WRITE),
     /** No server has a session with a member of the role store. */

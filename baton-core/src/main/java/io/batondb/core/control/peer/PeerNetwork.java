@@ -3,6 +3,8 @@ package io.batondb.core.control.peer;
 import io.batondb.core.common.DiskIdentity;
 import io.batondb.core.common.PeerChannels;
 import io.batondb.core.control.clock.ClockWitnesses;
+import io.batondb.core.control.detector.FailureDetector;
+import io.batondb.core.control.detector.SuccessorRanking;
 import io.batondb.core.control.metadata.MetadataCache;
 import io.batondb.core.control.port.ControlEnvironment;
 import io.batondb.core.message.ClockStamp;
@@ -22,6 +24,7 @@ import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +41,8 @@ public final class PeerNetwork implements PeerChannels {
   private long ownCursorBudgetBytes = Long.MAX_VALUE;
   private final Handshake handshake;
   private final IntConsumer onDisconnect;
+  private final FailureDetector detector;
+  private final SuccessorRanking successors;
   private long topologyVersion;
   private final Map<Integer, Peer> peers = new HashMap<>();
 
@@ -56,6 +61,8 @@ public final class PeerNetwork implements PeerChannels {
     this.onDisconnect = onDisconnect;
     handshake = new Handshake(metadata.getTopology().pairId(), disk, onObjection);
     runId = disk.toHistory().getCurrentRun().id();
+    detector = new FailureDetector(self.id(), runId, environment.scheduler()::getNanoTime);
+    successors = new SuccessorRanking(detector);
 
     updatePeers();
   }
@@ -83,6 +90,32 @@ public final class PeerNetwork implements PeerChannels {
             id -> new Peer(server, handshake, environment, () -> onDisconnect.accept(id)));
       }
     }
+    List<List<Integer>> placement = topology.getPlacement(self.cluster());
+    successors.setPlacement(placement);
+    detector.setPeers(
+        getPeers(self.cluster()).map(peer -> peer.getServer().id()).collect(Collectors.toSet()),
+        placement.stream()
+            .filter(replicas -> replicas.contains(self.id()))
+            .flatMap(List::stream)
+            .collect(Collectors.toSet()));
+  }
+
+  public FailureDetector getDetector() {
+    return detector;
+  }
+
+  public SuccessorRanking getSuccessors() {
+    return successors;
+  }
+
+  /** See {@link FailureDetector#isImpaired}. It is false for a server of the other cluster. */
+  public boolean isImpaired(int serverId) {
+    return detector.isImpaired(serverId);
+  }
+
+  @Override
+  public List<Integer> rankSuccessors(int partition, List<Integer> serverIds) {
+    return successors.rankSuccessors(partition, self.id(), serverIds);
   }
 
   /** Returns whether {@code hello} comes from another server of this pair. */

@@ -10,6 +10,7 @@ import io.batondb.protocol.cluster.ServerInfo;
 import io.batondb.protocol.runtime.Lane;
 import io.batondb.raft.Membership;
 import io.batondb.raft.RaftNode;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -216,7 +217,7 @@ final class GroupMembers {
         || (raft.isCaughtUp(memberId) && !damaged.contains(memberId));
   }
 
-  private Stream<Long> getVoters(int serverId) {
+  Stream<Long> getVoters(int serverId) {
     return raft.getMembership().voters().stream()
         .filter(memberId -> MemberIds.getServerId(memberId) == serverId);
   }
@@ -257,9 +258,10 @@ final class GroupMembers {
     }
   }
 
-  /** Returns the first caught-up voter on one of {@code serverIds} that accepts the leadership. */
+  /** Returns the best caught-up voter on one of {@code serverIds} that accepts the leadership. */
   Optional<Long> findSuccessor(List<Integer> serverIds) {
-    return serverIds.stream()
+    return context.peers().rankSuccessors(partition, serverIds).stream()
+        .sorted(Comparator.comparing(serverId -> !context.clock().isHealthy(serverId)))
         .filter(serverId -> isEligibleSuccessor(serverId) || isFallbackSuccessor(serverId))
         .flatMap(this::getVoters)
         .filter(this::isCaughtUp)

@@ -1,9 +1,11 @@
 package io.batondb.core.partition.shard;
 
+import io.batondb.core.message.MemberIds;
 import io.batondb.core.message.WriteObstacle;
 import io.batondb.core.partition.admission.WritePath;
 import io.batondb.core.partition.log.AppliedLog;
 import io.batondb.protocol.cluster.Problem;
+import io.batondb.raft.ElectionCause;
 import io.batondb.raft.RaftNode;
 import java.util.List;
 import java.util.Optional;
@@ -46,6 +48,27 @@ public final class ReplicaHealth {
             && isReadable()
             && !applyMonitor.isStalled()
             && !members.hasPredecessor());
+  }
+
+  /** Returns the server of the replica's leader, or 0 if it knows of none. */
+  public int getLeaderServerId() {
+    return MemberIds.getServerId(raft.getLeaderId());
+  }
+
+  public boolean isTransferring() {
+    return raft.isLeader() && !raft.canPropose();
+  }
+
+  public ElectionCause getElectionCause() {
+    return raft.getElectionCause();
+  }
+
+  /** Reports a dead or slow leader to the voter on {@code successorId}, which should replace it. */
+  public void nominateSuccessor(int successorId) {
+    members
+        .getVoters(successorId)
+        .filter(memberId -> memberId != raft.getSelfId() || !damageRepair.needsSnapshot())
+        .forEach(raft::nominateSuccessor);
   }
 
   /** Returns whether every voter of the group is damaged. */

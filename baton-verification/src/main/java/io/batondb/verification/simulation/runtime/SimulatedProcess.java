@@ -11,6 +11,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Queue;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -109,6 +110,22 @@ public final class SimulatedProcess implements Scheduler, Transport {
       pauseCount--;
       scheduleIteration();
     };
+  }
+
+  /**
+   * Alternates a pause of {@code pauseTime} with {@code runTime}, until the result is cancelled.
+   */
+  public Cancellable limitDutyCycle(Duration runTime, Duration pauseTime) {
+    var cancelled = new AtomicBoolean();
+    startDutyCycle(runTime, pauseTime, cancelled);
+    return () -> cancelled.set(true);
+  }
+
+  private void startDutyCycle(Duration runTime, Duration pauseTime, AtomicBoolean cancelled) {
+    if (alive && !cancelled.get()) {
+      events.schedule(pauseTime, pause()::cancel);
+      events.schedule(pauseTime.plus(runTime), () -> startDutyCycle(runTime, pauseTime, cancelled));
+    }
   }
 
   /** Like {@link #pause}, but the monotonic clock omits the time, as after a system suspend. */

@@ -1,0 +1,199 @@
+package io.batondb.core.control.detector;
+
+import io.batondb.core.message.PeerMessage.Stamp;
+import io.batondb.core.message.Probe;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import java.util.function.LongSupplier;
+import java.util.function.Predicate;
+import java.util.function.ToDoubleFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One server's view of which servers of its cluster are dead or slow, itself included. Every limit
+ * is relative to the other neighbors, which are the servers that share a partition with this one,
+ * so a uniformly slow cluster has no suspect. It only chooses leaders: no safety rule depends on
+ * it. See journal/failure-detection.md.
+ */
+public final class FailureDetector {
+  public static final Duration TICK_INTERVAL = Duration.ofMillis(50);
+  static final long TICK_NANOS = TICK_INTERVAL.toNanos();
+
+  /** The rest of a longer gap between two ticks is a pause of this server. */
+  private static final long MAX_STEP_NANOS = TICK_NANOS * 5 / 4;
+
+  /** A server that is no neighbor needs only this server's state. */
+  private static final int STATE_INTERVAL_TICKS = 8;
+
+  private static final double MIN_TIMEOUT_MILLIS = 120;
+  private static final double TIMEOUT_PEAK_FACTOR = 2;
+  private static final double MIN_SLOW_MEAN_MILLIS = 40;
+  private static final double SLOW_MEAN_FACTOR = 4;
+
+  private final int selfId;
+  private final long runId;
+  private final LongSupplier getNanoTime;
+  private final Map<Integer, PeerMonitor> monitors = new TreeMap<>();
+  private final DelayStatistics ownDelays = new DelayStatistics();
+  private final DemotionBackoff backoff = new DemotionBackoff();
+  private Probe.State state = Probe.State.HEALTHY;
+  private boolean demoted;
+  private long tickCount;
+  private long tickedAtNanos;
+  private long resumedAtNanos;
+
+  public FailureDetector(int selfId, long runId, LongSupplier getNanoTime) {
+    this.selfId = selfId;
+    this.runId = runId;
+    this.getNanoTime = getNanoTime;
+    tickedAtNanos = getNanoTime.getAsLong();
+  }
+
+  /** {@code peerIds} are the other servers of the cluster. */
+  public void setPeers(Set<Integer> peerIds, Set<Integer> neighborIds) {
+    monitors.keySet().retainAll(peerIds);
+    for (int serverId : peerIds) {
+      monitors
+          .computeIfAbsent(serverId, _ -> new PeerMonitor())
+          .setNeighbor(neighborIds.contains(serverId));
+    }
+  }
+
+  public void recordProbe(int serverId, Probe probe) {
+    PeerMonitor monitor = monitors.get(serverId);
+    if (monitor != null) {
+      Stamp now = readClock();
+      monitor.recordProbe(probe, now, resumedAtNanos);
+    }
+  }
+
+  public void recordDisconnect(int serverId) {
+    PeerMonitor monitor = monitors.get(serverId);
+    if (monitor != null) {
+      monitor.recordDisconnect(getNanoTime.getAsLong());
+    }
+  }
+
+  private Stamp readClock() {
+    long nowNanos = getNanoTime.getAsLong();
+    if (nowNanos - tickedAtNanos > MAX_STEP_NANOS) {
+      resumedAtNanos = nowNanos;
+    }
+    return new Stamp(runId, nowNanos);
+  }
+
+  /** Evaluates all servers and sends the probes. Runs every {@link #TICK_INTERVAL}. */
+  public void tick(boolean storageBehind, boolean resigning, BiConsumer<Integer, Probe> sendProbe) {
+    Stamp now = readClock();
+    long gapNanos = now.nanos() - tickedAtNanos;
+    tickedAtNanos = now.nanos();
+    ownDelays.recordDelay(Math.max(0, gapNanos - TICK_NANOS) / 1e6);
+    for (PeerMonitor monitor : monitors.values()) {
+      monitor.recordTick(now.nanos(), Math.min(gapNanos, MAX_STEP_NANOS));
+    }
+    List<PeerMonitor> neighbors =
+        monitors.values().stream().filter(PeerMonitor::isMeasured).toList();
+    neighbors.forEach(monitor -> monitor.setSuspicion(evaluatePeer(monitor, neighbors)));
+    evaluateSelf(storageBehind, resigning, neighbors);
+    tickCount++;
+    monitors.forEach((serverId, monitor) -> {
+      if (monitor.isNeighbor() || tickCount % STATE_INTERVAL_TICKS == 1) {
+        sendProbe.accept(serverId, monitor.createProbe(now, state));
+      }
+    });
+  }
+
+  private @Nullable Suspicion evaluatePeer(PeerMonitor peer, List<PeerMonitor> neighbors) {
+    double delayMillis = peer.getDelayMillis();
+    double meanMillis = peer.getStatistics().getMeanMillis();
+    if (neighbors.size() < 2
+        || (delayMillis < MIN_TIMEOUT_MILLIS && meanMillis < MIN_SLOW_MEAN_MILLIS)) {
+      return null;
+    }
+    List<PeerMonitor> others = neighbors.stream().filter(other -> !other.equals(peer)).toList();
+    double usualPeakMillis =
+        Math.max(
+            ownDelays.getPeakMillis(),
+            computeMedian(
+                others,
+                other -> Math.max(other.getStatistics().getPeakMillis(), other.getDelayMillis())));
+    if (delayMillis >= Math.max(MIN_TIMEOUT_MILLIS, TIMEOUT_PEAK_FACTOR * usualPeakMillis)) {
+      return Suspicion.UNRESPONSIVE;
+    }
+    double usualMeanMillis =
+        Math.max(
+            ownDelays.getMeanMillis(),
+            computeMedian(others, other -> other.getStatistics().getMeanMillis()));
+    // The peer may be slow only because it has taken the leaderships of a demoted server.
+    boolean hasExtraLoad =
+        state != Probe.State.HEALTHY
+            || isHalfOrMore(others, other -> other.getReportedState() != Probe.State.HEALTHY);
+    return !hasExtraLoad
+            && meanMillis >= Math.max(MIN_SLOW_MEAN_MILLIS, SLOW_MEAN_FACTOR * usualMeanMillis)
+        ? Suspicion.SLOW
+        : null;
+  }
+
+  private void evaluateSelf(boolean storageBehind, boolean resigning, List<PeerMonitor> neighbors) {
+    // One report may be caused by its sender, or by the path between the two servers.
+    long reportCount = neighbors.stream().filter(peer -> peer.isReportingSlowRun(runId)).count();
+    boolean slow = storageBehind || (reportCount >= 2 && 2 * reportCount >= neighbors.size());
+    demoted = slow && !isHalfOrMore(neighbors, PeerMonitor::hasRecentlyReportedSlow);
+    backoff.recordTick(demoted);
+    if (resigning) {
+      state = Probe.State.RESIGNING;
+    } else if (slow) {
+      state = Probe.State.SLOW;
+    } else {
+      state = backoff.isActive() ? Probe.State.BACKING_OFF : Probe.State.HEALTHY;
+    }
+  }
+
+  private static boolean isHalfOrMore(List<PeerMonitor> peers, Predicate<PeerMonitor> condition) {
+    return 2 * peers.stream().filter(condition).count() >= peers.size();
+  }
+
+  private static double computeMedian(
+      List<PeerMonitor> peers, ToDoubleFunction<PeerMonitor> getValue) {
+    return peers.stream().mapToDouble(getValue).sorted().toArray()[peers.size() / 2];
+  }
+
+  /** Returns whether this server is slow while most of its neighbors are not. */
+  public boolean isDemoted() {
+    return demoted;
+  }
+
+  /** Returns null for a peer that responds in time, and for this server. */
+  public @Nullable Suspicion findSuspicion(int serverId) {
+    PeerMonitor monitor = monitors.get(serverId);
+    return monitor == null ? null : monitor.findSuspicion();
+  }
+
+  public List<Integer> listSuspectedServerIds() {
+    return monitors.keySet().stream().filter(serverId -> findSuspicion(serverId) != null).toList();
+  }
+
+  /** Returns what {@code serverId}, which may be this server, last reported of itself. */
+  public Probe.State getReportedState(int serverId) {
+    if (serverId == selfId) {
+      return state;
+    }
+    PeerMonitor monitor = monitors.get(serverId);
+    return monitor == null ? Probe.State.HEALTHY : monitor.getReportedState();
+  }
+
+  /**
+   * Returns whether {@code serverId}, which may be this server, is or recently was dead or slow.
+   */
+  public boolean isImpaired(int serverId) {
+    PeerMonitor monitor = monitors.get(serverId);
+    Probe.State reported = getReportedState(serverId);
+    return reported == Probe.State.SLOW
+        || reported == Probe.State.BACKING_OFF
+        || (monitor != null && monitor.wasRecentlySuspected());
+  }
+}

@@ -1,0 +1,152 @@
+package io.batondb.core.control.detector;
+
+import io.batondb.core.message.PeerMessage.Stamp;
+import io.batondb.core.message.Probe;
+import org.jspecify.annotations.Nullable;
+
+/** What the probes of one peer have shown. */
+final class PeerMonitor {
+  /** 2 s, for which a suspicion is remembered. */
+  private static final int HOLD_TICK_COUNT = 40;
+
+  /** 5 s, for which the peer's report that it is slow is remembered. */
+  private static final int SLOW_REPORT_TICK_COUNT = 100;
+
+  private DelayStatistics statistics = new DelayStatistics();
+  private @Nullable Probe lastProbe;
+  private @Nullable Suspicion suspicion;
+  private boolean neighbor;
+  private long receivedAtNanos;
+  private long disconnectedAtNanos;
+
+  /** The time since the last probe, without the pauses of this server. */
+  private long probeAgeNanos;
+
+  private long roundTripNanos;
+  private int impairedTicksLeft;
+  private int slowTicksLeft;
+  private int slowReportTicksLeft;
+
+  /**
+   * Returns whether the peer shares a partition with this server, and so probes it on each tick.
+   */
+  boolean isNeighbor() {
+    return neighbor;
+  }
+
+  void setNeighbor(boolean next) {
+    if (next != neighbor) {
+      neighbor = next;
+      lastProbe = null;
+      suspicion = null;
+    }
+  }
+
+  /** Returns whether the delays of this peer can be compared with those of others. */
+  boolean isMeasured() {
+    return neighbor && lastProbe != null && suspicion != Suspicion.DISCONNECTED;
+  }
+
+  Probe createProbe(Stamp stamp, Probe.State ownState) {
+    return new Probe(
+        stamp,
+        lastProbe == null ? Stamp.NONE : lastProbe.stamp(),
+        stamp.nanos() - receivedAtNanos,
+        slowTicksLeft > 0,
+        ownState);
+  }
+
+  /** A round trip that began before {@code resumedAtNanos} includes a pause of this server. */
+  void recordProbe(Probe probe, Stamp now, long resumedAtNanos) {
+    if (lastProbe != null && lastProbe.stamp().runId() != probe.stamp().runId()) {
+      statistics = new DelayStatistics();
+      recordDisconnect(now.nanos());
+    }
+    lastProbe = probe;
+    receivedAtNanos = now.nanos();
+    probeAgeNanos = 0;
+    Stamp echo = probe.echo();
+    if (echo.runId() != now.runId()) {
+      return;
+    }
+    if (suspicion == Suspicion.DISCONNECTED && echo.nanos() > disconnectedAtNanos) {
+      suspicion = null;
+    }
+    // An echo older than one interval means that the peer has not received the later probes.
+    long sentAtNanos = echo.nanos() + Math.min(probe.echoDelayNanos(), FailureDetector.TICK_NANOS);
+    roundTripNanos = Math.max(0, now.nanos() - Math.max(sentAtNanos, resumedAtNanos));
+  }
+
+  void recordDisconnect(long nowNanos) {
+    if (lastProbe == null) {
+      // A peer that starts later than this server has not failed.
+      return;
+    }
+    suspicion = Suspicion.DISCONNECTED;
+    disconnectedAtNanos = nowNanos;
+    impairedTicksLeft = HOLD_TICK_COUNT;
+    slowTicksLeft = 0;
+  }
+
+  /** {@code stepNanos} is the time for which this server has run since the last tick. */
+  void recordTick(long nowNanos, long stepNanos) {
+    probeAgeNanos += Math.min(stepNanos, nowNanos - receivedAtNanos);
+    if (suspicion == null) {
+      impairedTicksLeft = Math.max(0, impairedTicksLeft - 1);
+    }
+    slowTicksLeft = Math.max(0, slowTicksLeft - 1);
+    slowReportTicksLeft =
+        getReportedState() == Probe.State.SLOW
+            ? SLOW_REPORT_TICK_COUNT
+            : Math.max(0, slowReportTicksLeft - 1);
+    if (isMeasured()) {
+      statistics.recordDelay(getDelayMillis());
+    }
+  }
+
+  /**
+   * Returns the last round trip, or the time by which the next probe is overdue if that is more.
+   */
+  double getDelayMillis() {
+    return Math.max(roundTripNanos, probeAgeNanos - FailureDetector.TICK_NANOS) / 1e6;
+  }
+
+  DelayStatistics getStatistics() {
+    return statistics;
+  }
+
+  void setSuspicion(@Nullable Suspicion next) {
+    suspicion = next;
+    if (next != null) {
+      impairedTicksLeft = HOLD_TICK_COUNT;
+      slowTicksLeft = HOLD_TICK_COUNT;
+    }
+  }
+
+  @Nullable Suspicion findSuspicion() {
+    return suspicion;
+  }
+
+  boolean wasRecentlySuspected() {
+    return suspicion != null || impairedTicksLeft > 0;
+  }
+
+  boolean hasRecentlyReportedSlow() {
+    return slowReportTicksLeft > 0;
+  }
+
+  /** Returns whether the peer finds the run {@code runId} of this server slow. */
+  boolean isReportingSlowRun(long runId) {
+    Probe probe = findRecentProbe();
+    return probe != null && probe.receiverSlow() && probe.echo().runId() == runId;
+  }
+
+  Probe.State getReportedState() {
+    Probe probe = findRecentProbe();
+    return probe == null ? Probe.State.HEALTHY : probe.senderState();
+  }
+
+  private @Nullable Probe findRecentProbe() {
+    return probeAgeNanos < HOLD_TICK_COUNT * FailureDetector.TICK_NANOS ? lastProbe : null;
+  }
+}

@@ -1,0 +1,51 @@
+package io.batondb.core.control.detector;
+
+import io.batondb.core.message.Probe;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * Chooses the next leader of a partition, from the {@link SuccessorPlan} and the servers' states.
+ */
+public final class SuccessorRanking {
+  private final FailureDetector detector;
+  private final Map<Integer, int[]> plansByServerId = new HashMap<>();
+  private List<List<Integer>> placement = List.of();
+
+  public SuccessorRanking(FailureDetector detector) {
+    this.detector = detector;
+  }
+
+  public void setPlacement(List<List<Integer>> next) {
+    placement = next;
+    plansByServerId.clear();
+  }
+
+  /** Returns those of {@code serverIds} that may replace {@code leaderId}, the best one first. */
+  public List<Integer> rankSuccessors(int partition, int leaderId, List<Integer> serverIds) {
+    int[] plan =
+        plansByServerId.computeIfAbsent(
+            leaderId, id -> SuccessorPlan.assignSuccessors(placement, id));
+    return serverIds.stream()
+        .filter(serverId -> serverId != leaderId)
+        .sorted(
+            Comparator.comparing((Integer serverId) -> !isResponsive(serverId))
+                .thenComparing(serverId -> serverId != plan[partition]))
+        .toList();
+  }
+
+  /** Returns the best successor of {@code leaderId}, unless it is dead, slow or resigning too. */
+  public Optional<Integer> findResponsiveSuccessor(int partition, int leaderId) {
+    return rankSuccessors(partition, leaderId, placement.get(partition)).stream()
+        .filter(this::isResponsive)
+        .findFirst();
+  }
+
+  private boolean isResponsive(int serverId) {
+    return detector.findSuspicion(serverId) == null
+        && detector.getReportedState(serverId).compareTo(Probe.State.SLOW) < 0;
+  }
+}

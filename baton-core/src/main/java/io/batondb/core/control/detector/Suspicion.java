@@ -1,0 +1,11 @@
+package io.batondb.core.control.detector;
+
+/** Why a server wants a peer's leaderships to move. */
+public enum Suspicion {
+  /** The connection has closed, and the peer has not responded since. */
+  DISCONNECTED,
+  /** The peer's current delay exceeds the timeout. */
+  UNRESPONSIVE,
+  /** The peer's mean delay is a multiple of that of the other peers. */
+  SLOW
+}
