@@ -211,11 +211,6 @@ public final class Simulation {
     return Convergence.hasReceivedInboundRows(thirdRows, pairRows);
   }
 
-  /** See {@link LossCheck#hasLostReleasedRows}. */
-  private boolean hasLostReleasedRows() {
-    return lossCheck.hasLostReleasedRows();
-  }
-
   /** Stops the workloads, and runs until their pending requests have ended. */
   public void stopWorkloads() {
     workloads.getAll().forEach(Workload::stop);
@@ -248,9 +243,11 @@ public final class Simulation {
         "the inbound link had caught up",
         () ->
             hasInboundLinkCaughtUp()
-                || (hasLostReleasedRows() && Convergence.hasBackfilledRows(thirdRows, pairRows)),
+                || (lossCheck.coversReleasedRows()
+                    && Convergence.hasBackfilledRows(thirdRows, pairRows)),
         PROGRESS_TIMEOUT,
         CONVERGENCE_POLL_INTERVAL);
+    boolean backfilled = !hasInboundLinkCaughtUp();
     runUntil(
         "the pair's replicas were equal",
         () -> Convergence.hasEqualReplicas(pair, pairRows, exemptPartitions),
@@ -260,7 +257,7 @@ public final class Simulation {
         .forEach(cluster ->
             history.recordFinalContents(cluster, Convergence.exportValues(pair, cluster)));
     lossCheck.verifyUnreportedWrites();
-    if (hasLostReleasedRows()) {
+    if (lossCheck.hasLostReleasedRows() || backfilled) {
       events.logEvent("a last resort has lost rows of a load, a link or an export");
       lossCheck.verifyReceiptsAndReads();
       return;

@@ -11,7 +11,9 @@ import io.batondb.protocol.runtime.Lane;
 import io.batondb.protocol.runtime.Scheduler;
 import io.batondb.verification.simulation.Scenario.SeededTest;
 import io.batondb.verification.simulation.check.Convergence;
+import io.batondb.verification.simulation.cluster.Deployment;
 import io.batondb.verification.simulation.cluster.DeploymentSettings;
+import io.batondb.verification.simulation.cluster.SimulatedPair;
 import io.batondb.verification.simulation.cluster.SimulatedServer;
 import io.batondb.verification.simulation.operator.RecoveryOperator;
 import io.batondb.verification.simulation.runtime.EventQueue;
@@ -96,6 +98,64 @@ class SecondLossScenarioTest {
   @SeededTest
   void rewoundClusterAndRestoredActiveAgreeOnATableThatWasEmptyAtTheCut(long seed) {
     loseRowsOfRewind(new Simulation(seed), 3);
+  }
+
+  @SeededTest
+  void recoveryDuringAFailoverKeepsTheOldActivesCopy(long seed) {
+    var simulation = writeReplicatedRows(new Simulation(seed));
+    loseNewActiveBeforeItsReport(simulation);
+
+    recoverFromErasedDisks(simulation, 3);
+
+    assertThat(simulation.getPair().getLossReports())
+        .allSatisfy(report ->
+            assertThat(simulation.getHistory().getWrites())
+                .noneMatch(write -> report.isLost(write.getReceipt())));
+    Scenario.completeRejoin(simulation, false);
+    simulation.finishAndVerify();
+  }
+
+  @SeededTest
+  void recoveryDuringAFailoverReportsAnIncompleteExportIfTheCopyIsUnreachable(long seed) {
+    var simulation = writeReplicatedRows(new Simulation(seed));
+    loseNewActiveBeforeItsReport(simulation);
+    Scheduler.Cancellable cut =
+        simulation.getNetwork().block(simulation.getDeployment().selectReplicationLink());
+
+    recoverFromErasedDisks(simulation, 3);
+    cut.cancel();
+
+    List<LossReport> reports = simulation.getPair().getLossReports();
+    assertThat(reports.getFirst().partitions()).allMatch(range -> range.cutPosition() == 0);
+    simulation.runUntil(
+        "the report was final", () -> simulation.getPair().getStoredLossReport(2).isFinal());
+    assertThat(simulation.getPair().getStoredLossReport(2).exportComplete()).isFalse();
+  }
+
+  /** Stops west once east follows its epoch, but before the failover has recorded its cuts. */
+  private static void loseNewActiveBeforeItsReport(Simulation simulation) {
+    SimulatedPair pair = simulation.getPair();
+    simulation.runFor(SETTLE_TIME);
+    var _ = simulation.getOperator().startFailover(true);
+    simulation.runUntil("west was promoted", () -> pair.getRoles().epoch() == 2);
+    Scheduler.Cancellable cut =
+        simulation
+            .getNetwork()
+            .block(
+                PathFilter.fromTo(
+                    Deployment.selectSite(WEST), pair.getRoleStore().getMachine()::equals));
+    simulation.runUntil(
+        "east followed epoch 2",
+        () ->
+            IntStream.range(0, pair.getPartitionCount())
+                .boxed()
+                .flatMap(partition -> pair.streamAppliedLogs(EAST, partition))
+                .allMatch(log -> log.getHead().role().epoch() == 2));
+    pair.getServers(WEST).forEach(SimulatedServer::cutPower);
+    simulation.runFor(Duration.ofSeconds(20));
+    cut.cancel();
+    simulation.runFor(SETTLE_TIME);
+    assertThat(pair.getLossReports()).isEmpty();
   }
 
   private static Simulation writeReplicatedRows(Simulation simulation) {

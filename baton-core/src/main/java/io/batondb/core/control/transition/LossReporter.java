@@ -83,14 +83,21 @@ public final class LossReporter {
 
   /**
    * No partition rewinds before the report is final, so one that has reached the new epoch had no
-   * tail.
+   * tail, unless a recovery of the Active has lowered the cut.
    */
-  private static LossReport.@Nullable Tail findLostRange(
+  private LossReport.@Nullable Tail findLostRange(
       LossReport report, PairStatus.PartitionStatus partition) {
     if (!report.partitions().get(partition.partition()).isAffected()) {
       return new LossReport.Tail(null, true, List.of());
     }
     if (partition.epoch() >= report.epoch()) {
+      PartitionRecovery recovery =
+          context
+              .getView()
+              .findRecovery(context.getView().getRoles().getOwner(), partition.partition());
+      if (recovery != null && recovery.epoch() == report.epoch()) {
+        return new LossReport.Tail(null, false, List.of());
+      }
       return new LossReport.Tail(
           report.partitions().get(partition.partition()).cutPosition(), true, List.of());
     }

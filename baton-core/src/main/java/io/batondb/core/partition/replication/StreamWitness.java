@@ -122,8 +122,13 @@ public final class StreamWitness {
     if (owner
         && roles.hasTransition(Transition.Kind.FAILOVER)
         && tail.getRole().epoch() < roles.epoch()) {
-      // The failover's report follows the activation, and covers the suspension.
-      return null;
+      // The failover's report follows the activation, and covers the suspension. But an old Active
+      // without a tail may already have the activation of a group that has been lost since.
+      return !suspension.isFork()
+              && log.getHead().position() < suspension.remotePosition()
+              && isBehindOtherCluster(suspension, /* reported= */ false)
+          ? State.FETCHING
+          : null;
     }
     boolean reported = coverage.isReported(suspension);
     if (suspension.isFork()) {

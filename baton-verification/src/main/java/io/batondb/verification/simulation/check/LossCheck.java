@@ -125,7 +125,9 @@ public final class LossCheck {
             .collect(Collectors.toSet());
     Predicate<StreamRow> isOptional =
         row -> recoveredPartitions.contains(row.partition()) || rows.hasApplied(owner, row);
-    if (!recoveredPartitions.isEmpty() || rows.getLostRows(report).stream().anyMatch(isOptional)) {
+    if (!recoveredPartitions.isEmpty()
+        || pair.hasRecovery(recovery -> recovery.owner() && recovery.epoch() == report.epoch())
+        || rows.getLostRows(report).stream().anyMatch(isOptional)) {
       optionalRowsByEpoch.put(report.epoch(), isOptional);
     }
   }
@@ -205,15 +207,19 @@ public final class LossCheck {
    * again, because every cluster that was not Offline had them.
    */
   public boolean hasLostReleasedRows() {
-    return pair.getRoles().recoveryVersion() > 0
-        && pair.getLossReports().stream()
-            .anyMatch(report ->
-                rows.getLostRows(report).stream()
-                    .filter(row -> row.kind().isBulk())
-                    .anyMatch(row ->
-                        lastCopyEpochs.contains(report.epoch())
-                            || pair.getClusters().stream()
-                                .allMatch(cluster -> rows.hasApplied(cluster, row))));
+    return pair.getRoles().recoveryVersion() > 0 && coversReleasedRows();
+  }
+
+  /** Like {@link #hasLostReleasedRows}, but also after the resolution of a fork. */
+  public boolean coversReleasedRows() {
+    return pair.getLossReports().stream()
+        .anyMatch(report ->
+            rows.getLostRows(report).stream()
+                .filter(row -> row.kind().isBulk())
+                .anyMatch(row ->
+                    lastCopyEpochs.contains(report.epoch())
+                        || pair.getClusters().stream()
+                            .allMatch(cluster -> rows.hasApplied(cluster, row))));
   }
 
   /**
