@@ -391,14 +391,22 @@ attempt. They inject no wrong clock, fork or last resort.
 | 150 seeds of `CLOCK` from 14,002,000 | with | 163,850 | 198,018 | no failure |
 | 200 seeds of all accidents from 14,001,000 | with | 284,053 | 312,072 | A rejoin's snapshot stalled in seed 14001087. It passes on a later commit, which sends snapshot probes. |
 
-## Exemptions of the simulator that are too broad
+## Narrowed exemptions of the simulator
 
-A second review read the checks that were relaxed for forks and last resorts. These findings are not fixed:
+A second review found three checks that had been relaxed too far for forks and last resorts.
 
-- One row that `OverreportedLosses` detects turns off the history, stream, export, link and stale-read checks of all
-  partitions, and any result of the replay passes. `UnreportedLossCheck` remains, but misses inbound writes, writes without a
-  receipt and revived rows. Only the affected partitions should be exempt.
-- After a last resort, one forgotten row permits an empty export. The rows that the new Active never applied should be required.
-- `preserveLastBatch` credits a disk with its whole log, and not only with the damaged batch.
+| exemption | was | is |
+| --- | --- | --- |
+| A report covers a surviving row | Most checks of all partitions were off, and any result of a replay passed. | Only that partition's keys are omitted, and the report's totals are not compared. |
+| A last resort has forgotten a row | An empty export passed. | It needs every row that the new Active never applied, except in a recovered partition of the old one. |
+| A damaged last batch | The disk's whole log counted toward majorities. | Only that batch does. |
+
+150 seeds each of `MAJORITY_LOSS`, `ROLLBACK` and `BIT_FLIP` from 15,000,000 passed. Of 900 with all accidents from 15,001,000, three failed:
+
+| seed | cause | change |
+| --- | --- | --- |
+| 15001267 | A replay had [skipped a load's chunk](replay-order.md#a-resumed-load-that-stops). | `StreamCheck` accepts that if it has seen the skip, and the replayed or a later row. |
+| 15001896 | A fork lost inbound rows that both clusters had confirmed, and the link's backfill omitted overwritten versions. | Such a run gets the checks of a backfill after a last resort. |
+| 15001630 | A product fault. The new Active lost a group before its failover's report. The seed ignored the old Active's copy, which the plan had named, and an empty export counted as complete. | The seed fetches the copy first, and the export is reported as incomplete. See `SecondLossScenarioTest#recoveryDuring*`. |
 
 `DamageProcessTest` infers from a file count that a flush has ended. Waiting for a later checkpoint would prove it.
