@@ -1,5 +1,6 @@
 package io.batondb.transport;
 
+import io.batondb.protocol.runtime.Scheduler.Cancellable;
 import io.batondb.protocol.Message;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -13,7 +14,11 @@ import org.jspecify.annotations.Nullable;
  * The CLIENT and STREAM messages that wait for the owner. The owner takes one time slice of them
  * per loop iteration, so that its timers and its RAFT and CONTROL sockets are served in between.
  *
- * <p>While the inbox is full, a socket that delivers a message stops reading. The inbox therefore
+ * <p>Under load it delivers in rounds, so that the requests of a round share one Raft entry per
+ * partition, one fsync and one packet per peer. Nothing else on the path of a commit waits for a
+ * round. See journal/commit-rounds.md.
+ *
+* <p>While the inbox is full, a socket that delivers a message stops reading. The inbox therefore
  * holds at most {@link #CAPACITY_BYTES}, the {@link FrameBudget} and one read per socket.
  */
 final class Inbox {
@@ -23,7 +28,9 @@ final class Inbox {
   static final long CAPACITY_BYTES = 16 << 20;
   private static final long SLICE_NANOS = Duration.ofMillis(1).toNanos();
 
-  /** A received message, or the end of the connection if {@code message} is null. */
+  private static final Duration ROUND_INTERVAL = Duration.ofMillis(4);
+
+/** A received message, or the end of the connection if {@code message} is null. */
   record Event(NettyConnection connection, @Nullable Message message) {}
 
   private record EventBatch(ArrayDeque<Event> events, long bytes, long queuedAtNanos) {}
@@ -38,8 +45,21 @@ final class Inbox {
   private final AtomicLong queuedBytes = new AtomicLong();
   private final AtomicBoolean drainScheduled = new AtomicBoolean();
 
-  Inbox(LoopScheduler owner) {
+  private final AtomicBoolean urgentDrainRequested = new AtomicBoolean();
+  private final boolean paced;
+
+  // Confined to the owner thread.
+  private final LoopPacer pacer = new LoopPacer(ROUND_INTERVAL, System.nanoTime());
+  private @Nullable Cancellable roundTimer;
+  private long roundStartNanos;
+
+  Inbox(LoopScheduler owner, boolean paced) {
     this.owner = owner;
+    this.paced = paced;
+  }
+
+  boolean isPaced() {
+    return paced;
   }
 
   FrameBudget getFrameBudget() {
@@ -54,11 +74,20 @@ final class Inbox {
     return queuedBytes.get() + bytes <= CAPACITY_BYTES;
   }
 
-  /** Takes ownership of {@code events}, and wakes the owner unless it is already draining. */
-  void addEvents(ArrayDeque<Event> events, long bytes) {
-    queuedBytes.addAndGet(bytes);
+  /** Takes ownership of {@code events}. If they are {@code urgent}, the next round starts at once. */
+  void addEvents(ArrayDeque<Event> events, long bytes, boolean urgent) {
+    boolean large = queuedBytes.addAndGet(bytes) > CAPACITY_BYTES / 16;
     batches.add(new EventBatch(events, bytes, System.nanoTime()));
-    requestDrain();
+    if (!requestDrain() && (urgent || large) && urgentDrainRequested.compareAndSet(false, true)) {
+      owner.execute(this::startRoundEarly);
+    }
+  }
+
+  private void startRoundEarly() {
+    if (roundTimer != null && urgentDrainRequested.get()) {
+      roundTimer.cancel();
+      startRound();
+    }
   }
 
   /** Runs {@code listener} once, on the owner thread, when the inbox is at most half full. */
@@ -67,13 +96,18 @@ final class Inbox {
     requestDrain();
   }
 
-  private void requestDrain() {
-    if (drainScheduled.compareAndSet(false, true)) {
-      owner.execute(this::drainSlice);
+  /** Starts a round and returns true, unless one is scheduled or in progress. */
+  private boolean requestDrain() {
+    boolean idle = drainScheduled.compareAndSet(false, true);
+    if (idle) {
+      owner.execute(this::startRound);
     }
+    return idle;
   }
 
-  private void drainSlice() {
+  private void startRound() {
+    roundTimer = null;
+    urgentDrainRequested.set(false);
     if (batches.isEmpty() && capacityListeners.isEmpty()) {
       drainScheduled.set(false);
       if (!batches.isEmpty() || !capacityListeners.isEmpty()) {
@@ -81,22 +115,34 @@ final class Inbox {
       }
       return;
     }
-    deliverEvents(System.nanoTime() + SLICE_NANOS);
+    roundStartNanos = System.nanoTime();
+    drainSlice();
+  }
+
+  private void drainSlice() {
+    boolean roundComplete = deliverEvents(System.nanoTime() + SLICE_NANOS);
     owner.setMessageDelayNanos(0);
     while (hasCapacity(CAPACITY_BYTES / 2) && !capacityListeners.isEmpty()) {
       capacityListeners.remove().run();
     }
-    // A timer runs only after the loop has polled its sockets; a plain task would run before.
-    owner.schedule(Duration.ZERO, this::drainSlice);
+    long delayNanos = roundComplete && paced ? pacer.startIteration(System.nanoTime()) : 0;
+    if (delayNanos > 0 && !urgentDrainRequested.get()) {
+      roundTimer = owner.schedule(Duration.ofNanos(delayNanos), this::startRound);
+    } else {
+      // A timer runs only after the loop has polled its sockets; a plain task would run before.
+      owner.schedule(Duration.ZERO, roundComplete ? this::startRound : this::drainSlice);
+    }
   }
 
-  private void deliverEvents(long deadlineNanos) {
-    for (EventBatch batch = batches.peek(); batch != null; batch = batches.peek()) {
+  /** Returns whether all events from before the start of the round have been delivered. */
+  private boolean deliverEvents(long deadlineNanos) {
+    for (EventBatch batch = batches.peek(); batch != null && batch.queuedAtNanos() - roundStartNanos <= 0; batch = batches.peek()) {
       while (!batch.events().isEmpty()) {
         long nowNanos = System.nanoTime();
         if (nowNanos - deadlineNanos > 0) {
-          return;
+          return false;
         }
+        pacer.countEvent();
         owner.setMessageDelayNanos(nowNanos - batch.queuedAtNanos());
         Event event = batch.events().remove();
         event.connection().deliverEvent(event.message());
@@ -104,5 +150,6 @@ final class Inbox {
       batches.remove();
       queuedBytes.addAndGet(-batch.bytes());
     }
+    return true;
   }
 }

@@ -1,5 +1,6 @@
 package io.batondb.transport;
 
+import io.batondb.protocol.runtime.Lane;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -26,6 +27,7 @@ final class IoWorker {
   private boolean keepaliveTimerStarted;
   private ArrayDeque<Inbox.Event> events = new ArrayDeque<>();
   private long eventBytes;
+  private boolean hasStreamEvent;
 
   IoWorker(Loop loop, LoopScheduler owner, Inbox inbox) {
     this.loop = loop;
@@ -49,7 +51,14 @@ final class IoWorker {
     return loop.equals(owner.getLoop());
   }
 
-  /** On the owner: writes the output of {@code connection} after this iteration. */
+  /** On the owner: an owner that has I/O loops paces its inbox instead of its loop. */
+  void countDeliveredMessage() {
+    if (!inbox.isPaced()) {
+      owner.getLoop().countMessage();
+    }
+  }
+
+/** On the owner: writes the output of {@code connection} after this iteration. */
   void requestFlush(NettyConnection connection) {
     if (connectionsToFlush.isEmpty()) {
       owner.getLoop().runAfterIteration(this::flushConnections);
@@ -70,6 +79,7 @@ final class IoWorker {
       loop.runAfterIteration(this::handOverEvents);
     }
     events.add(event);
+    hasStreamEvent |= event.connection().getLane() == Lane.STREAM;
     if (!isOwnerLoop()) {
       loop.countMessage();
     }
@@ -77,7 +87,8 @@ final class IoWorker {
   }
 
   private void handOverEvents() {
-    inbox.addEvents(events, eventBytes);
+    inbox.addEvents(events, eventBytes, /* urgent= */ hasStreamEvent);
+    hasStreamEvent = false;
     events = new ArrayDeque<>();
     eventBytes = 0;
   }

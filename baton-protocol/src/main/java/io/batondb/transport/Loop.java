@@ -1,5 +1,6 @@
 package io.batondb.transport;
 
+import java.time.Duration;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultithreadEventLoopGroup;
@@ -16,7 +17,9 @@ final class Loop extends SingleThreadIoEventLoop {
   // Netty's default is 1 s, longer than an election timeout.
   private static final long TASK_QUANTUM_MILLIS = 2;
 
-  private final LoopPacer pacer = new LoopPacer(System.nanoTime());
+  private static final Duration POLL_CYCLE = Duration.ofMillis(1);
+
+  private final LoopPacer pacer = new LoopPacer(POLL_CYCLE, System.nanoTime());
 
   Loop(String threadName) {
     // The task queue is bounded by its producers: the inbox, the send queues and the stores.

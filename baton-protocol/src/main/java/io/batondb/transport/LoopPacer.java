@@ -3,7 +3,7 @@ package io.batondb.transport;
 import java.time.Duration;
 
 /**
- * Decides when a busy event loop sleeps between its iterations instead of waiting on its sockets.
+ * Decides when a busy event loop, or the {@link Inbox}, polls on a fixed cycle instead of reacting to each event.
  *
  * <p>Waking a waiting thread costs its sender as much as a whole request. A loop that polls on a
  * fixed cycle is never woken, and its iterations form batches for everything downstream. The price
@@ -12,16 +12,17 @@ import java.time.Duration;
  * See journal/pacing.md.
  */
 final class LoopPacer {
-  private static final long CYCLE_NANOS = Duration.ofMillis(1).toNanos();
+  
   private static final long WINDOW_NANOS = Duration.ofMillis(50).toNanos();
-  private static final int PACED_WINDOWS_PER_TRIAL = 20;
-  private static final int UNPACED_WINDOWS_PER_TRIAL = 30;
+  private static final int MIN_WINDOWS_PER_TRIAL = 4;
+private static final int MAX_WINDOWS_PER_TRIAL = 64;
   private static final long MIN_EVENTS_PER_SECOND = 3000;
 
   /** A smaller gain from not pacing is taken for noise. */
   private static final double MIN_RATE_GAIN = 1.1;
 
-  private long windowStartNanos;
+  private final long cycleNanos;
+private long windowStartNanos;
   private long iterationStartNanos;
   private long eventCount;
 
@@ -29,10 +30,12 @@ final class LoopPacer {
   private double usualRate;
 
   private int windowsUntilTrial;
+private int windowsPerTrial = MIN_WINDOWS_PER_TRIAL;
   private boolean inTrial;
   private boolean pacing;
 
-  LoopPacer(long nowNanos) {
+  LoopPacer(Duration cycle, long nowNanos) {
+    cycleNanos = cycle.toNanos();
     windowStartNanos = nowNanos;
   }
 
@@ -47,7 +50,8 @@ final class LoopPacer {
       eventCount = 0;
       windowStartNanos = nowNanos;
     }
-    long sleepNanos = pacing ? Math.max(0, iterationStartNanos + CYCLE_NANOS - nowNanos) : 0;
+    // The previous iteration may have started before its sleep ended.
+    long sleepNanos = pacing ? Math.max(0, Math.min(0, iterationStartNanos - nowNanos) + cycleNanos) : 0;
     iterationStartNanos = nowNanos + sleepNanos;
     return sleepNanos;
   }
@@ -55,8 +59,16 @@ final class LoopPacer {
   private void endWindow(double rate) {
     if (inTrial) {
       inTrial = false;
-      pacing = pacing ? usualRate < rate * MIN_RATE_GAIN : rate < usualRate * MIN_RATE_GAIN;
-      windowsUntilTrial = pacing ? PACED_WINDOWS_PER_TRIAL : UNPACED_WINDOWS_PER_TRIAL;
+      boolean trialWon = pacing ? usualRate < rate * MIN_RATE_GAIN : rate >= usualRate * MIN_RATE_GAIN;
+if (trialWon) {
+// A burst can decide a trial, so a change of mode is checked again soon.
+windowsPerTrial = MIN_WINDOWS_PER_TRIAL;
+usualRate = rate;
+} else {
+pacing = !pacing;
+windowsPerTrial = Math.min(4 * windowsPerTrial, MAX_WINDOWS_PER_TRIAL);
+}
+windowsUntilTrial = windowsPerTrial;
       return;
     }
     usualRate += (rate - usualRate) / 4;

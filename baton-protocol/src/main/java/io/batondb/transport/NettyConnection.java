@@ -25,7 +25,8 @@ final class NettyConnection implements Connection {
   static final int ESTIMATED_MESSAGE_BYTES = 256;
 
   private final String description;
-  private final Caller caller;
+  private final Lane lane;
+private final Caller caller;
   private final IoWorker worker;
   private final FrameCodec frames;
   private final ConnectionListener listener;
@@ -54,14 +55,19 @@ final class NettyConnection implements Connection {
     boolean accepted = caller != null;
     this.caller = Objects.requireNonNullElse(caller, Caller.ANONYMOUS);
     description = "%s connection %s address=%s".formatted(lane, accepted ? "from" : "to", address);
-    this.worker = worker;
+    this.lane = lane;
+this.worker = worker;
     this.frames = frames;
     this.listener = listener;
     encodingDeferred = lane == Lane.CLIENT && !worker.isOwnerLoop();
     channel = new FrameChannel(this, lane, accepted, worker, frames);
   }
 
-  FrameChannel getChannel() {
+  Lane getLane() {
+    return lane;
+  }
+
+FrameChannel getChannel() {
     return channel;
   }
 
@@ -147,7 +153,7 @@ final class NettyConnection implements Connection {
     if (message == null) {
       close();
     } else if (!closed) {
-      worker.getOwner().getLoop().countMessage();
+      worker.countDeliveredMessage();
       try {
         listener.onMessage(this, message);
       } catch (Throwable e) {

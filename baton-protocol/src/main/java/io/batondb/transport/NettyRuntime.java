@@ -67,7 +67,7 @@ public final class NettyRuntime implements AutoCloseable {
     this.security = security;
     frames = new FrameCodec(codec);
     scheduler = new LoopScheduler(new Loop(threadName));
-    inbox = new Inbox(scheduler);
+    inbox = new Inbox(scheduler, /* paced= */ ioThreadCount > 0);
     ownerWorker = new IoWorker(scheduler.getLoop(), scheduler, inbox);
     if (ioThreadCount == 0) {
       ioGroup = scheduler.getLoop();

@@ -8,7 +8,7 @@ import org.junit.jupiter.api.Test;
 class LoopPacerTest {
   private static final long ITERATION_NANOS = Duration.ofMillis(1).toNanos() / 10;
 
-  private final LoopPacer pacer = new LoopPacer(0);
+  private final LoopPacer pacer = new LoopPacer(Duration.ofMillis(1), 0);
   private long nowNanos;
 
   @Test
@@ -28,7 +28,21 @@ class LoopPacerTest {
     assertThat(measureSleepFraction(20_000, 30_000)).isLessThan(0.15);
   }
 
-  /** Runs the loop for 20 s, and returns the fraction of that time for which it slept. */
+  @Test
+  void resumesPacingOnceItNoLongerSlowsTheCallers() {
+    measureSleepFraction(20_000, 30_000);
+    assertThat(measureSleepFraction(20_000, 20_000)).isGreaterThan(0.7);
+  }
+
+  @Test
+  void earlyIterationsDoNotLengthenTheSleep() {
+    measureSleepFraction(20_000, 20_000);
+    for (int count = 0; count < 10; count++) {
+      assertThat(pacer.startIteration(nowNanos)).isBetween(1L, Duration.ofMillis(1).toNanos());
+    }
+  }
+
+/** Runs the loop for 20 s, and returns the fraction of that time for which it slept. */
   private double measureSleepFraction(double pacedRate, double unpacedRate) {
     long durationNanos = Duration.ofSeconds(20).toNanos();
     long totalSleepNanos = 0;

@@ -36,6 +36,11 @@ public interface ServerLog extends LogStore {
   /** Returns the free space of the log's disk. */
   long getUsableDiskBytes();
 
+  /** Runs {@code action}. Its writes may wait until it has returned, so that they share an fsync. */
+  default void groupWrites(Runnable action) {
+    action.run();
+  }
+
   /**
    * Returns, by group, the index to which the base must advance to bring the log down to {@code
    * budgetBytes}.

@@ -1,5 +1,7 @@
 package io.batondb.core.node;
 
+import java.util.List;
+import java.util.ArrayList;
 import io.batondb.protocol.runtime.Scheduler;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -7,7 +9,7 @@ import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 
-/** Clocks and a task queue that move only when a test says so. Timers never fire. */
+/** Clocks and a task queue that move only when a test says so. */
 public final class ManualScheduler implements Scheduler {
   private static final long ORIGIN_MICROS = 1_800_000_000_000_000L;
 
@@ -15,6 +17,9 @@ public final class ManualScheduler implements Scheduler {
   private final Queue<Runnable> tasks = new ArrayDeque<>();
   private long nanoTime = Duration.ofHours(1).toNanos();
   private long wallErrorMicros;
+private final List<Timer> timers = new ArrayList<>();
+
+private record Timer(long dueAtNanos, Runnable task) {}
 
   public void advanceTime(Duration duration) {
     nanoTime += duration.toNanos();
@@ -30,7 +35,16 @@ public final class ManualScheduler implements Scheduler {
     }
   }
 
-  public long getTrueMicros() {
+  /** Timers fire only in this call. */
+public void runDueTimers() {
+for (Timer timer : List.copyOf(timers)) {
+if (timer.dueAtNanos() <= nanoTime && timers.remove(timer)) {
+timer.task().run();
+}
+}
+}
+
+public long getTrueMicros() {
     return ORIGIN_MICROS + nanoTime / 1000;
   }
 
@@ -56,6 +70,8 @@ public final class ManualScheduler implements Scheduler {
 
   @Override
   public Cancellable schedule(Duration delay, Runnable task) {
-    return () -> {};
+    var timer = new Timer(nanoTime + delay.toNanos(), task);
+timers.add(timer);
+return () -> timers.remove(timer);
   }
 }

@@ -14,7 +14,7 @@ import java.util.function.Supplier;
  */
 public final class ThreadedCodecPool implements CodecPool, AutoCloseable {
   /** Less work is cheaper than the hand-off, and delays nothing. */
-  private static final int MIN_OFFLOADED_BYTES = 2 << 10;
+  private static final int MIN_OFFLOADED_BYTES = 16 << 10;
 
   /** Waking a thread costs as much as several KiB of work, so smaller inputs share a task. */
   private static final int MAX_BATCH_BYTES = 256 << 10;

@@ -32,12 +32,14 @@ final class CommitQueue {
     this.minIntervalNanos = minSyncInterval.toNanos();
   }
 
-  void add(QueuedWrite write) {
+  void addWrites(List<QueuedWrite> added) {
     lock.lock();
     try {
-      writes.addLast(write);
-      queuedBytes += write.recordBytes();
-      if (writes.size() == 1 || queuedBytes >= MAX_BATCH_BYTES) {
+      for (QueuedWrite write : added) {
+writes.addLast(write);
+queuedBytes += write.recordBytes();
+}
+if (writes.size() == added.size() || queuedBytes >= MAX_BATCH_BYTES) {
         changed.signal();
       }
     } finally {

@@ -50,7 +50,11 @@ public final class WriteAheadLog implements ServerLog, AutoCloseable {
   /** Includes pending writes, so that an invalid write is rejected before it reaches the disk. */
   private final Map<Integer, RecoveredLog> latestLogs;
 
-  private long pendingBytes;
+  /** The writes of the running {@link #groupWrites}. */
+  private final List<QueuedWrite> groupedWrites = new ArrayList<>();
+
+  private boolean grouping;
+private long pendingBytes;
   private DamageListener damageListener = (_, _) -> {};
 
   private WriteAheadLog(
@@ -140,9 +144,30 @@ public final class WriteAheadLog implements ServerLog, AutoCloseable {
     latestLogs.put(copy.groupId(), result);
     long payloadBytes = RecordCodec.computePayloadBytes(copy);
     pendingBytes += payloadBytes;
-    queue.add(
+    groupedWrites.add(
         new QueuedWrite(
             new LogCatalog.Change(copy, result), (int) recordBytes, payloadBytes, onDurable));
+    if (!grouping) {
+      submitGroupedWrites();
+    }
+  }
+
+  @Override
+  public void groupWrites(Runnable action) {
+    grouping = true;
+    try {
+      action.run();
+    } finally {
+      grouping = false;
+      submitGroupedWrites();
+    }
+  }
+
+  private void submitGroupedWrites() {
+    if (!groupedWrites.isEmpty()) {
+      queue.addWrites(groupedWrites);
+      groupedWrites.clear();
+    }
   }
 
   private void commitBatches() throws IOException {

@@ -1,5 +1,6 @@
 package io.batondb.storage.log;
 
+import java.util.concurrent.locks.LockSupport;
 import static io.batondb.storage.log.LogDriver.SEGMENT_BYTES;
 import static io.batondb.storage.log.LogDriver.createAppend;
 import static io.batondb.storage.log.LogDriver.createEntry;
@@ -50,6 +51,20 @@ class WriteAheadLogTest {
   }
 
   @Test
+  void groupedWritesShareOneBatch() throws IOException {
+    try (LogDriver driver = new LogDriver(directory)) {
+      driver.log.groupWrites(() -> {
+        for (int groupId = 0; groupId < 10; groupId++) {
+          driver.submitWrite(createAppend(groupId, 1, 10));
+          LockSupport.parkNanos(Duration.ofMillis(1).toNanos());
+        }
+      });
+      assertThat(driver.awaitWrites()).isTrue();
+      assertThat(driver.log.getDurableSequence()).isEqualTo(1);
+    }
+  }
+
+@Test
   void gapIsRejectedBeforeItReachesTheDisk() throws IOException {
     try (LogDriver driver = new LogDriver(directory)) {
       assertThatThrownBy(() -> driver.log.write(createAppend(5, 2, 10), () -> {}))

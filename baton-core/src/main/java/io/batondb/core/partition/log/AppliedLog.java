@@ -1,5 +1,6 @@
 package io.batondb.core.partition.log;
 
+import io.batondb.core.partition.log.EntryDecoder.DecodedEntry;
 import io.batondb.core.common.DiskIdentity;
 import io.batondb.core.message.Suspension;
 import io.batondb.core.partition.ShardContext;
@@ -42,6 +43,7 @@ public final class AppliedLog {
   private final Listener listener;
   private final Keyspaces keyspaces;
   private final Reclaimer reclaimer;
+  private final EntryDecoder decoder;
   private final PositionIndex positionIndex = new PositionIndex();
 
   /**
@@ -62,7 +64,7 @@ public final class AppliedLog {
   private boolean applyPending;
   private boolean paused;
 
-  private record DecodedEntry(LogEntry entry, List<StreamRecord> records) {}
+  
 
   /** Learns of applied records. */
   public interface Listener {
@@ -81,6 +83,7 @@ public final class AppliedLog {
     this.context = context;
     this.listener = listener;
     rowStore = context.rowStore();
+    decoder = new EntryDecoder(context.codecPool());
     recoveredIndex = raft.getLastIndex();
     keyspaces = new Keyspaces(partition, rowStore);
     reclaimer = new Reclaimer(context.views(), rowStore, this::getConfirmedTimeMillis);
@@ -205,7 +208,11 @@ public final class AppliedLog {
     return checkpointedIndex;
   }
 
-  PositionIndex getPositionIndex() {
+  EntryDecoder getDecoder() {
+    return decoder;
+  }
+
+PositionIndex getPositionIndex() {
     return positionIndex;
   }
 
@@ -270,26 +277,14 @@ public final class AppliedLog {
   }
 
   private void decodeAndApply(long expectedInstallCount, List<LogEntry> entries) {
-    CodecPool codecPool = context.codecPool();
-    codecPool.submit(
-        entries.stream().mapToInt(entry -> entry.payload().length).sum(),
-        () -> decodeEntries(entries),
+    decoder.decodeEntries(entries,
         decoded -> {
           context.memory().finishApplyRead();
           applyEntries(expectedInstallCount, decoded);
         });
   }
 
-  /** Runs on any thread. Each record keeps its decoded batches. */
-  private static List<DecodedEntry> decodeEntries(List<LogEntry> entries) {
-    var decoded = new ArrayList<DecodedEntry>(entries.size());
-    for (LogEntry entry : entries) {
-      List<StreamRecord> records = parseRecords(entry);
-      records.forEach(StreamRecord::getBatches);
-      decoded.add(new DecodedEntry(entry, records));
-    }
-    return decoded;
-  }
+  
 
   private void resumeApplying() {
     applyPending = false;
@@ -433,11 +428,7 @@ public final class AppliedLog {
     return new ArrayList<>();
   }
 
-  static List<StreamRecord> parseRecords(LogEntry entry) {
-    return entry.type() == LogEntry.Type.COMMAND && !LocalCommand.isLocal(entry)
-        ? StreamRecord.parseAll(entry.payload())
-        : List.of();
-  }
+  
 
   /**
    * Returns a reader of the records that end after {@code position}, or null if the log no longer

@@ -26,12 +26,17 @@ public final class LogTrimmer {
   }
 
   /**
-   * Evicts the entries that were applied before the previous call, or all if they exceed {@code
-   * cacheBytes}.
+   * Evicts the entries that were applied before the previous call. While the rest exceeds {@code cacheBytes}, it evicts the other applied ones, and then all.
    */
   public void releaseMemory(long cacheBytes) {
-    raft.evictCache(raft.getCachedBytes() > cacheBytes ? raft.getLastIndex() : evictableIndex);
+    raft.evictCache(evictableIndex);
     evictableIndex = log.getAppliedIndex();
+    if (raft.getCachedBytes() > cacheBytes) {
+      raft.evictCache(evictableIndex);
+    }
+    if (raft.getCachedBytes() > cacheBytes) {
+      raft.evictCache(raft.getLastIndex());
+    }
     countedCacheBytes = raft.getCachedBytes();
   }
 

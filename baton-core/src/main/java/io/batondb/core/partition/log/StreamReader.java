@@ -58,7 +58,7 @@ public final class StreamReader {
           var records = new ArrayList<StreamRecord>();
           for (LogEntry entry : entries) {
             index = entry.index();
-            for (StreamRecord record : AppliedLog.parseRecords(entry)) {
+            for (StreamRecord record : EntryDecoder.parseRecords(entry)) {
               if (record.getEndPosition() > position) {
                 records.add(record);
                 position = record.getEndPosition();

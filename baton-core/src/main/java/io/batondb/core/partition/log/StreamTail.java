@@ -283,9 +283,15 @@ public final class StreamTail {
   private void proposeOldestClosed() {
     ClosedRecord record = closedRecords.removeFirst();
     closedBytes -= record.byteCount;
-    proposeRecords(
-        List.of(Objects.requireNonNullElseGet(record.encoded, record.encoder).linkTo(head)));
-  }
+    StreamRecord linked = Objects.requireNonNullElseGet(record.encoded, record.encoder).linkTo(head);
+proposeRecords(List.of(linked));
+log.getDecoder().addProposal(raft.getLastIndex(), term, linked);
+}
+
+/** Frees the batches of the records that were proposed and are not applied. */
+public void close() {
+log.getDecoder().clearProposals();
+}
 
   /**
    * Appends a control record of this cluster if the partition's role allows it, and returns whether

@@ -41,6 +41,9 @@ public final class StreamSender {
   private long sentAtNanos;
   private long shippedRolePosition;
   private long appliedPosition;
+
+  /** The length of the stream when it was last sent completely. */
+  private long shippedByteCount;
   private boolean shipping;
 
   /** Whether the other cluster has lost records that it had sent to this one. */
@@ -125,7 +128,12 @@ public final class StreamSender {
         && unconfirmedBytes < context.settings().streamWindowBytes();
   }
 
-  /**
+  /** Returns whether so much is unsent that a larger batch would save nothing. */
+  public boolean hasBacklog() {
+    return log.getHead().byteCount() - shippedByteCount >= context.settings().maxPushBytes();
+  }
+
+/**
    * Reacts to newly applied records. A role record is shipped at once, since a switchover waits for
    * it.
    */
@@ -259,6 +267,9 @@ public final class StreamSender {
           context.settings().maxPushBytes(), records -> onRecordsRead(readSession, records));
     }
     shipping = false;
+    if (reader != null && reader.getPosition() >= log.getHead().position()) {
+      shippedByteCount = log.getHead().byteCount();
+    }
   }
 
   private void onRecordsRead(long readSession, List<StreamRecord> records) {

@@ -103,7 +103,8 @@ final class Leadership {
   }
 
   void close() {
-    links.close();
+    tail.close();
+links.close();
     recovery.close();
   }
 
@@ -177,7 +178,7 @@ final class Leadership {
 
   private void requestShipping() {
     if (sender.hasUnsentRecords()) {
-      host.requestShipping();
+      host.requestShipping(sender.hasBacklog());
     }
   }
 

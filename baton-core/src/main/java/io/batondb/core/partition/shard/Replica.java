@@ -47,7 +47,8 @@ public final class Replica implements PendingCheckpoint.Source {
   private final ReplicaHost host;
   private final RaftNode raft;
   private final AppliedLog log;
-  private final LogTrimmer trimmer;
+  private final ApplyPacer applyPacer;
+private final LogTrimmer trimmer;
   private final WritePath writePath;
   private final ReadPath readPath;
   private final CheckpointSnapshots checkpoints;
@@ -81,7 +82,8 @@ public final class Replica implements PendingCheckpoint.Source {
             context.logStore(),
             new PeerRaftHost(context, partition, this::getMemberId, this::requestFlush));
     log = new AppliedLog(groupId, raft, context, new LogListener());
-    trimmer = new LogTrimmer(context, raft, log);
+    applyPacer = new ApplyPacer(context.scheduler(), raft, log);
+trimmer = new LogTrimmer(context, raft, log);
     writePath = new WritePath(context, raft, log, this::requestFlush);
 
     checkpoints = new CheckpointSnapshots(context, log);
@@ -114,6 +116,9 @@ public final class Replica implements PendingCheckpoint.Source {
   }
 
   public void handleRequest(PartitionRequest request, Responder responder) {
+    if (!raft.isLeader()) {
+      log.applyCommitted();
+    }
     updateLeadership();
     switch (request) {
       case WriteRequest write -> writePath.handleWrite(write, responder, context.getNanoTime());
@@ -220,7 +225,7 @@ public final class Replica implements PendingCheckpoint.Source {
     raft.flush();
     // A commit may have made the open record due.
     sealIfDue();
-    log.applyCommitted();
+    applyPacer.applyIfDue();
     writePath.acknowledgeApplied();
   }
 

@@ -10,7 +10,7 @@ interface ReplicaHost {
   void requestFlush(Replica replica);
 
   /** Asks for {@link Replica#shipRecords} after the ship interval. */
-  void requestShipping();
+  void requestShipping(boolean hasBacklog);
 
   ShardOutbox getOutbox();
 

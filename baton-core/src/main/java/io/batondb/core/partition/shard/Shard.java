@@ -33,12 +33,13 @@ public final class Shard implements ReplicaHost {
   private final ShardContext context;
   private final Consumer<ShardReport> receiver;
   private final ShardOutbox outbox;
+  private final ShippingTimer shippingTimer;
   private final RoleRecordCheck roleRecordCheck;
   private final RouterPool routers;
   private final ReplicaDirectory directory;
   private List<Replica> unflushedReplicas = new ArrayList<>();
   private boolean flushScheduled;
-  private boolean shippingScheduled;
+  
   private boolean checkpointing;
   private boolean rewriting;
   private final SnapshotSlots snapshotSlots = new SnapshotSlots();
@@ -53,7 +54,8 @@ public final class Shard implements ReplicaHost {
     this.context = context;
     this.receiver = receiver;
     outbox = new ShardOutbox(context.self().id(), this::scheduleFlush);
-    roleRecordCheck = new RoleRecordCheck(context);
+    shippingTimer = new ShippingTimer(context.scheduler(), context.settings().shipInterval(), this::shipRecords);
+roleRecordCheck = new RoleRecordCheck(context);
     routers = new RouterPool(context);
     directory = new ReplicaDirectory(context, this, identities);
     checkpointedAtNanos = context.getNanoTime();
@@ -228,7 +230,7 @@ public final class Shard implements ReplicaHost {
   private void scheduleFlush() {
     if (!flushScheduled) {
       flushScheduled = true;
-      context.scheduler().execute(this::flushReplicas);
+      context.scheduler().execute(() -> context.logStore().groupWrites(this::flushReplicas));
     }
   }
 
@@ -249,18 +251,8 @@ public final class Shard implements ReplicaHost {
   }
 
   @Override
-  public void requestShipping() {
-    if (!shippingScheduled) {
-      shippingScheduled = true;
-      context
-          .scheduler()
-          .schedule(
-              context.settings().shipInterval(),
-              () -> {
-                shippingScheduled = false;
-                shipRecords();
-              });
-    }
+  public void requestShipping(boolean hasBacklog) {
+    shippingTimer.requestRound(hasBacklog || context.getView().getRoles().transition() != null);
   }
 
   /** The partitions share connections, so the one that goes first changes with each round. */

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class RecordCompression {
   /** A smaller body gains too little for the fixed cost of a zstd frame. */
-  private static final int MIN_BODY_BYTES = 1024;
+  private static final int MIN_BODY_BYTES = 4 << 10;
 
   /** From this size on, level 1's entropy coding of literals repays the cost of its tables. */
   private static final int MIN_ENTROPY_CODED_BYTES = 64 << 10;

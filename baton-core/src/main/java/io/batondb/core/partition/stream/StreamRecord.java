@@ -70,7 +70,7 @@ public final class StreamRecord {
     this.offset = offset;
   }
 
-  /** Returns a {@link Type#ROWS} record that needs {@link #linkTo}. Any thread may call this. */
+  /** Returns a {@link Type#ROWS} record that keeps {@code batches}, and needs {@link #linkTo}. Any thread may call this. */
   public static StreamRecord encodeRows(long timeMillis, List<Batch> batches) {
     int bodyBytes = 0;
     int positionCount = 0;
@@ -82,11 +82,12 @@ public final class StreamRecord {
         encodeHeader(Type.ROWS, StreamHead.EMPTY, 0, timeMillis, positionCount, bodyBytes);
     batches.forEach(batch -> batch.writeTo(body));
     byte[] compressed = RecordCompression.compressBody(body.array(), HEADER_BYTES);
-    if (compressed == null) {
-      return new StreamRecord(body.array(), 0);
-    }
-    ByteBuffer.wrap(compressed).put(COMPRESSED_ROWS_CODE).putInt(compressed.length);
-    return new StreamRecord(compressed, 0);
+    if (compressed != null) {
+ByteBuffer.wrap(compressed).put(COMPRESSED_ROWS_CODE).putInt(compressed.length);
+}
+var record = new StreamRecord(compressed == null ? body.array() : compressed, 0);
+record.batches = batches;
+return record;
   }
 
   /** Makes a result of {@link #encodeRows} follow {@code head}, in its epoch. */
@@ -292,7 +293,18 @@ public final class StreamRecord {
     return batches;
   }
 
-  /** Returns the changes of a {@link Type#HORIZON} record. */
+  /**
+   * Returns the cost of the next {@link #getBatches}, in bytes to decompress. Parsing alone costs
+   * about a quarter as much.
+   */
+  public int estimateDecodingBytes() {
+    if (batches != null) {
+      return 0;
+    }
+    return isCompressed() ? getLength() : getLength() / 4;
+  }
+
+/** Returns the changes of a {@link Type#HORIZON} record. */
   List<HorizonChange> getHorizonChanges() {
     return WireFields.readList(wrapBody(), HorizonChange::readFrom);
   }

@@ -18,7 +18,7 @@ class RecordCompressionTest {
   void restoresEveryBodyAndKeepsTheHeader(int symbolCount) {
     var random = new Random(symbolCount);
     for (int trial = 0; trial < 100; trial++) {
-      byte[] data = createRecord(random, random.nextInt(1024, 100_000), symbolCount);
+      byte[] data = createRecord(random, random.nextInt(4096, 100_000), symbolCount);
 
       byte[] compressed = RecordCompression.compressBody(data, BODY_OFFSET);
 

@@ -1,0 +1,52 @@
+package io.batondb.core.partition.shard;
+
+import io.batondb.protocol.runtime.Scheduler;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Schedules the rounds in which a shard's leaders ship their records. The other cluster pays for a
+ * commit per partition and round, so rounds are rare unless something waits for them. See
+ * journal/commit-rounds.md.
+ */
+final class ShippingTimer {
+  /** Lets the partitions that commit together share a round. */
+  static final long MIN_DELAY_NANOS = Duration.ofMillis(2).toNanos();
+
+  private final Scheduler scheduler;
+  private final long intervalNanos;
+  private final Runnable shipRecords;
+  private Scheduler.@Nullable Cancellable timer;
+  private long scheduledAtNanos;
+  private long nextRoundNanos;
+
+  ShippingTimer(Scheduler scheduler, Duration interval, Runnable shipRecords) {
+    this.scheduler = scheduler;
+    this.shipRecords = shipRecords;
+    intervalNanos = interval.toNanos();
+    nextRoundNanos = scheduler.getNanoTime();
+  }
+
+  /** Schedules a round, which is one interval after the last one unless it is {@code urgent}. */
+  void requestRound(boolean urgent) {
+    if (timer != null && !urgent) {
+      return;
+    }
+    long nowNanos = scheduler.getNanoTime();
+    long delayNanos = Math.max(MIN_DELAY_NANOS, urgent ? 0 : nextRoundNanos - nowNanos);
+    if (timer != null) {
+      if (scheduledAtNanos <= nowNanos + delayNanos) {
+        return;
+      }
+      timer.cancel();
+    }
+    scheduledAtNanos = nowNanos + delayNanos;
+    timer = scheduler.schedule(Duration.ofNanos(delayNanos), this::runRound);
+  }
+
+  private void runRound() {
+    timer = null;
+    nextRoundNanos = scheduler.getNanoTime() + intervalNanos;
+    shipRecords.run();
+  }
+}
