@@ -5,6 +5,7 @@ import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /** The JVM options of a node on a machine of its own. The user's options follow and override. */
 public final class NodeJvmOptions {
@@ -28,6 +29,21 @@ public final class NodeJvmOptions {
 
   private static final Pattern COLLECTOR_OPTION = Pattern.compile("-XX:\\+Use\\w+GC");
 
+  private static final Pattern INITIAL_HEAP_OPTION =
+      Pattern.compile("-Xms.*|-XX:Initial(HeapSize|RAMPercentage)=.*");
+
+  /** The JVM limits the initial heap to the maximum. Only Linux has the option for huge pages. */
+  private static final List<String> RESERVED_HEAP_OPTIONS =
+      Stream.concat(
+              Stream.of(
+                  "-XX:InitialRAMPercentage=100",
+                  "-XX:MaxHeapFreeRatio=100",
+                  "-XX:+AlwaysPreTouch"),
+              System.getProperty("os.name").equals("Linux")
+                  ? Stream.of("-XX:+UseTransparentHugePages")
+                  : Stream.empty())
+          .toList();
+
   private NodeJvmOptions() {}
 
   /**
@@ -37,7 +53,7 @@ public final class NodeJvmOptions {
   public static void main(String[] arguments) {
     List<String> options =
         arguments[0].equals("server")
-            ? createServerOptions(List.of(arguments).subList(1, arguments.length))
+            ? createDedicatedServerOptions(List.of(arguments).subList(1, arguments.length))
             : createRoleStoreOptions(ROLE_STORE_CORE_COUNT, measureMemoryBytes());
     System.out.println(String.join(" ", options));
     System.out.println(NodeClassPath.formatWithoutTools());
@@ -45,6 +61,20 @@ public final class NodeJvmOptions {
 
   public static long measureMemoryBytes() {
     return ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+  }
+
+  /**
+   * Returns the options of a server that has its machine to itself. It reserves its whole heap at
+   * start, because a heap that grows takes its page faults when a backlog builds up. See
+   * journal/jvm-options.md.
+   */
+  static List<String> createDedicatedServerOptions(List<String> laterOptions) {
+    List<String> options = createServerOptions(laterOptions);
+    // A heap that can grow would touch its new pages inside a collection's pause.
+    if (laterOptions.stream().anyMatch(INITIAL_HEAP_OPTION.asMatchPredicate())) {
+      return options;
+    }
+    return Stream.concat(options.stream(), RESERVED_HEAP_OPTIONS.stream()).toList();
   }
 
   /** Omits the collector if {@code laterOptions} select one, because a JVM rejects two. */

@@ -15,6 +15,14 @@ class NodeJvmOptionsTest {
   }
 
   @Test
+  void dedicatedServerReservesItsHeapUnlessTheUserSetsTheInitialSize() {
+    assertThat(NodeJvmOptions.createDedicatedServerOptions(List.of("-Xmx1g")))
+        .contains("-XX:InitialRAMPercentage=100", "-XX:+AlwaysPreTouch");
+    assertThat(NodeJvmOptions.createDedicatedServerOptions(List.of("-Xms64m")))
+        .isEqualTo(NodeJvmOptions.createServerOptions(List.of()));
+  }
+
+  @Test
   void collectorOfTheUserReplacesTheDefault() {
     assertThat(NodeJvmOptions.createServerOptions(List.of("-XX:+UseParallelGC")))
         .noneMatch(option -> option.matches("-XX:\\+Use\\w+GC"));
