@@ -167,7 +167,12 @@ public final class Balancer {
         MovePlanner.planPlacement(
             topology,
             context.getCluster(),
-            new MovePlanner.Conditions(usableIds, vacatedIds, joining, hotPartitions));
+            new MovePlanner.Conditions(
+                usableIds,
+                vacatedIds,
+                joining,
+                hotPartitions,
+                detector.findPersistentlyHotPartitions()));
     if (!placement.equals(topology.getPlacement(context.getCluster()))) {
       LOGGER.info(
           "changing the placement of cluster={}; vacated serverIds={}, hot partitions={}",

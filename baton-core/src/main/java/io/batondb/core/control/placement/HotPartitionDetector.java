@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 
 /** Finds the partitions whose write rate is far above the average, from their stream positions. */
 final class HotPartitionDetector {
@@ -14,8 +15,11 @@ final class HotPartitionDetector {
   private static final long MIN_HOT_ROWS_PER_SECOND = 2000;
   private static final long MAX_LAG_MILLIS = 2000;
 
+  /** Several times as long as the copy of a replica of 30 GB takes. */
+  private static final long MIN_PERSISTENT_MILLIS = 3_600_000;
+
   private final Map<Integer, Long> measuredPositions = new HashMap<>();
-  private Set<Integer> hotPartitions = Set.of();
+  private final Map<Integer, Long> hotSinceMillis = new TreeMap<>();
   private long measuredAtMillis;
 
   boolean isDue(long nowMillis) {
@@ -48,7 +52,8 @@ final class HotPartitionDetector {
                 * rates.values().stream().mapToLong(Long::longValue).average().orElse(0));
     rates.values().removeIf(rate -> rate < threshold);
     if (!hasStandby || partitions.stream().noneMatch(HotPartitionDetector::isLagging)) {
-      hotPartitions = rates.keySet();
+      hotSinceMillis.keySet().retainAll(rates.keySet());
+      rates.keySet().forEach(partition -> hotSinceMillis.putIfAbsent(partition, nowMillis));
     }
     measuredAtMillis = nowMillis;
   }
@@ -58,6 +63,16 @@ final class HotPartitionDetector {
   }
 
   Set<Integer> getHotPartitions() {
-    return hotPartitions;
+    return hotSinceMillis.keySet();
+  }
+
+  /**
+   * Returns the partitions that have been hot for so long that a copy of a replica is worthwhile.
+   */
+  Set<Integer> findPersistentlyHotPartitions() {
+    return hotSinceMillis.entrySet().stream()
+        .filter(entry -> measuredAtMillis - entry.getValue() >= MIN_PERSISTENT_MILLIS)
+        .map(Map.Entry::getKey)
+        .collect(Collectors.toSet());
   }
 }

@@ -22,8 +22,8 @@ import java.util.stream.Stream;
 
 /**
  * Plans the next few changes of one cluster's placement. In order, it empties the servers that must
- * be vacated, spreads each partition over zones, separates hot partitions, and evens out the
- * replicas and then the leaders.
+ * be vacated, spreads each partition over zones, separates persistently hot partitions, and evens
+ * out the replicas and then the leaders.
  */
 public final class MovePlanner {
   /** Bounds the rate of a rebalance: each new replica is a snapshot or a replay of the log. */
@@ -43,12 +43,15 @@ public final class MovePlanner {
    * @param vacatedServerIds the servers that are draining, or have been dead for too long
    * @param joiningServerIds for each partition whose members differ from its placement, the servers
    *     that have yet to join
+   * @param hotPartitions those whose leaders are separated
+   * @param persistentlyHotPartitions those whose replicas are separated too
    */
   public record Conditions(
       List<Integer> usableServerIds,
       Set<Integer> vacatedServerIds,
       Map<Integer, List<Integer>> joiningServerIds,
-      Set<Integer> hotPartitions) {}
+      Set<Integer> hotPartitions,
+      Set<Integer> persistentlyHotPartitions) {}
 
   private MovePlanner(Topology topology, String cluster, Conditions conditions) {
     this.conditions = conditions;
@@ -78,7 +81,8 @@ public final class MovePlanner {
     var planner = new MovePlanner(topology, cluster, conditions);
     planner.repairPartitions();
     planner.spreadReplicas(
-        conditions.hotPartitions()::contains, conditions.hotPartitions()::contains);
+        conditions.persistentlyHotPartitions()::contains,
+        conditions.persistentlyHotPartitions()::contains);
     planner.spreadReplicas(_ -> true, partition -> !conditions.hotPartitions().contains(partition));
     planner.spreadLeaders(
         conditions.hotPartitions()::contains, conditions.hotPartitions()::contains);

@@ -62,6 +62,7 @@ public final class Placement {
             topology.getServers(cluster).stream().map(ServerInfo::id).toList(),
             Set.of(),
             Map.of(),
+            Set.of(),
             Set.of());
     Topology current = topology;
     while (true) {

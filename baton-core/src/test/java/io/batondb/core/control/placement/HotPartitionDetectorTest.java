@@ -27,6 +27,21 @@ class HotPartitionDetectorTest {
         .isEqualTo(expectedHot ? Set.of(HOT_PARTITION) : Set.of());
   }
 
+  @ParameterizedTest(name = "idleMinute={0}")
+  @CsvSource({"0, true", "30, false"})
+  void partitionIsPersistentlyHotAfterAnUninterruptedHour(int idleMinute, boolean expected) {
+    var detector = new HotPartitionDetector();
+    long position = 0;
+    for (int minute = 1; minute <= 62; minute++) {
+      assertThat(detector.findPersistentlyHotPartitions()).isEmpty();
+      position += minute == idleMinute ? 0 : 1_000_000;
+      detector.measureIfDue(createPartitions(position, 80L), true, minute * 60_000L);
+    }
+
+    assertThat(detector.findPersistentlyHotPartitions().contains(HOT_PARTITION))
+        .isEqualTo(expected);
+  }
+
   private static List<PairStatus.PartitionStatus> createPartitions(
       long hotPosition, @Nullable Long lagMillis) {
     return IntStream.range(0, PARTITION_COUNT)

@@ -35,7 +35,7 @@ class MovePlannerTest {
     for (int round = 0; round < 2000; round++) {
       List<List<Integer>> next =
           MovePlanner.planPlacement(
-              topology, CLUSTER, new MovePlanner.Conditions(usable, vacated, Map.of(), hot));
+              topology, CLUSTER, new MovePlanner.Conditions(usable, vacated, Map.of(), hot, hot));
       if (next.equals(topology.getPlacement(CLUSTER))) {
         return topology;
       }
@@ -111,6 +111,24 @@ class MovePlannerTest {
   }
 
   @Test
+  void brieflyHotPartitionsMoveOnlyTheirLeaders() {
+    Topology topology = Placement.createTopology("pair", createServers(9, 3), 64);
+    Set<Integer> hot = Set.of(0, 9, 18);
+    List<Integer> usable = topology.servers().stream().map(ServerInfo::id).toList();
+
+    List<List<Integer>> next =
+        MovePlanner.planPlacement(
+            topology,
+            CLUSTER,
+            new MovePlanner.Conditions(usable, Set.of(), Map.of(), hot, Set.of()));
+
+    assertThat(hot.stream().map(partition -> next.get(partition).getFirst()))
+        .doesNotHaveDuplicates();
+    assertThat(next.stream().map(Set::copyOf).toList())
+        .isEqualTo(topology.getPlacement(CLUSTER).stream().map(Set::copyOf).toList());
+  }
+
+  @Test
   void partitionInMotionDoesNotMoveAgain() {
     Topology topology =
         Placement.createTopology("pair", createServers(3, 9), 1)
@@ -121,7 +139,7 @@ class MovePlannerTest {
             topology,
             CLUSTER,
             new MovePlanner.Conditions(
-                List.of(2, 3, 4, 5), Set.of(1), Map.of(0, List.of(3)), Set.of()));
+                List.of(2, 3, 4, 5), Set.of(1), Map.of(0, List.of(3)), Set.of(), Set.of()));
 
     assertThat(next).isEqualTo(topology.getPlacement(CLUSTER));
   }
