@@ -82,18 +82,18 @@ public final class MemoryLimits {
     applyReadCount--;
   }
 
-  public boolean canAdmit(Batch batch) {
-    return pendingBytes < computeShare(writeLimitBytes, batch);
+  public boolean canAdmit(Batch batch, boolean yielding) {
+    return pendingBytes < computeShare(writeLimitBytes, batch, yielding);
   }
 
   public boolean canHold(Batch batch) {
-    return heldBytes < computeShare(writeLimitBytes, batch);
+    return heldBytes < computeShare(writeLimitBytes, batch, batch.producer().kind().isBulk());
   }
 
   /** Returns whether the write-ahead log is too far behind to admit {@code batch}. */
-  public boolean isLogBehind(Batch batch) {
+  public boolean isLogBehind(Batch batch, boolean yielding) {
     return logStore.getPendingBytes()
-        > computeShare(Math.min(writeLimitBytes, MAX_UNSYNCED_BYTES), batch);
+        > computeShare(Math.min(writeLimitBytes, MAX_UNSYNCED_BYTES), batch, yielding);
   }
 
   /**
@@ -112,8 +112,8 @@ public final class MemoryLimits {
   }
 
   /** Loads and links yield to applications, and large batches to small ones. */
-  private static long computeShare(long limitBytes, Batch batch) {
-    if (batch.producer().kind().isBulk()) {
+  private static long computeShare(long limitBytes, Batch batch, boolean yielding) {
+    if (yielding) {
       return limitBytes / 2;
     }
     return batch.rows().length() > MAX_SMALL_BATCH_BYTES ? limitBytes / 4 * 3 : limitBytes;

@@ -31,7 +31,7 @@ class ThrottleScenarioTest {
 
   private static final Duration HOLD_DURATION = Duration.ofSeconds(10);
   private static final Duration COMPLETION_TIMEOUT = Duration.ofSeconds(10);
-  private static final int CHUNK_COUNT = 5;
+  private static final int CHUNK_COUNT = 60;
 
   @SeededTest
   void heldLoadAndLinkCompleteBesideAppWritesOnceTheFlushesCatchUp(long seed) {
@@ -89,7 +89,10 @@ class ThrottleScenarioTest {
           });
     }
 
-    /** Starts a load and writes to the link's source, and requires that the pair saves neither. */
+    /**
+     * Starts a load and writes to the link's source, and requires that both are throttled but
+     * progress.
+     */
     void holdLoadAndLink() {
       writeAppRows(WRITE_INTERVAL);
       loader.startLoad(CHUNK_COUNT);
@@ -101,9 +104,9 @@ class ThrottleScenarioTest {
       assertThat(sourceWrites)
           .extracting(Write::getOutcome)
           .containsOnly(Write.Outcome.ACKNOWLEDGED);
-      assertThat(Convergence.exportValues(simulation.getPair(), EAST))
-          .containsOnlyKeys(appKeys.stream().map(RowKey::getName).toList());
-      assertThat(loader.getCommittedChunkCount()).isZero();
+      assertThat(Convergence.exportValues(simulation.getPair(), EAST).values())
+          .anyMatch(value -> value.startsWith("inbound"));
+      assertThat((int) loader.getCommittedChunkCount()).isBetween(1, CHUNK_COUNT / 2);
       assertThat(refusedMachines)
           .contains(loader.getMachine())
           .anyMatch(Deployment.selectSite(THIRD));

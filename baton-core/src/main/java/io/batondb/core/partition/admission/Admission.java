@@ -129,7 +129,7 @@ final class Admission {
     Batch batch = request.batch();
     long suppliedVersion = BatchValidator.validate(request, context, tail.getClock());
     // A duplicate stays in memory too, until the original is applied.
-    if (!context.memory().canAdmit(batch)) {
+    if (!context.memory().canAdmit(batch, bulkThrottle.mustYield(batch.producer().kind()))) {
       responder.fail(
           ErrorCode.OVERLOADED,
           "server=" + context.self().name() + " has too many bytes waiting to be saved");
@@ -174,8 +174,10 @@ final class Admission {
     var receipt =
         new Receipt(request.epoch(), request.partition(), tail.getPosition() + 1, version);
     tail.appendBatch(batch.withVersion(version));
-    if (!batch.producer().kind().isBulk()) {
-      bulkThrottle.recordAppWrite(context.getNanoTime());
+    if (batch.producer().kind().isBulk()) {
+      bulkThrottle.recordBulkWrite(batch.producer().kind(), batch.rows().length());
+    } else {
+      bulkThrottle.recordAppWrite(context.getNanoTime(), batch.rows().length());
     }
     return new AdmittedWrite(tail.getPosition(), batch, receipt, responder);
   }
@@ -246,7 +248,10 @@ final class Admission {
     }
     if (kind.isBulk()
         && bulkThrottle.mustWait(
-            context.getNanoTime(), tail.getPendingBytes(), context.rowStore().isBacklogged())) {
+            kind,
+            context.getNanoTime(),
+            tail.getPendingBytes(),
+            context.rowStore().isBacklogged())) {
       return "loads and inbound links wait while partition="
           + log.getPartition()
           + " on server="
@@ -265,7 +270,7 @@ final class Admission {
           + tail.getPendingBytes()
           + " bytes waiting to be saved";
     }
-    if (context.memory().isLogBehind(batch)) {
+    if (context.memory().isLogBehind(batch, bulkThrottle.mustYield(kind))) {
       return "the write-ahead log of server=" + context.self().name() + " is behind";
     }
     if (diskFull) {
@@ -281,6 +286,6 @@ final class Admission {
             context.settings().cacheBytes() / CACHE_BYTES_PER_PENDING_BYTE,
             MIN_PENDING_BYTES,
             MAX_PENDING_BYTES);
-    return kind.isBulk() ? Math.min(limit / 2, MAX_PENDING_BULK_BYTES) : limit;
+    return bulkThrottle.mustYield(kind) ? Math.min(limit / 2, MAX_PENDING_BULK_BYTES) : limit;
   }
 }

@@ -2,6 +2,7 @@ package io.batondb.core.partition.admission;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.batondb.protocol.message.ProducerId;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
@@ -13,17 +14,18 @@ class BulkThrottleTest {
 
   @Test
   void bulkRowsAloneDoNotWait() {
-    assertThat(throttle.mustWait(START_NANOS, 8 * MIB, true)).isFalse();
+    assertThat(throttle.mustWait(ProducerId.Kind.LOAD, START_NANOS, 8 * MIB, true)).isFalse();
   }
 
   @Test
   void bulkRowsWaitBesideAppWritesOnlyWhileThePartitionOrTheFlushesAreBehind() {
-    throttle.recordAppWrite(START_NANOS);
+    throttle.recordAppWrite(START_NANOS, 1000);
+    throttle.recordBulkWrite(ProducerId.Kind.LOAD, 100);
 
-    assertThat(throttle.mustWait(addMillis(99), MIB, false)).isFalse();
-    assertThat(throttle.mustWait(addMillis(99), MIB + 1, false)).isTrue();
-    assertThat(throttle.mustWait(addMillis(99), 0, true)).isTrue();
-    assertThat(throttle.mustWait(addMillis(100), MIB + 1, true)).isFalse();
+    assertThat(throttle.mustWait(ProducerId.Kind.LOAD, addMillis(99), MIB, false)).isFalse();
+    assertThat(throttle.mustWait(ProducerId.Kind.LOAD, addMillis(99), MIB + 1, false)).isTrue();
+    assertThat(throttle.mustWait(ProducerId.Kind.LOAD, addMillis(99), 0, true)).isTrue();
+    assertThat(throttle.mustWait(ProducerId.Kind.LOAD, addMillis(100), MIB + 1, true)).isFalse();
   }
 
   @Test
@@ -31,8 +33,28 @@ class BulkThrottleTest {
     throttle.recordBacklog(START_NANOS);
     throttle.recordBacklog(addMillis(200));
 
-    assertThat(throttle.mustWait(addMillis(699), 0, false)).isTrue();
-    assertThat(throttle.mustWait(addMillis(700), 0, false)).isFalse();
+    assertThat(throttle.mustWait(ProducerId.Kind.LOAD, addMillis(699), 0, false)).isTrue();
+    assertThat(throttle.mustWait(ProducerId.Kind.LOAD, addMillis(700), 0, false)).isFalse();
+  }
+
+  @Test
+  void loadsAndLinksEachKeepATenthOfTheAppBytesUnderOverload() {
+    long[] admittedBytes = new long[2];
+    ProducerId.Kind[] kinds = {ProducerId.Kind.LOAD, ProducerId.Kind.INBOUND};
+    // An earlier load without contention leaves no debt.
+    for (int index = 0; index < 1000; index++) {
+      throttle.recordBulkWrite(ProducerId.Kind.LOAD, 5000);
+    }
+    for (int millis = 0; millis < 10_000; millis++) {
+      throttle.recordAppWrite(addMillis(millis), 1000);
+      for (int index = 0; index < kinds.length; index++) {
+        if (!throttle.mustWait(kinds[index], addMillis(millis), 8 * MIB, true)) {
+          throttle.recordBulkWrite(kinds[index], 5000);
+          admittedBytes[index] += 5000;
+        }
+      }
+    }
+    assertThat(admittedBytes).containsExactly(995_000, 1_000_000);
   }
 
   private static long addMillis(long millis) {
