@@ -28,6 +28,19 @@ The files cannot tell a torn batch, which nobody has relied on, from a damaged o
 
 A group that continues raises its term to the next multiple of 10^9, above any term in which a forgotten vote may have been cast.
 
+## Every copy damaged
+
+`recover --allow-empty` was the only way out, and discarded a whole partition for one block per replica.
+
+| option | result |
+| --- | --- |
+| Let a damaged replica seed the new group | Not built. Snapshots and reads would have to carry its gaps. |
+| Read a stopped server's files | Not built. It misses the write buffers, and has to decode the partition's state. |
+| `baton salvage` reads the running replicas, and a load restores the file | Chosen. It loses the rows' versions. In `RunbookProcessTest`, six damaged replicas yield 1,500 of 1,500 rows. |
+
+A row is taken only where all files are readable, since a damaged block may hold its replacement. The end of a gap is found by seeks. With a doubling step,
+one search passed several partition keys and landed in the next gap: 1,863 of 3,444 rows were left. Between hashes, the step now grows by 1/16.
+
 ## What failed
 
 - Raft asked its host for the entry that reports the possible loss, and the server supplied none. The test was named

@@ -23,21 +23,26 @@ the last two columns ran, to save time on a shared machine; the script runs all 
 
 ## Wrong and damaged disks
 
-Each of these patches names the accident that finds it. Seeds 1 to 100 ran once per patch, through `SeedRunner`. The script runs them with:
+Each of these patches names the accident that finds it. The table also has those for clocks, loads and the catalog. Seeds 1 to 100 ran once per patch, on d360a9a; `supersede-equal-version` ran on 38ab719.
 
 ```sh
 JAVA_TOOL_OPTIONS='-Dbatondb.simulation.accidents=DISK -Dbatondb.simulation.seedCount=100' \
-  TESTS='RandomSimulationTest#everySeed*' baton-verification/mutations/run PATCH
+  TESTS='RandomSimulationTest#everySeed*Healing' baton-verification/mutations/run PATCH
 ```
 
 | patch | accident | failed seeds | typical failure |
 | --- | --- | --- | --- |
-| `accept-old-disk` | `DISK` | 17 | a server trusts a disk of which a witness has seen more |
-| `ignore-other-cluster-witnesses` | `DISK` | 13 | the same, with every witness in the other cluster |
-| `discard-returning-disk` | `DISK` | 30 | no progress after healing |
-| `admit-duplicate-server` | `DISK` | 44 | the original process halts |
-| `discard-damaged-disk` | `BIT_FLIP` | 36 | no progress after healing |
-| `forget-damaged-batch` | `BIT_FLIP` | 19 | two different rows at one position |
+| `trust-wall-clock` | `CLOCK` | 46 | a partition's time is wrong |
+| `ignore-load-versions` | `CATALOG` | 60 | a write ranks below a load that opened before it |
+| `supersede-equal-version` | `CATALOG` | 15 | a missing row is marked `superseded` |
+| `skip-change-barrier` | `CATALOG` | 36 | a server acts on the old state |
+| `ignore-stream-witness` | `ROLLBACK` | 38 | an operator's command never ends |
+| `accept-old-disk` | `DISK` | 21 | a server trusts a disk of which a witness has seen more |
+| `ignore-other-cluster-witnesses` | `DISK` | 10 | the same, with every witness in the other cluster |
+| `discard-returning-disk` | `DISK` | 29 | no progress after healing |
+| `admit-duplicate-server` | `DISK` | 51 | the original process halts |
+| `discard-damaged-disk` | `BIT_FLIP` | 32 | no progress after healing |
+| `forget-damaged-batch` | `BIT_FLIP` | 12 | two different rows at one position |
 
 `forget-damaged-batch` first survived all 100 seeds. A damaged batch matters only if the third replica lacks it and the
 other copy returns last, which independent faults did not produce. `damageBatchWithOneOtherCopy` injects that combination.

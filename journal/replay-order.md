@@ -53,6 +53,8 @@ It stops before a chunk with an undecided or unexported row, which only the load
 | `supersede-equal-version`, with 12 fixed keys | 0 of 100 |
 | the same, with a sliding window of keys | 2 of 300 |
 | the same, with abandoned loads and larger chunks too | 1 of 200 |
+| the same, with a fault that fails over after a few chunks | 4 of 100 |
+| the same, with loads in a run's opening failover too | 15 of 100 |
 
 The last patch needs a failover between two chunks with one key. `LoadLossScenarioTest` scripts that.
 

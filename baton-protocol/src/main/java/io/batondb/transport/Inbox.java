@@ -1,7 +1,7 @@
 package io.batondb.transport;
 
-import io.batondb.protocol.runtime.Scheduler.Cancellable;
 import io.batondb.protocol.Message;
+import io.batondb.protocol.runtime.Scheduler.Cancellable;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Queue;
@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * partition, one fsync and one packet per peer. Nothing else on the path of a commit waits for a
  * round. See journal/commit-rounds.md.
  *
-* <p>While the inbox is full, a socket that delivers a message stops reading. The inbox therefore
+ * <p>While the inbox is full, a socket that delivers a message stops reading. The inbox therefore
  * holds at most {@link #CAPACITY_BYTES}, the {@link FrameBudget} and one read per socket.
  */
 final class Inbox {
@@ -30,7 +30,7 @@ final class Inbox {
 
   private static final Duration ROUND_INTERVAL = Duration.ofMillis(4);
 
-/** A received message, or the end of the connection if {@code message} is null. */
+  /** A received message, or the end of the connection if {@code message} is null. */
   record Event(NettyConnection connection, @Nullable Message message) {}
 
   private record EventBatch(ArrayDeque<Event> events, long bytes, long queuedAtNanos) {}
@@ -74,7 +74,9 @@ final class Inbox {
     return queuedBytes.get() + bytes <= CAPACITY_BYTES;
   }
 
-  /** Takes ownership of {@code events}. If they are {@code urgent}, the next round starts at once. */
+  /**
+   * Takes ownership of {@code events}. If they are {@code urgent}, the next round starts at once.
+   */
   void addEvents(ArrayDeque<Event> events, long bytes, boolean urgent) {
     boolean large = queuedBytes.addAndGet(bytes) > CAPACITY_BYTES / 16;
     batches.add(new EventBatch(events, bytes, System.nanoTime()));
@@ -136,7 +138,9 @@ final class Inbox {
 
   /** Returns whether all events from before the start of the round have been delivered. */
   private boolean deliverEvents(long deadlineNanos) {
-    for (EventBatch batch = batches.peek(); batch != null && batch.queuedAtNanos() - roundStartNanos <= 0; batch = batches.peek()) {
+    for (EventBatch batch = batches.peek();
+        batch != null && batch.queuedAtNanos() - roundStartNanos <= 0;
+        batch = batches.peek()) {
       while (!batch.events().isEmpty()) {
         long nowNanos = System.nanoTime();
         if (nowNanos - deadlineNanos > 0) {

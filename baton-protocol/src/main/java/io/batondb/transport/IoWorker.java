@@ -58,7 +58,7 @@ final class IoWorker {
     }
   }
 
-/** On the owner: writes the output of {@code connection} after this iteration. */
+  /** On the owner: writes the output of {@code connection} after this iteration. */
   void requestFlush(NettyConnection connection) {
     if (connectionsToFlush.isEmpty()) {
       owner.getLoop().runAfterIteration(this::flushConnections);

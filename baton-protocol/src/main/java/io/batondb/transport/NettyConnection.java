@@ -26,7 +26,7 @@ final class NettyConnection implements Connection {
 
   private final String description;
   private final Lane lane;
-private final Caller caller;
+  private final Caller caller;
   private final IoWorker worker;
   private final FrameCodec frames;
   private final ConnectionListener listener;
@@ -56,7 +56,7 @@ private final Caller caller;
     this.caller = Objects.requireNonNullElse(caller, Caller.ANONYMOUS);
     description = "%s connection %s address=%s".formatted(lane, accepted ? "from" : "to", address);
     this.lane = lane;
-this.worker = worker;
+    this.worker = worker;
     this.frames = frames;
     this.listener = listener;
     encodingDeferred = lane == Lane.CLIENT && !worker.isOwnerLoop();
@@ -67,7 +67,7 @@ this.worker = worker;
     return lane;
   }
 
-FrameChannel getChannel() {
+  FrameChannel getChannel() {
     return channel;
   }
 

@@ -42,7 +42,7 @@ class LoopPacerTest {
     }
   }
 
-/** Runs the loop for 20 s, and returns the fraction of that time for which it slept. */
+  /** Runs the loop for 20 s, and returns the fraction of that time for which it slept. */
   private double measureSleepFraction(double pacedRate, double unpacedRate) {
     long durationNanos = Duration.ofSeconds(20).toNanos();
     long totalSleepNanos = 0;

@@ -36,7 +36,9 @@ public interface ServerLog extends LogStore {
   /** Returns the free space of the log's disk. */
   long getUsableDiskBytes();
 
-  /** Runs {@code action}. Its writes may wait until it has returned, so that they share an fsync. */
+  /**
+   * Runs {@code action}. Its writes may wait until it has returned, so that they share an fsync.
+   */
   default void groupWrites(Runnable action) {
     action.run();
   }

@@ -1,10 +1,10 @@
 package io.batondb.core.node;
 
-import java.util.List;
-import java.util.ArrayList;
 import io.batondb.protocol.runtime.Scheduler;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
@@ -17,9 +17,9 @@ public final class ManualScheduler implements Scheduler {
   private final Queue<Runnable> tasks = new ArrayDeque<>();
   private long nanoTime = Duration.ofHours(1).toNanos();
   private long wallErrorMicros;
-private final List<Timer> timers = new ArrayList<>();
+  private final List<Timer> timers = new ArrayList<>();
 
-private record Timer(long dueAtNanos, Runnable task) {}
+  private record Timer(long dueAtNanos, Runnable task) {}
 
   public void advanceTime(Duration duration) {
     nanoTime += duration.toNanos();
@@ -36,15 +36,15 @@ private record Timer(long dueAtNanos, Runnable task) {}
   }
 
   /** Timers fire only in this call. */
-public void runDueTimers() {
-for (Timer timer : List.copyOf(timers)) {
-if (timer.dueAtNanos() <= nanoTime && timers.remove(timer)) {
-timer.task().run();
-}
-}
-}
+  public void runDueTimers() {
+    for (Timer timer : List.copyOf(timers)) {
+      if (timer.dueAtNanos() <= nanoTime && timers.remove(timer)) {
+        timer.task().run();
+      }
+    }
+  }
 
-public long getTrueMicros() {
+  public long getTrueMicros() {
     return ORIGIN_MICROS + nanoTime / 1000;
   }
 
@@ -71,7 +71,7 @@ public long getTrueMicros() {
   @Override
   public Cancellable schedule(Duration delay, Runnable task) {
     var timer = new Timer(nanoTime + delay.toNanos(), task);
-timers.add(timer);
-return () -> timers.remove(timer);
+    timers.add(timer);
+    return () -> timers.remove(timer);
   }
 }

@@ -36,10 +36,10 @@ final class CommitQueue {
     lock.lock();
     try {
       for (QueuedWrite write : added) {
-writes.addLast(write);
-queuedBytes += write.recordBytes();
-}
-if (writes.size() == added.size() || queuedBytes >= MAX_BATCH_BYTES) {
+        writes.addLast(write);
+        queuedBytes += write.recordBytes();
+      }
+      if (writes.size() == added.size() || queuedBytes >= MAX_BATCH_BYTES) {
         changed.signal();
       }
     } finally {

@@ -54,7 +54,7 @@ public final class WriteAheadLog implements ServerLog, AutoCloseable {
   private final List<QueuedWrite> groupedWrites = new ArrayList<>();
 
   private boolean grouping;
-private long pendingBytes;
+  private long pendingBytes;
   private DamageListener damageListener = (_, _) -> {};
 
   private WriteAheadLog(

@@ -1,6 +1,5 @@
 package io.batondb.storage.log;
 
-import java.util.concurrent.locks.LockSupport;
 import static io.batondb.storage.log.LogDriver.SEGMENT_BYTES;
 import static io.batondb.storage.log.LogDriver.createAppend;
 import static io.batondb.storage.log.LogDriver.createEntry;
@@ -19,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -64,7 +64,7 @@ class WriteAheadLogTest {
     }
   }
 
-@Test
+  @Test
   void gapIsRejectedBeforeItReachesTheDisk() throws IOException {
     try (LogDriver driver = new LogDriver(directory)) {
       assertThatThrownBy(() -> driver.log.write(createAppend(5, 2, 10), () -> {}))

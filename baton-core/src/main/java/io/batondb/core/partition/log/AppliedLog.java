@@ -1,9 +1,9 @@
 package io.batondb.core.partition.log;
 
-import io.batondb.core.partition.log.EntryDecoder.DecodedEntry;
 import io.batondb.core.common.DiskIdentity;
 import io.batondb.core.message.Suspension;
 import io.batondb.core.partition.ShardContext;
+import io.batondb.core.partition.log.EntryDecoder.DecodedEntry;
 import io.batondb.core.partition.retention.Reclaimer;
 import io.batondb.core.partition.stream.EncodedState;
 import io.batondb.core.partition.stream.Horizons;
@@ -11,7 +11,6 @@ import io.batondb.core.partition.stream.PartitionState;
 import io.batondb.core.partition.stream.RepairStep;
 import io.batondb.core.partition.stream.StreamHead;
 import io.batondb.core.partition.stream.StreamRecord;
-import io.batondb.core.port.CodecPool;
 import io.batondb.core.port.RowBatch;
 import io.batondb.core.port.RowStore;
 import io.batondb.protocol.BatonException;
@@ -63,8 +62,6 @@ public final class AppliedLog {
   private long checkpointedDropCount;
   private boolean applyPending;
   private boolean paused;
-
-  
 
   /** Learns of applied records. */
   public interface Listener {
@@ -212,7 +209,7 @@ public final class AppliedLog {
     return decoder;
   }
 
-PositionIndex getPositionIndex() {
+  PositionIndex getPositionIndex() {
     return positionIndex;
   }
 
@@ -277,14 +274,13 @@ PositionIndex getPositionIndex() {
   }
 
   private void decodeAndApply(long expectedInstallCount, List<LogEntry> entries) {
-    decoder.decodeEntries(entries,
+    decoder.decodeEntries(
+        entries,
         decoded -> {
           context.memory().finishApplyRead();
           applyEntries(expectedInstallCount, decoded);
         });
   }
-
-  
 
   private void resumeApplying() {
     applyPending = false;
@@ -427,8 +423,6 @@ PositionIndex getPositionIndex() {
     rowStore.write(keyspaces.getLive(), rows);
     return new ArrayList<>();
   }
-
-  
 
   /**
    * Returns a reader of the records that end after {@code position}, or null if the log no longer

@@ -10,8 +10,8 @@ import java.util.List;
 import java.util.function.Consumer;
 
 /**
- * Decodes committed entries into records and batches. A leader reuses the batches from which it
- * has encoded a record, so that no decompression lies between a commit and its acknowledgement.
+ * Decodes committed entries into records and batches. A leader reuses the batches from which it has
+ * encoded a record, so that no decompression lies between a commit and its acknowledgement.
  */
 final class EntryDecoder {
   private final CodecPool codecPool;
@@ -34,7 +34,10 @@ final class EntryDecoder {
         : List.of();
   }
 
-  /** Keeps {@code record}, which is the whole payload of the entry at {@code index} and {@code term}. */
+  /**
+   * Keeps {@code record}, which is the whole payload of the entry at {@code index} and {@code
+   * term}.
+   */
   void addProposal(long index, long term, StreamRecord record) {
     proposals.add(new Proposal(index, term, record));
   }

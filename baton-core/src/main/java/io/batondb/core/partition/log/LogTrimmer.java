@@ -26,7 +26,8 @@ public final class LogTrimmer {
   }
 
   /**
-   * Evicts the entries that were applied before the previous call. While the rest exceeds {@code cacheBytes}, it evicts the other applied ones, and then all.
+   * Evicts the entries that were applied before the previous call. While the rest exceeds {@code
+   * cacheBytes}, it evicts the other applied ones, and then all.
    */
   public void releaseMemory(long cacheBytes) {
     raft.evictCache(evictableIndex);

@@ -283,15 +283,16 @@ public final class StreamTail {
   private void proposeOldestClosed() {
     ClosedRecord record = closedRecords.removeFirst();
     closedBytes -= record.byteCount;
-    StreamRecord linked = Objects.requireNonNullElseGet(record.encoded, record.encoder).linkTo(head);
-proposeRecords(List.of(linked));
-log.getDecoder().addProposal(raft.getLastIndex(), term, linked);
-}
+    StreamRecord linked =
+        Objects.requireNonNullElseGet(record.encoded, record.encoder).linkTo(head);
+    proposeRecords(List.of(linked));
+    log.getDecoder().addProposal(raft.getLastIndex(), term, linked);
+  }
 
-/** Frees the batches of the records that were proposed and are not applied. */
-public void close() {
-log.getDecoder().clearProposals();
-}
+  /** Frees the batches of the records that were proposed and are not applied. */
+  public void close() {
+    log.getDecoder().clearProposals();
+  }
 
   /**
    * Appends a control record of this cluster if the partition's role allows it, and returns whether

@@ -44,6 +44,7 @@ public final class StreamSender {
 
   /** The length of the stream when it was last sent completely. */
   private long shippedByteCount;
+
   private boolean shipping;
 
   /** Whether the other cluster has lost records that it had sent to this one. */
@@ -133,7 +134,7 @@ public final class StreamSender {
     return log.getHead().byteCount() - shippedByteCount >= context.settings().maxPushBytes();
   }
 
-/**
+  /**
    * Reacts to newly applied records. A role record is shipped at once, since a switchover waits for
    * it.
    */

@@ -34,7 +34,10 @@ final class ApplyPacer {
   /** Runs after each flush, and so at least once per tick. */
   void applyIfDue() {
     long entryCount = raft.getCommitIndex() - log.getAppliedIndex();
-    if (entryCount <= 0 || raft.isLeader() || raft.getLeaderId() == 0 || !log.hasAppliedCurrentTerm()) {
+    if (entryCount <= 0
+        || raft.isLeader()
+        || raft.getLeaderId() == 0
+        || !log.hasAppliedCurrentTerm()) {
       log.applyCommitted();
       return;
     }
@@ -44,7 +47,8 @@ final class ApplyPacer {
     if (nowNanos >= dueAtNanos
         || entryCount >= MAX_DEFERRED_ENTRY_COUNT
         || raft.getCachedBytes() - cachedBytesAtLastApply >= MAX_DEFERRED_BYTES) {
-      dueAtNanos = nowNanos + scheduler.getRandom().nextLong(MIN_INTERVAL_NANOS, 2 * MIN_INTERVAL_NANOS);
+      dueAtNanos =
+          nowNanos + scheduler.getRandom().nextLong(MIN_INTERVAL_NANOS, 2 * MIN_INTERVAL_NANOS);
       cachedBytesAtLastApply = raft.getCachedBytes();
       log.applyCommitted();
     }

@@ -104,7 +104,7 @@ final class Leadership {
 
   void close() {
     tail.close();
-links.close();
+    links.close();
     recovery.close();
   }
 

@@ -48,7 +48,7 @@ public final class Replica implements PendingCheckpoint.Source {
   private final RaftNode raft;
   private final AppliedLog log;
   private final ApplyPacer applyPacer;
-private final LogTrimmer trimmer;
+  private final LogTrimmer trimmer;
   private final WritePath writePath;
   private final ReadPath readPath;
   private final CheckpointSnapshots checkpoints;
@@ -83,7 +83,7 @@ private final LogTrimmer trimmer;
             new PeerRaftHost(context, partition, this::getMemberId, this::requestFlush));
     log = new AppliedLog(groupId, raft, context, new LogListener());
     applyPacer = new ApplyPacer(context.scheduler(), raft, log);
-trimmer = new LogTrimmer(context, raft, log);
+    trimmer = new LogTrimmer(context, raft, log);
     writePath = new WritePath(context, raft, log, this::requestFlush);
 
     checkpoints = new CheckpointSnapshots(context, log);

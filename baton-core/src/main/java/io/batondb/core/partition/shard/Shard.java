@@ -39,7 +39,7 @@ public final class Shard implements ReplicaHost {
   private final ReplicaDirectory directory;
   private List<Replica> unflushedReplicas = new ArrayList<>();
   private boolean flushScheduled;
-  
+
   private boolean checkpointing;
   private boolean rewriting;
   private final SnapshotSlots snapshotSlots = new SnapshotSlots();
@@ -54,8 +54,10 @@ public final class Shard implements ReplicaHost {
     this.context = context;
     this.receiver = receiver;
     outbox = new ShardOutbox(context.self().id(), this::scheduleFlush);
-    shippingTimer = new ShippingTimer(context.scheduler(), context.settings().shipInterval(), this::shipRecords);
-roleRecordCheck = new RoleRecordCheck(context);
+    shippingTimer =
+        new ShippingTimer(
+            context.scheduler(), context.settings().shipInterval(), this::shipRecords);
+    roleRecordCheck = new RoleRecordCheck(context);
     routers = new RouterPool(context);
     directory = new ReplicaDirectory(context, this, identities);
     checkpointedAtNanos = context.getNanoTime();

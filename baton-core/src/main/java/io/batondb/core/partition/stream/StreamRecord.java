@@ -70,7 +70,10 @@ public final class StreamRecord {
     this.offset = offset;
   }
 
-  /** Returns a {@link Type#ROWS} record that keeps {@code batches}, and needs {@link #linkTo}. Any thread may call this. */
+  /**
+   * Returns a {@link Type#ROWS} record that keeps {@code batches}, and needs {@link #linkTo}. Any
+   * thread may call this.
+   */
   public static StreamRecord encodeRows(long timeMillis, List<Batch> batches) {
     int bodyBytes = 0;
     int positionCount = 0;
@@ -83,11 +86,11 @@ public final class StreamRecord {
     batches.forEach(batch -> batch.writeTo(body));
     byte[] compressed = RecordCompression.compressBody(body.array(), HEADER_BYTES);
     if (compressed != null) {
-ByteBuffer.wrap(compressed).put(COMPRESSED_ROWS_CODE).putInt(compressed.length);
-}
-var record = new StreamRecord(compressed == null ? body.array() : compressed, 0);
-record.batches = batches;
-return record;
+      ByteBuffer.wrap(compressed).put(COMPRESSED_ROWS_CODE).putInt(compressed.length);
+    }
+    var record = new StreamRecord(compressed == null ? body.array() : compressed, 0);
+    record.batches = batches;
+    return record;
   }
 
   /** Makes a result of {@link #encodeRows} follow {@code head}, in its epoch. */
@@ -304,7 +307,7 @@ return record;
     return isCompressed() ? getLength() : getLength() / 4;
   }
 
-/** Returns the changes of a {@link Type#HORIZON} record. */
+  /** Returns the changes of a {@link Type#HORIZON} record. */
   List<HorizonChange> getHorizonChanges() {
     return WireFields.readList(wrapBody(), HorizonChange::readFrom);
   }

@@ -22,7 +22,8 @@ class EntryDecoderTest {
   }
 
   private StreamRecord decodeEntry(long index, long term, StreamRecord record) {
-    var entry = new LogEntry(index, term, LogEntry.Type.COMMAND, StreamRecord.concatenate(List.of(record)));
+    var entry =
+        new LogEntry(index, term, LogEntry.Type.COMMAND, StreamRecord.concatenate(List.of(record)));
     var records = new ArrayList<StreamRecord>();
     decoder.decodeEntries(List.of(entry), decoded -> records.addAll(decoded.getFirst().records()));
     server.scheduler.runTasks();
@@ -43,7 +44,11 @@ class EntryDecoderTest {
   void entryOfAnotherIndexOrTermIsDecodedFromItsPayload() {
     decoder.addProposal(5, 1, encodeRecord(1));
 
-    assertThat(decodeEntry(4, 1, encodeRecord(7)).getBatches()).extracting(Batch::sequence).containsExactly(7L);
-    assertThat(decodeEntry(5, 2, encodeRecord(8)).getBatches()).extracting(Batch::sequence).containsExactly(8L);
+    assertThat(decodeEntry(4, 1, encodeRecord(7)).getBatches())
+        .extracting(Batch::sequence)
+        .containsExactly(7L);
+    assertThat(decodeEntry(5, 2, encodeRecord(8)).getBatches())
+        .extracting(Batch::sequence)
+        .containsExactly(8L);
   }
 }
