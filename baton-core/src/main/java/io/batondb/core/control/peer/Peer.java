@@ -5,6 +5,8 @@ import io.batondb.core.control.port.ControlEnvironment;
 import io.batondb.core.message.PeerMessage;
 import io.batondb.protocol.Message;
 import io.batondb.protocol.cluster.ServerInfo;
+import io.batondb.protocol.message.Envelope;
+import io.batondb.protocol.message.Ping;
 import io.batondb.protocol.runtime.Connection;
 import io.batondb.protocol.runtime.ConnectionListener;
 import io.batondb.protocol.runtime.Lane;
@@ -34,10 +36,20 @@ public final class Peer {
    */
   private static final Duration STALL_TIMEOUT = Duration.ofSeconds(3);
 
+  /** Beyond this count, a new document waits until a heartbeat shows that it is still needed. */
+  private static final int MAX_UNCONFIRMED_DOCUMENT_COUNT = 2;
+
   private final ServerInfo server;
   private final Scheduler scheduler;
   private final WaitClock waitClock;
   private final List<Channel> channels;
+
+  /**
+   * A second CONTROL connection. On a saturated link a document takes seconds, for which no
+   * heartbeat may wait.
+   */
+  private final Channel documentChannel;
+
   private PeerMessage.@Nullable Heartbeat heartbeat;
   private long heardAtNanos;
 
@@ -62,6 +74,7 @@ public final class Peer {
     waitClock = environment.waitClock();
     heardAtMillis = waitClock.getMillis();
     heardAtNanos = scheduler.getNanoTime();
+    documentChannel = new Channel(Lane.CONTROL, handshake, environment.transport(), () -> {});
     channels =
         Stream.of(Lane.values())
             .map(lane ->
@@ -81,6 +94,23 @@ public final class Peer {
     Connection connection = channels.get(lane.ordinal()).getConnection();
     if (connection != null) {
       connection.send(message);
+    }
+  }
+
+  /** Sends a document that has just been committed, unless earlier ones fill the link. */
+  void sendNewDocument(Message document) {
+    if (documentChannel.unconfirmedCount < MAX_UNCONFIRMED_DOCUMENT_COUNT) {
+      documentChannel.sendWithConfirmation(document);
+    }
+  }
+
+  /**
+   * Sends the documents that a heartbeat lacked, unless any is in transit: until that has arrived,
+   * each heartbeat would queue another copy.
+   */
+  void sendMissingDocuments(List<Message> documents) {
+    if (documentChannel.unconfirmedCount == 0) {
+      documents.forEach(documentChannel::sendWithConfirmation);
     }
   }
 
@@ -182,10 +212,12 @@ public final class Peer {
   /** Closes each connection that has stalled. The next message opens its replacement. */
   void closeStalledConnections() {
     channels.forEach(Channel::closeIfStalled);
+    documentChannel.closeIfStalled();
   }
 
   void close() {
     channels.forEach(Channel::close);
+    documentChannel.close();
   }
 
   /** The connection of one lane. It carries messages in one direction only. */
@@ -197,6 +229,7 @@ public final class Peer {
     private final StallDetector stallDetector = new StallDetector(scheduler, STALL_TIMEOUT);
     private @Nullable Connection connection;
     private long retryAtNanos;
+    private int unconfirmedCount;
 
     Channel(Lane lane, Handshake handshake, Transport transport, Runnable onDisconnect) {
       this.lane = lane;
@@ -214,6 +247,16 @@ public final class Peer {
         connection.send(handshake.createHello(server));
       }
       return connection;
+    }
+
+    /** The response to a ping confirms the arrival of all that precedes it. */
+    void sendWithConfirmation(Message message) {
+      Connection current = getConnection();
+      if (current != null) {
+        unconfirmedCount++;
+        current.send(message);
+        current.send(new Envelope(unconfirmedCount, new Ping()));
+      }
     }
 
     void closeIfStalled() {
@@ -238,14 +281,16 @@ public final class Peer {
 
     @Override
     public void onMessage(Connection source, Message message) {
-      // The only messages in this direction are refusals of the hello.
-      if (message instanceof PeerMessage.DiskObjection objection) {
+      if (message instanceof Envelope) {
+        unconfirmedCount--;
+      } else if (message instanceof PeerMessage.DiskObjection objection) {
         handshake.handleObjection(objection);
       }
     }
 
     @Override
     public void onClose(Connection closed) {
+      unconfirmedCount = 0;
       connection = null;
       onDisconnect.run();
     }

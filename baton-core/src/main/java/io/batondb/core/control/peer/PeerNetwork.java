@@ -10,11 +10,14 @@ import io.batondb.core.control.port.ControlEnvironment;
 import io.batondb.core.message.ClockStamp;
 import io.batondb.core.message.DiskObservation;
 import io.batondb.core.message.PeerMessage;
+import io.batondb.core.message.Recoveries;
 import io.batondb.protocol.Message;
 import io.batondb.protocol.cluster.PairView;
+import io.batondb.protocol.cluster.RoleRecord;
 import io.batondb.protocol.cluster.ServerInfo;
 import io.batondb.protocol.cluster.Topology;
 import io.batondb.protocol.runtime.Lane;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
@@ -165,7 +168,14 @@ public final class PeerNetwork implements PeerChannels {
    * notifications.
    */
   public void publish(Message document) {
-    peers.values().forEach(peer -> peer.send(Lane.CONTROL, document));
+    for (Peer peer : peers.values()) {
+      // A server takes the role record of a recovery only after the decision.
+      if (document instanceof RoleRecord || document instanceof Recoveries) {
+        peer.send(Lane.CONTROL, document);
+      } else {
+        peer.sendNewDocument(document);
+      }
+    }
     metadata.offer(document);
   }
 
@@ -212,11 +222,20 @@ public final class PeerNetwork implements PeerChannels {
         serverId,
         heartbeat,
         heartbeat.echo().runId() == runId ? heartbeat.echo().nanos() : Long.MIN_VALUE);
+    var missingDocuments = new ArrayList<Message>();
     metadata.forEachNewerDocument(
         heartbeat.roleVersion(),
         heartbeat.topologyVersion(),
         heartbeat.definitions().versions(),
-        document -> peer.send(Lane.CONTROL, document));
+        document -> {
+          // A role record is about as small as a heartbeat, and writes wait for it.
+          if (document instanceof RoleRecord) {
+            peer.send(Lane.CONTROL, document);
+          } else {
+            missingDocuments.add(document);
+          }
+        });
+    peer.sendMissingDocuments(missingDocuments);
   }
 
   public DefinitionExchange getDefinitions() {

@@ -1,0 +1,64 @@
+package io.batondb.verification.simulation;
+
+import static io.batondb.verification.simulation.cluster.Deployment.EAST;
+import static io.batondb.verification.simulation.cluster.Deployment.WEST;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.batondb.core.message.LoadChangeLog;
+import io.batondb.protocol.cluster.PairStatus;
+import io.batondb.protocol.runtime.Lane;
+import io.batondb.protocol.runtime.Scheduler;
+import io.batondb.verification.simulation.runtime.PathFilter;
+import io.batondb.verification.simulation.workload.LoadWorkload;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A link between the sites that leaves each connection little bandwidth, or queues its packets. */
+class SaturatedLinkScenarioTest {
+  /** The share of one of 12 busy connections on a link of 1 Mbit/s. */
+  private static final long BYTES_PER_SECOND = 10_000;
+
+  private static final PathFilter LINK =
+      (source, destination, lane) ->
+          lane == Lane.CONTROL && !source.getSite().equals(destination.getSite());
+
+  private final Simulation simulation = new Simulation(1);
+
+  @Test
+  void largeDocumentsDoNotMakeLiveServersUnreachable() {
+    LoadWorkload loader = simulation.getWorkloads().addLoader(EAST);
+    for (int count = 0; count < LoadChangeLog.MAX_RECENT_CHANGE_COUNT / 2; count++) {
+      completeLoad(loader);
+    }
+    Scheduler.Cancellable limit = simulation.getNetwork().limitBandwidth(LINK, BYTES_PER_SECOND);
+
+    for (int count = 0; count < 10; count++) {
+      completeLoad(loader);
+      assertAllServersReachable();
+    }
+    Scenario.completeSwitchover(simulation);
+    limit.cancel();
+    simulation.finishAndVerify();
+  }
+
+  @Test
+  void queueingDelayDoesNotMakeLiveServersUnreachable() {
+    simulation.getNetwork().addDelay(LINK, Duration.ofMillis(700));
+    simulation.runFor(Duration.ofSeconds(5));
+
+    assertAllServersReachable();
+  }
+
+  private void completeLoad(LoadWorkload loader) {
+    loader.startLoad(1);
+    simulation.runUntil("the load was complete", loader::isIdle);
+  }
+
+  private void assertAllServersReachable() {
+    PairStatus status = Scenario.getStatus(simulation);
+    for (String cluster : List.of(EAST, WEST)) {
+      assertThat(status.getCluster(cluster).servers()).allMatch(PairStatus.ServerStatus::reachable);
+    }
+  }
+}
