@@ -6,8 +6,9 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.HashMap;
 import java.util.Map;
-import org.apache.zookeeper.common.X509Exception;
 import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
+import org.apache.zookeeper.server.quorum.EarlyCommitFollower;
+import org.apache.zookeeper.server.quorum.EarlyCommitLeader;
 import org.apache.zookeeper.server.quorum.Follower;
 import org.apache.zookeeper.server.quorum.Leader;
 import org.apache.zookeeper.server.quorum.MultipleAddresses;
@@ -64,13 +65,13 @@ final class MappedQuorumPeer extends QuorumPeer {
   @Override
   protected Follower makeFollower(FileTxnSnapLog log) throws IOException {
     setSyncLimit(FOLLOWER_SYNC_LIMIT_TICKS);
-    return super.makeFollower(log);
+    return new EarlyCommitFollower(this, log);
   }
 
   @Override
-  protected Leader makeLeader(FileTxnSnapLog log) throws IOException, X509Exception {
+  protected Leader makeLeader(FileTxnSnapLog log) throws IOException {
     setSyncLimit(LEADER_SYNC_LIMIT_TICKS);
-    return super.makeLeader(log);
+    return new EarlyCommitLeader(this, log);
   }
 
   @Override

@@ -97,6 +97,13 @@ public final class TestEnsemble implements AutoCloseable {
         .forEach(link -> link.proxy().setDropping(true, true));
   }
 
+  /** Silently discards what the other members send on their connections to member {@code id}. */
+  void dropRequestsTo(int id) {
+    links.stream()
+        .filter(link -> link.to() == id)
+        .forEach(link -> link.proxy().setDropping(true, false));
+  }
+
   void healLinks() {
     links.forEach(link -> link.proxy().heal());
   }

@@ -200,6 +200,42 @@ class ZooKeeperRoleStoreTest {
   }
 
   @Test
+  void followerCommitsBeforeTheLeaderAndTheCommitSurvivesTheLeader() {
+    startEnsemble(3);
+    int leaderId = ensemble.waitForLeader();
+    var writer = openStore(Map.of(), leaderId);
+    var follower = openStore(Map.of(), leaderId % 3 + 1);
+    assertThat(commit(follower, put("roles", 0))).isEqualTo(Outcome.COMMITTED);
+    assertThat(commit(writer, new Check("roles", 1))).isEqualTo(Outcome.COMMITTED);
+
+    ensemble.dropRequestsTo(leaderId);
+    var outcome = new CompletableFuture<Outcome>();
+    runtime
+        .getScheduler()
+        .execute(() -> writer.commit(List.of(put("roles", 1)), outcome::complete));
+
+    waitUntil("the follower has version 2", () -> read(follower, "roles").version() == 2);
+    assertThat(outcome).as("the outcome at the leader, which has no acknowledgement").isNotDone();
+    ensemble.stopMember(leaderId);
+    ensemble.waitForLeader();
+    assertThat(read(openStore(Map.of(), (leaderId + 1) % 3 + 1), "roles").version()).isEqualTo(2);
+  }
+
+  @Test
+  void followerOfFiveMembersDoesNotCommitWithTheLeaderAlone() {
+    startEnsemble(5);
+    int leaderId = ensemble.waitForLeader();
+    var follower = openStore(Map.of(), leaderId % 5 + 1);
+    assertThat(commit(follower, put("roles", 0))).isEqualTo(Outcome.COMMITTED);
+
+    for (int offset = 1; offset <= 3; offset++) {
+      ensemble.isolateMember((leaderId + offset) % 5 + 1);
+    }
+
+    assertThat(commit(follower, put("roles", 1))).isEqualTo(Outcome.UNKNOWN);
+  }
+
+  @Test
   void isolatedLeaderCannotConfirmCheck() {
     startEnsemble(3);
     int leaderId = ensemble.waitForLeader();

@@ -1,0 +1,54 @@
+package org.apache.zookeeper.server.quorum;
+
+import java.io.IOException;
+import java.net.SocketAddress;
+import java.time.Duration;
+import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
+import org.jspecify.annotations.NullMarked;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A ZooKeeper leader that tells each {@link EarlyCommitFollower} which proposals it has logged. It
+ * is in ZooKeeper's package because it needs package-private members. See journal/early-commit.md.
+ */
+@NullMarked
+public final class EarlyCommitLeader extends Leader {
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(5);
+
+  private volatile long announcedZxid;
+
+  public EarlyCommitLeader(QuorumPeer peer, FileTxnSnapLog log) throws IOException {
+    super(peer, new LeaderZooKeeperServer(log, peer, peer.getZkDb()));
+  }
+
+  /** The leader acknowledges its own proposals, in order and after their fsync. */
+  @Override
+  public synchronized void processAck(long memberId, long zxid, @Nullable SocketAddress address) {
+    if (memberId == self.getMyId()) {
+      announcedZxid = zxid;
+      sendPacket(new QuorumPacket(ACK, zxid, null, null));
+    }
+    super.processAck(memberId, zxid, address);
+  }
+
+  /**
+   * Precedes the synchronization of a follower, which resets its log to what this leader has
+   * applied. That must include every proposal that the follower may have committed on an earlier
+   * connection.
+   */
+  @Override
+  public void waitForEpochAck(long memberId, StateSummary summary)
+      throws IOException, InterruptedException {
+    super.waitForEpochAck(memberId, summary);
+    long requiredZxid = announcedZxid;
+    long deadlineNanos = System.nanoTime() + Duration.ofMillis(syncTimeout()).toNanos();
+    while (zk.getZKDatabase().getmaxCommittedLog() < requiredZxid) {
+      if (!zk.isRunning() || System.nanoTime() - deadlineNanos > 0) {
+        throw new IOException(
+            "member id=%d cannot be synchronized before zxid=0x%x is committed"
+                .formatted(memberId, requiredZxid));
+      }
+      Thread.sleep(POLL_INTERVAL);
+    }
+  }
+}
