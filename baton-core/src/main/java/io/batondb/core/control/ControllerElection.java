@@ -11,25 +11,38 @@ import java.util.Comparator;
 
 /** Chooses the server of a cluster that runs its role changes and its placement. */
 public record ControllerElection(ServerInfo self, RoleStore roleStore, PeerNetwork peers) {
+  private static final int CANDIDATE_COUNT = 3;
+
   /**
    * Returns whether this is the cluster's lowest live server that reaches the role store. Two
    * servers may both believe so, which is harmless: every step of a controller is a
    * compare-and-set.
    */
   public boolean isController() {
-    return roleStore.isConnected()
-        && peers
-            .getPeers(self.cluster())
-            .noneMatch(peer -> peer.getServer().id() < self.id() && mayBeController(peer));
+    return isAmongFirst(1);
   }
 
-  /** Sends {@code message} to the two other servers that are first in line to be the controller. */
+  /** Returns whether this is the controller or one of its next successors. */
+  public boolean isCandidate() {
+    return isAmongFirst(CANDIDATE_COUNT);
+  }
+
+  private boolean isAmongFirst(int serverCount) {
+    return roleStore.isConnected()
+        && peers
+                .getPeers(self.cluster())
+                .filter(peer -> peer.getServer().id() < self.id() && mayBeController(peer))
+                .count()
+            < serverCount;
+  }
+
+  /** Sends {@code message} to the other servers that are first in line to be the controller. */
   public void sendToControllers(Message message) {
     peers
         .getPeers(self.cluster())
         .filter(ControllerElection::mayBeController)
         .sorted(Comparator.comparingInt(peer -> peer.getServer().id()))
-        .limit(2)
+        .limit(CANDIDATE_COUNT)
         .forEach(peer -> peer.send(Lane.CONTROL, message));
   }
 

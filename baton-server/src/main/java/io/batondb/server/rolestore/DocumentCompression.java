@@ -1,5 +1,6 @@
 package io.batondb.server.rolestore;
 
+import io.batondb.core.control.metadata.Documents;
 import io.batondb.core.control.port.RoleStore;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -19,11 +20,22 @@ final class DocumentCompression {
   /** The default of {@code jute.maxbuffer}, less room for paths and ACLs. */
   static final int MAX_TRANSACTION_BYTES = (1 << 20) - (16 << 10);
 
+  /**
+   * TCP's initial window. On an idle connection, a larger change of the role record would add a
+   * round trip between sites to a switchover's pause.
+   */
+  private static final int MAX_UNCOMPRESSED_ROLE_CHANGE_BYTES = 12 << 10;
+
   private DocumentCompression() {}
 
   /** Returns {@code operations}, with every document compressed if they are too large without. */
   static List<RoleStore.Operation> compressIfNeeded(List<RoleStore.Operation> operations) {
-    if (countBytes(operations) <= MAX_TRANSACTION_BYTES) {
+    boolean changesRoles =
+        operations.stream()
+            .anyMatch(operation ->
+                operation instanceof RoleStore.Put put && put.path().equals(Documents.ROLES));
+    if (countBytes(operations)
+        <= (changesRoles ? MAX_UNCOMPRESSED_ROLE_CHANGE_BYTES : MAX_TRANSACTION_BYTES)) {
       return operations;
     }
     return operations.stream()

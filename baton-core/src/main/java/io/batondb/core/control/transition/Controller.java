@@ -11,6 +11,7 @@ import io.batondb.protocol.cluster.PausePhases;
 import io.batondb.protocol.cluster.RoleChange;
 import io.batondb.protocol.cluster.RoleRecord;
 import io.batondb.protocol.cluster.Transition;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -30,6 +31,7 @@ import org.slf4j.LoggerFactory;
 public final class Controller {
   private static final Logger LOGGER = LoggerFactory.getLogger(Controller.class);
   private static final long DRAIN_BROADCAST_DELAY_MILLIS = 500;
+  private static final long MAX_TIMER_DELAY_MILLIS = 100;
 
   private final ControlContext context;
   private final Consumer<Consumer<PairStatus>> collectStatus;
@@ -38,6 +40,7 @@ public final class Controller {
   private @Nullable Progress progress;
   private boolean committing;
   private boolean collecting;
+  private boolean timerScheduled;
 
   /** False until the first role record. A transition in that one began without this process. */
   private boolean hasSeenRoles;
@@ -98,8 +101,36 @@ public final class Controller {
         && progress.pauseEndMillis < 0) {
       progress.pauseEndMillis = context.getMonotonicMillis();
     }
-    if (transition != null && !committing && context.election().isController()) {
+    if (transition != null && !committing && isResponsible(roles)) {
       progress.steps.advance(roles);
+    }
+  }
+
+  /**
+   * Several servers race to end a switchover's pause, so that it waits for none of them in
+   * particular.
+   */
+  private boolean isResponsible(RoleRecord roles) {
+    return roles.hasTransition(Transition.Kind.SWITCHOVER) && roles.getActive() == null
+        ? context.election().isCandidate()
+        : context.election().isController();
+  }
+
+  /**
+   * Repeats {@link #advance} at a deadline that is {@code delayMillis} away, if it precedes the
+   * next tick.
+   */
+  void advanceAtDeadline(long delayMillis) {
+    if (delayMillis <= MAX_TIMER_DELAY_MILLIS && !timerScheduled) {
+      timerScheduled = true;
+      context
+          .scheduler()
+          .schedule(
+              Duration.ofMillis(delayMillis),
+              () -> {
+                timerScheduled = false;
+                advance();
+              });
     }
   }
 

@@ -30,11 +30,13 @@ public final class DrainTracker {
   }
 
   /**
-   * Returns the watermarks of the partitions that are drained in the epoch and the groups of {@code
-   * roles}.
+   * Returns the watermarks if {@code partitionCount} partitions are drained in the epoch and the
+   * groups of {@code roles}, else none.
    */
-  List<RoleChange.Watermark> getWatermarks(RoleRecord roles) {
-    return roles.epoch() == epoch && roles.recoveryVersion() == recoveryVersion
+  List<RoleChange.Watermark> getWatermarks(RoleRecord roles, int partitionCount) {
+    return watermarks.size() == partitionCount
+            && roles.epoch() == epoch
+            && roles.recoveryVersion() == recoveryVersion
         ? List.copyOf(watermarks.values())
         : List.of();
   }

@@ -105,14 +105,17 @@ final class SwitchoverSteps implements TransitionSteps {
   }
 
   private void advanceDrain(RoleRecord roles) {
-    List<RoleChange.Watermark> watermarks = drainTracker.getWatermarks(roles);
-    if (request.target().equals(context.getCluster())
-        && watermarks.size() == context.metadata().getTopology().partitionCount()) {
+    List<RoleChange.Watermark> watermarks =
+        drainTracker.getWatermarks(roles, context.metadata().getTopology().partitionCount());
+    if (request.target().equals(context.getCluster()) && !watermarks.isEmpty()) {
       controller.complete(
           roles, RoleTransitions.activate(roles, request.target()), watermarks, List.of());
     } else if (controller.getPauseMillis(request.id()) >= request.maxPauseMillis()) {
       controller.abort(
           roles, "the drain did not finish within maxPauseMillis=" + request.maxPauseMillis());
+    } else {
+      controller.advanceAtDeadline(
+          request.maxPauseMillis() - controller.getPauseMillis(request.id()));
     }
   }
 }
