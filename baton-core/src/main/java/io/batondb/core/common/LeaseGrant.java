@@ -12,7 +12,11 @@ import java.util.concurrent.TimeUnit;
  *     examined
  */
 public record LeaseGrant(long startNanos, long wallOffsetMicros) {
-  public static final long DURATION_MILLIS = 5000;
+  /**
+   * Covers an election in the role store, and bounds a failover. See
+   * journal/leases-and-failover.md.
+   */
+  public static final long DURATION_MILLIS = 3400;
 
   /** On a {@link WaitClock}. Allows the clocks' rates to differ by 5%, and one jump of any size. */
   public static final long EXPIRY_WAIT_MILLIS =

@@ -28,8 +28,9 @@ import org.slf4j.LoggerFactory;
  *
  * <p>One session serves all requests. Without one, the members are dialed in order of preference,
  * staggered, and the first to answer is used. While that is not a preferred member, those keep
- * being dialed. A request is sent at most once. After every change of session, the watched
- * documents are delivered again, in the order in which the watches were added.
+ * being dialed, and so are all others while it does not respond. A request is sent at most once.
+ * After every change of session, the watched documents are delivered again, in the order in which
+ * the watches were added.
  */
 public final class ZooKeeperRoleStore implements RoleStore, AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(ZooKeeperRoleStore.class);
@@ -41,6 +42,12 @@ public final class ZooKeeperRoleStore implements RoleStore, AutoCloseable {
 
   /** Below the timeout of a request, which may also pass in the queue of a working session. */
   private static final Duration STALL_TIMEOUT = Duration.ofMillis(5_500);
+
+  /**
+   * After this long without a response, other members are dialed, so that a lease is renewed in
+   * time.
+   */
+  private static final int UNRESPONSIVE_TICKS = 4;
 
   private static final int OUTAGE_WARNING_TICKS = 40;
   private static final int MAX_REQUEST_COUNT = 10_000;
@@ -97,6 +104,8 @@ public final class ZooKeeperRoleStore implements RoleStore, AutoCloseable {
   private boolean listed;
   private long tickCount;
   private long outageStartTick;
+  private long responsiveTick;
+  private long responseCount;
   private boolean closed;
 
   /**
@@ -256,12 +265,39 @@ public final class ZooKeeperRoleStore implements RoleStore, AutoCloseable {
     if (active == null && tickCount - outageStartTick == OUTAGE_WARNING_TICKS) {
       LOGGER.warn("no quorum of the role store answers at members={}", members);
     }
+    if (active == null || requests.isEmpty() || active.getResponseCount() != responseCount) {
+      if (active != null && tickCount - responsiveTick >= UNRESPONSIVE_TICKS) {
+        closeCandidates();
+      }
+      responsiveTick = tickCount;
+      responseCount = active == null ? 0 : active.getResponseCount();
+    }
     selectSession();
     probes.forEach(MemberProbe::tick);
     tickCount++;
   }
 
+  /** A new session passes through the quorum, so it shows that only the active member is slow. */
+  private void replaceUnresponsiveSession(MemberSession session) {
+    for (String member : members) {
+      if (!member.equals(session.getMember())) {
+        MemberSession candidate = candidates.computeIfAbsent(member, this::openSession);
+        if (candidate.isConnected()) {
+          abandonSession(session, "member=" + member + " has responded sooner");
+          activateSession(candidate);
+          return;
+        }
+      }
+    }
+  }
+
   private void selectSession() {
+    if (active != null
+        && tickCount - responsiveTick >= UNRESPONSIVE_TICKS
+        && active.getResponseCount() == responseCount) {
+      replaceUnresponsiveSession(active);
+      return;
+    }
     if (active != null && preferredMembers.contains(active.getMember())) {
       return;
     }
@@ -321,6 +357,7 @@ public final class ZooKeeperRoleStore implements RoleStore, AutoCloseable {
     closeCandidates();
     active = session;
     listed = false;
+    responsiveTick = tickCount;
     session.subscribe();
     requests.forEach(request -> request.send(session));
     session.listDocuments(paths -> {

@@ -29,7 +29,7 @@ import java.util.function.IntPredicate;
  * one such cluster have confirmed, one lease duration is always enough.
  */
 public final class ChangeBarrier {
-  private static final long TIMEOUT_MILLIS = 2 * LeaseGrant.DURATION_MILLIS;
+  private static final long TIMEOUT_MILLIS = 10_000;
   private static final long UNKNOWN = Long.MAX_VALUE;
 
   private final ControlContext context;

@@ -53,6 +53,11 @@ final class LeaseExpiry {
       // The grantors' reports have their silence.
       controller.withStatus(roles, _ -> {});
     }
+    long remainingMillis =
+        LeaseGrant.EXPIRY_WAIT_MILLIS + 1 - context.grantors().getGrantorHeartbeatAgeMillis();
+    if (remainingMillis > 0) {
+      controller.advanceAtDeadline(remainingMillis);
+    }
     return hasExpired(confirmedAtMillis)
         || (hasExpired(storeRenewedAtMillis)
             && context.grantors().getGrantorHeartbeatAgeMillis() > LeaseGrant.EXPIRY_WAIT_MILLIS);
