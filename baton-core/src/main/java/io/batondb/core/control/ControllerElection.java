@@ -32,6 +32,7 @@ public record ControllerElection(ServerInfo self, RoleStore roleStore, PeerNetwo
         && peers
                 .getPeers(self.cluster())
                 .filter(peer -> peer.getServer().id() < self.id() && mayBeController(peer))
+                .filter(peer -> !isImpaired(peer))
                 .count()
             < serverCount;
   }
@@ -41,9 +42,18 @@ public record ControllerElection(ServerInfo self, RoleStore roleStore, PeerNetwo
     peers
         .getPeers(self.cluster())
         .filter(ControllerElection::mayBeController)
-        .sorted(Comparator.comparingInt(peer -> peer.getServer().id()))
+        .sorted(
+            Comparator.comparing(this::isImpaired).thenComparingInt(peer -> peer.getServer().id()))
         .limit(CANDIDATE_COUNT)
         .forEach(peer -> peer.send(Lane.CONTROL, message));
+  }
+
+  /**
+   * An impaired server is passed over by the others, but still acts, so that some server always
+   * does.
+   */
+  private boolean isImpaired(Peer peer) {
+    return peers.isImpaired(peer.getServer().id());
   }
 
   private static boolean mayBeController(Peer peer) {
