@@ -13,6 +13,7 @@ import io.batondb.protocol.message.Envelope;
 import io.batondb.protocol.message.Failure;
 import io.batondb.protocol.message.Ping;
 import io.batondb.protocol.message.ReadRequest;
+import io.batondb.protocol.message.RelayRequest;
 import io.batondb.protocol.message.WriteRequest;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -27,6 +28,12 @@ final class FakeServer {
 
   /** Every request except pings, in the order of processing. */
   final List<Message> requests = new ArrayList<>();
+
+  /** The requests that this server was asked to forward. */
+  final List<RelayRequest> relayRequests = new ArrayList<>();
+
+  /** If set, the clients' messages wait, while those of other servers are processed. */
+  private boolean clientLinkStalled;
 
   Duration oneWayDelay;
   long bytesPerSecond = Long.MAX_VALUE;
@@ -58,6 +65,11 @@ final class FakeServer {
     while (!paused && !backlog.isEmpty()) {
       backlog.removeFirst().run();
     }
+  }
+
+  void setClientLinkStalled(boolean stalled) {
+    clientLinkStalled = stalled;
+    setPaused(stalled);
   }
 
   void setStopped(boolean newStopped) {
@@ -100,15 +112,36 @@ final class FakeServer {
     runUnlessPaused(() -> {
       if (stopped) {
         connection.close();
+      } else if (message instanceof Envelope envelope
+          && envelope.body() instanceof RelayRequest relayed) {
+        forwardRequest(connection, envelope.requestId(), relayed);
       } else if (message instanceof Envelope envelope) {
-        var response = new Envelope(envelope.requestId(), respondToRequest(envelope.body()));
-        pair.scheduler.schedule(pair.drawResponseDelay(), () -> connection.sendToClient(response));
+        sendResponse(connection, envelope.requestId(), respondToRequest(envelope.body()));
       } else {
         subscribers.add(connection);
         List.of(roles, pair.topology, pair.catalog, pair.describeLeadership(info))
             .forEach(connection::sendToClient);
       }
     });
+  }
+
+  private void sendResponse(FakeConnection connection, long requestId, Message body) {
+    pair.scheduler.schedule(
+        pair.drawResponseDelay(), () -> connection.sendToClient(new Envelope(requestId, body)));
+  }
+
+  private void forwardRequest(FakeConnection connection, long requestId, RelayRequest relayed) {
+    relayRequests.add(relayed);
+    FakeServer leader = pair.getLeader(info.cluster(), relayed.request().partition());
+    Runnable respond =
+        () -> sendResponse(connection, requestId, leader.respondToRequest(relayed.request()));
+    if (leader.stopped) {
+      sendResponse(connection, requestId, createFailure(ErrorCode.NOT_LEADER, leader.info.id()));
+    } else if (leader.clientLinkStalled) {
+      respond.run();
+    } else {
+      leader.runUnlessPaused(respond);
+    }
   }
 
   private Message respondToRequest(Message request) {

@@ -129,6 +129,8 @@ class ProducerPipelineTest {
 
   @Test
   void expiredProducerDoesNotResendAWriteInDoubt() {
+    // The retry, which a follower forwards, must arrive after the cursor has expired.
+    fixture.pair.getServer(2).oneWayDelay = Duration.ofMillis(2);
     CompletableFuture<Receipt> write = fixture.putValue(1);
     fixture.pair.getServer(1).closeConnections();
     fixture.scheduler.runFor(Duration.ofMillis(1));

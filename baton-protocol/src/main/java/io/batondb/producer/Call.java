@@ -6,6 +6,7 @@ import io.batondb.protocol.Message;
 import io.batondb.protocol.cluster.PairView;
 import io.batondb.protocol.message.AdminRequest;
 import io.batondb.protocol.message.Failure;
+import io.batondb.protocol.message.RelayRequest;
 import io.batondb.protocol.runtime.Scheduler;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -19,7 +20,8 @@ import org.jspecify.annotations.Nullable;
  * An idempotent request that is retried until it succeeds, fails permanently or reaches its
  * deadline.
  */
-final class Call<T extends Message> implements Operation, Scheduler.Cancellable {
+final class Call<T extends Message> extends HedgedRequest
+    implements Operation, Scheduler.Cancellable {
   /** What to send where, and how to deliver the result. */
   record Specification<T>(
       Destination destination,
@@ -81,10 +83,15 @@ final class Call<T extends Message> implements Operation, Scheduler.Cancellable 
     if (next.hasSameServer(current)) {
       return false;
     }
+    return !hasServerChoice()
+        || (!current.connection().isResponsive() && next.connection().isResponsive())
+        || (current.connection().isBypassed() && !next.connection().isBypassed());
+  }
+
+  private boolean hasServerChoice() {
     Destination destination = specification.destination();
-    boolean hasChoice =
-        destination instanceof Destination.Replica || destination instanceof Destination.AnyServer;
-    return !hasChoice || (!current.connection().isResponsive() && next.connection().isResponsive());
+    return destination instanceof Destination.Replica
+        || destination instanceof Destination.AnyServer;
   }
 
   private void sendAttempt(Route next) {
@@ -93,10 +100,52 @@ final class Call<T extends Message> implements Operation, Scheduler.Cancellable 
     inFlight = true;
     indeterminateCount++;
     int attemptNumber = ++attemptCount;
+    if (isHedgeable()) {
+      startHedgeDelay(router, next, router.getScheduler().getNanoTime());
+    }
     router.sendAttempt(
         next,
         Objects.requireNonNull(request),
         response -> receiveResponse(attemptNumber, next, response));
+  }
+
+  private boolean isHedgeable() {
+    return request instanceof RelayRequest.Relayable
+        && !(specification.destination() instanceof Destination.Server);
+  }
+
+  @Override
+  public long sendHedges(long nowNanos) {
+    if (!inFlight || route == null || !(request instanceof RelayRequest.Relayable relayable)) {
+      return Router.NO_DEADLINE;
+    }
+    if (getHedgeDueNanos() <= nowNanos) {
+      int hedgeIndex = advanceHedge(router, nowNanos);
+      Route hedgeRoute =
+          hasServerChoice()
+              ? router.findRoute(
+                  Objects.requireNonNull(router.getView()),
+                  specification.destination(),
+                  relayable,
+                  List.of(route.connection()))
+              : router.findRelayRoute(relayable.partition(), route, hedgeIndex);
+      if (hedgeRoute != null && !hedgeRoute.hasSameServer(route)) {
+        trySendHedge(router, hedgeRoute, relayable, this::receiveHedgeResponse);
+      }
+    }
+    return getHedgeDueNanos();
+  }
+
+  private void receiveHedgeResponse(Message response) {
+    if (!finished && !(response instanceof Failure)) {
+      refundCredits(router);
+      completeCall(response);
+    }
+  }
+
+  private void completeCall(Message response) {
+    cancel();
+    specification.onResponse().accept(specification.responseType().cast(response));
   }
 
   private void receiveResponse(int attemptNumber, Route attemptRoute, Message response) {
@@ -105,8 +154,10 @@ final class Call<T extends Message> implements Operation, Scheduler.Cancellable 
     }
     Failure failure = findFailure(attemptRoute, response);
     if (failure == null) {
-      cancel();
-      specification.onResponse().accept(specification.responseType().cast(response));
+      if (attemptNumber == attemptCount && isHedgeable()) {
+        recordLatency(router);
+      }
+      completeCall(response);
       return;
     }
     if (failure.code() != ErrorCode.OUTCOME_UNKNOWN) {

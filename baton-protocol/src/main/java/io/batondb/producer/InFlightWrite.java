@@ -12,7 +12,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A write in the window of a {@link ProducerPipeline}, with what is known about its attempts. */
-final class InFlightWrite {
+final class InFlightWrite extends HedgedRequest {
   /** The {@code previous} that the producer supplied. A client's pipeline derives its own. */
   final long previous;
 

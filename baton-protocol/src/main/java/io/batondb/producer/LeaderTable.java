@@ -30,15 +30,26 @@ final class LeaderTable {
     return terms[partition];
   }
 
-  void applyAnnouncement(LeaderUpdate update) {
+  /** Returns whether {@code update} has changed a route. */
+  boolean applyAnnouncement(LeaderUpdate update) {
+    boolean changed = false;
     for (LeaderUpdate.Leadership leadership : update.partitions()) {
       int partition = leadership.partition();
       if (leadership.term() >= terms[partition]) {
+        changed |=
+            leadership.term() > terms[partition] || guessedIds[partition] != update.serverId();
         terms[partition] = leadership.term();
         announcedIds[partition] = update.serverId();
         guessedIds[partition] = update.serverId();
       }
     }
+    return changed;
+  }
+
+  /** Returns whether {@link #selectLeaderId} stands in for a leader without a usable connection. */
+  boolean needsRelay(int partition) {
+    return !isUsable(partition, announcedIds[partition])
+        || !isUsable(partition, guessedIds[partition]);
   }
 
   /** Moves the guess after {@code source} answered NOT_LEADER, unless it has moved already. */
@@ -79,11 +90,12 @@ final class LeaderTable {
 
   /**
    * An announced leader stays in use while it is silent: its link may only be slow, and a successor
-   * would announce itself.
+   * would announce itself. Only a successful hedge shows that there is a better route.
    */
   private boolean isUsable(int partition, int serverId) {
     ServerConnection connection = findConnection.apply(serverId);
     return connection != null
+        && !connection.isBypassed()
         && (serverId == announcedIds[partition]
             ? connection.isEstablished()
             : connection.isResponsive());

@@ -10,4 +10,11 @@ interface Operation {
 
   /** Returns the earliest deadline of the remaining work. */
   long getDeadlineNanos();
+
+  /**
+   * Hedges the attempts that are late at {@code nowNanos}, and returns when the next one will be.
+   */
+  default long sendHedges(long nowNanos) {
+    return Router.NO_DEADLINE;
+  }
 }

@@ -301,6 +301,7 @@ public final class ProducerPipeline {
         if (tracer != null) {
           tracer.recordAttempt(pending, next, nowNanos);
         }
+        pending.startHedgeDelay(router, next, nowNanos);
         sendAttempt(next, index);
       }
     }
@@ -314,6 +315,8 @@ public final class ProducerPipeline {
    */
   private boolean isAwaitingResponse(Route current, Route next) {
     return !next.isNewerThan(current)
+        && next.relayed() == current.relayed()
+        && !current.connection().isBypassed()
         && current.connection().isResponsive()
         && window.stream()
             .anyMatch(pending -> pending.currentAttemptId != 0 && pending.response == null);
@@ -333,6 +336,59 @@ public final class ProducerPipeline {
 
   private void sendAttempt(Route attemptRoute, int index) {
     InFlightWrite pending = window.get(index);
+    var attempt = new Attempt(pending, ++attemptCount, attemptRoute, index == 0);
+    pending.recordAttempt(attempt.id(), attemptRoute);
+    router.sendAttempt(
+        attemptRoute,
+        createRequest(attemptRoute, index),
+        response -> receiveResponse(attempt, response));
+  }
+
+  /**
+   * Duplicates the late writes in the order of the window. A hedge that overtakes an earlier write
+   * is refused as a gap, so the order never depends on the routes.
+   */
+  private long hedgeLateWrites(long nowNanos) {
+    // A hedge adds to an overload, and would keep a refused write waiting for its outcome.
+    boolean sending =
+        lastFailure == null
+            || (lastFailure.code().isRetryable() && lastFailure.code() != ErrorCode.OVERLOADED);
+    long nextDueNanos = Router.NO_DEADLINE;
+    for (int index = 0; index < window.size(); index++) {
+      InFlightWrite pending = window.get(index);
+      if (pending.currentAttemptId != 0 && pending.response == null) {
+        if (pending.getHedgeDueNanos() <= nowNanos) {
+          int hedgeIndex = pending.advanceHedge(router, nowNanos);
+          sending = sending && tryHedgeWrite(index, hedgeIndex);
+        }
+        nextDueNanos = Math.min(nextDueNanos, pending.getHedgeDueNanos());
+      }
+    }
+    return nextDueNanos;
+  }
+
+  private boolean tryHedgeWrite(int index, int hedgeIndex) {
+    Route hedgeRoute = router.findRelayRoute(partition, Objects.requireNonNull(route), hedgeIndex);
+    if (hedgeRoute == null) {
+      return false;
+    }
+    InFlightWrite pending = window.get(index);
+    // It never becomes the current attempt, so its failure causes no retry.
+    var attempt = new Attempt(pending, ++attemptCount, hedgeRoute, index == 0);
+    boolean sent =
+        pending.trySendHedge(
+            router,
+            hedgeRoute,
+            createRequest(hedgeRoute, index),
+            response -> receiveResponse(attempt, response));
+    if (sent) {
+      pending.inFlightCount++;
+    }
+    return sent;
+  }
+
+  private WriteRequest createRequest(Route attemptRoute, int index) {
+    InFlightWrite pending = window.get(index);
     long previous =
         onGap != null
             ? pending.previous
@@ -340,16 +396,11 @@ public final class ProducerPipeline {
     // A NAMED producer never says which receipts it has, and may ask for an earlier one again.
     long confirmed =
         producer.kind() == ProducerId.Kind.NAMED ? obsoleteSequence : window.get(0).sequence - 1;
-    var attempt = new Attempt(pending, ++attemptCount, attemptRoute, index == 0);
-    pending.recordAttempt(attempt.id(), attemptRoute);
-    router.sendAttempt(
-        attemptRoute,
-        new WriteRequest(
-            partition,
-            attemptRoute.writeEpoch(),
-            pending.write.catalogVersion(),
-            pending.createBatch(producer, previous, confirmed)),
-        response -> receiveResponse(attempt, response));
+    return new WriteRequest(
+        partition,
+        attemptRoute.writeEpoch(),
+        pending.write.catalogVersion(),
+        pending.createBatch(producer, previous, confirmed));
   }
 
   private void receiveResponse(Attempt attempt, Message response) {
@@ -365,6 +416,11 @@ public final class ProducerPipeline {
       }
     } else {
       pending.response = (WriteResponse) response;
+      if (pending.currentAttemptId == attempt.id()) {
+        pending.recordLatency(router);
+      } else {
+        pending.refundCredits(router);
+      }
       lastFailure = null;
       backoff.reset();
       sendLimit = Math.min(sendLimit + 1, Limits.PRODUCER_WINDOW);
@@ -439,6 +495,11 @@ public final class ProducerPipeline {
         backoff.cancel();
       }
       advanceWindow();
+    }
+
+    @Override
+    public long sendHedges(long nowNanos) {
+      return hedgeLateWrites(nowNanos);
     }
 
     @Override

@@ -9,16 +9,27 @@ import io.batondb.protocol.cluster.RoleRecord;
  * @param term the highest announced term of the partition, or 0 unless the destination is a leader
  * @param writeEpoch the epoch of a write on this route; while no cluster is Active, the one that is
  *     expected next
+ * @param relayed whether the server is asked to forward the request to the partition's leader
  */
 record Route(
-    ServerConnection connection, int sessionCount, RoleRecord roles, long term, long writeEpoch) {
-  Route(ServerConnection connection, int sessionCount, RoleRecord roles, long term) {
+    ServerConnection connection,
+    int sessionCount,
+    RoleRecord roles,
+    long term,
+    long writeEpoch,
+    boolean relayed) {
+  Route(ServerConnection connection, RoleRecord roles, long term, boolean relayed) {
     this(
         connection,
-        sessionCount,
+        connection.getSessionCount(),
         roles,
         term,
-        roles.getActive() == null ? roles.epoch() + 1 : roles.epoch());
+        roles.getActive() == null ? roles.epoch() + 1 : roles.epoch(),
+        relayed);
+  }
+
+  boolean awaitsPromotion() {
+    return writeEpoch > roles.epoch();
   }
 
   /** Returns whether a role record or a leader has been pushed since {@code earlier} was chosen. */
@@ -26,7 +37,9 @@ record Route(
     return roles.version() != earlier.roles.version() || term != earlier.term;
   }
 
+  /** An attempt that was relayed in another term went to another leader. */
   boolean hasSameServer(Route other) {
-    return connection.equals(other.connection);
+    return connection.equals(other.connection)
+        && (term == other.term || !(relayed || other.relayed));
   }
 }

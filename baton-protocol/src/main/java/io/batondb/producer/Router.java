@@ -12,6 +12,7 @@ import io.batondb.protocol.message.CatalogNotice;
 import io.batondb.protocol.message.Failure;
 import io.batondb.protocol.message.LeaderUpdate;
 import io.batondb.protocol.message.PartitionRequest;
+import io.batondb.protocol.message.RelayRequest;
 import io.batondb.protocol.message.Subscribe;
 import io.batondb.protocol.runtime.Scheduler;
 import io.batondb.protocol.runtime.Transport;
@@ -37,7 +38,11 @@ import org.jspecify.annotations.Nullable;
 public final class Router {
   public static final long NO_DEADLINE = Long.MAX_VALUE;
 
+  /** A larger request waits for a direct connection. */
+  private static final int MAX_RELAYED_BYTES = 2 << 20;
+
   private List<String> seeds;
+  private final HedgePolicy hedgePolicy = new HedgePolicy();
   private final RoutingRules rules;
   private final Scheduler scheduler;
   private final ViewTracker viewTracker = new ViewTracker();
@@ -243,6 +248,16 @@ public final class Router {
     return routeVersion;
   }
 
+  HedgePolicy getHedgePolicy() {
+    return hedgePolicy;
+  }
+
+  /** See {@link RoutingTable#findRelayRoute}. */
+  @Nullable Route findRelayRoute(int partition, Route lateRoute, int hedgeIndex) {
+    return routingTable.findRelayRoute(
+        Objects.requireNonNull(getView()).topology(), partition, lateRoute, hedgeIndex);
+  }
+
   OperationSet getOperations() {
     return operations;
   }
@@ -286,7 +301,11 @@ public final class Router {
     route
         .connection()
         .send(
-            request,
+            route.relayed()
+                    && request instanceof RelayRequest.Relayable relayable
+                    && relayable.countPayloadBytes() <= MAX_RELAYED_BYTES
+                ? new RelayRequest(false, relayable)
+                : request,
             response -> {
               if (response instanceof Failure failure && failure.code() == ErrorCode.NOT_LEADER) {
                 routeVersion++;
@@ -352,8 +371,9 @@ public final class Router {
     public void onPush(Message message) {
       PairView previous = getView();
       if (message instanceof LeaderUpdate update && previous != null) {
-        routingTable.applyAnnouncement(previous.topology(), update);
-        onStateChange();
+        if (routingTable.applyAnnouncement(previous.topology(), update)) {
+          onStateChange();
+        }
       } else if (viewTracker.mergeDocument(message)) {
         PairView view = Objects.requireNonNull(getView());
         if (previous == null || message instanceof Topology) {

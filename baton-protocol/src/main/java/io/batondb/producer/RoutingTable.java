@@ -33,7 +33,9 @@ final class RoutingTable {
   private final Map<String, ServerConnection> connectionsByAddress = new LinkedHashMap<>();
   private final Map<Integer, ServerConnection> connectionsById = new HashMap<>();
   private final Map<String, LeaderTable> leaderTables = new TreeMap<>();
-  private int roleSourceOffset = -1;
+
+  /** A random number, which spreads the clients' choices over the servers. */
+  private int selectionOffset = -1;
 
   RoutingTable(
       @Nullable String pinnedCluster,
@@ -60,8 +62,8 @@ final class RoutingTable {
 
   /** Connects to the servers of {@code topology}, and disconnects from all other addresses. */
   void applyTopology(Topology topology) {
-    if (roleSourceOffset < 0) {
-      roleSourceOffset = scheduler.getRandom().nextInt(Short.MAX_VALUE);
+    if (selectionOffset < 0) {
+      selectionOffset = scheduler.getRandom().nextInt(Short.MAX_VALUE);
     }
     var unused = new LinkedHashMap<>(connectionsByAddress);
     connectionsById.clear();
@@ -79,13 +81,13 @@ final class RoutingTable {
   }
 
   /**
-   * Lets only one of a cluster's {@code servers} push the role records of a switchover at once. If
-   * all did, it would cost three messages per client and server while writes wait.
+   * Lets only one of a cluster's {@code servers} push the role records of a switchover to an idle
+   * client. No request depends on it, because every server sends them with its responses.
    */
   private void selectRoleSource(List<ServerInfo> servers) {
     for (int index = 0; index < servers.size(); index++) {
       ensureConnection(servers.get(index).address())
-          .setDeferRoles(index != roleSourceOffset % servers.size());
+          .setDeferRoles(index != selectionOffset % servers.size());
     }
   }
 
@@ -100,11 +102,10 @@ final class RoutingTable {
     }
   }
 
-  void applyAnnouncement(Topology topology, LeaderUpdate update) {
+  /** Returns whether {@code update} has changed a route. */
+  boolean applyAnnouncement(Topology topology, LeaderUpdate update) {
     ServerInfo server = topology.findServer(update.serverId());
-    if (server != null) {
-      getLeaderTable(server.cluster()).applyAnnouncement(update);
-    }
+    return server != null && getLeaderTable(server.cluster()).applyAnnouncement(update);
   }
 
   void applyHint(Topology topology, int partition, ServerConnection source, int hintedId) {
@@ -133,6 +134,7 @@ final class RoutingTable {
     Topology topology = view.topology();
     ServerConnection connection;
     long term = 0;
+    boolean relayed = false;
     if (destination instanceof Destination.OwnerLeader
         || destination instanceof Destination.Leader) {
       LeaderTable table =
@@ -142,6 +144,7 @@ final class RoutingTable {
                   : view.roles().getOwner());
       connection = connectionsById.get(table.selectLeaderId(topology, partition));
       term = table.getTerm(partition);
+      relayed = table.needsRelay(partition);
     } else {
       connection =
           selectNearServer(
@@ -149,9 +152,39 @@ final class RoutingTable {
               avoided,
               listOfflineConnections(view));
     }
-    return connection == null
-        ? null
-        : new Route(connection, connection.getSessionCount(), view.roles(), term);
+    return connection == null ? null : new Route(connection, view.roles(), term, relayed);
+  }
+
+  /**
+   * Returns a route to the leader of {@code lateRoute} through another replica, a different one for
+   * each {@code hedgeIndex}, or null.
+   */
+  @Nullable Route findRelayRoute(
+      Topology topology, int partition, Route lateRoute, int hedgeIndex) {
+    for (String cluster : leaderTables.keySet()) {
+      List<ServerConnection> replicas =
+          topology.getReplicas(cluster, partition).stream()
+              .map(connectionsById::get)
+              .filter(Objects::nonNull)
+              .toList();
+      if (replicas.contains(lateRoute.connection())) {
+        List<ServerConnection> relays =
+            replicas.stream()
+                .filter(replica ->
+                    !replica.equals(lateRoute.connection())
+                        && replica.isResponsive()
+                        && !replica.isBypassed())
+                .toList();
+        return hedgeIndex >= relays.size()
+            ? null
+            : new Route(
+                relays.get((selectionOffset + hedgeIndex) % relays.size()),
+                lateRoute.roles(),
+                lateRoute.term(),
+                true);
+      }
+    }
+    return null;
   }
 
   private Stream<Integer> listCandidateIds(
@@ -204,6 +237,7 @@ final class RoutingTable {
     candidates = filterUnlessEmpty(candidates, ServerConnection::isResponsive);
     candidates = filterUnlessEmpty(candidates, candidate -> !avoided.contains(candidate));
     candidates = filterUnlessEmpty(candidates, candidate -> !offline.contains(candidate));
+    candidates = filterUnlessEmpty(candidates, candidate -> !candidate.isBypassed());
     long nearestNanos =
         candidates.stream().mapToLong(ServerConnection::getRoundTripNanos).min().orElseThrow();
     candidates =

@@ -77,7 +77,9 @@ final class ServerConnection implements ConnectionListener {
   private long nextRequestId;
   private long dialNanos;
   private long roundTripNanos = Long.MAX_VALUE;
-  private long minWriteNanos = Long.MAX_VALUE;
+  private long minLatencyNanos = Long.MAX_VALUE;
+  private long messageCount;
+  private boolean bypassed;
   private boolean pingInFlight;
   private int unresponsiveTicks;
   private int pingUnresponsiveTicks;
@@ -104,6 +106,23 @@ final class ServerConnection implements ConnectionListener {
     return established && pingUnresponsiveTicks < UNRESPONSIVE_TICKS;
   }
 
+  /** Returns whether a hedge has overtaken this connection, which has been silent ever since. */
+  boolean isBypassed() {
+    return bypassed;
+  }
+
+  long getMessageCount() {
+    return messageCount;
+  }
+
+  /** Diverts requests until the next message, unless one has arrived since {@code earlierCount}. */
+  void bypassIfSilentSince(long earlierCount) {
+    if (established && !bypassed && messageCount == earlierCount) {
+      bypassed = true;
+      host.onStateChange();
+    }
+  }
+
   String getAddress() {
     return address;
   }
@@ -117,16 +136,16 @@ final class ServerConnection implements ConnectionListener {
     return roundTripNanos;
   }
 
-  void recordWriteLatency(long nanos) {
-    minWriteNanos = Math.min(minWriteNanos, nanos);
+  void recordLatency(long nanos) {
+    minLatencyNanos = Math.min(minLatencyNanos, nanos);
   }
 
   /**
-   * Like {@link #getRoundTripNanos}, with traced writes: a busy connection may have had only one
+   * Like {@link #getRoundTripNanos}, with other requests: a busy connection may have had only one
    * ping.
    */
   long getMinLatencyNanos() {
-    return Math.min(minWriteNanos, roundTripNanos);
+    return Math.min(minLatencyNanos, roundTripNanos);
   }
 
   /** Returns why the connection is not responsive. */
@@ -227,7 +246,9 @@ final class ServerConnection implements ConnectionListener {
     if (!source.equals(connection)) {
       return;
     }
-    boolean wasResponsive = isResponsive();
+    boolean wasResponsive = isResponsive() && !bypassed;
+    bypassed = false;
+    messageCount++;
     unresponsiveTicks = 0;
     pingUnresponsiveTicks = 0;
     if (message instanceof Envelope envelope) {
@@ -265,6 +286,7 @@ final class ServerConnection implements ConnectionListener {
     if (!established && message instanceof LeaderUpdate) {
       established = true;
       sessionCount++;
+      recordLatency(scheduler.getNanoTime() - dialNanos);
       sendPing();
     }
     String mismatch = host.findMismatch(message);

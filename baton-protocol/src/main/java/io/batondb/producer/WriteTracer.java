@@ -99,12 +99,7 @@ public final class WriteTracer {
     long nowNanos = scheduler.getNanoTime();
     long totalNanos = nowNanos - startNanos + dispatchNanos;
     InFlightWrite write = pipeline.getCompletingWrite();
-    // After a retry, the response may belong to an earlier attempt.
-    if (write.response != null && write.endedWaits.isEmpty()) {
-      Objects.requireNonNull(write.waitRoute)
-          .connection()
-          .recordWriteLatency(nowNanos - write.waitStartNanos);
-    }
+
     if (totalNanos < thresholdNanos) {
       return;
     }
@@ -137,12 +132,14 @@ public final class WriteTracer {
       StageList stages, Route route, @Nullable ServerTimes times, long clientNanos) {
     String server = findServerName(route);
     if (times != null) {
-      boolean awaitedPromotion = route.writeEpoch() > route.roles().epoch();
+
       ServerInfo follower =
           Objects.requireNonNull(router.getView()).topology().findServer(times.followerId());
       stages.addTime(WriteStage.SERVER_BUSY, server, times.busyMicros());
       stages.addTime(
-          awaitedPromotion ? WriteStage.ROLE_CHANGE : WriteStage.HELD, server, times.heldMicros());
+          route.awaitsPromotion() ? WriteStage.ROLE_CHANGE : WriteStage.HELD,
+          server,
+          times.heldMicros());
       stages.addTime(WriteStage.ENCODE, server, times.encodeMicros());
       stages.addTime(WriteStage.FSYNC, server, times.fsyncMicros());
       stages.addTime(

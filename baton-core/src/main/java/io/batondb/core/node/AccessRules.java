@@ -12,6 +12,7 @@ import io.batondb.protocol.message.LookupRequest;
 import io.batondb.protocol.message.LostRow;
 import io.batondb.protocol.message.Ping;
 import io.batondb.protocol.message.ReadRequest;
+import io.batondb.protocol.message.RelayRequest;
 import io.batondb.protocol.message.ReplayCheckRequest;
 import io.batondb.protocol.message.ReplayRequest;
 import io.batondb.protocol.message.RestoreRowsRequest;
@@ -29,6 +30,7 @@ final class AccessRules {
    */
   static Permission getRequiredPermission(Message message) {
     return switch (message) {
+      case RelayRequest relayed -> getRequiredPermission(relayed.request());
       case WriteRequest write -> getWritePermission(write.batch());
       case ReplayRequest replay -> getWritePermission(replay.write().batch());
       case ReadRequest _,

@@ -25,6 +25,7 @@ import io.batondb.protocol.message.Failure;
 import io.batondb.protocol.message.LookupRequest;
 import io.batondb.protocol.message.Ping;
 import io.batondb.protocol.message.ReadRequest;
+import io.batondb.protocol.message.RelayRequest;
 import io.batondb.protocol.message.Subscribe;
 import io.batondb.protocol.runtime.Connection;
 import io.batondb.protocol.runtime.ConnectionListener;
@@ -52,7 +53,7 @@ public final class Node implements ConnectionListener {
   private final NodeEnvironment environment;
   private final MetadataCache metadata = new MetadataCache();
   private final Supplier<@Nullable PairView> views = metadata::findView;
-  private final Subscriptions subscriptions = new Subscriptions();
+  private final Subscriptions subscriptions;
   private final Map<Connection, PeerMessage.Hello> peersByConnection = new HashMap<>();
   private final RequestTracker requests;
   private final ResponseBudget responseBudget;
@@ -64,6 +65,7 @@ public final class Node implements ConnectionListener {
     this.serverName = serverName;
     this.settings = settings;
     this.environment = environment;
+    subscriptions = new Subscriptions(environment.scheduler());
     responseBudget = new ResponseBudget(settings.cacheBytes());
     requests = new RequestTracker(environment.scheduler()::getNanoTime);
   }
@@ -188,6 +190,8 @@ public final class Node implements ConnectionListener {
       return;
     }
     switch (message) {
+      case Envelope(long requestId, RelayRequest relayed) ->
+          relayRequest(connection, requestId, relayed);
       case Envelope envelope ->
           handleRequest(envelope.body(), createResponder(connection, envelope));
       case Subscribe subscription -> {
@@ -219,22 +223,40 @@ public final class Node implements ConnectionListener {
     return false;
   }
 
+  /** A server that has no other leader to forward to treats the request as a direct one. */
+  private void relayRequest(Connection connection, long requestId, RelayRequest relayed) {
+    subscriptions.watchRoute(connection, relayed.request());
+    int leaderId = subscriptions.getLeaderFeed().getLeaderId(relayed.request().partition());
+    if (running != null && running.getRelay().canReach(leaderId)) {
+      running
+          .getRelay()
+          .forwardRequest(
+              relayed, leaderId, createResponder(connection, new Envelope(requestId, relayed)));
+    } else {
+      handleRequest(
+          relayed.request(),
+          createResponder(connection, new Envelope(requestId, relayed.request())));
+    }
+  }
+
   private Responder createResponder(Connection connection, Envelope request) {
+    Message body =
+        request.body() instanceof RelayRequest relayed ? relayed.request() : request.body();
     Consumer<Message> send = requests.trackRequest(connection, request);
     var responder =
         new Responder(
             response -> {
               if (response instanceof Failure) {
-                // The cause may be a role change that the client has not heard of.
-                subscriptions.sendDeferredRoles(connection);
+                // The cause may be a role change or an election that the client has not heard of.
+                subscriptions.watchRoute(connection, body);
               }
               send.accept(
-                  subscriptions
-                      .getCatalogFeed()
-                      .prepareResponse(connection, request.body(), response));
+                  subscriptions.getCatalogFeed().prepareResponse(connection, body, response));
+              // After a success, so that the client does not send the request again.
+              subscriptions.sendRouteChanges(connection);
             },
             views);
-    return request.body() instanceof ReadRequest || request.body() instanceof LookupRequest
+    return body instanceof ReadRequest || body instanceof LookupRequest
         ? responseBudget.limitResponder(connection, responder)
         : responder;
   }

@@ -41,6 +41,7 @@ import io.batondb.core.partition.shard.Replica;
 import io.batondb.core.partition.shard.Shard;
 import io.batondb.core.partition.shard.ShardReport;
 import io.batondb.core.port.ServerLog;
+import io.batondb.producer.RelayConnections;
 import io.batondb.protocol.BatonException;
 import io.batondb.protocol.Diagnostics;
 import io.batondb.protocol.Message;
@@ -77,6 +78,7 @@ final class RunningNode {
   private final ControlContext context;
   private final ShardContext shardContext;
   private final Subscriptions subscriptions;
+  private final Relay relay;
   private final Shard shard;
   private final LeaderPolicy leaderPolicy;
   private final StatusCollector statusCollector;
@@ -126,6 +128,12 @@ final class RunningNode {
     context =
         ControlContext.create(self, settings, controlEnvironment, metadata, peers, registration);
     shardContext = environment.createShardContext(context);
+    relay =
+        new Relay(
+            environment.scheduler(),
+            new RelayConnections(
+                self, environment.scheduler(), environment.transport(), metadata::getView),
+            shardContext::isAuthoritative);
     shard = new Shard(shardContext, registration, this::handleShardReport);
     diskGuard = new DiskGuard(context, registration, shard);
     registration.setTimeSource(context::getTimeMillis);
@@ -187,6 +195,7 @@ final class RunningNode {
     shard.tick();
     subscriptions.publishDeferredRoles(context.metadata().getRoles());
     subscriptions.getCatalogFeed().sendPendingChanges();
+    relay.maintainConnections(context.peers()::isAlive);
     controller.advance();
     if (tickCount % MAINTENANCE_TICKS == 0) {
       runMaintenance();
@@ -210,6 +219,7 @@ final class RunningNode {
     diskGuard.advance();
     witness.forgetRemovedServers(context.metadata().getTopology());
     requests.adjustSampling();
+    subscriptions.getLeaderFeed().expireWaiters();
     healthLog.logChanges(shardContext.isDiskFull());
     problemLog.advance();
     logGrowth.recordSize(environment.logStore().getSizeBytes());
@@ -296,6 +306,10 @@ final class RunningNode {
     diskGuard.handleObjection(observation);
   }
 
+  Relay getRelay() {
+    return relay;
+  }
+
   DiskWitness getWitness() {
     return witness;
   }
@@ -350,8 +364,8 @@ final class RunningNode {
   private void handleShardReport(ShardReport report) {
     switch (report) {
       case ShardReport.Elected(LeaderUpdate update) -> {
-        electionCount += update.partitions().size();
-        subscriptions.publish(update);
+        electionCount += update.serverId() == context.self().id() ? update.partitions().size() : 0;
+        subscriptions.getLeaderFeed().publishUpdate(update, context.self().id());
       }
       case ShardReport.RoleCompleted(int partition, RoleEntry entry) ->
           controller.recordRoleEntry(partition, entry);
@@ -425,11 +439,12 @@ final class RunningNode {
         shard.getReplicas().size(),
         shard.countLeaderless(),
         context.peers().countStalledConnections(),
+        relay.getForwardedCount(),
         Stream.of(
                 context.metadata().listResourceUsage(),
                 context.roleStore().listResourceUsage(),
                 shardContext.memory().listResourceUsage(),
-                List.of(adminService.getUsage(), TableLimit.getUsage(context)))
+                List.of(adminService.getUsage(), relay.getUsage(), TableLimit.getUsage(context)))
             .flatMap(List::stream)
             .toList(),
         environment.rowStore().getMetrics(),

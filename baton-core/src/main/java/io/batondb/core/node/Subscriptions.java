@@ -9,16 +9,22 @@ import io.batondb.protocol.cluster.Topology;
 import io.batondb.protocol.cluster.Transition;
 import io.batondb.protocol.message.Failure;
 import io.batondb.protocol.message.LeaderUpdate;
+import io.batondb.protocol.message.PartitionRequest;
 import io.batondb.protocol.message.Subscribe;
 import io.batondb.protocol.message.TopologyNotice;
 import io.batondb.protocol.runtime.Connection;
+import io.batondb.protocol.runtime.Scheduler;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SequencedSet;
 import org.jspecify.annotations.Nullable;
 
-/** Pushes the role record, topology, catalog and leaders to the clients that have subscribed. */
+/**
+ * Pushes the role record, topology, catalog and leaders to the clients that have subscribed. A new
+ * role record or leader accompanies the next response on each connection, which costs no packet.
+ */
 final class Subscriptions {
   private static final int DEFERRED_ROUND_COUNT = 100;
 
@@ -26,7 +32,18 @@ final class Subscriptions {
   private final Map<Connection, Subscribe> subscribers = new LinkedHashMap<>();
   private final SequencedSet<Connection> deferredSubscribers = new LinkedHashSet<>();
   private final CatalogFeed catalogFeed = new CatalogFeed();
+  private final LeaderFeed leaderFeed;
+  private final PushQueue roleQueue;
   private @Nullable PairView publishedView;
+
+  Subscriptions(Scheduler scheduler) {
+    leaderFeed = new LeaderFeed(scheduler);
+    roleQueue = new PushQueue(scheduler, this::sendRoles);
+  }
+
+  LeaderFeed getLeaderFeed() {
+    return leaderFeed;
+  }
 
   CatalogFeed getCatalogFeed() {
     return catalogFeed;
@@ -40,6 +57,8 @@ final class Subscriptions {
   void removeSubscription(Connection connection) {
     unanswered.remove(connection);
     catalogFeed.removeSubscriber(connection);
+    leaderFeed.removeSubscriber(connection);
+    roleQueue.removeConnection(connection);
     subscribers.remove(connection);
     deferredSubscribers.remove(connection);
   }
@@ -57,6 +76,7 @@ final class Subscriptions {
             view.catalog().version(),
             connection::send);
         connection.send(leaderships);
+        leaderFeed.addSubscriber(connection);
         subscribers.put(connection, subscription);
       } else {
         connection.send(
@@ -72,6 +92,10 @@ final class Subscriptions {
 
   void publishView(PairView view) {
     PairView previous = publishedView;
+    if (previous != null && previous.roles().version() != view.roles().version()) {
+      // A role listener gets each record.
+      roleQueue.sendToAll();
+    }
     publishedView = view;
     catalogFeed.publishCatalog(view.catalog());
     if (previous != null) {
@@ -93,7 +117,8 @@ final class Subscriptions {
 
   /**
    * The start of a switchover's catch-up changes no route, so nobody needs it at once. Everybody
-   * needs the end of a failover at once, because the server that a client relies on may be down.
+   * needs a rollback and the end of a failover at once, because the servers that have a client's
+   * writes may be down.
    */
   private void publishRoles(RoleRecord roles, RoleRecord previous) {
     boolean sameEpoch = roles.epoch() == previous.epoch();
@@ -101,21 +126,54 @@ final class Subscriptions {
         sameEpoch
             && roles.hasTransition(Transition.Kind.SWITCHOVER)
             && roles.roles().equals(previous.roles());
-    boolean urgent = !sameEpoch && !previous.hasTransition(Transition.Kind.SWITCHOVER);
+    boolean urgent =
+        !sameEpoch
+            && (!previous.hasTransition(Transition.Kind.SWITCHOVER)
+                || roles.getOwner().equals(previous.getOwner()));
     subscribers.forEach((connection, subscription) -> {
       if (catchingUp || (subscription.deferRoles() && !urgent)) {
         deferredSubscribers.add(connection);
       } else {
         deferredSubscribers.remove(connection);
-        connection.send(roles);
+        roleQueue.addConnection(connection);
       }
     });
+    if (!catchingUp) {
+      leaderFeed.forEachWaiter(this::sendDeferredRoles);
+    }
+    if (urgent) {
+      roleQueue.sendToAll();
+    } else {
+      roleQueue.sendBatches();
+    }
+  }
+
+  /** Sends {@code connection} the role record and the leaders that it lacks. */
+  void sendRouteChanges(Connection connection) {
+    sendDeferredRoles(connection);
+    leaderFeed.sendChanges(connection);
+  }
+
+  /**
+   * Like {@link #sendRouteChanges}, and pushes the next change that concerns {@code request} at
+   * once.
+   */
+  void watchRoute(Connection connection, Message request) {
+    sendRouteChanges(connection);
+    if (request instanceof PartitionRequest addressed) {
+      leaderFeed.addWaiter(connection, addressed.partition());
+    }
+  }
+
+  private void sendRoles(Connection connection) {
+    connection.send(Objects.requireNonNull(publishedView).roles());
   }
 
   /** Sends the latest role record to {@code connection} if it is still waiting for it. */
   void sendDeferredRoles(Connection connection) {
-    if (publishedView != null && deferredSubscribers.remove(connection)) {
-      connection.send(publishedView.roles());
+    if (roleQueue.removeConnection(connection)
+        || (!deferredSubscribers.isEmpty() && deferredSubscribers.remove(connection))) {
+      sendRoles(connection);
     }
   }
 
@@ -132,7 +190,7 @@ final class Subscriptions {
     }
   }
 
-  void publish(Message message) {
+  private void publish(Message message) {
     subscribers.keySet().forEach(connection -> connection.send(message));
   }
 }

@@ -22,7 +22,7 @@ class SubscriptionsTest {
   private static final String PAIR_ID = "pair";
   private static final PairView FIRST_VIEW = createView(1, 1);
 
-  private final Subscriptions subscriptions = new Subscriptions();
+  private final Subscriptions subscriptions = new Subscriptions(new ManualScheduler());
 
   private static PairView createView(long roleVersion, long topologyVersion) {
     return new PairView(

@@ -5,4 +5,4 @@ package io.batondb.protocol.message;
  * replication has come. The response is a {@link CursorResponse}.
  */
 public record CursorRequest(int partition, ProducerId producer, Consistency consistency)
-    implements PartitionRequest {}
+    implements RelayRequest.Relayable {}

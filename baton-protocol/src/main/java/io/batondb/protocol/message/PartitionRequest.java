@@ -2,9 +2,7 @@ package io.batondb.protocol.message;
 
 /** A request that a replica of one partition answers. */
 public sealed interface PartitionRequest extends DataRequest
-    permits WriteRequest,
-        ReadRequest,
-        CursorRequest,
+    permits RelayRequest.Relayable,
         CheckpointRequest,
         CheckpointRead,
         LookupRequest,

@@ -1,6 +1,7 @@
 package io.batondb.protocol.message;
 
 import io.batondb.protocol.schema.RowRange;
+import org.jspecify.annotations.Nullable;
 
 /** Reads up to {@code limit} live rows. The response is a {@link ReadResponse}. */
 public record ReadRequest(
@@ -10,4 +11,13 @@ public record ReadRequest(
     Consistency consistency,
     RowRange range,
     int limit)
-    implements PartitionRequest {}
+    implements RelayRequest.Relayable {
+  @Override
+  public int countPayloadBytes() {
+    return countBytes(range.prefix()) + countBytes(range.lowerKey()) + countBytes(range.upperKey());
+  }
+
+  private static int countBytes(byte @Nullable [] key) {
+    return key == null ? 0 : key.length;
+  }
+}

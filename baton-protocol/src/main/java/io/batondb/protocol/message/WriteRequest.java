@@ -6,4 +6,9 @@ package io.batondb.protocol.message;
  * @param catalogVersion the version of the catalog that the rows were encoded with
  */
 public record WriteRequest(int partition, long epoch, long catalogVersion, Batch batch)
-    implements PartitionRequest {}
+    implements RelayRequest.Relayable {
+  @Override
+  public int countPayloadBytes() {
+    return batch.rows().length();
+  }
+}

@@ -21,6 +21,7 @@ import io.batondb.protocol.message.LookupResponse;
 import io.batondb.protocol.message.Ping;
 import io.batondb.protocol.message.ReadRequest;
 import io.batondb.protocol.message.ReadResponse;
+import io.batondb.protocol.message.RelayRequest;
 import io.batondb.protocol.message.ReplayCheckRequest;
 import io.batondb.protocol.message.ReplayRequest;
 import io.batondb.protocol.message.RestoreRowsRequest;
@@ -64,6 +65,7 @@ final class ClientFormats {
             (notice, buffer) -> buffer.writeLong(notice.version()),
             buffer -> new CatalogNotice(buffer.readLong()))
         .addJson(11, CatalogDelta.class)
+        .addBinary(17, RelayRequest.class, RelayFormat::writeRequest, RelayFormat::readRequest)
         .addBinary(
             20,
             WriteRequest.class,

@@ -84,6 +84,9 @@ public final class RandomMessages {
       return Duration.ofMillis(random.nextInt(Integer.MAX_VALUE));
     } else if (type == byte[].class) {
       return createBytes();
+    } else if (type.isInterface() && type.isSealed()) {
+      return createRecord(
+          type.getPermittedSubclasses()[random.nextInt(type.getPermittedSubclasses().length)]);
     } else if (type.isEnum()) {
       return type.getEnumConstants()[random.nextInt(type.getEnumConstants().length)];
     }

@@ -25,6 +25,10 @@ record NodeCollector(NodeMetrics node, MetricFamilies families) {
         "stalled_connections",
         "The connections to live servers that were replaced because they had stalled.",
         node.stalledConnectionCount());
+    families.addCounter(
+        "relayed_requests",
+        "The requests that this server has forwarded to a leader for its clients.",
+        node.relayedRequestCount());
     node.requests().forEach(this::collectRequests);
     node.report().partitions().forEach(this::collectPartition);
     collectStages();

@@ -28,6 +28,7 @@ public record NodeMetrics(
     int replicaCount,
     long leaderlessCount,
     long stalledConnectionCount,
+    long relayedRequestCount,
     List<ResourceUsage> resources,
     RowStoreMetrics rows,
     Log log) {

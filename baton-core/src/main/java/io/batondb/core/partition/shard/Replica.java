@@ -2,6 +2,7 @@ package io.batondb.core.partition.shard;
 
 import io.batondb.core.common.DiskIdentity;
 import io.batondb.core.common.Responder;
+import io.batondb.core.message.MemberIds;
 import io.batondb.core.message.PeerMessage;
 import io.batondb.core.message.ReplicaCopy;
 import io.batondb.core.partition.ShardContext;
@@ -243,9 +244,10 @@ public final class Replica implements PendingCheckpoint.Source {
       writePath.setTail(null);
       writePath.retryHeldWrites();
     }
-    if (raft.isLeader() && announcedTerm != raft.getTerm()) {
+    if (hasLeader() && announcedTerm != raft.getTerm()) {
       announcedTerm = raft.getTerm();
-      host.getOutbox().addElection(partition, announcedTerm);
+      host.getOutbox()
+          .addElection(MemberIds.getServerId(raft.getLeaderId()), partition, announcedTerm);
     }
     if (leadership == null && raft.isLeader() && log.hasAppliedCurrentTerm()) {
       leadership = new Leadership(context, raft, log, members, remoteLeader, host);

@@ -53,7 +53,7 @@ public final class Shard implements ReplicaHost {
   public Shard(ShardContext context, IdentityStore identities, Consumer<ShardReport> receiver) {
     this.context = context;
     this.receiver = receiver;
-    outbox = new ShardOutbox(context.self().id(), this::scheduleFlush);
+    outbox = new ShardOutbox(this::scheduleFlush);
     shippingTimer =
         new ShippingTimer(
             context.scheduler(), context.settings().shipInterval(), this::shipRecords);

@@ -11,19 +11,21 @@ import java.util.TreeMap;
 
 /** Collects the events of one iteration, so that no receiver runs inside a replica's call. */
 final class ShardOutbox {
-  private final int serverId;
+
   private final Runnable scheduleFlush;
   private final List<ShardReport> completedRoles = new ArrayList<>();
-  private final List<LeaderUpdate.Leadership> elections = new ArrayList<>();
+  private final Map<Integer, List<LeaderUpdate.Leadership>> electionsByServer = new TreeMap<>();
   private final Map<Long, List<RoleChange.Watermark>> drainsByEpoch = new TreeMap<>();
 
-  ShardOutbox(int serverId, Runnable scheduleFlush) {
-    this.serverId = serverId;
+  ShardOutbox(Runnable scheduleFlush) {
+
     this.scheduleFlush = scheduleFlush;
   }
 
-  void addElection(int partition, long term) {
-    elections.add(new LeaderUpdate.Leadership(partition, term));
+  void addElection(int leaderId, int partition, long term) {
+    electionsByServer
+        .computeIfAbsent(leaderId, _ -> new ArrayList<>())
+        .add(new LeaderUpdate.Leadership(partition, term));
     scheduleFlush.run();
   }
 
@@ -45,9 +47,10 @@ final class ShardOutbox {
   List<ShardReport> takeReports(long recoveryVersion) {
     var reports = new ArrayList<>(completedRoles);
     completedRoles.clear();
-    if (!elections.isEmpty()) {
-      reports.add(new ShardReport.Elected(new LeaderUpdate(serverId, List.copyOf(elections))));
-      elections.clear();
+    if (!electionsByServer.isEmpty()) {
+      electionsByServer.forEach((leaderId, elections) ->
+          reports.add(new ShardReport.Elected(new LeaderUpdate(leaderId, elections))));
+      electionsByServer.clear();
     }
     drainsByEpoch.forEach((epoch, watermarks) ->
         reports.add(

@@ -6,7 +6,7 @@ import io.batondb.protocol.message.LeaderUpdate;
 
 /** What a {@link Shard} tells its server at the end of an iteration. */
 public sealed interface ShardReport {
-  /** The shard's replicas lead these partitions now. */
+  /** The shard's replicas have learned that a server, perhaps their own, leads these partitions. */
   record Elected(LeaderUpdate update) implements ShardReport {}
 
   /** A leader has applied {@code entry}, and the writes that it held for it. */

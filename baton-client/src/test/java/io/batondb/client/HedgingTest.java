@@ -1,0 +1,92 @@
+package io.batondb.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.batondb.protocol.ErrorCode;
+import io.batondb.protocol.Receipt;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+class HedgingTest {
+  private final ClientFixture fixture = ClientFixture.createConnected(1, null);
+  private final FakeServer leader = fixture.pair.getServer(1);
+
+  private int countRelayRequests() {
+    return fixture.pair.servers.stream().mapToInt(server -> server.relayRequests.size()).sum();
+  }
+
+  @Test
+  void silentConnectionIsBypassedUntilItsNextMessage() {
+    leader.setClientLinkStalled(true);
+
+    assertThat(fixture.measureSuccess(fixture.putValue(1))).isLessThan(Duration.ofMillis(40));
+    assertThat(fixture.measureSuccess(fixture.putValue(2))).isEqualTo(Duration.ofMillis(2));
+
+    leader.setClientLinkStalled(false);
+    fixture.scheduler.runFor(Duration.ofMillis(2));
+    fixture.awaitResult(fixture.putValue(3));
+    assertThat(countRelayRequests()).isEqualTo(2);
+    assertThat(fixture.getStoredValues(0)).containsExactly(1L, 2L, 3L);
+  }
+
+  @Test
+  void pipelinedWritesKeepTheirOrderAcrossRoutes() {
+    var writes = new ArrayList<CompletableFuture<Receipt>>();
+    for (int value = 0; value < 500; value++) {
+      leader.setClientLinkStalled(value % 100 < 60);
+      writes.add(fixture.putValue(value));
+      fixture.scheduler.runFor(Duration.ofMillis(2));
+    }
+
+    for (int index = 0; index < writes.size(); index++) {
+      assertThat(fixture.awaitResult(writes.get(index)).position()).isEqualTo(index + 1);
+    }
+    assertThat(fixture.getStoredValues(0)).hasSize(500).isSorted();
+    assertThat(countRelayRequests()).isPositive();
+  }
+
+  @Test
+  void usefulHedgesDoNotExhaustTheBudget() {
+    for (int value = 0; value < 100; value++) {
+      leader.setClientLinkStalled(true);
+      assertThat(fixture.measureSuccess(fixture.putValue(value))).isLessThan(Duration.ofMillis(40));
+      leader.setClientLinkStalled(false);
+      fixture.scheduler.runFor(Duration.ofMillis(5));
+    }
+  }
+
+  @Test
+  void uselessHedgesStayWithinTheBudget() {
+    fixture.pair.getServer(2).oneWayDelay = Duration.ofMillis(200);
+    fixture.pair.getServer(3).oneWayDelay = Duration.ofMillis(200);
+    for (int value = 0; value < 2000; value++) {
+      leader.oneWayDelay = Duration.ofMillis(value % 4 == 0 ? 100 : 1);
+      fixture.awaitResult(fixture.putValue(value));
+    }
+
+    assertThat(countRelayRequests()).isBetween(40, 40 + 16);
+  }
+
+  @Test
+  void lateRefusalKeepsItsCodeAlthoughHedgesAreInFlight() {
+    fixture.pair.servers.forEach(server -> server.oneWayDelay = Duration.ofMillis(100));
+    leader.forcedError = ErrorCode.FORBIDDEN;
+    CompletableFuture<Receipt> write = fixture.putValue(1);
+
+    assertThat(fixture.scheduler.runUntil(write::isDone)).isLessThan(Duration.ofMillis(500));
+    assertThat(fixture.awaitFailure(write).getCode()).isEqualTo(ErrorCode.FORBIDDEN);
+    assertThat(countRelayRequests()).isEqualTo(2);
+  }
+
+  @Test
+  void unansweredHedgeKeepsTheOutcomeUnknown() {
+    leader.oneWayDelay = Duration.ofMillis(100);
+    leader.forcedError = ErrorCode.FORBIDDEN;
+    fixture.pair.getServer(2).setPaused(true);
+    CompletableFuture<Receipt> write = fixture.putValue(1);
+
+    assertThat(fixture.awaitFailure(write).getCode()).isEqualTo(ErrorCode.OUTCOME_UNKNOWN);
+  }
+}

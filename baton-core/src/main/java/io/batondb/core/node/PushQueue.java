@@ -1,0 +1,63 @@
+package io.batondb.core.node;
+
+import io.batondb.protocol.runtime.Connection;
+import io.batondb.protocol.runtime.Scheduler;
+import java.time.Duration;
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
+import java.util.function.Consumer;
+
+/**
+ * The subscribers that lack a notification. It serves a few at a time, because a socket write to
+ * each of thousands would delay every response by tens of milliseconds.
+ */
+final class PushQueue {
+  static final int BATCH_SIZE = 48;
+  static final Duration BATCH_INTERVAL = Duration.ofMillis(5);
+
+  private final Scheduler scheduler;
+  private final Consumer<Connection> sendNotification;
+  private final SequencedSet<Connection> connections = new LinkedHashSet<>();
+  private boolean batchScheduled;
+
+  PushQueue(Scheduler scheduler, Consumer<Connection> sendNotification) {
+    this.scheduler = scheduler;
+    this.sendNotification = sendNotification;
+  }
+
+  void addConnection(Connection connection) {
+    connections.add(connection);
+  }
+
+  /** Returns whether {@code connection} was queued. */
+  boolean removeConnection(Connection connection) {
+    return !connections.isEmpty() && connections.remove(connection);
+  }
+
+  /** Serves the first batch now, unless a batch is scheduled, and the others at intervals. */
+  void sendBatches() {
+    if (batchScheduled) {
+      return;
+    }
+    sendToFirst(BATCH_SIZE);
+    if (!connections.isEmpty()) {
+      batchScheduled = true;
+      scheduler.schedule(
+          BATCH_INTERVAL,
+          () -> {
+            batchScheduled = false;
+            sendBatches();
+          });
+    }
+  }
+
+  void sendToAll() {
+    sendToFirst(connections.size());
+  }
+
+  private void sendToFirst(int maxCount) {
+    for (int count = 0; count < maxCount && !connections.isEmpty(); count++) {
+      sendNotification.accept(connections.removeFirst());
+    }
+  }
+}
