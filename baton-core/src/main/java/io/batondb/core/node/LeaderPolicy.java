@@ -4,7 +4,7 @@ import io.batondb.core.common.ProblemSource;
 import io.batondb.core.control.ControlContext;
 import io.batondb.core.control.detector.FailureDetector;
 import io.batondb.core.control.detector.SuccessorRanking;
-import io.batondb.core.control.disk.SyncMonitor;
+import io.batondb.core.control.disk.StorageMonitor;
 import io.batondb.core.partition.ShardContext;
 import io.batondb.core.partition.shard.Replica;
 import io.batondb.core.partition.shard.Shard;
@@ -36,7 +36,7 @@ public final class LeaderPolicy implements ProblemSource {
   private final ControlContext context;
   private final ShardContext shardContext;
   private final Shard shard;
-  private final SyncMonitor syncMonitor;
+  private final StorageMonitor storageMonitor = new StorageMonitor();
   private final Supplier<BitSet> sampleServingPartitions;
   private final FailureDetector detector;
   private final SuccessorRanking successors;
@@ -56,7 +56,6 @@ public final class LeaderPolicy implements ProblemSource {
     this.shard = shard;
     detector = context.peers().getDetector();
     successors = context.peers().getSuccessors();
-    syncMonitor = new SyncMonitor(shardContext.logStore());
   }
 
   /** Returns whether {@link #resignAll} has been called. */
@@ -66,7 +65,7 @@ public final class LeaderPolicy implements ProblemSource {
 
   /** Sends the server's heartbeats, which say whether it accepts leaderships. */
   public void sendHeartbeats() {
-    syncMonitor.takeSample();
+
     context.grantors().followRoleVersion();
     context
         .peers()
@@ -92,16 +91,20 @@ public final class LeaderPolicy implements ProblemSource {
    * hung disk keeps its followers, but refuses writes once its buffers are full.
    */
   private boolean isResigning() {
-    return stopping || !context.lease().isValid() || syncMonitor.isHung();
+    return stopping || !context.lease().isValid() || storageMonitor.isHung();
   }
 
   /** Unlike {@link #isResigning}, this moves nothing while the neighbors are behind too. */
   private boolean isStorageBehind() {
-    return syncMonitor.isHung();
+    return storageMonitor.isBehind();
   }
 
   /** Runs every {@link FailureDetector#TICK_INTERVAL}. */
   public void tick() {
+    storageMonitor.takeSample(
+        shardContext.logStore().getWriteCount(),
+        shardContext.logStore().getDurableWriteCount(),
+        shardContext.rowStore().isOverloaded());
     detector.tick(
         isStorageBehind(),
         isResigning(),

@@ -31,6 +31,12 @@ public interface ServerLog extends LogStore {
    */
   long getDurableSequence();
 
+  /** Returns the calls of {@link #write} since the log was opened. */
+  long getWriteCount();
+
+  /** Returns how many of {@link #getWriteCount} are durable. They become so in order. */
+  long getDurableWriteCount();
+
   long getSizeBytes();
 
   /** Returns the free space of the log's disk. */

@@ -55,6 +55,8 @@ public final class WriteAheadLog implements ServerLog, AutoCloseable {
 
   private boolean grouping;
   private long pendingBytes;
+  private long writeCount;
+  private long durableWriteCount;
   private DamageListener damageListener = (_, _) -> {};
 
   private WriteAheadLog(
@@ -144,6 +146,7 @@ public final class WriteAheadLog implements ServerLog, AutoCloseable {
     latestLogs.put(copy.groupId(), result);
     long payloadBytes = RecordCodec.computePayloadBytes(copy);
     pendingBytes += payloadBytes;
+    writeCount++;
     groupedWrites.add(
         new QueuedWrite(
             new LogCatalog.Change(copy, result), (int) recordBytes, payloadBytes, onDurable));
@@ -196,6 +199,7 @@ public final class WriteAheadLog implements ServerLog, AutoCloseable {
   private void completeWrites(List<QueuedWrite> batch) {
     for (QueuedWrite write : batch) {
       pendingBytes -= write.payloadBytes();
+      durableWriteCount++;
       if (!isStopped()) {
         write.onDurable().run();
       }
@@ -259,6 +263,16 @@ public final class WriteAheadLog implements ServerLog, AutoCloseable {
   @Override
   public long getPendingBytes() {
     return pendingBytes;
+  }
+
+  @Override
+  public long getWriteCount() {
+    return writeCount;
+  }
+
+  @Override
+  public long getDurableWriteCount() {
+    return durableWriteCount;
   }
 
   /** Returns the bytes of the retained segments. Spare files are not included. */

@@ -24,6 +24,7 @@ public final class SimulatedLogStore implements ServerLog {
   private final DiskImage imageAtStart;
   private final Queue<UnsyncedWrite> unsyncedWrites = new ArrayDeque<>();
   private long pendingBytes;
+  private long writeCount;
   private DamageListener damageListener = (_, _) -> {};
 
   /**
@@ -52,6 +53,7 @@ public final class SimulatedLogStore implements ServerLog {
     onSubmitted.accept(write);
     long byteCount = write.entries().stream().mapToLong(entry -> entry.payload().length).sum();
     pendingBytes += byteCount;
+    writeCount++;
     unsyncedWrites.add(new UnsyncedWrite(write, onDurable, byteCount));
     if (unsyncedWrites.size() == 1) {
       startSync();
@@ -124,6 +126,16 @@ public final class SimulatedLogStore implements ServerLog {
   @Override
   public long getPendingBytes() {
     return pendingBytes;
+  }
+
+  @Override
+  public long getWriteCount() {
+    return writeCount;
+  }
+
+  @Override
+  public long getDurableWriteCount() {
+    return writeCount - unsyncedWrites.size();
   }
 
   /**
