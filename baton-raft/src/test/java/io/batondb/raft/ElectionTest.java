@@ -43,6 +43,34 @@ final class ElectionTest {
   }
 
   @Test
+  void nomineeCampaignsOnlyWithARecentQuorumThatIncludesItself() {
+    var node = createFollower(1);
+    node.receive(3, new VoteResponse(2, true, true));
+    node.runTicks(3);
+    node.raft.nominateSuccessor(1);
+    assertThat(node.raft.getLeaderId()).isEqualTo(2);
+
+    node.receive(3, new VoteResponse(2, true, true));
+    node.syncDisk();
+    assertThat(node.takeMessagesTo(3))
+        .containsExactly(new VoteRequest(2, VoteKind.TRANSFER, FIRST_POINT));
+  }
+
+  @Test
+  void nominatorCampaignsAtOnceIfItsNomineeHasAShorterLog() {
+    var node = createFollower(1);
+    node.raft.nominateSuccessor(3);
+    assertThat(node.takeMessagesTo(3)).containsExactly(new VoteResponse(2, true, true));
+    assertThat(node.raft.getLeaderId()).isEqualTo(2);
+
+    node.receive(3, new VoteRequest(2, VoteKind.TRANSFER, LogPoint.ORIGIN));
+    node.syncDisk();
+    assertThat(node.takeMessagesTo(3))
+        .containsExactly(
+            new VoteResponse(2, false, false), new VoteRequest(3, VoteKind.TRANSFER, FIRST_POINT));
+  }
+
+  @Test
   void voteIsSentOnlyWhenDurableAndSurvivesRestart() {
     var node = new ScriptedNode(THREE_VOTERS);
     node.receive(2, new VoteRequest(1, VoteKind.VOTE, LogPoint.ORIGIN));

@@ -145,7 +145,7 @@ final class RandomizedRaftTest {
   private static void injectFault(SimulatedGroup group) {
     SimulatedMember member = drawMember(group);
     long otherId = group.drawElement(group.members).id;
-    switch (group.random.nextInt(11)) {
+    switch (group.random.nextInt(12)) {
       case 0, 1 -> interruptMember(group, member, member::crash);
       case 2 -> interruptMember(group, member, member::pause);
       case 3 ->
@@ -171,6 +171,9 @@ final class RandomizedRaftTest {
       case 6 -> group.conditions = drawConditions(group);
       case 7, 8 -> member.execute(() -> member.getRaft().transferLeadership(otherId));
       case 9 -> forceElection(group.getMember(otherId));
+      case 10 ->
+          group.members.forEach(
+              voter -> voter.execute(() -> voter.getRaft().nominateSuccessor(otherId)));
       default -> member.execute(() -> member.getRaft().campaign());
     }
   }

@@ -22,7 +22,11 @@ public record Probe(
     /** Its peers find it slow, or its storage is behind. */
     SLOW,
     /** It cannot serve as a leader. */
-    RESIGNING
+    RESIGNING;
+
+    public boolean isImpaired() {
+      return this == BACKING_OFF || this == SLOW;
+    }
   }
 
   void writeTo(ByteBuf output) {

@@ -32,8 +32,10 @@ final class LeaderChangeLog {
       }
     }
     partitionsByEvent.forEach((event, partitions) -> {
-      if (!partitions.equals(previousEvents.get(event))) {
-        LOGGER.info("{}: partitions={}", event, partitions);
+      var added = (BitSet) partitions.clone();
+      added.andNot(previousEvents.getOrDefault(event, new BitSet()));
+      if (!added.isEmpty()) {
+        LOGGER.info("{}: partitions={}", event, added);
       }
     });
     previousEvents = partitionsByEvent;

@@ -9,6 +9,7 @@ import io.batondb.protocol.ErrorCode;
 import io.batondb.protocol.Message;
 import io.batondb.protocol.cluster.Role;
 import io.batondb.protocol.cluster.RoleChange;
+import io.batondb.protocol.cluster.RoleRecord;
 import io.batondb.protocol.message.Failure;
 import io.batondb.protocol.message.ReadResponse;
 import io.batondb.protocol.runtime.Lane;
@@ -111,10 +112,25 @@ class FenceScenarioTest {
     Scheduler.Cancellable freeze =
         simulation
             .getNetwork()
-            .block(PathFilter.fromTo(_ -> true, stale::equals).restrictToLane(Lane.CONTROL));
-    Scheduler.Cancellable pause = stale.findProcess().pause();
+            .block(
+                PathFilter.fromTo(
+                        source ->
+                            pair.getServers(EAST).stream()
+                                .noneMatch(server -> server.getMachine().equals(source)),
+                        stale::equals)
+                    .restrictToLane(Lane.CONTROL));
+    Scheduler.Cancellable roleFilter =
+        simulation
+            .getNetwork()
+            .dropMessages((destination, message) ->
+                destination.equals(stale) && message instanceof RoleRecord);
+    Scheduler.Cancellable dataBlock =
+        simulation
+            .getNetwork()
+            .block((source, destination, lane) ->
+                lane != Lane.CONTROL && (source.equals(stale) || destination.equals(stale)));
     assertThat(Scenario.runSwitchover(simulation, true, LONG_TIMEOUT).active()).isEqualTo(WEST);
-    pause.cancel();
+    dataBlock.cancel();
 
     // The stale server's heartbeats still arrive, so it gets its preferred leaderships back. Until
     // its lease expires, only the fence refuses its writes, with NOT_ACTIVE.
@@ -134,6 +150,7 @@ class FenceScenarioTest {
         .contains(ErrorCode.NOT_ACTIVE)
         .isSubsetOf(ErrorCode.NOT_ACTIVE, ErrorCode.NOT_LEADER, ErrorCode.UNAVAILABLE);
     freeze.cancel();
+    roleFilter.cancel();
     simulation.finishAndVerify();
   }
 

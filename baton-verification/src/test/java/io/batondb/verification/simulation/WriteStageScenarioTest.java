@@ -94,6 +94,8 @@ class WriteStageScenarioTest {
   @SeededTest
   void pauseBeforeTheLeaderReadsTheRequestIsServerBusy(long seed) {
     var pair = new TracedPair(seed);
+    // Two followers would replace the paused leader.
+    pair.followers.getFirst().kill();
     pair.pauseProcess(pair.leader.getMachine().findProcess(), DELAY);
     assertCause(pair.traceWrite(), WriteStage.SERVER_BUSY, pair.leader);
   }
@@ -101,6 +103,7 @@ class WriteStageScenarioTest {
   @SeededTest
   void pauseDuringTheFsyncIsServerBusy(long seed) {
     var pair = new TracedPair(seed);
+    pair.followers.getFirst().kill();
     pair.simulation
         .getPair()
         .getServers(EAST)

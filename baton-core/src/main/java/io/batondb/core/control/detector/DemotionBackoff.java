@@ -5,8 +5,8 @@ final class DemotionBackoff {
   /** 1 s. */
   private static final int MIN_TICK_COUNT = 20;
 
-  /** 64 s. */
-  private static final int MAX_TICK_COUNT = 64 * MIN_TICK_COUNT;
+  /** 32 s. */
+  private static final int MAX_TICK_COUNT = 32 * MIN_TICK_COUNT;
 
   /** 1 min without a demotion, after which the backoff starts at its minimum again. */
   private static final int RESET_TICK_COUNT = 1200;

@@ -34,6 +34,9 @@ public final class FailureDetector {
   private static final double MIN_SLOW_MEAN_MILLIS = 40;
   private static final double SLOW_MEAN_FACTOR = 4;
 
+  /** 10 s, in which the leaderships of a server that has recovered return to it. */
+  private static final int RETURN_TICK_COUNT = 200;
+
   private final int selfId;
   private final long runId;
   private final LongSupplier getNanoTime;
@@ -43,6 +46,7 @@ public final class FailureDetector {
   private Probe.State state = Probe.State.HEALTHY;
   private boolean demoted;
   private long tickCount;
+  private long extraLoadEndTick;
   private long tickedAtNanos;
   private long resumedAtNanos;
 
@@ -94,6 +98,9 @@ public final class FailureDetector {
     ownDelays.recordDelay(Math.max(0, gapNanos - TICK_NANOS) / 1e6);
     for (PeerMonitor monitor : monitors.values()) {
       monitor.recordTick(now.nanos(), Math.min(gapNanos, MAX_STEP_NANOS));
+      if (monitor.isImpaired()) {
+        monitor.extraLoadEndTick = tickCount + RETURN_TICK_COUNT;
+      }
     }
     List<PeerMonitor> neighbors =
         monitors.values().stream().filter(PeerMonitor::isMeasured).toList();
@@ -121,21 +128,28 @@ public final class FailureDetector {
             computeMedian(
                 others,
                 other -> Math.max(other.getStatistics().getPeakMillis(), other.getDelayMillis())));
-    if (delayMillis >= Math.max(MIN_TIMEOUT_MILLIS, TIMEOUT_PEAK_FACTOR * usualPeakMillis)) {
+    boolean hasExtraLoad = mayHaveExtraLoad(peer);
+    double minTimeoutMillis = hasExtraLoad ? 2 * MIN_TIMEOUT_MILLIS : MIN_TIMEOUT_MILLIS;
+    if (delayMillis >= Math.max(minTimeoutMillis, TIMEOUT_PEAK_FACTOR * usualPeakMillis)) {
       return Suspicion.UNRESPONSIVE;
     }
     double usualMeanMillis =
         Math.max(
             ownDelays.getMeanMillis(),
             computeMedian(others, other -> other.getStatistics().getMeanMillis()));
-    // The peer may be slow only because it has taken the leaderships of a demoted server.
-    boolean hasExtraLoad =
-        state != Probe.State.HEALTHY
-            || isHalfOrMore(others, other -> other.getReportedState() != Probe.State.HEALTHY);
+
     return !hasExtraLoad
             && meanMillis >= Math.max(MIN_SLOW_MEAN_MILLIS, SLOW_MEAN_FACTOR * usualMeanMillis)
         ? Suspicion.SLOW
         : null;
+  }
+
+  /** Returns whether {@code peer} may be slow because it has the leaderships of another server. */
+  private boolean mayHaveExtraLoad(PeerMonitor peer) {
+    return tickCount < extraLoadEndTick
+        || monitors.values().stream()
+            .anyMatch(other ->
+                other.isNeighbor() && !other.equals(peer) && tickCount < other.extraLoadEndTick);
   }
 
   private void evaluateSelf(boolean storageBehind, boolean resigning, List<PeerMonitor> neighbors) {
@@ -144,6 +158,9 @@ public final class FailureDetector {
     boolean slow = storageBehind || (reportCount >= 2 && 2 * reportCount >= neighbors.size());
     demoted = slow && !isHalfOrMore(neighbors, PeerMonitor::hasRecentlyReportedSlow);
     backoff.recordTick(demoted);
+    if (backoff.isActive()) {
+      extraLoadEndTick = tickCount + RETURN_TICK_COUNT;
+    }
     if (resigning) {
       state = Probe.State.RESIGNING;
     } else if (slow) {
@@ -191,9 +208,6 @@ public final class FailureDetector {
    */
   public boolean isImpaired(int serverId) {
     PeerMonitor monitor = monitors.get(serverId);
-    Probe.State reported = getReportedState(serverId);
-    return reported == Probe.State.SLOW
-        || reported == Probe.State.BACKING_OFF
-        || (monitor != null && monitor.wasRecentlySuspected());
+    return monitor == null ? getReportedState(serverId).isImpaired() : monitor.isImpaired();
   }
 }

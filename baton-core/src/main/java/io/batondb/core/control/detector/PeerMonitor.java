@@ -12,6 +12,9 @@ final class PeerMonitor {
   /** 5 s, for which the peer's report that it is slow is remembered. */
   private static final int SLOW_REPORT_TICK_COUNT = 100;
 
+  /** The detector's tick until which other servers may lead this peer's partitions. */
+  long extraLoadEndTick;
+
   private DelayStatistics statistics = new DelayStatistics();
   private @Nullable Probe lastProbe;
   private @Nullable Suspicion suspicion;
@@ -127,8 +130,8 @@ final class PeerMonitor {
     return suspicion;
   }
 
-  boolean wasRecentlySuspected() {
-    return suspicion != null || impairedTicksLeft > 0;
+  boolean isImpaired() {
+    return suspicion != null || impairedTicksLeft > 0 || getReportedState().isImpaired();
   }
 
   boolean hasRecentlyReportedSlow() {

@@ -55,6 +55,19 @@ final class MachineFaults {
             .toList());
   }
 
+  static Fault.Injection limitDutyCycles(Deployment deployment) {
+    List<SimulatedServer> servers = Targets.drawServers(deployment);
+    Duration runTime = deployment.getEvents().drawDuration(5, 300);
+    Duration pauseTime = deployment.getEvents().drawDuration(50, 800);
+    return Fault.Injection.combine(
+        "pause %s for %s after each %s".formatted(servers, pauseTime, runTime),
+        servers.stream()
+            .map(server -> server.getMachine().findProcess())
+            .filter(Objects::nonNull)
+            .map(process -> process.limitDutyCycle(runTime, pauseTime))
+            .toList());
+  }
+
   static Fault.Injection offsetClocks(Deployment deployment) {
     EventQueue events = deployment.getEvents();
     Targets.Group group = Targets.drawGroup(deployment);

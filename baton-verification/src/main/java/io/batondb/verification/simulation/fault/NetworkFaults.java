@@ -26,6 +26,13 @@ final class NetworkFaults {
         deployment.getNetwork().addDelay(path.filter(), delay));
   }
 
+  static Fault.Injection losePackets(Deployment deployment) {
+    Targets.Path path = Targets.drawPath(deployment);
+    return new Fault.Injection(
+        "lose 5% of the packets " + path.name(),
+        deployment.getNetwork().addPacketLoss(path.filter(), 0.05));
+  }
+
   static Fault.Injection limitBandwidth(Deployment deployment) {
     Targets.Path path = Targets.drawPath(deployment);
     long bytesPerSecond = deployment.getEvents().getRandom().nextLong(2000, 20_000);

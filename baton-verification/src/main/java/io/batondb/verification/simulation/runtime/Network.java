@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiPredicate;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 
@@ -24,6 +25,7 @@ import java.util.zip.CRC32C;
 public final class Network {
   private static final long LOCAL_DELAY_NANOS = 150_000;
   private static final long UNLIMITED_BYTES_PER_SECOND = 1L << 30;
+  private static final long MIN_RETRANSMISSION_TIMEOUT_NANOS = 200_000_000;
   private static final long MAX_RETRANSMISSION_DELAY_NANOS = 400_000_000;
 
   /** Sees each message at the moment that a process sends it. */
@@ -31,6 +33,8 @@ public final class Network {
   public interface Observer {
     void onSend(Machine source, Machine destination, Message message);
   }
+
+  private record PacketLoss(PathFilter filter, double probability) {}
 
   private record Condition(
       PathFilter filter, boolean blocked, long delayNanos, long bytesPerSecond) {}
@@ -42,6 +46,8 @@ public final class Network {
   private final Map<String, Machine> machinesByAddress = new LinkedHashMap<>();
   private final Map<String, Machine> redirections = new LinkedHashMap<>();
   private final List<Condition> conditions = new ArrayList<>();
+  private final List<PacketLoss> packetLosses = new ArrayList<>();
+  private final List<BiPredicate<Machine, Message>> messageFilters = new ArrayList<>();
   private final List<Runnable> stalledDeliveries = new ArrayList<>();
   private final List<Observer> observers = new ArrayList<>();
   private final ByteBuf encodingBuffer = Unpooled.buffer();
@@ -106,6 +112,26 @@ public final class Network {
     return addCondition(new Condition(filter, false, delay.toNanos(), UNLIMITED_BYTES_PER_SECOND));
   }
 
+  /**
+   * A lost packet holds its connection for a retransmission timeout, which doubles with each loss.
+   */
+  public Scheduler.Cancellable addPacketLoss(PathFilter filter, double probability) {
+    var loss = new PacketLoss(filter, probability);
+    packetLosses.add(loss);
+    return () -> packetLosses.remove(loss);
+  }
+
+  /** Discards the messages that {@code filter} selects by their destination and content. */
+  public Scheduler.Cancellable dropMessages(BiPredicate<Machine, Message> filter) {
+    messageFilters.add(filter);
+    return () -> messageFilters.remove(filter);
+  }
+
+  boolean isDropped(Machine destination, Message message) {
+    return !messageFilters.isEmpty()
+        && messageFilters.stream().anyMatch(filter -> filter.test(destination, message));
+  }
+
   /** Limits each direction of each selected connection to {@code bytesPerSecond}. */
   public Scheduler.Cancellable limitBandwidth(PathFilter filter, long bytesPerSecond) {
     Scheduler.Cancellable limit = addCondition(new Condition(filter, false, 0, bytesPerSecond));
@@ -141,7 +167,8 @@ public final class Network {
   /** Returns whether the path is blocked, delayed or limited. */
   public boolean hasCondition(Machine source, Machine destination, Lane lane) {
     return conditions.stream()
-        .anyMatch(condition -> condition.filter().matches(source, destination, lane));
+            .anyMatch(condition -> condition.filter().matches(source, destination, lane))
+        || packetLosses.stream().anyMatch(loss -> loss.filter().matches(source, destination, lane));
   }
 
   void recordReset() {
@@ -170,6 +197,13 @@ public final class Network {
     for (Condition condition : conditions) {
       if (condition.delayNanos() > 0 && condition.filter().matches(source, destination, lane)) {
         delayNanos += condition.delayNanos();
+      }
+    }
+    for (PacketLoss loss : packetLosses) {
+      for (long timeoutNanos = MIN_RETRANSMISSION_TIMEOUT_NANOS;
+          loss.filter().matches(source, destination, lane) && events.drawChance(loss.probability());
+          timeoutNanos *= 2) {
+        delayNanos += timeoutNanos;
       }
     }
     return delayNanos;

@@ -89,7 +89,7 @@ public final class SimulatedConnection implements Connection {
 
   @Override
   public void send(Message message) {
-    if (closed) {
+    if (closed || network.isDropped(peer.machine, message)) {
       return;
     }
     sendFrame(FrameType.DATA, network.encodeMessage(machine, peer.machine, message));
