@@ -129,7 +129,8 @@ class FenceScenarioTest {
             .getNetwork()
             .block((source, destination, lane) ->
                 lane != Lane.CONTROL && (source.equals(stale) || destination.equals(stale)));
-    assertThat(Scenario.runSwitchover(simulation, true, LONG_TIMEOUT).active()).isEqualTo(WEST);
+    var switchover = simulation.getOperator().startSwitchover(true, LONG_TIMEOUT, LONG_TIMEOUT);
+    simulation.runUntil("west was promoted", () -> WEST.equals(pair.getRoles().getActive()));
     dataBlock.cancel();
 
     // The stale server's heartbeats still arrive, so it gets its preferred leaderships back. Until
@@ -151,6 +152,7 @@ class FenceScenarioTest {
         .isSubsetOf(ErrorCode.NOT_ACTIVE, ErrorCode.NOT_LEADER, ErrorCode.UNAVAILABLE);
     freeze.cancel();
     roleFilter.cancel();
+    Scenario.requireCompleted(simulation.awaitResult(switchover));
     simulation.finishAndVerify();
   }
 

@@ -40,7 +40,9 @@ class SlowServerScenarioTest {
     ISOLATION(400),
     POWER_LOSS(400),
     DUTY_CYCLE(500),
-    PACKET_DELAY(600);
+    PACKET_DELAY(600),
+    SLOW_DISK(300),
+    HUNG_DISK(300);
 
     final long maxWaitMillis;
 
@@ -53,6 +55,8 @@ class SlowServerScenarioTest {
         case KILL -> stopServer(server, server::kill);
         case GRACEFUL_STOP -> stopServer(server, server::stopGracefully);
         case POWER_LOSS -> stopServer(server, server::cutPower);
+        case SLOW_DISK -> server.getDisk().addLatency(Duration.ofMillis(400));
+        case HUNG_DISK -> server.getDisk().addLatency(Duration.ofSeconds(7));
         case PAUSE -> getProcess(server).pause();
         case ISOLATION ->
             simulation.getNetwork().block(PathFilter.around(server.getMachine()::equals));
@@ -141,7 +145,7 @@ class SlowServerScenarioTest {
       fixture.simulation.runFor(Duration.ofMillis(30));
     }
     // The first server to slow down may lose its leaderships once.
-    fixture.simulation.runFor(Duration.ofSeconds(10));
+    fixture.simulation.runFor(Duration.ofSeconds(25));
     assertThat(fixture.countLeaderships(EAST).values()).containsExactlyInAnyOrder(6L, 5L, 5L);
     long expectedTermSum = fixture.sumTerms();
     fixture.measureMaxWaitMillis(Duration.ofSeconds(20));

@@ -41,6 +41,7 @@ public final class SimulatedConnection implements Connection {
   private boolean deliveryPending;
   private boolean stalled;
   private long progressCount;
+  private long seenResumeCount;
   private long queuedBytes;
   private long busyUntilNanos;
 
@@ -105,14 +106,17 @@ public final class SimulatedConnection implements Connection {
 
   @Override
   public long getProgressCount() {
-    return isReceivingBytes() ? ++progressCount : progressCount;
+    progressCount += isReceivingBytes() ? 1 : 0;
+    seenResumeCount = peer.owner == null ? 0 : peer.owner.process().getResumeCount();
+    return progressCount;
   }
 
   /** Stands in for keepalives and for the parts of a large message, which are not simulated. */
   private boolean isReceivingBytes() {
     return (lane != Lane.CLIENT || !frames.isEmpty() || !peer.frames.isEmpty())
         && peer.owner != null
-        && !peer.owner.process().isPaused()
+        && (!peer.owner.process().isPaused()
+            || peer.owner.process().getResumeCount() != seenResumeCount)
         && !peer.closed
         && !isBlocked()
         && !peer.isBlocked();

@@ -39,6 +39,7 @@ public final class SimulatedProcess implements Scheduler, Transport {
   private boolean alive = true;
   private boolean iterationScheduled;
   private int pauseCount;
+  private long resumeCount;
   private long timerCount;
   private long suspendedNanos;
 
@@ -108,6 +109,7 @@ public final class SimulatedProcess implements Scheduler, Transport {
     pauseCount++;
     return () -> {
       pauseCount--;
+      resumeCount += pauseCount == 0 ? 1 : 0;
       scheduleIteration();
     };
   }
@@ -141,6 +143,10 @@ public final class SimulatedProcess implements Scheduler, Transport {
   /** Steps the monotonic clock forward, as a faulty clock source or a VM's migration can. */
   public void stepMonotonicClock(Duration step) {
     nanoOrigin += step.toNanos();
+  }
+
+  long getResumeCount() {
+    return resumeCount;
   }
 
   public boolean isPaused() {
