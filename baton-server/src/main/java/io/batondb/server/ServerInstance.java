@@ -33,6 +33,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
@@ -103,7 +104,9 @@ final class ServerInstance implements Disk {
     var rows =
         RocksRowStore.open(
             directory.getRowDirectory(),
-            RowStoreSettings.forHeap(heapBytes).withDiskReserve(settings.diskReserveBytes()),
+            RowStoreSettings.forHeap(heapBytes)
+                .withDiskReserve(settings.diskReserveBytes())
+                .withStaggeredFlushes(ThreadLocalRandom.current()),
             scheduler,
             onFatal);
     closeActions.addFirst(rows::close);

@@ -1,5 +1,7 @@
 package io.batondb.storage.rows;
 
+import java.util.random.RandomGenerator;
+
 /**
  * The memory and threads of a {@link RocksRowStore}.
  *
@@ -45,6 +47,19 @@ public record RowStoreSettings(
   public RowStoreSettings withDiskReserve(long byteCount) {
     return new RowStoreSettings(
         bufferBytes, cacheBytes, readerThreadCount, compactionThreadCount, byteCount);
+  }
+
+  /**
+   * Shrinks the write buffer by up to a quarter. The replicas of a partition receive the same rows,
+   * so with equal buffers they would all flush together, and reach their compactions together.
+   */
+  public RowStoreSettings withStaggeredFlushes(RandomGenerator random) {
+    return new RowStoreSettings(
+        bufferBytes - random.nextLong(bufferBytes / 4 + 1),
+        cacheBytes,
+        readerThreadCount,
+        compactionThreadCount,
+        diskReserveBytes);
   }
 
   /** Returns the settings for a server whose maximum heap size is {@code heapBytes}. */
