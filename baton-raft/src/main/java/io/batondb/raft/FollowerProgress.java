@@ -33,6 +33,9 @@ final class FollowerProgress {
   private long nextIndex;
   private long matchIndex;
   private boolean probing;
+  private long matchIndexAtLastTick;
+  private boolean advancedBeforeLastTick;
+  private boolean streaming;
 
   /** The last sequence that was used before probing began. */
   private long staleSequence;
@@ -64,6 +67,20 @@ final class FollowerProgress {
 
   boolean isProbing() {
     return probing;
+  }
+
+  /**
+   * Returns whether appends are so frequent that they serve as heartbeats and carry each commit.
+   */
+  boolean isStreaming() {
+    return streaming;
+  }
+
+  void recordTick() {
+    boolean advanced = matchIndex > matchIndexAtLastTick && !probing;
+    streaming = advanced && advancedBeforeLastTick;
+    advancedBeforeLastTick = advanced;
+    matchIndexAtLastTick = matchIndex;
   }
 
   boolean needsSnapshot(long baseIndex) {

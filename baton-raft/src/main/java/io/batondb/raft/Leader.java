@@ -132,6 +132,7 @@ final class Leader {
   }
 
   void tick() {
+    followers.forEach(FollowerProgress::recordTick);
     if (transferTarget != null
         && context.getNanos() - transferStartNanos >= context.minElectionNanos) {
       transferTarget = null;
@@ -141,11 +142,12 @@ final class Leader {
       heartbeatNanos = context.getNanos();
       heartbeatCommitIndex = log.getCommitIndex();
       timeoutNowDue = true;
-      scheduleHeartbeats(followers);
+      followers.forEach(progress -> progress.heartbeatDue |= !progress.isStreaming());
       context.requestFlush();
     }
     for (FollowerProgress progress : followers) {
-      if (!progress.isProbing()
+      if (!progress.isStreaming()
+          && !progress.isProbing()
           && progress.announcedCommitIndex
               < Math.min(log.getCommitIndex(), progress.getNextIndex() - 1)) {
         progress.announcementDue = true;
@@ -154,18 +156,14 @@ final class Leader {
     }
   }
 
-  private static void scheduleHeartbeats(List<FollowerProgress> members) {
-    for (FollowerProgress progress : members) {
-      progress.heartbeatDue = true;
-    }
-  }
-
   /**
    * Makes this flush ask every voter for a response, and returns the lowest sequence of those
    * requests.
    */
   long startConfirmationRound() {
-    scheduleHeartbeats(otherVoters);
+    for (FollowerProgress progress : otherVoters) {
+      progress.heartbeatDue = true;
+    }
     return replicator.getLastSequence() + 1;
   }
 

@@ -51,6 +51,25 @@ final class ReplicationTest {
   }
 
   @Test
+  void acknowledgedAppendsReplaceHeartbeatsAndAnnouncementsUntilTheyEnd() {
+    var node = createLeader(THREE_VOTERS);
+    node.runTicks(1);
+    node.acknowledgeAppends();
+    for (int tick = 0; tick < 41; tick++) {
+      node.proposeEntries(1);
+      node.acknowledgeAppends();
+      node.runTicks(1);
+      assertThat(node.takeMessages()).isEmpty();
+    }
+    assertThat(node.raft.isCaughtUp(2)).isTrue();
+
+    node.runTicks(1);
+    assertThat(node.takeOnlyAppendTo(2).commitIndex()).isEqualTo(node.raft.getLastIndex());
+    node.runTicks(1);
+    assertThat(node.takeOnlyAppendTo(2).responseRequired()).isTrue();
+  }
+
+  @Test
   void entryOfAnEarlierTermCommitsOnlyWithOneOfTheCurrentTerm() {
     var node = createFollower(1, 1);
     node.winElection();

@@ -42,7 +42,9 @@ final class LogCatalog {
   private long activeBytes;
   private long activeEntryCount;
   private long sealedBytes;
-  private long sequence;
+
+  /** Each Raft message carries it, so the owner thread reads it without the lock. */
+  private volatile long sequence;
 
   private static final class Group {
     RecoveredLog log = RecoveredLog.EMPTY;
@@ -134,7 +136,7 @@ final class LogCatalog {
       }
     }
     activeBytes += Frame.computeFrameBytes(offset - activeBytes - Frame.HEADER_BYTES);
-    sequence++;
+    sequence = sequence + 1;
   }
 
   /** Replaces the active segment, which has been sealed at {@code sealedSizeBytes}. */
@@ -251,7 +253,7 @@ final class LogCatalog {
   }
 
   /** Returns the number of the last durable batch. */
-  synchronized long getSequence() {
+  long getSequence() {
     return sequence;
   }
 }

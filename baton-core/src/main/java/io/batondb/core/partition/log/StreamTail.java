@@ -41,7 +41,9 @@ public final class StreamTail {
   private static final int MAX_RECORD_BYTES = 1 << 20;
   private static final int MAX_PENDING_LOCAL_ENTRIES = 4;
   private static final int MIN_UNDELAYED_RECORD_BYTES = 64 << 10;
-  private static final int MAX_UNCOMMITTED_SMALL_RECORDS = 3;
+
+  /** Exceeds the rounds of the inbox in a commit, so that a write waits for only its own commit. */
+  private static final int MAX_UNCOMMITTED_SMALL_RECORDS = 16;
 
   private final RaftNode raft;
   private final AppliedLog log;
