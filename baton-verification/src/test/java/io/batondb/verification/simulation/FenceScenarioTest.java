@@ -131,6 +131,8 @@ class FenceScenarioTest {
                 lane != Lane.CONTROL && (source.equals(stale) || destination.equals(stale)));
     var switchover = simulation.getOperator().startSwitchover(true, LONG_TIMEOUT, LONG_TIMEOUT);
     simulation.runUntil("west was promoted", () -> WEST.equals(pair.getRoles().getActive()));
+    // Its deposed leaders step down meanwhile, so that no write has an unknown outcome.
+    simulation.runFor(Duration.ofMillis(400));
     dataBlock.cancel();
 
     // The stale server's heartbeats still arrive, so it gets its preferred leaderships back. Until
