@@ -70,7 +70,7 @@ final class LostRowCollector implements LossScan.Listener {
     var line = new LinkedHashMap<String, @Nullable Object>();
     line.put("table", table == null ? null : table.name());
     line.put("operation", row.value() == null ? "delete" : "put");
-    line.put("path", LostRow.getPathName(row.kind()));
+    line.put("path", row.getPathName());
     line.put("partition", marked.partition());
     line.put("position", row.position());
     line.put("version", row.version());

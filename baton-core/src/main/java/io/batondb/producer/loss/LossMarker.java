@@ -133,7 +133,8 @@ final class LossMarker {
         Math.max(
             partition.range().cutTimeMillis(),
             partition.range().activationVersion() / 1000 - MAX_VERSION_LEAD_MILLIS);
-    return (row.producer() != null || row.kind() == ProducerId.Kind.LOAD)
+    return !row.hasUnknownProducer()
+        && (row.producer() != null || row.kind() == ProducerId.Kind.LOAD)
         && partition.streamTimeMillis() - minResendMillis < row.kind().getRetentionMillis();
   }
 

@@ -38,6 +38,25 @@ public record LostRow(
   private static final int DELETE_FLAG = 1;
   private static final int PRODUCER_FLAG = 2;
   private static final int CHUNK_FLAG = 4;
+  private static final ProducerId UNKNOWN_PRODUCER = new ProducerId(ProducerId.Kind.INBOUND, 0, 0);
+
+  /** Returns the mutation at {@code row}, which is from the row store and so has no producer. */
+  public static LostRow forStoredRow(int tableId, long position, RowBlock.Reader row) {
+    return new LostRow(
+        tableId,
+        UNKNOWN_PRODUCER.kind(),
+        position,
+        row.getVersion(RowBlock.NO_VERSION),
+        row.copyKey(),
+        row.copyValue(),
+        UNKNOWN_PRODUCER,
+        Long.MAX_VALUE,
+        null);
+  }
+
+  public boolean hasUnknownProducer() {
+    return UNKNOWN_PRODUCER.equals(producer);
+  }
 
   /** Returns the id of the hidden table of the {@link LossReport} of {@code epoch}. */
   public static int getExportTableId(long epoch) {
@@ -48,12 +67,12 @@ public record LostRow(
     return tableId >= FIRST_TABLE_ID;
   }
 
-  /** Returns the name of the write path of {@code kind} in reports. */
-  public static String getPathName(ProducerId.Kind kind) {
+  /** Returns the name of the write path in reports. */
+  public String getPathName() {
     return switch (kind) {
       case CLIENT, NAMED -> "client";
       case LOAD -> "load";
-      case INBOUND -> "inbound";
+      case INBOUND -> hasUnknownProducer() ? "unknown" : "inbound";
     };
   }
 

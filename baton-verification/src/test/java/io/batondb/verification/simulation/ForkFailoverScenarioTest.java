@@ -8,10 +8,14 @@ import io.batondb.protocol.cluster.LossReport;
 import io.batondb.protocol.cluster.LossStatus;
 import io.batondb.verification.history.Write;
 import io.batondb.verification.simulation.Scenario.SeededTest;
+import io.batondb.verification.simulation.check.Convergence;
 import io.batondb.verification.simulation.cluster.SimulatedServer;
 import io.batondb.verification.simulation.fault.ClusterBackup;
+import io.batondb.verification.simulation.workload.ClientWorkload;
+import io.batondb.verification.simulation.workload.RowKey;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 
 /** What the report of a failover over a fork says about the receipts of each stream. */
 class ForkFailoverScenarioTest {
@@ -23,6 +27,33 @@ class ForkFailoverScenarioTest {
   @SeededTest
   void failoverBeforeDetectionReportsOnlyTheLostStream(long seed) {
     requireExactReport(seed, false);
+  }
+
+  @SeededTest
+  void rowsThatHaveLeftTheStandbysLogAreExportedFromItsRowStore(long seed) {
+    var simulation = new Simulation(seed);
+    var deletedKey = new RowKey("deleted", 0);
+    Scenario.writeKeys(simulation, List.of(deletedKey), ClientWorkload::put);
+    ClusterBackup backup = ForkScenarioTest.createBackup(simulation, EAST);
+    List<Write> oldWrites = ForkScenarioTest.writeHop(simulation, 0);
+    Scenario.writeKeys(simulation, List.of(deletedKey), ClientWorkload::delete);
+    simulation.runFor(Duration.ofSeconds(150));
+    ForkScenarioTest.Fork fork = ForkScenarioTest.divergeWithoutWest(simulation, backup);
+    simulation.getPair().getServers(WEST).forEach(SimulatedServer::start);
+    simulation.runFor(Duration.ofSeconds(6));
+
+    simulation.awaitResult(simulation.getOperator().resolveFork(EAST));
+    LossReport report = Scenario.awaitFinalReport(simulation);
+    Scenario.completeRejoin(simulation, false);
+
+    assertThat((long) simulation.replayLoss(report).size()).isEqualTo(report.lostRowCount());
+    simulation.runFor(Duration.ofSeconds(1));
+    Map<String, String> values = Convergence.exportValues(simulation.getPair(), EAST);
+    for (List<Write> writes : List.of(oldWrites, fork.westWrites(), fork.eastWrites())) {
+      assertThat(writes)
+          .allSatisfy(write -> assertThat(values).containsEntry(write.getKey(), write.getValue()));
+    }
+    assertThat(values).doesNotContainKey(deletedKey.getName());
   }
 
   private static void requireExactReport(long seed, boolean forkDetected) {

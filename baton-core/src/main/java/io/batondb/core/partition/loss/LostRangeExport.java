@@ -18,6 +18,7 @@ import io.batondb.protocol.message.ProducerId;
 import io.batondb.protocol.runtime.Scheduler;
 import java.util.List;
 import java.util.Objects;
+import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -38,10 +39,12 @@ final class LostRangeExport {
   private final boolean rolledBack;
   private final StreamReader reader;
   private final LostRowExtractor extractor;
+  private final StoredTailScan storedRows;
   private final boolean complete;
   private final Scheduler.Cancellable cursorCall;
   private List<LossReport.Count> counts = List.of();
   private @Nullable TargetPartition target;
+  private long storedRowCount;
   private boolean failed;
 
   /** {@code forkPosition} replaces the cut of {@code report} unless it is null. */
@@ -69,13 +72,18 @@ final class LostRangeExport {
             || log.findSuspensionAt(log.getHead().position() - 1) != null;
     complete = log.getFirstPosition() <= cutPosition && cutPosition <= log.getHead().position();
     reader = Objects.requireNonNull(log.openReader(Math.max(cutPosition, log.getFirstPosition())));
+    storedRows = new StoredTailScan(context, log, cutPosition, reader.getPosition());
     // The cursor of an export that began later than this one would hide the rows before its start.
+    // Stored rows have no sequence that replicas share, so their export never resumes another.
+    RandomGenerator random = context.scheduler().getRandom();
     ProducerId producer =
-        ProducerId.forInboundLink(
-            context.getView().getRoles().pairId(),
-            log.getPartition(),
-            Long.hashCode(reader.getPosition()),
-            tableId);
+        storedRows.isFinished()
+            ? ProducerId.forInboundLink(
+                context.getView().getRoles().pairId(),
+                log.getPartition(),
+                Long.hashCode(reader.getPosition()),
+                tableId)
+            : new ProducerId(ProducerId.Kind.INBOUND, random.nextLong(), random.nextLong());
     cursorCall =
         router.call(
             Destination.OWNER_LEADER,
@@ -99,9 +107,25 @@ final class LostRangeExport {
 
   private void readRows() {
     TargetPartition current = target;
-    if (current == null || current.hasUnsentRanges() || !reader.canRead()) {
+    if (current == null || current.hasUnsentRanges()) {
       return;
     }
+    if (reader.getPosition() >= log.getHead().position() && storedRows.canRead()) {
+      storedRows.readPage(rows -> addStoredRows(current, rows), this::close);
+    } else if (reader.canRead()) {
+      readRecords(current);
+    }
+  }
+
+  /** Stored rows take the sequences after the seal. */
+  private void addStoredRows(TargetPartition current, List<LostRow> rows) {
+    if (!failed) {
+      rows.forEach(row -> current.addRow(reader.getPosition() + ++storedRowCount, row::addTo));
+      sendRows(current, rows);
+    }
+  }
+
+  private void readRecords(TargetPartition current) {
     reader.read(
         READ_BYTES,
         records -> {
@@ -110,20 +134,23 @@ final class LostRangeExport {
             return;
           }
           List<LostRow> rows = extractor.extractRows(records);
-          counts =
-              LossReport.sumCounts(
-                  Stream.concat(
-                      counts.stream(),
-                      rows.stream()
-                          .filter(LostRow::isMutation)
-                          .map(row ->
-                              new LossReport.Count(
-                                  row.tableId(), LostRow.getPathName(row.kind()), 1))));
-          rows.forEach(row -> current.addRow(row.position(), row::addTo));
-          current.endRange(reader.getPosition(), false);
-          current.sendRanges(this::readRows);
-          context.scheduler().execute(this::readRows);
+          rows.forEach(row -> current.addRow(row.position() + storedRowCount, row::addTo));
+          sendRows(current, rows);
         });
+  }
+
+  /** Counts and sends {@code rows}, which {@code current} has got, and reads on. */
+  private void sendRows(TargetPartition current, List<LostRow> rows) {
+    counts =
+        LossReport.sumCounts(
+            Stream.concat(
+                counts.stream(),
+                rows.stream()
+                    .filter(LostRow::isMutation)
+                    .map(row -> new LossReport.Count(row.tableId(), row.getPathName(), 1))));
+    current.endRange(reader.getPosition() + storedRowCount, false);
+    current.sendRanges(this::readRows);
+    context.scheduler().execute(this::readRows);
   }
 
   /**
@@ -134,6 +161,7 @@ final class LostRangeExport {
     boolean finished =
         target != null
             && reader.getPosition() >= log.getHead().position()
+            && storedRows.isFinished()
             && target.getConfirmedSequence() == Long.MAX_VALUE;
     return finished
         ? new LossReport.Tail(

@@ -340,7 +340,8 @@ public final class LossCheck {
         lostRows.stream().map(LossCheck::describeLostRow).collect(Collectors.toSet());
     Set<List<Object>> exported =
         collectExportedRows(
-            report, hasLostExport(report) ? rows.getAllRows() : rows.getSurvivingRows());
+            report,
+            checkStoredRows(hasLostExport(report) ? rows.getAllRows() : rows.getSurvivingRows()));
     boolean complete = Boolean.TRUE.equals(report.exportComplete());
     Predicate<StreamRow> isOptional =
         complete ? _ -> false : optionalRowsByEpoch.get(report.epoch());
@@ -358,7 +359,11 @@ public final class LossCheck {
         LossReport.sumCounts(
             lostRows.stream()
                 .map(row ->
-                    new LossReport.Count(row.row().tableId(), LostRow.getPathName(row.kind()), 1)));
+                    new LossReport.Count(
+                        row.row().tableId(),
+                        new LostRow(0, row.kind(), 0, 0, row.row().key(), null, null, 0, null)
+                            .getPathName(),
+                        1)));
     if (complete
         && excludedPartitions.isEmpty()
         && !(counts.equals(report.counts())
@@ -378,6 +383,30 @@ public final class LossCheck {
         throw new AssertionError("P7: %s is beyond the end of %s".formatted(row, report));
       }
     }
+  }
+
+  /**
+   * Requires that each row exported from a row store was committed, and returns all other rows. A
+   * snapshot may have raised its position.
+   */
+  private List<StreamRow> checkStoredRows(List<StreamRow> candidates) {
+    Set<StoredRow> committed =
+        rows.getAllRows().stream()
+            .map(row -> row.row().withoutPosition())
+            .collect(Collectors.toSet());
+    Map<Boolean, List<StreamRow>> rowsByOrigin =
+        candidates.stream()
+            .collect(
+                Collectors.partitioningBy(
+                    row -> row.isExported() && decodeExportedRow(row).hasUnknownProducer()));
+    for (StreamRow row : rowsByOrigin.getOrDefault(true, List.of())) {
+      LostRow lost = decodeExportedRow(row);
+      if (!committed.contains(
+          new StoredRow(lost.tableId(), lost.key(), lost.value(), lost.version(), 0))) {
+        throw new AssertionError("P7: the exported %s was never committed".formatted(row));
+      }
+    }
+    return rowsByOrigin.getOrDefault(false, List.of());
   }
 
   private static List<Object> describeLostRow(StreamRow row) {

@@ -201,7 +201,11 @@ public final class LoadOrderWorkload implements SideWorkload {
   @Override
   public CompletableFuture<?> checkMarks(List<MarkedRow> rows) {
     Map<Integer, NavigableMap<Entry, MarkedRow.State>> statesByKey = new TreeMap<>();
+    Set<Entry> unorderedEntries = new HashSet<>();
     for (MarkedRow marked : rows) {
+      if (marked.row().hasUnknownProducer()) {
+        client.findValue(marked.row()).map(this::getEntry).ifPresent(unorderedEntries::add);
+      }
       client
           .findValue(marked.row())
           .map(this::getEntry)
@@ -216,7 +220,9 @@ public final class LoadOrderWorkload implements SideWorkload {
             .map(states ->
                 client
                     .readValue(states.getKey())
-                    .thenAccept(value -> checkStates(states.getValue(), value.map(this::getEntry))))
+                    .thenAccept(value ->
+                        checkStates(
+                            states.getValue(), value.map(this::getEntry), unorderedEntries)))
             .toArray(CompletableFuture<?>[]::new));
   }
 
@@ -227,14 +233,22 @@ public final class LoadOrderWorkload implements SideWorkload {
         .orElseThrow();
   }
 
-  private void checkStates(NavigableMap<Entry, MarkedRow.State> states, Optional<Entry> stored) {
+  /** The export does not say where in their loads {@code unorderedEntries} were. */
+  private void checkStates(
+      NavigableMap<Entry, MarkedRow.State> states,
+      Optional<Entry> stored,
+      Set<Entry> unorderedEntries) {
     states.forEach((lost, state) -> {
       int comparison = stored.map(entry -> RANK.compare(entry, lost)).orElse(-1);
       MarkedRow.State expectedState = MarkedRow.State.SUPERSEDED;
       if (comparison <= 0 && states.higherKey(lost) == null) {
         expectedState = comparison == 0 ? MarkedRow.State.RECOVERED : MarkedRow.State.MISSING;
       }
-      if (state != expectedState) {
+      boolean undecidable =
+          unorderedEntries.contains(lost)
+              && comparison != 0
+              && stored.filter(entry -> entry.step == lost.step).isPresent();
+      if (state != expectedState && !(undecidable && state == MarkedRow.State.UNDECIDED)) {
         client.reportViolation(
             "the lost row %s has state=%s, not expectedState=%s; the stored row is %s"
                 .formatted(lost, state, expectedState, stored));

@@ -1,0 +1,94 @@
+package io.batondb.core.partition.loss;
+
+import io.batondb.core.partition.ShardContext;
+import io.batondb.core.partition.log.AppliedLog;
+import io.batondb.core.port.RowQuery;
+import io.batondb.protocol.Limits;
+import io.batondb.protocol.message.LostRow;
+import io.batondb.protocol.schema.RowBlock;
+import io.batondb.protocol.schema.RowPage;
+import io.batondb.protocol.schema.RowRange;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.Iterator;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * Reads the part of a sealed tail that has left the log from the row store, which has only the last
+ * mutation of each key.
+ */
+final class StoredTailScan {
+  private final ShardContext context;
+  private final AppliedLog log;
+  private final long cutPosition;
+  private final long lastPosition;
+  private final long dropCount;
+  private final Deque<Integer> tableIds = new ArrayDeque<>();
+  private RowRange range = RowRange.ALL;
+  private boolean reading;
+
+  /** Selects the rows above {@code cutPosition}, up to {@code lastPosition}. */
+  StoredTailScan(ShardContext context, AppliedLog log, long cutPosition, long lastPosition) {
+    this.context = context;
+    this.log = log;
+    this.cutPosition = cutPosition;
+    this.lastPosition = lastPosition;
+    dropCount = log.getKeyspaces().getDropCount();
+    if (lastPosition > cutPosition) {
+      tableIds.addAll(log.getState().getTableIds());
+    }
+  }
+
+  boolean isFinished() {
+    return tableIds.isEmpty();
+  }
+
+  boolean canRead() {
+    return !reading && !isFinished();
+  }
+
+  /** {@code onFailure} runs if the rows are damaged, or are being replaced. */
+  void readPage(Consumer<List<LostRow>> onRows, Runnable onFailure) {
+    if (log.isMerging() || log.getKeyspaces().getDropCount() != dropCount) {
+      onFailure.run();
+      return;
+    }
+    reading = true;
+    int tableId = tableIds.getFirst();
+    context
+        .rowStore()
+        .read(
+            log.getKeyspaces().getLive(),
+            new RowQuery(
+                tableId,
+                range,
+                Limits.MAX_PAGE_ROWS,
+                true,
+                log.getCopyHorizons().getReclaimable(tableId, context.getView()),
+                cutPosition + 1),
+            page -> {
+              reading = false;
+              byte[] lastKey = page.lastKey();
+              range = lastKey == null ? RowRange.ALL : RowRange.ALL.resumeAfter(lastKey);
+              if (lastKey == null) {
+                tableIds.removeFirst();
+              }
+              onRows.accept(selectRows(tableId, page));
+            },
+            onFailure);
+  }
+
+  private List<LostRow> selectRows(int tableId, RowPage page) {
+    var rows = new ArrayList<LostRow>();
+    Iterator<Long> positions = page.positions().iterator();
+    for (RowBlock.Reader row = page.rows().createReader(); row.advance(); ) {
+      long position = positions.next();
+      if (position <= lastPosition) {
+        rows.add(LostRow.forStoredRow(tableId, position, row));
+      }
+    }
+    return rows;
+  }
+}
