@@ -65,6 +65,7 @@ record BenchReport(
       @Nullable String reason,
       long durationMillis,
       long pauseMillis,
+      @Nullable Long predictedPauseMillis,
       @Nullable PausePhases pausePhases,
       double longestWriteWaitMillis,
       List<SlowWrites.Sample> slowestWrites) {
@@ -147,6 +148,7 @@ record BenchReport(
         attempt.reason(),
         (attempt.endNanos() - attempt.startNanos()) / 1_000_000,
         attempt.pauseMillis(),
+        attempt.predictedPauseMillis(),
         attempt.pausePhases(),
         waitMicros / 1e3,
         result

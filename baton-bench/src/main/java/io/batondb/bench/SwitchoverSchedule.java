@@ -3,6 +3,7 @@ package io.batondb.bench;
 import io.batondb.bench.load.Timeline;
 import io.batondb.cli.PairSession;
 import io.batondb.cli.admin.TransitionRunner;
+import io.batondb.protocol.BatonException;
 import io.batondb.protocol.cluster.PausePhases;
 import io.batondb.protocol.cluster.RoleChange;
 import io.batondb.protocol.cluster.RoleRecord;
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Switches over at a fixed interval during the measurement, in alternating directions. */
 final class SwitchoverSchedule {
+  private static final Duration PREDICTION_LEAD_TIME = Duration.ofSeconds(1);
   private static final Duration MAX_PAUSE = Duration.ofSeconds(10);
   private static final Duration CATCH_UP_TIMEOUT = Duration.ofMinutes(10);
 
@@ -28,6 +30,7 @@ final class SwitchoverSchedule {
       RoleChange.Outcome outcome,
       @Nullable String reason,
       long pauseMillis,
+      @Nullable Long predictedPauseMillis,
       @Nullable PausePhases pausePhases,
       long startNanos,
       long endNanos) {}
@@ -45,9 +48,11 @@ final class SwitchoverSchedule {
     var runner = new TransitionRunner(session, _ -> {});
     long dueNanos = timeline.measureNanos() + interval.toNanos() / 2;
     while (!timeline.isAfterEnd(dueNanos)) {
-      Timeline.sleepUntil(dueNanos);
+      Timeline.sleepUntil(dueNanos - PREDICTION_LEAD_TIME.toNanos());
       RoleRecord roles = session.getView().roles();
       String target = Objects.requireNonNull(roles.getPeer(roles.getOwner()));
+      Long predictedPauseMillis = predictPauseMillis(runner, target);
+      Timeline.sleepUntil(dueNanos);
       progress.accept("Switching over from %s to %s".formatted(roles.getOwner(), target));
       RoleChange change = requestSwitchover(runner, target);
       long endNanos = System.nanoTime();
@@ -57,6 +62,7 @@ final class SwitchoverSchedule {
               change.outcome(),
               change.reason(),
               change.pauseMillis(),
+              predictedPauseMillis,
               change.pausePhases(),
               dueNanos - timeline.measureNanos(),
               endNanos - timeline.measureNanos()));
@@ -66,6 +72,16 @@ final class SwitchoverSchedule {
       }
     }
     return attempts;
+  }
+
+  /** The switchover itself reports a target that does not respond. */
+  private static @Nullable Long predictPauseMillis(TransitionRunner runner, String target)
+      throws InterruptedException {
+    try {
+      return runner.predictPauseMillis(target);
+    } catch (BatonException unavailable) {
+      return null;
+    }
   }
 
   private static RoleChange requestSwitchover(TransitionRunner runner, String target)

@@ -62,12 +62,13 @@ public final class SwitchoverCommand extends TransitionCommand {
       return abortTransition(runner, Transition.Kind.SWITCHOVER);
     }
     return dryRun
-        ? checkSwitchover(session, target)
+        ? checkSwitchover(session, runner, target)
         : printResult(
             runner.run(TransitionRunner.createSwitchover(target, maxPause, timeout, immediate)));
   }
 
-  private int checkSwitchover(PairSession session, String cluster) throws InterruptedException {
+  private int checkSwitchover(PairSession session, TransitionRunner runner, String cluster)
+      throws InterruptedException {
     PairStatus status = session.getStatus();
     RoleRecord roles = session.getView().roles();
     boolean active = cluster.equals(roles.getActive());
@@ -81,8 +82,14 @@ public final class SwitchoverCommand extends TransitionCommand {
             : active
                 ? cluster + " is already Active"
                 : "the switchover can run; the lag is " + StatusText.formatLag(status);
+    Long pauseMillis = active || !blockers.isEmpty() ? null : runner.predictPauseMillis(cluster);
     output.printResult(
-        new Unchanged(roles, reason, status.lagMillis(), blockers), "Dry run: " + reason);
+        new Unchanged(roles, reason, status.lagMillis(), pauseMillis, blockers),
+        "Dry run: "
+            + reason
+            + (pauseMillis == null
+                ? ""
+                : "\nWrites would be refused for about " + pauseMillis + "ms."));
     return blockers.isEmpty() ? ExitStatus.OK : ExitStatus.ROLES_UNCHANGED;
   }
 }

@@ -31,8 +31,18 @@ abstract class TransitionCommand implements Subcommand {
       List<RoleChange.Watermark> watermark,
       String reason,
       @Nullable Long lagMillis,
+      @Nullable Long predictedPauseMillis,
       List<String> blockers) {
     Unchanged(RoleRecord roles, String reason, @Nullable Long lagMillis, List<String> blockers) {
+      this(roles, reason, lagMillis, null, blockers);
+    }
+
+    Unchanged(
+        RoleRecord roles,
+        String reason,
+        @Nullable Long lagMillis,
+        @Nullable Long predictedPauseMillis,
+        List<String> blockers) {
       this(
           RoleChange.Outcome.NOT_STARTED,
           roles.epoch(),
@@ -41,6 +51,7 @@ abstract class TransitionCommand implements Subcommand {
           List.of(),
           reason,
           lagMillis,
+          predictedPauseMillis,
           blockers);
     }
   }

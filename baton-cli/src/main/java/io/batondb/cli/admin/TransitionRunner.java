@@ -249,6 +249,19 @@ public final class TransitionRunner {
     return result;
   }
 
+  /**
+   * Returns for how long a switchover to {@code target} would refuse writes now, or null if that is
+   * unknown.
+   */
+  public @Nullable Long predictPauseMillis(String target) throws InterruptedException {
+    return session
+        .call(
+            new Destination.AnyServer(target),
+            new AdminRequest.PredictPause(),
+            AdminRequest.PausePrediction.class)
+        .pauseMillis();
+  }
+
   private RoleChange createResult(
       Transition request, RoleChange.Outcome outcome, @Nullable String reason)
       throws InterruptedException {

@@ -46,6 +46,8 @@ public final class PeerMessages {
           .addJson(105, DrainNotice.class)
           .addJson(181, SwitchoverMessage.PauseLogRequest.class)
           .addJson(182, SwitchoverMessage.PauseLog.class)
+          .addJson(183, SwitchoverMessage.MarkerRequest.class)
+          .addJson(184, SwitchoverMessage.MarkerResponse.class)
           .addJson(106, ReportRequest.class)
           .addJson(107, Report.class)
           .addJson(114, PeerMessage.MemberRemoval.class)

@@ -6,6 +6,15 @@ import org.jspecify.annotations.Nullable;
 
 /** A message between servers that measures a switchover. No safety rule depends on one. */
 public sealed interface SwitchoverMessage extends Message {
+  /** Asks a server of the Active to send a marker through each partition that it leads. */
+  record MarkerRequest(long requestId) implements SwitchoverMessage {}
+
+  /** Says that the Standby has applied all markers of a {@link MarkerRequest}. */
+  record MarkerResponse(long requestId, MarkerTime time) implements SwitchoverMessage {}
+
+  /** The time from the append of {@code partitionCount} markers to the last confirmation. */
+  record MarkerTime(int partitionCount, long roundTripMillis) {}
+
   /** Asks for a {@link PauseLog}. */
   record PauseLogRequest(long requestId) implements SwitchoverMessage {}
 

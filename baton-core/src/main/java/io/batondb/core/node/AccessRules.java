@@ -46,6 +46,7 @@ final class AccessRules {
           Subscribe _,
           AdminRequest.GetCatalog _,
           AdminRequest.GetStatus _,
+          AdminRequest.PredictPause _,
           AdminRequest.GetLinks _,
           AdminRequest.AwaitTransition _,
           AdminRequest.GetLossReport _ ->

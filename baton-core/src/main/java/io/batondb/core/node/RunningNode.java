@@ -37,6 +37,7 @@ import io.batondb.core.node.metrics.NodeMetrics;
 import io.batondb.core.node.metrics.RequestTracker;
 import io.batondb.core.partition.ShardContext;
 import io.batondb.core.partition.log.AppliedLog;
+import io.batondb.core.partition.shard.MarkerRound;
 import io.batondb.core.partition.shard.Replica;
 import io.batondb.core.partition.shard.Shard;
 import io.batondb.core.partition.shard.ShardReport;
@@ -144,7 +145,12 @@ final class RunningNode {
         new LeaderPolicy(context, shardContext, shard, observer::sampleServingPartitions);
     problemSources.add(leaderPolicy);
     statusCollector = new StatusCollector(context, this::createReport);
-    controller = new Controller(context, statusCollector::collectStatus, drainTracker);
+    controller =
+        new Controller(
+            context,
+            statusCollector::collectStatus,
+            onConfirmed -> MarkerRound.sendMarkers(context, shard.getReplicas(), onConfirmed),
+            drainTracker);
     var transitions = new TransitionRequests(context, controller, statusCollector);
     changeBarrier = new ChangeBarrier(context);
     recovery =

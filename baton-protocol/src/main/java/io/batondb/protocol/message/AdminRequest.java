@@ -49,6 +49,14 @@ public sealed interface AdminRequest extends Message {
    */
   record GetStatus() implements Query {}
 
+  /** Asks a server of the Standby for a {@link PausePrediction}. */
+  record PredictPause() implements Query {}
+
+  /**
+   * For how long a switchover would refuse writes; null if a marker or the role store timed out.
+   */
+  record PausePrediction(@Nullable Long pauseMillis) implements Message {}
+
   /**
    * Returns the {@link TimeStep} from the agreed time to the wall clocks of {@code cluster}. With
    * {@code confirmed}, the agreed time makes that step.

@@ -150,6 +150,8 @@ final class ClientFormats {
         .addJson(47, AdminRequest.AwaitTransition.class)
         .addJson(48, AdminRequest.AbortTransition.class)
         .addJson(49, AdminRequest.TransitionResponse.class)
+        .addJson(86, AdminRequest.PredictPause.class)
+        .addJson(87, AdminRequest.PausePrediction.class)
         .addJson(50, AdminRequest.OpenLoad.class)
         .addJson(51, AdminRequest.GetLoad.class)
         .addJson(52, AdminRequest.CompleteLoad.class)

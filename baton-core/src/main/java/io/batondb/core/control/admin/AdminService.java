@@ -102,6 +102,7 @@ public final class AdminService {
       case AdminRequest.GetStatus _ ->
           statusCollector.collectSettledStatus(
               status -> responder.respond(new AdminRequest.StatusResponse(status)));
+      case AdminRequest.PredictPause _ -> transitions.predictPause(responder);
       case AdminRequest.StartTransition start -> transitions.startTransition(start, responder);
       case AdminRequest.AwaitTransition await ->
           transitions.awaitResult(await.transitionId(), false, responder);

@@ -37,6 +37,7 @@ public final class Controller {
   private final Consumer<Consumer<PairStatus>> collectStatus;
   private final DrainTracker drainTracker;
   private final PauseTimer pauseTimer;
+  private final MarkerProbe markerProbe;
   private @Nullable Progress progress;
   private boolean committing;
   private boolean collecting;
@@ -58,15 +59,24 @@ public final class Controller {
     }
   }
 
-  /** See {@link StatusCollector#collectStatus} for {@code collectStatus}. */
+  /**
+   * See {@link StatusCollector#collectStatus} for {@code collectStatus}, and {@link MarkerProbe}
+   * for {@code sendMarkers}.
+   */
   public Controller(
       ControlContext context,
       Consumer<Consumer<PairStatus>> collectStatus,
+      Consumer<Consumer<SwitchoverMessage.MarkerTime>> sendMarkers,
       DrainTracker drainTracker) {
     this.context = context;
     this.collectStatus = collectStatus;
     this.drainTracker = drainTracker;
     pauseTimer = new PauseTimer(context);
+    markerProbe = new MarkerProbe(context, sendMarkers);
+  }
+
+  MarkerProbe getMarkerProbe() {
+    return markerProbe;
   }
 
   /** Records that this server's leader of {@code partition} has completed {@code entry}. */
@@ -76,6 +86,9 @@ public final class Controller {
 
   public void receiveMessage(int serverId, SwitchoverMessage message) {
     switch (message) {
+      case SwitchoverMessage.MarkerRequest request ->
+          markerProbe.respondToRequest(serverId, request);
+      case SwitchoverMessage.MarkerResponse response -> markerProbe.receiveResponse(response);
       case SwitchoverMessage.PauseLogRequest request ->
           pauseTimer.respondToRequest(serverId, request);
       case SwitchoverMessage.PauseLog log -> pauseTimer.receiveLog(serverId, log);

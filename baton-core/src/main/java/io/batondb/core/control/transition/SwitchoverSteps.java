@@ -8,11 +8,15 @@ import io.batondb.protocol.cluster.RoleRecord;
 import io.batondb.protocol.cluster.ServerInfo;
 import io.batondb.protocol.cluster.Transition;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A graceful switchover: catch-up, fence, drain, and promotion or rollback. */
 final class SwitchoverSteps implements TransitionSteps {
   private static final long LAG_MARGIN_MILLIS = 100;
   private static final long STALL_MILLIS = 3000;
+
+  /** The lag, beyond the round trip, from which on markers are sent. */
+  private static final long MARKER_LAG_MILLIS = 400;
 
   /** How long the pair may be unhealthy from the request on. */
   private static final long HEALTH_CHECK_MILLIS = 5000;
@@ -32,6 +36,9 @@ final class SwitchoverSteps implements TransitionSteps {
   private long unhealthySinceMillis = -1;
   private long improvedAtMillis;
   private long bestLagMillis = Long.MAX_VALUE;
+  private @Nullable FenceCriterion fenceCriterion;
+  private boolean awaitingMarkers;
+  private long bestMarkerMillis = MarkerProbe.TIMED_OUT;
 
   /**
    * @param isFirstController whether this process was the controller when the switchover began. A
@@ -58,7 +65,7 @@ final class SwitchoverSteps implements TransitionSteps {
     } else if (context.getMonotonicMillis() - startMillis > request.timeoutMillis()) {
       controller.abort(
           roles, "the Standby did not catch up within timeoutMillis=" + request.timeoutMillis());
-    } else if (context.getRole() == Role.ACTIVE) {
+    } else if (context.getRole() == Role.ACTIVE && !awaitingMarkers) {
       controller.withStatus(roles, status -> advanceCatchUp(roles, status));
     }
   }
@@ -70,11 +77,10 @@ final class SwitchoverSteps implements TransitionSteps {
     if (lagMillis != null && status.switchoverBlockers().isEmpty()) {
       maxUnhealthyMillis = MAX_OUTAGE_MILLIS;
       unhealthySinceMillis = -1;
-      if (isCaughtUp(lagMillis, nowMillis)) {
-        controller.commit(RoleTransitions.fence(roles), List.of());
-      }
+      fenceIfDue(roles, lagMillis, nowMillis);
     } else if (unhealthySinceMillis < 0) {
       unhealthySinceMillis = nowMillis;
+      fenceCriterion = null;
     } else if (nowMillis - unhealthySinceMillis
         > (hasLateReport(status) ? MAX_OUTAGE_MILLIS : maxUnhealthyMillis)) {
       controller.abort(roles, String.join("; ", status.switchoverBlockers()));
@@ -90,6 +96,46 @@ final class SwitchoverSteps implements TransitionSteps {
       }
     }
     return false;
+  }
+
+  private void fenceIfDue(RoleRecord roles, long lagMillis, long nowMillis) {
+    boolean caughtUp = isCaughtUp(lagMillis, nowMillis);
+    if (fenceCriterion == null
+        && lagMillis <= context.peers().getRemoteRoundTripMillis() + MARKER_LAG_MILLIS) {
+      fenceCriterion = new FenceCriterion(nowMillis);
+    }
+    if (fenceCriterion != null && !fenceCriterion.hasExpired(nowMillis)) {
+      sendMarkers(roles, fenceCriterion);
+    } else if (caughtUp
+        || (bestMarkerMillis <= request.maxPauseMillis() / 4
+            && lagMillis <= bestMarkerMillis + LAG_MARGIN_MILLIS)) {
+      controller.commit(RoleTransitions.fence(roles), List.of());
+    }
+  }
+
+  /**
+   * No status is collected between two rounds, so no server is creating a report during the pause.
+   */
+  private void sendMarkers(RoleRecord roles, FenceCriterion criterion) {
+    awaitingMarkers = true;
+    controller
+        .getMarkerProbe()
+        .measureRoundTrip(roundTripMillis -> {
+          awaitingMarkers = false;
+          bestMarkerMillis = Math.min(bestMarkerMillis, roundTripMillis);
+          long nowMillis = context.getMonotonicMillis();
+          criterion.recordRound(
+              roundTripMillis - context.peers().getRemoteRoundTripMillis(), nowMillis);
+          if (roundTripMillis == MarkerProbe.TIMED_OUT
+              || !roles.equals(context.metadata().getRoles())) {
+            return;
+          }
+          if (criterion.isMet()) {
+            controller.commit(RoleTransitions.fence(roles), List.of());
+          } else if (!criterion.hasExpired(nowMillis)) {
+            sendMarkers(roles, criterion);
+          }
+        });
   }
 
   private boolean isCaughtUp(long lagMillis, long nowMillis) {

@@ -43,6 +43,10 @@ public final class TransitionRequests {
     this.statusCollector = statusCollector;
   }
 
+  public void predictPause(Responder responder) {
+    new PausePredictor(context, controller.getMarkerProbe(), responder).collectSamples();
+  }
+
   public void startTransition(AdminRequest.StartTransition request, Responder responder) {
     TransitionRules.validate(request.transition(), context.metadata().getRoles().roles().keySet());
     if (request.transition().kind() == Transition.Kind.FAILOVER) {

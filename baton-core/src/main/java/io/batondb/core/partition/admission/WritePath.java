@@ -240,9 +240,16 @@ public final class WritePath {
 
   /** Appends a heartbeat record if the partition is open and has nothing in progress. */
   public void appendHeartbeat() {
-    if (tail != null && tail.getPendingBytes() == 0 && admission.isOpen(tail)) {
-      tail.appendControl(StreamRecord.Type.HEARTBEAT, context.getView().getRoles().epoch());
+    if (tail != null && tail.getPendingBytes() == 0) {
+      appendMarker();
     }
+  }
+
+  /** Appends a heartbeat record if the partition is open, and returns whether it did. */
+  public boolean appendMarker() {
+    return tail != null
+        && admission.isOpen(tail)
+        && tail.appendControl(StreamRecord.Type.HEARTBEAT, context.getView().getRoles().epoch());
   }
 
   /** See {@link Admission#admitHorizon}. */

@@ -4,6 +4,7 @@ import io.batondb.core.message.PeerMessage;
 import io.batondb.core.message.RoleEntry;
 import io.batondb.core.message.Suspension;
 import io.batondb.core.partition.ShardContext;
+import io.batondb.core.partition.admission.WritePath;
 import io.batondb.core.partition.link.PartitionLinks;
 import io.batondb.core.partition.log.AppliedLog;
 import io.batondb.core.partition.log.StreamTail;
@@ -48,6 +49,7 @@ final class Leadership {
   private final StreamComparison comparison;
   private final StreamWitness witness;
   private final RecentRecords recentRecords;
+  private final PendingMarkers markers = new PendingMarkers();
   private long drainedEpoch;
   private long completedRolePosition;
 
@@ -145,6 +147,9 @@ final class Leadership {
   void onApplied(boolean hasBacklog) {
     receiver.onApplied();
     sender.onApplied();
+    if (!markers.isEmpty()) {
+      sender.shipRecords();
+    }
     snapshotFetcher.advance();
 
     requestShipping();
@@ -156,6 +161,18 @@ final class Leadership {
     if (role.epoch() > drainedEpoch) {
       reportDrain();
     }
+  }
+
+  /**
+   * Appends a marker that is shipped at once, like a fence. Returns false unless the partition is
+   * open.
+   */
+  boolean sendMarker(WritePath writePath, Runnable onConfirmed) {
+    boolean appended = writePath.appendMarker();
+    if (appended) {
+      markers.addMarker(tail.getPosition(), onConfirmed);
+    }
+    return appended;
   }
 
   /** The drain criterion: this cluster has committed and applied the other cluster's fence. */
@@ -202,6 +219,7 @@ final class Leadership {
   void onRemoteProgress(PeerMessage.StreamProgress progress) {
     witness.updateState();
     sender.onProgress(progress);
+    markers.confirmUpTo(sender.getConfirmedPosition());
     requestShipping();
   }
 

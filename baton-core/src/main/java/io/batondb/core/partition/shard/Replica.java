@@ -266,6 +266,10 @@ public final class Replica implements PendingCheckpoint.Source {
     }
   }
 
+  boolean sendMarker(Runnable onConfirmed) {
+    return leadership != null && leadership.sendMarker(writePath, onConfirmed);
+  }
+
   public void shipRecords() {
     if (leadership != null) {
       leadership.shipRecords();

@@ -38,7 +38,8 @@ class ControllerTest {
 
   private final ServerFixture server = new ServerFixture();
   private final DrainTracker drainTracker = new DrainTracker();
-  private final Controller controller = new Controller(server.context, _ -> {}, drainTracker);
+  private final Controller controller =
+      new Controller(server.context, _ -> {}, _ -> {}, drainTracker);
 
   @BeforeEach
   void connectPeers() {

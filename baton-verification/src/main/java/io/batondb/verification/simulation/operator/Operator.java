@@ -70,6 +70,13 @@ public final class Operator {
     return awaitOutcome(new Destination.Server(serverId), id, new AdminRequest.AwaitTransition(id));
   }
 
+  public CompletableFuture<AdminRequest.PausePrediction> predictPause() {
+    return callServer(
+        new Destination.AnyServer(getPeerCluster()),
+        new AdminRequest.PredictPause(),
+        AdminRequest.PausePrediction.class);
+  }
+
   public CompletableFuture<PairStatus> getStatus() {
     return callServer(
             Destination.ANY_SERVER, new AdminRequest.GetStatus(), AdminRequest.StatusResponse.class)
