@@ -53,7 +53,7 @@ What stays ambiguous is `MAY_BE_LOST`.
 
 Longer messages shifted two seeds of `ForkScenarioTest` onto older faults. A Standby kept the error of its last mismatch after its promotion, which blocked
 every switchover. A Standby whose stream had stopped released its log after 30 s, before the fork was recorded, and then exported nothing. It now
-keeps its last records while none arrive. Rows that had left its log earlier are still not exported; that needs an export from the row store.
+keeps its last records while none arrive. Rows that have left its log come from `StoredTailScan`, which selects them by their stored position, as an incremental snapshot does.
 
 The audit had read that an unreachable Standby's rows are never exported after such a repair. `StandbyTailScenarioTest` could not reproduce that, also
 beyond the log's budget: the returning Standby reveals a fork, and its resolution exports every row. Only the repair's own report has no export.
