@@ -75,9 +75,7 @@ public final class RepairTimeCommand implements Subcommand {
         session.call(ClientCore::listTables).stream()
             .filter(table -> table.schema().ttl() != null)
             .toList();
-    VerifyReport report =
-        new Verifier(session, Verifier.DEFAULT_ROWS_PER_SECOND, output::printProgress)
-            .restoreTables(tables);
+    VerifyReport report = new Verifier(session, null, output::printProgress).restoreTables(tables);
     report.errors().forEach(output::printProgress);
     boolean repaired = report.errors().isEmpty();
     output.printResult(

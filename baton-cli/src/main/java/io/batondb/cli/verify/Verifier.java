@@ -6,18 +6,26 @@ import io.batondb.client.ClientCore;
 import io.batondb.protocol.BatonException;
 import io.batondb.protocol.ErrorCode;
 import io.batondb.protocol.Limits;
+import io.batondb.protocol.cluster.PairView;
 import io.batondb.protocol.schema.RowRange;
 import io.batondb.protocol.schema.Table;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Compares every replica of a pair while it takes writes. Use an instance once. */
 public final class Verifier {
-  public static final long DEFAULT_ROWS_PER_SECOND = 200_000;
+  /** Compares 3.75 billion rows per server, or 30 TB on 40 servers, in under 10 hours. */
+  private static final long DEFAULT_ROWS_PER_SECOND_PER_SERVER = 110_000;
 
-  private static final int CONCURRENCY = 16;
+  private static final long MIN_DEFAULT_ROWS_PER_SECOND = 200_000;
+
+  /** Each partition has one page in flight, for a round trip between the sites. */
+  private static final int CONCURRENCY_PER_SERVER = 4;
+
+  private static final int MIN_CONCURRENCY = 16;
 
   /**
    * A server that restarts loses its snapshots, and the partition continues from a new checkpoint.
@@ -28,6 +36,7 @@ public final class Verifier {
 
   private final PairSession session;
   private final long rowsPerSecond;
+  private final int concurrency;
   private final Consumer<String> progress;
   private final Findings findings = new Findings();
   private long nextReadNanos = System.nanoTime();
@@ -38,10 +47,24 @@ public final class Verifier {
   /**
    * Each replica's rows are read at {@code rowsPerSecond} at most. A replica may lag by the
    * session's timeout.
+   *
+   * @param rowsPerSecond null for a rate that follows the size of the smaller cluster
    */
-  public Verifier(PairSession session, long rowsPerSecond, Consumer<String> progress) {
+  public Verifier(PairSession session, @Nullable Long rowsPerSecond, Consumer<String> progress)
+      throws InterruptedException {
     this.session = session;
-    this.rowsPerSecond = rowsPerSecond;
+    PairView view = session.getView();
+    int serverCount =
+        view.roles().roles().keySet().stream()
+            .mapToInt(cluster -> view.topology().getServers(cluster).size())
+            .min()
+            .orElseThrow();
+    concurrency = Math.max(MIN_CONCURRENCY, CONCURRENCY_PER_SERVER * serverCount);
+    this.rowsPerSecond =
+        rowsPerSecond != null
+            ? rowsPerSecond
+            : Math.max(
+                MIN_DEFAULT_ROWS_PER_SECOND, DEFAULT_ROWS_PER_SECOND_PER_SERVER * serverCount);
     this.progress = progress;
   }
 
@@ -55,7 +78,7 @@ public final class Verifier {
     int partitionCount = session.getView().topology().partitionCount();
     if (!tables.isEmpty()) {
       Partitions.runConcurrently(
-          partitionCount, CONCURRENCY, partition -> comparePartition(partition, tables));
+          partitionCount, concurrency, partition -> comparePartition(partition, tables));
     }
     return findings.createReport(partitionCount);
   }
@@ -64,7 +87,7 @@ public final class Verifier {
     var cursor = new Cursor(tables);
     for (int checkpointCount = 1; !cursor.tables.isEmpty(); checkpointCount++) {
       try {
-        int pageRowCount = Math.clamp(rowsPerSecond / CONCURRENCY, 1, Limits.MAX_PAGE_ROWS);
+        int pageRowCount = Math.clamp(rowsPerSecond / concurrency, 1, Limits.MAX_PAGE_ROWS);
         compareAtCheckpoint(
             new PartitionVerifier(session, findings, partition, pageRowCount), cursor);
       } catch (BatonException exception) {

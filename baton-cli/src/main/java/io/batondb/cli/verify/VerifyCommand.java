@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -31,8 +32,9 @@ public final class VerifyCommand implements Subcommand {
   @Option(
       names = "--rate",
       paramLabel = "ROWS_PER_SECOND",
-      description = "The most rows to compare in a second. Default: 200000.")
-  long rowsPerSecond = Verifier.DEFAULT_ROWS_PER_SECOND;
+      description =
+          "The most rows to compare in a second. Default: 110000 per server of a cluster, at least 200000.")
+  @Nullable Long rowsPerSecond;
 
   @Option(
       names = "--timeout",
@@ -46,7 +48,9 @@ public final class VerifyCommand implements Subcommand {
 
   @Override
   public Integer call() throws InterruptedException {
-    output.requireUsage(rowsPerSecond > 0, "--rate %d must be positive".formatted(rowsPerSecond));
+    output.requireUsage(
+        rowsPerSecond == null || rowsPerSecond > 0,
+        "--rate %d must be positive".formatted(rowsPerSecond));
     try (var session = new PairSession(config.readConfig(), timeout)) {
       var tables =
           new ArrayList<>(
