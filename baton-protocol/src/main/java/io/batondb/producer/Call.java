@@ -6,6 +6,7 @@ import io.batondb.protocol.Message;
 import io.batondb.protocol.cluster.PairView;
 import io.batondb.protocol.message.AdminRequest;
 import io.batondb.protocol.message.Failure;
+import io.batondb.protocol.message.ReadRequest;
 import io.batondb.protocol.message.RelayRequest;
 import io.batondb.protocol.runtime.Scheduler;
 import java.util.LinkedHashSet;
@@ -37,6 +38,11 @@ final class Call<T extends Message> extends HedgedRequest
   private final Set<ServerConnection> failedConnections = new LinkedHashSet<>();
   private @Nullable Message request;
   private @Nullable Route route;
+
+  /** The route of a strong read's copy that the target of a switchover holds. */
+  private @Nullable Route heldRoute;
+
+  private long heldEpoch;
   private @Nullable Failure lastFailure;
   private int attemptCount;
   private int indeterminateCount;
@@ -60,6 +66,36 @@ final class Call<T extends Message> extends HedgedRequest
     if (next != null && (route == null || isWorthResending(route, next))) {
       sendAttempt(next);
     }
+    if (next != null && next.roles().transition() != null && next.roles().getActive() == null) {
+      sendToTarget(next.roles().epoch());
+    }
+  }
+
+  /**
+   * Sends a copy of a strong read to the target of a switchover, which answers it once it is
+   * promoted. The old Active answers the original for as long as it is not.
+   */
+  private void sendToTarget(long epoch) {
+    if (heldEpoch == epoch
+        || !(specification.destination() instanceof Destination.OwnerLeader)
+        || !(request instanceof ReadRequest read)) {
+      return;
+    }
+    heldEpoch = epoch;
+    heldRoute = router.findWriteRoute(read.partition());
+    if (heldRoute != null) {
+      router.sendAttempt(
+          heldRoute,
+          read,
+          response -> {
+            heldRoute = null;
+            if (response instanceof Failure) {
+              onRouteChange();
+            } else if (!finished) {
+              completeCall(response);
+            }
+          });
+    }
   }
 
   private @Nullable Route findRoute() {
@@ -77,6 +113,9 @@ final class Call<T extends Message> extends HedgedRequest
   }
 
   private boolean isWorthResending(Route current, Route next) {
+    if (heldRoute != null && next.hasSameServer(heldRoute)) {
+      return false;
+    }
     if (!inFlight) {
       return !backoff.isWaiting() || !next.equals(current);
     }

@@ -12,7 +12,10 @@ import io.batondb.verification.simulation.Scenario.SeededTest;
 import io.batondb.verification.simulation.cluster.SimulatedServer;
 import io.batondb.verification.simulation.runtime.PathFilter;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * The steps of a switchover's pause, in simulated time. A round trip between sites takes 70 to 77
@@ -98,5 +101,82 @@ class PauseScenarioTest {
         simulation.awaitResult(
             simulation.getOperator().startSwitchover(false, MAX_PAUSE, Scenario.LONG_TIMEOUT),
             Duration.ofSeconds(5)));
+  }
+
+  @SeededTest
+  void noWriteOrStrongReadWaitsMuchLongerThanTwoRoundTrips(long seed) {
+    Simulation simulation = startClients(seed);
+    long startTime = simulation.getHistory().getTime();
+
+    Scenario.completeSwitchover(simulation);
+    Scenario.completeSwitchover(simulation);
+
+    assertThat(finishAndGetMaxWaitMillis(simulation, startTime)).isLessThan(190);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"east, true", "east, false", "west, true", "west, false"})
+  void pauseDoesNotWaitForAControllerThatFailsAtTheFence(String cluster, boolean killed) {
+    Simulation simulation = startClients(1);
+    long startTime = simulation.getHistory().getTime();
+    SimulatedServer controller = simulation.getPair().getServers(cluster).getFirst();
+    simulation
+        .getPair()
+        .addRoleObserver((_, roles) -> {
+          if (roles.getActive() == null && killed) {
+            controller.kill();
+          } else if (roles.getActive() == null) {
+            controller.getMachine().findProcess().pause();
+          }
+        });
+
+    Scenario.completeSwitchover(simulation);
+    simulation.runFor(Duration.ofSeconds(1));
+    controller.kill();
+    controller.start();
+
+    assertThat(finishAndGetMaxWaitMillis(simulation, startTime)).isLessThan(700);
+  }
+
+  @SeededTest
+  void rollbackResumesWritesSoonAfterItsDeadline(long seed) {
+    Simulation simulation = startClients(seed);
+    long startTime = simulation.getHistory().getTime();
+    Scheduler.Cancellable cut = Scenario.blockStream(simulation);
+
+    RoleChange change = Scenario.runSwitchover(simulation, true, Duration.ofSeconds(1));
+    cut.cancel();
+
+    assertThat(change.outcome()).isEqualTo(RoleChange.Outcome.ROLLED_BACK);
+    // A remote client's write began half a round trip before the fence.
+    assertThat(finishAndGetMaxWaitMillis(simulation, startTime)).isLessThan(1000 + 200 + 40);
+  }
+
+  private static Simulation startClients(long seed) {
+    var simulation = new Simulation(seed);
+    for (String site : List.of(EAST, WEST)) {
+      simulation.getWorkloads().addClient(site, Scenario.LONG_TIMEOUT).start(Duration.ofMillis(10));
+    }
+    simulation.runFor(Duration.ofSeconds(3));
+    return simulation;
+  }
+
+  private static long finishAndGetMaxWaitMillis(Simulation simulation, long startTime) {
+    long endTime = simulation.getHistory().getTime();
+    simulation.finishAndVerify();
+    Scenario.assertNoApplicationErrors(simulation);
+    long writeNanos =
+        simulation.getHistory().getWrites().stream()
+            .filter(write -> write.getInvokedAt() > startTime && write.getInvokedAt() < endTime)
+            .mapToLong(write -> write.getReturnedAt() - write.getInvokedAt())
+            .max()
+            .orElseThrow();
+    long readNanos =
+        simulation.getHistory().getReads().stream()
+            .filter(read -> read.invokedAt() > startTime && read.invokedAt() < endTime)
+            .mapToLong(read -> read.returnedAt() - read.invokedAt())
+            .max()
+            .orElseThrow();
+    return Duration.ofNanos(Math.max(writeNanos, readNanos)).toMillis();
   }
 }

@@ -15,6 +15,7 @@ import io.batondb.protocol.BatonException;
 import io.batondb.protocol.ErrorCode;
 import io.batondb.protocol.Limits;
 import io.batondb.protocol.cluster.Role;
+import io.batondb.protocol.cluster.Transition;
 import io.batondb.protocol.message.Consistency;
 import io.batondb.protocol.message.CursorRequest;
 import io.batondb.protocol.message.CursorResponse;
@@ -28,7 +29,9 @@ import io.batondb.protocol.message.ReplayCheckRequest;
 import io.batondb.protocol.schema.ExpiryRule;
 import io.batondb.protocol.schema.RowRange;
 import io.batondb.raft.RaftNode;
+import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.function.BooleanSupplier;
@@ -39,6 +42,7 @@ import org.jspecify.annotations.Nullable;
 /** Answers one partition's reads of rows and cursors, strong or stale. */
 public final class ReadPath {
   private static final int MAX_PENDING_READS = 8192;
+  private static final Duration MAX_HOLD_TIME = Duration.ofMillis(700);
 
   private final ShardContext context;
   private final RaftNode raft;
@@ -47,6 +51,13 @@ public final class ReadPath {
   private final BooleanSupplier isCaughtUp;
   private final Supplier<@Nullable String> findStopReason;
   private final Deque<WaitingRead> waitingReads = new ArrayDeque<>();
+
+  /**
+   * The strong reads, with their ReadIndex applied, that wait for the activation after a
+   * switchover.
+   */
+  private List<Read> heldReads = new ArrayList<>();
+
   private int pendingReadCount;
   private boolean closed;
 
@@ -234,7 +245,7 @@ public final class ReadPath {
     var read = new Read(countPending(responder), respond);
     if (consistency == Consistency.STALE) {
       startStaleRead(read);
-    } else if (!context.getRole().isOwner()) {
+    } else if (!context.getRole().isOwner() && !isSwitchoverTarget()) {
       read.responder().failNotActive(context.getCluster());
     } else {
       raft.requestReadIndex(index -> awaitIndex(index, read));
@@ -284,10 +295,14 @@ public final class ReadPath {
     waitingReads.forEach(
         waiting -> waiting.read().responder().failNotLeader(log.getPartition(), 0));
     waitingReads.clear();
+    takeHeldReads().forEach(this::refuseRead);
   }
 
   /** Continues the reads whose index has been applied. */
   public void continueReads() {
+    if (!heldReads.isEmpty() && !isSwitchoverTarget()) {
+      takeHeldReads().forEach(this::checkRoleAndRespond);
+    }
     while (!waitingReads.isEmpty() && waitingReads.getFirst().index() <= log.getAppliedIndex()) {
       checkRoleAndRespond(waitingReads.removeFirst().read());
     }
@@ -307,6 +322,8 @@ public final class ReadPath {
       read.responder().fail(ErrorCode.UNAVAILABLE, stopReason);
     } else if (owned && !role.fence() && context.isAuthoritative(role.epoch())) {
       read.sendResponse();
+    } else if (isSwitchoverTarget()) {
+      holdRead(read);
     } else if (!context.hasLease()) {
       read.responder().failWithoutLease();
     } else if (owned && role.fence() && context.getRole() == Role.ACTIVE_TO_STANDBY) {
@@ -327,6 +344,32 @@ public final class ReadPath {
     } else {
       refuseRead(read);
     }
+  }
+
+  private boolean isSwitchoverTarget() {
+    return context.getRole() == Role.STANDBY
+        && context.getView().getRoles().hasTransition(Transition.Kind.SWITCHOVER);
+  }
+
+  private void holdRead(Read read) {
+    if (heldReads.isEmpty()) {
+      context
+          .scheduler()
+          .schedule(
+              MAX_HOLD_TIME,
+              () -> {
+                if (heldReads.contains(read)) {
+                  takeHeldReads().forEach(this::refuseRead);
+                }
+              });
+    }
+    heldReads.add(read);
+  }
+
+  private List<Read> takeHeldReads() {
+    List<Read> reads = heldReads;
+    heldReads = new ArrayList<>();
+    return reads;
   }
 
   private void refuseRead(Read read) {
