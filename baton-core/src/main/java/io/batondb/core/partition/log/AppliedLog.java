@@ -294,6 +294,9 @@ public final class AppliedLog {
       return;
     }
     List<RowBatch> rows = new ArrayList<>();
+    var allRecords = new ArrayList<StreamRecord>();
+    entries.forEach(decoded -> allRecords.addAll(decoded.records()));
+    state.getCursors().prefetchCursors(allRecords);
     boolean awaitsDisk = false;
     for (DecodedEntry decoded : entries) {
       LogEntry entry = decoded.entry();

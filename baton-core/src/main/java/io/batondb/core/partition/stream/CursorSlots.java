@@ -55,11 +55,23 @@ final class CursorSlots {
   @SuppressWarnings("UnusedVariable")
   private long prefetchedSum;
 
-  /** Loads the slots of {@code batches} into the processor's cache, with overlapping misses. */
-  void prefetchSlots(List<Batch> batches) {
+  /**
+   * Loads the slots of {@code records} in a loop that is short enough for the misses to overlap.
+   */
+  void prefetchSlots(List<StreamRecord> records) {
+    int batchCount = 0;
+    for (StreamRecord record : records) {
+      batchCount += record.getBatches().size();
+    }
+    var slots = new int[batchCount];
+    int index = 0;
+    for (StreamRecord record : records) {
+      for (Batch batch : record.getBatches()) {
+        slots[index++] = getFirstSlot(batch.producer().high(), batch.producer().low());
+      }
+    }
     long sum = 0;
-    for (Batch batch : batches) {
-      int slot = getFirstSlot(batch.producer().high(), batch.producer().low());
+    for (int slot : slots) {
       sum += values[slot] + values[slot + SLOT_LONGS - 1];
     }
     prefetchedSum = sum;

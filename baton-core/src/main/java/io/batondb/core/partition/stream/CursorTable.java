@@ -226,8 +226,9 @@ public final class CursorTable {
   }
 
   /** Speeds up {@link #advance} for {@code batches}. */
-  void prefetchCursors(List<Batch> batches) {
-    slots.prefetchSlots(batches);
+  /** Loads the cursors that {@code records} advance into the processor's cache. */
+  public void prefetchCursors(List<StreamRecord> records) {
+    slots.prefetchSlots(records);
   }
 
   /**

@@ -215,7 +215,7 @@ public final class PartitionState {
     } else if (record.getType() == StreamRecord.Type.REPAIR) {
       applyRepair(record.getRepairStep(), previous);
     }
-    cursors.prefetchCursors(record.getBatches());
+
     record.forEachBatch((batch, position) -> {
       cursors.advance(batch, record.getEpoch(), position, head.timeMillis());
       applyRows(batch, position, rows);
