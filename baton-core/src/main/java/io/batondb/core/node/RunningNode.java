@@ -232,7 +232,7 @@ final class RunningNode {
     automaticFailover.advance();
     TargetClockProbe.probeTargets(context, shard.getRouterPool());
     balancer.advance();
-    documentPruner.pruneDocuments();
+    documentPruner.pruneDocuments(context.clock().getTimeMicros() / 1000);
     deleteQuarantineIfDue();
   }
 

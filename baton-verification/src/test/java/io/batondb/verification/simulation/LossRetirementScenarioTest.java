@@ -60,6 +60,10 @@ class LossRetirementScenarioTest {
 
     addEmptyReport();
     events.runFor(Duration.ofSeconds(10));
+    assertThat(countExportedRows(lost.partition())).as("a recent export").isEqualTo(6);
+    events.skipTime(Duration.ofDays(31));
+    events.runFor(Duration.ofSeconds(20));
+
     var deliveredReports = new ArrayList<LossReport>();
     client.addLossListener(deliveredReports::add);
     assertThat(awaitResult(client.getLossReports()))

@@ -3,10 +3,12 @@ package io.batondb.core.control.metadata;
 import io.batondb.core.control.port.RoleStore;
 import io.batondb.protocol.Json;
 import io.batondb.protocol.Limits;
+import io.batondb.protocol.cluster.LossReport;
 import io.batondb.protocol.cluster.Role;
 import io.batondb.protocol.cluster.RoleChange;
 import io.batondb.protocol.cluster.RoleRecord;
 import io.batondb.protocol.cluster.Topology;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -27,6 +29,9 @@ public final class DocumentPruner {
 
   /** A server that was removed lately may still run and hold a lease. */
   private static final int SERVER_RECORD_DELAY_SECONDS = 120;
+
+  /** A burst of repairs must not delete exported rows before an operator has replayed them. */
+  private static final Duration MIN_EXPORT_RETENTION = Duration.ofDays(30);
 
   private final RoleStore store;
   private final MetadataCache metadata;
@@ -49,7 +54,7 @@ public final class DocumentPruner {
   }
 
   /** Runs every second. It sends no request while nothing is due. */
-  public void pruneDocuments() {
+  public void pruneDocuments(long nowMillis) {
     if (!store.isConnected() || metadata.getRoles().transition() != null) {
       return;
     }
@@ -58,12 +63,12 @@ public final class DocumentPruner {
     if (mayDelete.getAsBoolean()) {
       pruneHistory();
       pruneServerRecords();
-      pruneLossReports();
+      pruneLossReports(nowMillis);
     }
   }
 
   /** The replicas drop the report's export when they get the role record. */
-  private void pruneLossReports() {
+  private void pruneLossReports(long nowMillis) {
     RoleRecord roles = metadata.getRoles();
     if (running || roles.lossEpochs().size() <= Limits.RETAINED_LOSS_REPORT_COUNT) {
       return;
@@ -72,12 +77,19 @@ public final class DocumentPruner {
     boolean neededForRejoin =
         roles.roles().containsValue(Role.OFFLINE)
             && Objects.equals(epoch, roles.findAbandonmentReportEpoch());
-    if (!neededForRejoin) {
+    LossReport report = metadata.getClusterView().findLossReport(epoch);
+    if (!neededForRejoin && report != null && !hasRecentExport(report, nowMillis)) {
       deleteDocument(
           Documents.getLossPath(epoch),
           () -> {},
           Documents.put(Documents.ROLES, roles.version(), roles.withoutOldestLoss()));
     }
+  }
+
+  private static boolean hasRecentExport(LossReport report, long nowMillis) {
+    long minVersion = (nowMillis - MIN_EXPORT_RETENTION.toMillis()) * 1000;
+    return !report.counts().isEmpty()
+        && report.partitions().stream().anyMatch(range -> range.activationVersion() > minVersion);
   }
 
   private void pruneHistory() {
