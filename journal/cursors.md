@@ -53,3 +53,8 @@ Real processes on the same machine, at a load of 55 to 330, with three servers p
 | 44,000 finished loads, 16 partitions | Their cursors took 19.6 MB, just below the size at which they are released. |
 
 A million loads were run only in `CursorMemoryTest`.
+
+## A smaller heap at a restart
+
+A release needs a running leader, so a server must load its cursors before it can drop any. It now adds up the stored states as it reads them, and refuses to start if
+they exceed half of the heap. With 250 MB of states, `-Xmx256m` was refused within 5 s, and all six servers started and took writes with the 536 MiB that the message named.
