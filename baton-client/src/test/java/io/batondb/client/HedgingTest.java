@@ -48,6 +48,17 @@ class HedgingTest {
   }
 
   @Test
+  void deadServerIsNotDialedWhileItsSuccessorIsElected() {
+    leader.setStopped(true);
+    CompletableFuture<Receipt> write = fixture.putValue(1);
+    fixture.scheduler.runFor(Duration.ofMillis(900));
+    fixture.pair.electLeader(fixture.pair.getServer(3), 0);
+
+    assertThat(fixture.measureSuccess(write)).isLessThanOrEqualTo(Duration.ofMillis(3));
+    assertThat(leader.connectCount).isEqualTo(1);
+  }
+
+  @Test
   void usefulHedgesDoNotExhaustTheBudget() {
     for (int value = 0; value < 100; value++) {
       leader.setClientLinkStalled(true);

@@ -63,6 +63,11 @@ final class Backoff {
     }
   }
 
+  /** Makes the next delay the maximum. */
+  void skipToMaxDelay() {
+    failureCount = MAX_DOUBLING_COUNT;
+  }
+
   /** Makes the next delay the minimum again. */
   void reset() {
     failureCount = 0;

@@ -59,7 +59,7 @@ final class LeaderTable {
       return;
     }
     ServerConnection hinted = findConnection.apply(hintedId);
-    if (hinted != null) {
+    if (hinted != null && !hinted.isCoveredByRelays()) {
       hinted.expediteReconnect();
     }
     guessedIds[partition] =

@@ -296,19 +296,25 @@ public final class Router {
     return request instanceof PartitionRequest addressed ? addressed.partition() : 0;
   }
 
+  private static boolean isRelayable(Message request) {
+    return request instanceof RelayRequest.Relayable relayable
+        && relayable.countPayloadBytes() <= MAX_RELAYED_BYTES;
+  }
+
   void sendAttempt(Route route, Message request, Consumer<Message> onResponse) {
     int partition = getPartition(request);
     route
         .connection()
         .send(
-            route.relayed()
-                    && request instanceof RelayRequest.Relayable relayable
-                    && relayable.countPayloadBytes() <= MAX_RELAYED_BYTES
-                ? new RelayRequest(false, relayable)
+            route.relayed() && isRelayable(request)
+                ? new RelayRequest(false, (RelayRequest.Relayable) request)
                 : request,
             response -> {
               if (response instanceof Failure failure && failure.code() == ErrorCode.NOT_LEADER) {
                 routeVersion++;
+                if (!isRelayable(request)) {
+                  routingTable.expediteReconnect((int) failure.detail());
+                }
                 routingTable.applyHint(
                     Objects.requireNonNull(getView()).topology(),
                     partition,
@@ -379,7 +385,9 @@ public final class Router {
         if (previous == null || message instanceof Topology) {
           routingTable.applyTopology(view.topology());
         } else if (message instanceof RoleRecord) {
-          routingTable.getConnections().forEach(ServerConnection::expediteReconnect);
+          routingTable.getConnections().stream()
+              .filter(connection -> !connection.isEstablished() && !connection.isCoveredByRelays())
+              .forEach(ServerConnection::expediteReconnect);
         }
         routeVersion++;
         viewListeners.forEach(listener -> listener.accept(view));

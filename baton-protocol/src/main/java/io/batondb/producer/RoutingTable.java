@@ -75,6 +75,11 @@ final class RoutingTable {
       leaderTables.computeIfAbsent(
           cluster, name -> new LeaderTable(name, topology.partitionCount(), connectionsById::get));
       selectRoleSource(topology.getServers(cluster));
+      List<ServerConnection> connections =
+          topology.getServers(cluster).stream()
+              .map(server -> ensureConnection(server.address()))
+              .toList();
+      connections.forEach(connection -> connection.setClusterConnections(connections));
     }
     connectionsByAddress.keySet().removeAll(unused.keySet());
     unused.values().forEach(ServerConnection::close);
@@ -110,6 +115,14 @@ final class RoutingTable {
 
   void applyHint(Topology topology, int partition, ServerConnection source, int hintedId) {
     leaderTables.values().forEach(table -> table.applyHint(topology, partition, source, hintedId));
+  }
+
+  /** See {@link ServerConnection#expediteReconnect}. */
+  void expediteReconnect(int serverId) {
+    ServerConnection connection = connectionsById.get(serverId);
+    if (connection != null) {
+      connection.expediteReconnect();
+    }
   }
 
   LeaderTable getLeaderTable(String cluster) {
@@ -190,6 +203,7 @@ final class RoutingTable {
   private Stream<Integer> listCandidateIds(
       Topology topology, Destination destination, int partition) {
     if (destination instanceof Destination.Server server) {
+      expediteReconnect(server.serverId());
       return Stream.of(server.serverId());
     }
     if (destination instanceof Destination.Replica replica) {

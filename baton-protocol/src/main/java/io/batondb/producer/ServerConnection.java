@@ -70,6 +70,7 @@ final class ServerConnection implements ConnectionListener {
   private final Backoff reconnectBackoff;
   private final StallDetector stallDetector;
   private final Map<Long, Consumer<Message>> attempts = new LinkedHashMap<>();
+  private List<ServerConnection> clusterConnections = List.of();
   private @Nullable Connection connection;
   private boolean established;
   private boolean closed;
@@ -187,6 +188,21 @@ final class ServerConnection implements ConnectionListener {
     return (noticedTopologyVersion > view.topology().version()
             || noticedCatalogVersion > view.catalog().version())
         && isResponsive();
+  }
+
+  /** Sets the connections to all servers of this server's cluster. */
+  void setClusterConnections(List<ServerConnection> connections) {
+    clusterConnections = connections;
+  }
+
+  /**
+   * Returns whether this is the only connection to its cluster that is down, so that followers
+   * forward its requests. Thousands of clients then need not dial a dead server while its
+   * successors are elected.
+   */
+  boolean isCoveredByRelays() {
+    return clusterConnections.size() > 1
+        && clusterConnections.stream().allMatch(other -> other.established != other.equals(this));
   }
 
   /** Skips the reconnect backoff, because there is evidence that the server is up. */
@@ -321,6 +337,9 @@ final class ServerConnection implements ConnectionListener {
     boolean wasEstablished = established;
     established = false;
     if (!closed) {
+      if (isCoveredByRelays()) {
+        reconnectBackoff.skipToMaxDelay();
+      }
       reconnectBackoff.scheduleRetry(this::connect);
     }
     host.onDisconnect();

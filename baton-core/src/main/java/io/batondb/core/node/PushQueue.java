@@ -15,10 +15,20 @@ final class PushQueue {
   static final int BATCH_SIZE = 48;
   static final Duration BATCH_INTERVAL = Duration.ofMillis(5);
 
+  /**
+   * After a burst of about 6,000 pushes, as in a series of transfers, the rate is 1,000 a second.
+   */
+  private static final long SUSTAINED_PUSH_NANOS = Duration.ofMillis(1).toNanos();
+
+  private static final long BURST_NANOS = Duration.ofSeconds(6).toNanos();
+
   private final Scheduler scheduler;
   private final Consumer<Connection> sendNotification;
   private final SequencedSet<Connection> connections = new LinkedHashSet<>();
   private boolean batchScheduled;
+
+  /** When the pushes so far would have ended at the sustained rate. */
+  private long sustainedEndNanos = Long.MIN_VALUE;
 
   PushQueue(Scheduler scheduler, Consumer<Connection> sendNotification) {
     this.scheduler = scheduler;
@@ -39,11 +49,15 @@ final class PushQueue {
     if (batchScheduled) {
       return;
     }
+    long nowNanos = scheduler.getNanoTime();
+    sustainedEndNanos =
+        Math.max(sustainedEndNanos, nowNanos - BURST_NANOS)
+            + Math.min(BATCH_SIZE, connections.size()) * SUSTAINED_PUSH_NANOS;
     sendToFirst(BATCH_SIZE);
     if (!connections.isEmpty()) {
       batchScheduled = true;
       scheduler.schedule(
-          BATCH_INTERVAL,
+          Duration.ofNanos(Math.max(BATCH_INTERVAL.toNanos(), sustainedEndNanos - nowNanos)),
           () -> {
             batchScheduled = false;
             sendBatches();

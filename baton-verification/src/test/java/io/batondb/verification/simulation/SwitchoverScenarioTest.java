@@ -9,6 +9,7 @@ import io.batondb.core.control.metadata.Documents;
 import io.batondb.protocol.Json;
 import io.batondb.protocol.cluster.Role;
 import io.batondb.protocol.cluster.RoleChange;
+import io.batondb.protocol.runtime.Lane;
 import io.batondb.protocol.runtime.Scheduler;
 import io.batondb.verification.history.WritePath;
 import io.batondb.verification.simulation.Scenario.SeededTest;
@@ -189,10 +190,16 @@ class SwitchoverScenarioTest {
     loader.startLoad(60);
     simulation.runUntil("a chunk was saved", () -> loader.getCommittedChunkCount() > 0);
     Machine leader = pair.getReplicas(EAST, 1).getFirst().getMachine();
+    // The followers must not be able to forward the loader's requests either.
     Scheduler.Cancellable loaderCut =
         simulation
             .getNetwork()
-            .block(PathFilter.between(loader.getMachine()::equals, leader::equals));
+            .block(
+                PathFilter.between(
+                        machine ->
+                            machine.equals(loader.getMachine()) || pair.findServer(machine) != null,
+                        leader::equals)
+                    .restrictToLane(Lane.CLIENT));
     simulation.runFor(Duration.ofSeconds(2));
     assertThat(loader.getUncommittedChunkCount()).isPositive();
     assertThat(Scenario.countAcknowledgedWrites(simulation, WritePath.INBOUND)).isPositive();
