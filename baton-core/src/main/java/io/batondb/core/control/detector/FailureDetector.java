@@ -33,6 +33,7 @@ public final class FailureDetector {
   private static final double TIMEOUT_PEAK_FACTOR = 2;
   private static final double MIN_SLOW_MEAN_MILLIS = 40;
   private static final double SLOW_MEAN_FACTOR = 4;
+  private static final double EXTRA_LOAD_FACTOR = 2;
 
   /** 10 s, in which the leaderships of a server that has recovered return to it. */
   private static final int RETURN_TICK_COUNT = 200;
@@ -128,9 +129,9 @@ public final class FailureDetector {
             computeMedian(
                 others,
                 other -> Math.max(other.getStatistics().getPeakMillis(), other.getDelayMillis())));
-    boolean hasExtraLoad = mayHaveExtraLoad(peer);
-    double minTimeoutMillis = hasExtraLoad ? 2 * MIN_TIMEOUT_MILLIS : MIN_TIMEOUT_MILLIS;
-    if (delayMillis >= Math.max(minTimeoutMillis, TIMEOUT_PEAK_FACTOR * usualPeakMillis)) {
+    double loadFactor = mayHaveExtraLoad(peer) ? EXTRA_LOAD_FACTOR : 1;
+    if (delayMillis
+        >= Math.max(loadFactor * MIN_TIMEOUT_MILLIS, TIMEOUT_PEAK_FACTOR * usualPeakMillis)) {
       return Suspicion.UNRESPONSIVE;
     }
     double usualMeanMillis =
@@ -138,8 +139,8 @@ public final class FailureDetector {
             ownDelays.getMeanMillis(),
             computeMedian(others, other -> other.getStatistics().getMeanMillis()));
 
-    return !hasExtraLoad
-            && meanMillis >= Math.max(MIN_SLOW_MEAN_MILLIS, SLOW_MEAN_FACTOR * usualMeanMillis)
+    return meanMillis
+            >= Math.max(loadFactor * MIN_SLOW_MEAN_MILLIS, SLOW_MEAN_FACTOR * usualMeanMillis)
         ? Suspicion.SLOW
         : null;
   }
