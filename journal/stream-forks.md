@@ -55,6 +55,9 @@ Longer messages shifted two seeds of `ForkScenarioTest` onto older faults. A Sta
 every switchover. A Standby whose stream had stopped released its log after 30 s, before the fork was recorded, and then exported nothing. It now
 keeps its last records while none arrive. Rows that have left its log come from `StoredTailScan`, which selects them by their stored position, as an incremental snapshot does.
 
+Two stalls showed next. A fork that was recorded just after `recover fork` kept its partition suspended, so the export could not be written, and a second resolution waited for that
+export. A report that is not final now covers the fork, and its export lowers the cut. And a rejoin was offered a snapshot from before a loss for ever. A role record now makes a received snapshot obsolete.
+
 The audit had read that an unreachable Standby's rows are never exported after such a repair. `StandbyTailScenarioTest` could not reproduce that, also
 beyond the log's budget: the returning Standby reveals a fork, and its resolution exports every row. Only the repair's own report has no export.
 

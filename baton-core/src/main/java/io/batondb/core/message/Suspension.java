@@ -61,11 +61,16 @@ public record Suspension(
         mergedPosition == stricter.sharedPosition ? stricter.minRemoteVersion : 0);
   }
 
-  /** Returns whether {@code report} has told the clients of everything that may be lost. */
+  /**
+   * Returns whether {@code report} has told the clients of everything that may be lost. The export
+   * of a report that is not final compares the streams again, and lowers the cut to a fork.
+   */
   public boolean isCoveredBy(LossReport report, int partition) {
     LossReport.Range range = report.partitions().get(partition);
     return report.epoch() > epoch
-        && (isFork() ? range.cutPosition() <= sharedPosition : range.isAffected());
+        && (isFork() && report.isFinal()
+            ? range.cutPosition() <= sharedPosition
+            : range.isAffected());
   }
 
   /** Returns the position up to which a stream that ends at {@code position} has lost no write. */

@@ -127,7 +127,9 @@ public final class SnapshotSender {
     }
     boolean overtaken =
         receiver.isRemote()
-            ? log.getFirstPosition() > session.getPosition()
+            // After a loss, the other cluster accepts only a snapshot of the new epoch.
+            ? Math.max(log.getFirstPosition(), log.getHead().role().position())
+                > session.getPosition()
             : raft.getBaseIndex() > session.getIndex()
                 // A damaged member that follows the log has the later entries itself.
                 && raft.getMembersNeedingSnapshot().contains(receiver.memberId());
