@@ -18,6 +18,8 @@ of about 50 s. Runs with more than 40 s of waiting count as disturbed, so most c
 | ZGC | no pause above 30 ms, but no run with it kept up with the load; all were disturbed | no |
 | Reno instead of the system's BBR on all but the replication sockets | half the peak, ten switchovers, one pair: 69 against 72 µs per row, longest wait 657 against 534 ms | no |
 
+An owner with I/O loops has since stopped pacing its loop: see [commit rounds](commit-rounds.md).
+
 ## Wrong guesses
 
 - BBR paces its packets, and was suspected of slowing the burst after a switchover. Changing it made no difference.
