@@ -82,7 +82,10 @@ socket write, and encoding, decoding and dispatching them have 8% of the Active 
 
 ## Wrong guesses, and what is left
 
-- The cost was expected to follow entries and wake-ups. About a third did. The rest of the profile is flat: no Java method has more than 2%
+One ordinary run with all kept changes, and a profiler on two servers, took 99 µs per row for the whole processes. The median write took 21 ms.
+The lag's p99 was 432 ms, while one Standby host withheld up to 4.7 cores. The target is missed.
+
+- The cost was expected to follow entries and wake-ups. About a third did. The rest of the profile is flat: no Java method has more than 3%
   of the owner's samples. The I/O loops' 31 µs and the look-ups' 7 were not part of this work.
 - The latency was expected in the server's cycles. A sync takes 0.5 ms, but the kernel's round trip between two loaded servers was 8 to
   10 ms (1 to 2 at best), because these machines send through a tunnel process. The echo control had a median of 6 to 7 ms. A write needs
