@@ -68,7 +68,7 @@ public record Suspension(
   public boolean isCoveredBy(LossReport report, int partition) {
     LossReport.Range range = report.partitions().get(partition);
     return report.epoch() > epoch
-        && (isFork() && report.isFinal()
+        && ((isFork() && report.isFinal())
             ? range.cutPosition() <= sharedPosition
             : range.isAffected());
   }
