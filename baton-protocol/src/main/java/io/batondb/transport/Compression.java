@@ -1,7 +1,7 @@
 package io.batondb.transport;
 
+import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelPipeline;
-import io.netty.handler.codec.compression.Lz4FrameDecoder;
 import io.netty.handler.codec.compression.Lz4FrameEncoder;
 
 /**
@@ -16,6 +16,14 @@ final class Compression {
   }
 
   static void addDecoder(ChannelPipeline pipeline) {
-    pipeline.addLast(new Lz4FrameDecoder());
+    pipeline.addLast(new BlockDecoder());
+  }
+
+  /** Call when the socket reads again, but not from inside a read. */
+  static void resumeDecoder(ChannelPipeline pipeline) {
+    ChannelHandlerContext context = pipeline.context(BlockDecoder.class);
+    if (context != null) {
+      ((BlockDecoder) context.handler()).resumeDecoding(context);
+    }
   }
 }

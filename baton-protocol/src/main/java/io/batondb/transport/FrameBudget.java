@@ -4,9 +4,9 @@ import java.util.LinkedHashSet;
 import java.util.Set;
 
 /**
- * Bounds the large requests that all clients are sending. A socket reserves the length in a frame's
- * header before it reads the body, which meanwhile waits in the kernel and in the client. Waiting
- * sockets are served in order. Thread-safe.
+ * Bounds the large requests that all clients are sending, or the decompressed frames of the STREAM
+ * lane. A socket reserves the length in a frame's header before it reads the body, which meanwhile
+ * waits in the kernel and in the client. Waiting sockets are served in order. Thread-safe.
  */
 final class FrameBudget {
   /** Frames up to this size need no reservation. */

@@ -62,7 +62,7 @@ final class FrameChannel extends ByteToMessageDecoder {
     keepalive = new Keepalive(lane, accepted);
     gate =
         new FrameGate(
-            worker.getFrameBudget(), worker.getLoop(), this::updateAutoRead, this::handleError);
+            worker.getFrameBudget(lane), worker.getLoop(), this::updateAutoRead, this::handleError);
   }
 
   /** Returns whether messages on {@code lane} bypass the I/O loops and the inbox. */
@@ -251,7 +251,7 @@ final class FrameChannel extends ByteToMessageDecoder {
   }
 
   private void reserveFrame(long frameBytes) {
-    if (isFromClient() && !paused) {
+    if ((isFromClient() || lane == Lane.STREAM) && !paused) {
       gate.reserveFrame(frameBytes);
       if (gate.isWaiting()) {
         updateAutoRead();
@@ -309,7 +309,12 @@ final class FrameChannel extends ByteToMessageDecoder {
       // A client that does not read its responses gets no more requests served. Only one side of
       // a connection may apply this rule, or both could wait for each other.
       boolean clientBehind = isFromClient() && !socket.isWritable();
-      socket.config().setAutoRead(closing || !(paused || clientBehind || gate.isWaiting()));
+      boolean reading = closing || !(paused || clientBehind || gate.isWaiting());
+      if (lane == Lane.STREAM && reading && !socket.config().isAutoRead()) {
+        var pipeline = socket.pipeline();
+        worker.getLoop().executeUnlessShutDown(() -> Compression.resumeDecoder(pipeline));
+      }
+      socket.config().setAutoRead(reading);
     }
   }
 

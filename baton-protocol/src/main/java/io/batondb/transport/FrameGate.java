@@ -8,7 +8,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** One client socket's use of the {@link FrameBudget}. Confined to the socket's loop. */
+/** One socket's use of the {@link FrameBudget}. Confined to the socket's loop. */
 final class FrameGate {
   /** How long a frame may take to arrive while other sockets wait for its reservation. */
   private static final Duration TIMEOUT = Duration.ofSeconds(5);

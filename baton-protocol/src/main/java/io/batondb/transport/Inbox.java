@@ -1,6 +1,7 @@
 package io.batondb.transport;
 
 import io.batondb.protocol.Message;
+import io.batondb.protocol.runtime.Lane;
 import io.batondb.protocol.runtime.Scheduler.Cancellable;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -39,6 +40,8 @@ final class Inbox {
 
   private final FrameBudget frameBudget =
       new FrameBudget(Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_FRAME_BYTE);
+  private final FrameBudget streamFrameBudget =
+      new FrameBudget(Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_FRAME_BYTE);
   private final LoopScheduler owner;
   private final Queue<EventBatch> batches = new ConcurrentLinkedQueue<>();
   private final Queue<Runnable> capacityListeners = new ConcurrentLinkedQueue<>();
@@ -62,8 +65,9 @@ final class Inbox {
     return paced;
   }
 
-  FrameBudget getFrameBudget() {
-    return frameBudget;
+  /** Replication has a budget of its own, so that it never waits for clients. */
+  FrameBudget getFrameBudget(Lane lane) {
+    return lane == Lane.STREAM ? streamFrameBudget : frameBudget;
   }
 
   long getQueuedBytes() {

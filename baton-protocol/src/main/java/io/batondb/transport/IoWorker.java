@@ -43,8 +43,8 @@ final class IoWorker {
     return owner;
   }
 
-  FrameBudget getFrameBudget() {
-    return inbox.getFrameBudget();
+  FrameBudget getFrameBudget(Lane lane) {
+    return inbox.getFrameBudget(lane);
   }
 
   boolean isOwnerLoop() {

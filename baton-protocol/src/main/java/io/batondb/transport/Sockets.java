@@ -63,6 +63,9 @@ public final class Sockets {
       @Override
       protected void initChannel(SocketChannel socket) {
         socket.config().setWriteBufferWaterMark(SOCKET_WATERMARK);
+        if (EPOLL) {
+          SocketTuning.setOptions(socket);
+        }
         addHandlers.accept(socket);
       }
     };

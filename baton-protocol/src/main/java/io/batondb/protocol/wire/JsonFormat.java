@@ -22,6 +22,14 @@ final class JsonFormat<T extends Message> {
         Json.createMapper(StreamReadConstraints.builder().maxTokenCount(MAX_TOKEN_COUNT).build());
   }
 
+  /** Bounds the decoded size of every other message, to about 100 MB. */
+  private static final class LargeMessageMapper {
+    private static final int MAX_TOKEN_COUNT = 1 << 21;
+
+    static final JsonMapper INSTANCE =
+        Json.createMapper(StreamReadConstraints.builder().maxTokenCount(MAX_TOKEN_COUNT).build());
+  }
+
   private final Class<T> type;
 
   // A server sends one topology or catalog to thousands of connections in a row.
@@ -48,7 +56,11 @@ final class JsonFormat<T extends Message> {
         data.length > RequestMapper.MAX_TOKEN_COUNT
             && (AdminRequest.class.isAssignableFrom(type)
                 || PartitionRequest.class.isAssignableFrom(type));
-    T message = (limited ? RequestMapper.INSTANCE : Json.MAPPER).readValue(data, type);
+    JsonMapper mapper =
+        data.length > LargeMessageMapper.MAX_TOKEN_COUNT
+            ? LargeMessageMapper.INSTANCE
+            : Json.MAPPER;
+    T message = (limited ? RequestMapper.INSTANCE : mapper).readValue(data, type);
     NullChecker.requireNoNulls("message", message);
     return message;
   }

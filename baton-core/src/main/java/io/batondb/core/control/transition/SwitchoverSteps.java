@@ -5,7 +5,6 @@ import io.batondb.protocol.cluster.PairStatus;
 import io.batondb.protocol.cluster.Role;
 import io.batondb.protocol.cluster.RoleChange;
 import io.batondb.protocol.cluster.RoleRecord;
-import io.batondb.protocol.cluster.ServerInfo;
 import io.batondb.protocol.cluster.Transition;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -81,21 +80,9 @@ final class SwitchoverSteps implements TransitionSteps {
     } else if (unhealthySinceMillis < 0) {
       unhealthySinceMillis = nowMillis;
       fenceCriterion = null;
-    } else if (nowMillis - unhealthySinceMillis
-        > (hasLateReport(status) ? MAX_OUTAGE_MILLIS : maxUnhealthyMillis)) {
+    } else if (nowMillis - unhealthySinceMillis > maxUnhealthyMillis) {
       controller.abort(roles, String.join("; ", status.switchoverBlockers()));
     }
-  }
-
-  /** A saturated link, which is the usual cause of lag, can delay the report of a live server. */
-  private boolean hasLateReport(PairStatus status) {
-    for (PairStatus.ServerStatus reported : status.getCluster(request.target()).servers()) {
-      ServerInfo server = context.metadata().getTopology().findServer(reported.name());
-      if (!reported.reachable() && server != null && context.peers().isAlive(server.id())) {
-        return true;
-      }
-    }
-    return false;
   }
 
   private void fenceIfDue(RoleRecord roles, long lagMillis, long nowMillis) {
