@@ -90,7 +90,7 @@ public final class BatchValidator {
     }
     if (kind == ProducerId.Kind.LOAD) {
       if ((batch.sequence() != batch.previous() + 1 && !batch.isSkip())
-          || batch.previous() > Limits.MAX_CHUNK_COUNT
+          || batch.sequence() - 1 > Limits.MAX_CHUNK_COUNT
           || batch.version() < 1) {
         throw BatonException.invalid(
             "a load needs consecutive chunks up to %d and a positive version: previous=%d, sequence=%d, version=%d",

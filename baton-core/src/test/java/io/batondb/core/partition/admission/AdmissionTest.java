@@ -15,6 +15,7 @@ import io.batondb.core.partition.stream.RepairStep;
 import io.batondb.core.partition.stream.StreamRecord;
 import io.batondb.protocol.BatonException;
 import io.batondb.protocol.ErrorCode;
+import io.batondb.protocol.Limits;
 import io.batondb.protocol.cluster.Problem;
 import io.batondb.protocol.cluster.Role;
 import io.batondb.protocol.cluster.Transition;
@@ -98,6 +99,15 @@ class AdmissionTest extends LeaderTestBase {
   void uncommittedFenceRefusesWritesUnderAnOldRoleRecord() {
     tail.appendControl(StreamRecord.Type.FENCE, 1);
     assertThat(admission.checkRole(1, tail)).isEqualTo(Verdict.NOT_ACTIVE);
+  }
+
+  @Test
+  void skipBeyondTheLastChunkIsRefused() {
+    var load = new ProducerId(ProducerId.Kind.LOAD, 1, 1);
+    for (long sequence : new long[] {Limits.MAX_CHUNK_COUNT + 2, Long.MAX_VALUE}) {
+      assertThatThrownBy(() -> admitBatch(Batch.forSkip(load, 0, sequence, 1, TABLE.id(), 1)))
+          .hasMessageContaining("sequence=" + sequence);
+    }
   }
 
   @Test
