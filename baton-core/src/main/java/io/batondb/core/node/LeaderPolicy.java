@@ -175,7 +175,7 @@ public final class LeaderPolicy implements ProblemSource {
         transferLeadership(replica, false, "PLACEMENT");
       } else if (!switching && !context.clock().isHealthy(context.self().id())) {
         transferLeadership(replica, false, "CLOCK_OFFSET");
-      } else if (!switching && isReturnable(replica)) {
+      } else if (!switching && (isReturnable(replica) || hasOtherPlannedLeader(replica))) {
         returnable.add(replica);
       }
     }
@@ -183,7 +183,10 @@ public final class LeaderPolicy implements ProblemSource {
     Collections.shuffle(returnable, context.scheduler().getRandom());
     returnable.stream()
         .limit(Math.ceilDiv(shard.getReplicas().size(), REPLICAS_PER_RETURN))
-        .forEach(replica -> transferLeadership(replica, false, "PREFERRED_LEADER"));
+        .forEach(replica -> {
+          boolean preferred = isReturnable(replica);
+          transferLeadership(replica, !preferred, preferred ? "PREFERRED_LEADER" : "LOAD");
+        });
   }
 
   private String describeResignation() {
@@ -194,13 +197,33 @@ public final class LeaderPolicy implements ProblemSource {
   }
 
   private boolean isReturnable(Replica replica) {
-    int preferredId =
-        context
-            .metadata()
-            .getTopology()
-            .getReplicas(context.getCluster(), replica.getPartition())
-            .getFirst();
-    return context.peers().acceptsLeadership(preferredId) && !detector.isImpaired(preferredId);
+    return isReadyToLead(getPreferredId(replica));
+  }
+
+  /** The longest log wins a takeover, so one follower may have got all partitions of a server. */
+  private boolean hasOtherPlannedLeader(Replica replica) {
+    int preferredId = getPreferredId(replica);
+    return !isOffline()
+        && detector.findSuspicion(preferredId) != null
+        && !context.peers().acceptsLeadership(preferredId)
+        && successors
+            .findResponsiveSuccessor(replica.getPartition(), preferredId)
+            .filter(this::isReadyToLead)
+            .isPresent();
+  }
+
+  private boolean isReadyToLead(int serverId) {
+    return context.peers().acceptsLeadership(serverId)
+        && !detector.isImpaired(serverId)
+        && context.clock().isHealthy(serverId);
+  }
+
+  private int getPreferredId(Replica replica) {
+    return context
+        .metadata()
+        .getTopology()
+        .getReplicas(context.getCluster(), replica.getPartition())
+        .getFirst();
   }
 
   private List<Replica> listLeaders() {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.batondb.protocol.cluster.PairStatus;
 import io.batondb.protocol.cluster.Problem;
+import io.batondb.protocol.runtime.Lane;
 import io.batondb.protocol.runtime.Scheduler;
 import io.batondb.verification.history.Write;
 import io.batondb.verification.simulation.Scenario.SeededTest;
@@ -120,6 +121,24 @@ class SlowServerScenarioTest {
         .extracting(Problem::kind, Problem::server)
         .containsExactly(Problem.Kind.SLOW_SERVER, "east-1");
     Scenario.completeSwitchover(fixture.simulation);
+  }
+
+  @SeededTest
+  void followerWithTheLongestLogsSharesThePartitionsAfterItsTakeover(long seed) {
+    var fixture = new Fixture(seed, 3);
+    List<SimulatedServer> servers = fixture.simulation.getPair().getServers(EAST);
+    fixture
+        .simulation
+        .getNetwork()
+        .block(
+            PathFilter.fromTo(
+                    servers.get(0).getMachine()::equals, servers.get(1).getMachine()::equals)
+                .restrictToLane(Lane.RAFT));
+    fixture.measureMaxWaitMillis(Duration.ofMillis(200));
+    servers.getFirst().kill();
+
+    assertThat(fixture.measureMaxWaitMillis(Duration.ofSeconds(5))).isLessThan(400);
+    assertThat(fixture.countLeaderships(EAST)).isEqualTo(Map.of("east-2", 8L, "east-3", 8L));
   }
 
   @SeededTest

@@ -12,6 +12,8 @@ final class PeerMonitor {
   /** 5 s, for which the peer's report that it is slow is remembered. */
   private static final int SLOW_REPORT_TICK_COUNT = 100;
 
+  private static final long MAX_REFUTATION_AGE_NANOS = 5 * FailureDetector.TICK_NANOS;
+
   /** The detector's tick until which other servers may lead this peer's partitions. */
   long extraLoadEndTick;
 
@@ -28,6 +30,10 @@ final class PeerMonitor {
   private long roundTripNanos;
   private int impairedTicksLeft;
   private int slowTicksLeft;
+
+  /** The consecutive probes since the start of a suspicion in which the peer was healthy. */
+  private long healthyProbeCount;
+
   private int slowReportTicksLeft;
 
   /**
@@ -68,6 +74,10 @@ final class PeerMonitor {
     lastProbe = probe;
     receivedAtNanos = now.nanos();
     probeAgeNanos = 0;
+    healthyProbeCount =
+        impairedTicksLeft > 0 && probe.senderState() == Probe.State.HEALTHY
+            ? healthyProbeCount + 1
+            : 0;
     Stamp echo = probe.echo();
     if (echo.runId() != now.runId()) {
       return;
@@ -89,6 +99,7 @@ final class PeerMonitor {
     disconnectedAtNanos = nowNanos;
     impairedTicksLeft = HOLD_TICK_COUNT;
     slowTicksLeft = 0;
+    healthyProbeCount = 0;
   }
 
   /** {@code stepNanos} is the time for which this server has run since the last tick. */
@@ -131,7 +142,13 @@ final class PeerMonitor {
   }
 
   boolean isImpaired() {
-    return suspicion != null || impairedTicksLeft > 0 || getReportedState().isImpaired();
+    // The peer would report that it is slow if others shared the suspicion. Otherwise this server
+    // may be the overloaded one, and must not keep the peer's leaderships.
+    boolean refuted =
+        healthyProbeCount >= HOLD_TICK_COUNT
+            && probeAgeNanos < MAX_REFUTATION_AGE_NANOS
+            && suspicion != Suspicion.DISCONNECTED;
+    return (impairedTicksLeft > 0 && !refuted) || getReportedState().isImpaired();
   }
 
   boolean hasRecentlyReportedSlow() {

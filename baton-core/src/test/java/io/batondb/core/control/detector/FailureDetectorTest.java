@@ -90,6 +90,21 @@ class FailureDetectorTest {
     assertThat(cluster.demotedIds).isEmpty();
   }
 
+  @ParameterizedTest
+  @MethodSource("generateSeeds")
+  void suspicionThatNoOtherServerSharesStopsImpairingThePeer(int seed) {
+    var cluster = new Cluster(seed);
+    Server observer = cluster.servers.getFirst();
+    Server peer = cluster.servers.getLast();
+    peer.delayedReceiverId = observer.id;
+    cluster.runFor(1000);
+    assertThat(observer.detector.isImpaired(peer.id)).isTrue();
+    cluster.runFor(2000);
+    assertThat(observer.detector.findSuspicion(peer.id)).isNotNull();
+    assertThat(observer.detector.isImpaired(peer.id)).isFalse();
+    assertThat(cluster.demotedIds).isEmpty();
+  }
+
   private record Delivery(long timeMillis, int senderId, Probe probe) {}
 
   private static final class Server {
@@ -99,6 +114,7 @@ class FailureDetectorTest {
     long nextTickMillis;
     long pausedUntilMillis;
     int sendDelayMillis = 1;
+    int delayedReceiverId;
     boolean storageBehind;
 
     Server(int id, FailureDetector detector) {
@@ -149,7 +165,12 @@ class FailureDetectorTest {
                 servers
                     .get(id - 1)
                     .inbox
-                    .add(new Delivery(nowMillis + server.sendDelayMillis, server.id, probe)));
+                    .add(
+                        new Delivery(
+                            nowMillis
+                                + (id == server.delayedReceiverId ? 300 : server.sendDelayMillis),
+                            server.id,
+                            probe)));
         suspectedIds.addAll(server.detector.listSuspectedServerIds());
         if (server.detector.isDemoted()) {
           demotedIds.add(server.id);
