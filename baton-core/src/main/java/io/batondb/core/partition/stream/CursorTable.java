@@ -225,8 +225,7 @@ public final class CursorTable {
     hashLength += hashes.length - (previous == null ? 0 : previous.length);
   }
 
-  /** Speeds up {@link #advance} for {@code batches}. */
-  /** Loads the cursors that {@code records} advance into the processor's cache. */
+  /** Speeds up {@link #advance} for {@code records}. */
   public void prefetchCursors(List<StreamRecord> records) {
     slots.prefetchSlots(records);
   }
