@@ -54,10 +54,16 @@ final class PushQueue {
         Math.max(sustainedEndNanos, nowNanos - BURST_NANOS)
             + Math.min(BATCH_SIZE, connections.size()) * SUSTAINED_PUSH_NANOS;
     sendToFirst(BATCH_SIZE);
-    if (!connections.isEmpty()) {
+    sendBatchesAfter(
+        Duration.ofNanos(Math.max(BATCH_INTERVAL.toNanos(), sustainedEndNanos - nowNanos)));
+  }
+
+  /** Serves the first batch after {@code delay}, unless a batch is scheduled. */
+  void sendBatchesAfter(Duration delay) {
+    if (!connections.isEmpty() && !batchScheduled) {
       batchScheduled = true;
       scheduler.schedule(
-          Duration.ofNanos(Math.max(BATCH_INTERVAL.toNanos(), sustainedEndNanos - nowNanos)),
+          delay,
           () -> {
             batchScheduled = false;
             sendBatches();
