@@ -54,16 +54,10 @@ final class PushQueue {
         Math.max(sustainedEndNanos, nowNanos - BURST_NANOS)
             + Math.min(BATCH_SIZE, connections.size()) * SUSTAINED_PUSH_NANOS;
     sendToFirst(BATCH_SIZE);
-    sendBatchesAfter(
-        Duration.ofNanos(Math.max(BATCH_INTERVAL.toNanos(), sustainedEndNanos - nowNanos)));
-  }
-
-  /** Serves the first batch after {@code delay}, unless a batch is scheduled. */
-  void sendBatchesAfter(Duration delay) {
-    if (!connections.isEmpty() && !batchScheduled) {
+    if (!connections.isEmpty()) {
       batchScheduled = true;
       scheduler.schedule(
-          delay,
+          Duration.ofNanos(Math.max(BATCH_INTERVAL.toNanos(), sustainedEndNanos - nowNanos)),
           () -> {
             batchScheduled = false;
             sendBatches();

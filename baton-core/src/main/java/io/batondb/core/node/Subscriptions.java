@@ -14,7 +14,6 @@ import io.batondb.protocol.message.Subscribe;
 import io.batondb.protocol.message.TopologyNotice;
 import io.batondb.protocol.runtime.Connection;
 import io.batondb.protocol.runtime.Scheduler;
-import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
@@ -28,9 +27,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class Subscriptions {
   private static final int DEFERRED_ROUND_COUNT = 100;
-
-  /** Clients send to the target from the fence on, so the answers to their held writes go first. */
-  static final Duration PROMOTION_PUSH_DELAY = Duration.ofMillis(150);
 
   private final Map<Connection, Subscribe> unanswered = new LinkedHashMap<>();
   private final Map<Connection, Subscribe> subscribers = new LinkedHashMap<>();
@@ -147,8 +143,6 @@ final class Subscriptions {
     }
     if (urgent) {
       roleQueue.sendToAll();
-    } else if (!sameEpoch) {
-      roleQueue.sendBatchesAfter(PROMOTION_PUSH_DELAY);
     } else {
       roleQueue.sendBatches();
     }
