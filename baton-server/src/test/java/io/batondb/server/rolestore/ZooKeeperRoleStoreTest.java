@@ -236,6 +236,23 @@ class ZooKeeperRoleStoreTest {
   }
 
   @Test
+  void storeDialsAnotherMemberWhileItsOwnDoesNotRespond() {
+    startEnsemble(3);
+    try (var proxy = new DroppingProxy(ensemble.getClientAddress(1))) {
+      var store = openStore(Map.of(ensemble.getClientAddress(1), proxy.getAddress()), 1, 2);
+      proxy.setDropping(true, true);
+
+      String memberAtFailure =
+          callOnOwner(onResult ->
+              store.commit(
+                  List.of(put("roles", 0)), _ -> onResult.accept(store.getConnectedMember())));
+
+      assertThat(memberAtFailure).isEqualTo(ensemble.getClientAddress(2));
+      assertThat(commit(store, put("roles", 0))).isEqualTo(Outcome.COMMITTED);
+    }
+  }
+
+  @Test
   void isolatedLeaderCannotConfirmCheck() {
     startEnsemble(3);
     int leaderId = ensemble.waitForLeader();
