@@ -22,8 +22,22 @@ refuses 5 but appends 11. So `ChunkWriter` pipelines the chunks below the anchor
 an acknowledgement says "not a duplicate", and only then pipelines again. Trusting the cursor alone would miss a killed
 loader's uncommitted tail.
 
-Two limits remain. Two concurrent loaders with one id and different files can each get a chunk into the anchor behind a
-refused one. And if a failover loses the anchor's part of a chunk but not another partition's, that chunk is not compared.
+Two concurrent loaders with one id and different files can each get a chunk into the anchor behind a
+refused one.
+
+The anchor alone is not enough after a failover either. If it lost a chunk that other partitions kept, it accepted other content,
+the others were skipped, and the load completed with rows of both inputs. `LoadLossScenarioTest` showed that with 3 of 3 seeds.
+
+| Option | Verdict |
+| --- | --- |
+| Every partition keeps every hash | Up to 8 MB per load and replica, and a server has 77 replicas at full size. |
+| Refuse every chunk that only the anchor lacks | No load could continue after a failover, even with the same files. |
+| The others wait until the Standby's anchor has the chunk | A load would stop with its Standby. |
+| One digest of all chunks per partition, compared before completion | Chosen. It finds every mixture, but only after it is applied. |
+| The last 128 hashes per partition; one that is ahead of the anchor compares the chunk first | Also chosen: 1.3 KB at most per load and replica. It refuses before anything is applied, if the partitions are at most a million rows of a file apart. |
+
+Chunks that version 0.1.0 saved have a hash only in the anchor, so the other partitions' digests stay unknown for such a load.
+A replay now returns hashes to every partition, which costs it one more write per lost chunk and partition.
 
 On a resume, only the anchor gets the saved chunks. Sending it the hash without rows was rejected: if its cursor went back
 in between, it would save an empty chunk. The resume of the complete 5 million rows took 3.3 s, bound by parsing gzip CSV.

@@ -16,6 +16,9 @@ public final class Limits {
   public static final int MAX_PARTITION_COUNT = 4096;
   public static final int MAX_CHUNK_COUNT = 1_000_000;
 
+  /** Every partition keeps the content hashes of this many of a load's last chunks. */
+  public static final int CHUNK_HASH_WINDOW = 128;
+
   /** Half of ZooKeeper's limit for a node. */
   public static final int MAX_CATALOG_BYTES = 512 << 10;
 

@@ -14,6 +14,10 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 
 /**
@@ -23,6 +27,11 @@ import java.util.function.LongSupplier;
  * <p>The anchor partition gets each chunk first, with its content hash, and the other partitions
  * get it only after the anchor's acknowledgement. So a chunk number with other content is refused
  * before any of it is applied.
+ *
+ * <p>A failover can leave the anchor behind other partitions. A chunk that the anchor lacks is then
+ * first compared by a partition that has it. That partition keeps only its last {@link
+ * Limits#CHUNK_HASH_WINDOW} hashes, so {@link LoadCursors#findMismatch} must also precede the
+ * load's completion.
  */
 final class ChunkWriter {
   /** No pipeline then holds more writes than a partition keeps receipts for. */
@@ -46,6 +55,9 @@ final class ChunkWriter {
     final LoadChunk chunk;
     int uncommittedPartCount;
 
+    /** Whether a partition that is ahead of the anchor has yet to compare the chunk. */
+    boolean awaitsComparison;
+
     PendingChunk(long number, LoadChunk chunk) {
       this.number = number;
       this.chunk = chunk;
@@ -62,6 +74,9 @@ final class ChunkWriter {
   private final List<ProducerPipeline> pipelines = new ArrayList<>();
   private final Deque<PendingChunk> uncommittedChunks = new ArrayDeque<>();
   private final Deque<PendingChunk> unsentChunks = new ArrayDeque<>();
+
+  /** One partition for each distinct cursor. */
+  private final NavigableMap<Long, Integer> partitionsByCursor = new TreeMap<>();
 
   /**
    * Whether the anchor has appended a chunk of this writer, so that no later chunk can be a
@@ -87,6 +102,7 @@ final class ChunkWriter {
     anchorPartition = target.getAnchorPartition(partitionCount);
     ProducerId producer = target.getProducer();
     for (int partition = 0; partition < partitionCount; partition++) {
+      partitionsByCursor.putIfAbsent(cursors.getCursor(partition), partition);
       pipelines.add(
           ProducerPipeline.forProducer(
               router,
@@ -128,7 +144,25 @@ final class ChunkWriter {
       var pending = new PendingChunk(chunkNumber, chunk);
       uncommittedChunks.add(pending);
       unsentChunks.add(pending);
+      requestComparison(pending);
       sendToAnchor();
+    }
+  }
+
+  /**
+   * Of the partitions that have the chunk, the one with the lowest cursor keeps its hash longest.
+   */
+  private void requestComparison(PendingChunk pending) {
+    Map.Entry<Long, Integer> nearest = partitionsByCursor.higherEntry(pending.number);
+    if (nearest != null && pending.number > 0 && !isCommitted(pending, anchorPartition)) {
+      pending.awaitsComparison = true;
+      submitPart(
+          pending,
+          nearest.getValue(),
+          _ -> {
+            pending.awaitsComparison = false;
+            sendToAnchor();
+          });
     }
   }
 
@@ -145,6 +179,7 @@ final class ChunkWriter {
   private void sendToAnchor() {
     while (!closed
         && !unsentChunks.isEmpty()
+        && !unsentChunks.getFirst().awaitsComparison
         && (hasAppended
             || isCommitted(unsentChunks.getFirst(), anchorPartition)
             || pipelines.get(anchorPartition).isEmpty())) {
@@ -157,7 +192,13 @@ final class ChunkWriter {
   }
 
   private void sendPart(PendingChunk pending, int partition) {
-    long contentHash = partition == anchorPartition ? pending.chunk.contentHash() : 0;
+    submitPart(pending, partition, response -> handleAcknowledgement(pending, partition, response));
+  }
+
+  private void submitPart(PendingChunk pending, int partition, Consumer<WriteResponse> onResponse) {
+    // A hash in the opening chunk makes a partition keep all hashes.
+    long contentHash =
+        partition == anchorPartition || pending.number > 0 ? pending.chunk.contentHash() : 0;
     var write =
         new PartitionWrite(
             target.tableId(),
@@ -173,7 +214,7 @@ final class ChunkWriter {
             pending.number + 1,
             write,
             deadlines.getAsLong(),
-            response -> handleAcknowledgement(pending, partition, response),
+            onResponse,
             this::failLoad);
   }
 

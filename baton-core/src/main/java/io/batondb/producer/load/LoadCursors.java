@@ -1,9 +1,14 @@
 package io.batondb.producer.load;
 
+import io.batondb.protocol.BatonException;
+import io.batondb.protocol.ErrorCode;
 import io.batondb.protocol.cluster.LoadRecord;
 import io.batondb.protocol.message.CursorResponse;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A load's cursor in every partition of one cluster. A cursor equals the number of the next chunk.
@@ -25,6 +30,23 @@ record LoadCursors(long epoch, List<CursorResponse> partitions) {
 
   long getMaxClock() {
     return partitions.stream().mapToLong(CursorResponse::clock).max().orElseThrow();
+  }
+
+  /** Returns the failure if partitions at the same cursor have different chunks, or null. */
+  @Nullable BatonException findMismatch(String loadId) {
+    Map<Long, Long> digestsByCursor = new HashMap<>();
+    for (CursorResponse cursor : partitions) {
+      if (cursor.sequence() > 0
+          && cursor.digest() != 0
+          && digestsByCursor.computeIfAbsent(cursor.sequence(), _ -> cursor.digest())
+              != cursor.digest()) {
+        return new BatonException(
+            ErrorCode.CHUNK_MISMATCH,
+            "loadId=%s cannot complete: a failover lost parts of its chunks up to chunk=%d, and they were sent again with other content, so the table has rows of both inputs; load the correct input under a new id"
+                .formatted(loadId, cursor.sequence() - 1));
+      }
+    }
+    return null;
   }
 
   /** Returns the first chunk with rows that some partition lacks. */

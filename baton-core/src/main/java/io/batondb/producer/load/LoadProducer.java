@@ -258,6 +258,9 @@ public final class LoadProducer {
     /** Whether every partition has chunk 0. */
     boolean acceptsRows;
 
+    /** Whether all chunks are committed, and the comparison of the digests has started. */
+    boolean finishing;
+
     boolean awaitsStandby;
 
     Session(LoadRecord record, LoadCursors cursors) {
@@ -290,7 +293,17 @@ public final class LoadProducer {
                 ErrorCode.CHUNK_MISMATCH,
                 "loadId=%s was saved with %d chunks, but this input has %d"
                     .formatted(target.loadId(), committedChunkCount, inputChunkCount)));
-      } else if (!awaitsStandby) {
+      } else if (!finishing) {
+        finishing = true;
+        requests.readCursors(Destination.OWNER_LEADER, this::compareDigests);
+      }
+    }
+
+    private void compareDigests(LoadCursors finalCursors) {
+      BatonException mismatch = finalCursors.findMismatch(target.loadId());
+      if (mismatch != null) {
+        failLoad(mismatch);
+      } else {
         awaitsStandby = true;
         standbyDeadlineNanos = router.computeDeadline(settings.standbyTimeout());
         pollStandby();

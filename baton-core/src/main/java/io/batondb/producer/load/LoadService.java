@@ -137,7 +137,10 @@ public final class LoadService {
             requests.getLoad(load -> {
               long committedCount = cursors.getCommittedChunkCount(load);
               long chunkCount = Objects.requireNonNullElse(expectedChunkCount, committedCount);
-              if (chunkCount < committedCount) {
+              BatonException mismatch = cursors.findMismatch(target.loadId());
+              if (mismatch != null) {
+                onFailure.accept(mismatch);
+              } else if (chunkCount < committedCount) {
                 onFailure.accept(
                     BatonException.conflict(
                         "loadId=%s has %d chunks, not chunkCount=%d",

@@ -124,7 +124,7 @@ final class LostLoad {
         || decidedCountsBySequence.getOrDefault(next.getKey(), 0) != chunk.rowCount()) {
       return null;
     }
-    // The anchor partition always gets its hashes back, so that it refuses other content.
+    // A partition always gets its hashes back, so that it refuses other content.
     return hasOutrankedRow || chunk.contentHash() != 0
         ? Batch.forSkip(
             cursorRequest.producer(), cursor, next.getKey(), chunk.contentHash(), tableId, version)

@@ -163,10 +163,7 @@ final class PartitionFormats {
   }
 
   static void writeCursorResponse(CursorResponse response, ByteBuf buffer) {
-    buffer
-        .writeLong(response.sequence())
-        .writeLong(response.clock())
-        .writeLong(response.branchId());
+    buffer.writeLong(response.sequence()).writeLong(response.clock()).writeLong(response.digest());
   }
 
   static CursorResponse readCursorResponse(ByteBuf buffer) {

@@ -11,6 +11,7 @@ import io.batondb.producer.load.LoadSettings;
 import io.batondb.producer.load.LoadTarget;
 import io.batondb.protocol.BatonException;
 import io.batondb.protocol.ErrorCode;
+import io.batondb.protocol.Limits;
 import io.batondb.protocol.cluster.LoadRecord;
 import io.batondb.verification.simulation.runtime.PathFilter;
 import java.time.Duration;
@@ -136,14 +137,52 @@ class LoadProducerTest {
   @ValueSource(ints = {0, 5, 9})
   void refusesOtherContentBeforeApplyingAnyOfIt(int changedIndex) {
     List<LoadChunk> committed = createChunks(10);
-    var interrupted = new LoadRun(committed, null);
-    interrupted.blocksAtEnd = true;
-    pair.runUntil(() -> interrupted.producer.getProgress().nextChunk() == 11);
-    interrupted.producer.stop();
+    commitAndStop(committed);
     List<LoadChunk> changed = createChunks(20);
     changed.set(changedIndex, ScriptedPair.createChunk("other"));
     assertThat(new LoadRun(changed, null).awaitFailure()).isEqualTo(ErrorCode.CHUNK_MISMATCH);
     assertBothClustersHave(committed);
+  }
+
+  /** Commits {@code chunks}, and then removes all but the first from {@code partition}. */
+  private void loseChunks(List<LoadChunk> chunks, int partition) {
+    commitAndStop(chunks);
+    IntStream.range(1, chunks.size()).forEach(_ -> pair.dropLastBatch(partition));
+  }
+
+  private void commitAndStop(List<LoadChunk> chunks) {
+    var run = new LoadRun(chunks, null);
+    run.blocksAtEnd = true;
+    pair.runUntil(() -> run.producer.getProgress().nextChunk() == chunks.size() + 1);
+    run.producer.stop();
+  }
+
+  private void assertOtherSecondChunkFails(int chunkCount) {
+    List<LoadChunk> changed = createChunks(chunkCount);
+    changed.set(1, ScriptedPair.createChunk("other"));
+    assertThat(new LoadRun(changed, null).awaitFailure()).isEqualTo(ErrorCode.CHUNK_MISMATCH);
+  }
+
+  @ParameterizedTest(name = "partition={0}")
+  @ValueSource(ints = {0, 1, 2, 3})
+  void refusesOtherContentOfAChunkThatOnePartitionLost(int partition) {
+    List<LoadChunk> chunks = createChunks(Limits.CHUNK_HASH_WINDOW + 1);
+    loseChunks(chunks, partition);
+
+    assertOtherSecondChunkFails(chunks.size());
+
+    new LoadRun(chunks, null).awaitCompletion();
+    assertBothClustersHave(chunks);
+  }
+
+  @ParameterizedTest(name = "partition={0}")
+  @ValueSource(ints = {0, 1, 2, 3})
+  void neverCompletesWithOtherContentBeforeTheHashWindow(int partition) {
+    loseChunks(createChunks(2 * Limits.CHUNK_HASH_WINDOW), partition);
+
+    assertOtherSecondChunkFails(2 * Limits.CHUNK_HASH_WINDOW);
+
+    assertThat(getLoad().chunkCount()).isNull();
   }
 
   @Test

@@ -6,6 +6,7 @@ import io.batondb.producer.Router;
 import io.batondb.producer.load.LoadChunk;
 import io.batondb.protocol.BatonException;
 import io.batondb.protocol.ErrorCode;
+import io.batondb.protocol.Limits;
 import io.batondb.protocol.Message;
 import io.batondb.protocol.Receipt;
 import io.batondb.protocol.cluster.LoadRecord;
@@ -285,7 +286,12 @@ final class ScriptedPair {
               active || read.consistency() == Consistency.STALE
                   ? new CursorResponse(
                       streams.get(read.partition()).size(),
-                      process.getWallMicros() + read.partition())
+                      process.getWallMicros() + read.partition(),
+                      streams.get(read.partition()).stream()
+                          .skip(1)
+                          .map(Batch::contentHash)
+                          .toList()
+                          .hashCode())
                   : createFailure(ErrorCode.NOT_ACTIVE, 0);
           case AdminRequest.OpenLoad open ->
               storeLoad(
@@ -311,6 +317,7 @@ final class ScriptedPair {
       transferredRowCount += batch.rows().rowCount();
       if (batch.previous() < stream.size()) {
         return stream.get((int) batch.previous()).contentHash() == batch.contentHash()
+                || stream.size() - batch.previous() > Limits.CHUNK_HASH_WINDOW
             ? new WriteResponse(receipt, true)
             : createFailure(ErrorCode.CHUNK_MISMATCH, 0);
       } else if (batch.previous() > stream.size()) {

@@ -69,6 +69,10 @@ final class LoadLossScenarioTest {
 
   private LossReport loseWrites(Runnable writes) {
     simulation.runFor(Duration.ofSeconds(1));
+    return loseUnreplicatedWrites(writes);
+  }
+
+  private LossReport loseUnreplicatedWrites(Runnable writes) {
     Scheduler.Cancellable cut = Scenario.blockStream(simulation);
     writes.run();
     Scenario.completeFailover(simulation);
@@ -254,14 +258,49 @@ final class LoadLossScenarioTest {
     startSimulation(seed);
     simulation.replayLoss(loseSecondAndThirdChunk());
 
+    assertOtherSecondChunkIsRefused(LOAD_ID);
+    assertValues("third");
+  }
+
+  /** One server's partitions lose chunk 2, and they are the anchors of some of the loads. */
+  @SeededTest
+  void partlyLostChunkIsRefusedWithOtherContent(long seed) {
+    startSimulation(seed);
+    List<String> loadIds = IntStream.range(0, 16).mapToObj(index -> LOAD_ID + index).toList();
+    loadIds.forEach(id -> simulation.awaitResult(client.putChunk(id, 1, createRows("first"))));
+    simulation.runFor(Duration.ofSeconds(1));
+    Scheduler.Cancellable cut =
+        simulation
+            .getNetwork()
+            .block(
+                PathFilter.between(
+                        machine -> machine.getName().equals("east-1"),
+                        Deployment.selectSite(Deployment.WEST))
+                    .restrictToLane(Lane.STREAM));
+    loadIds.stream()
+        .map(id -> client.putChunk(id, 2, createRows("second")))
+        .toList()
+        .forEach(simulation::awaitResult);
+    simulation.runFor(Duration.ofMillis(100));
+    LossReport report = loseUnreplicatedWrites(() -> {});
+    cut.cancel();
+    assertThat(simulation.awaitResult(simulation.getOperator().scanLoss(report, false)))
+        .hasSizeBetween(1, loadIds.size() * KEY_COUNT - 1);
+
+    loadIds.forEach(this::assertOtherSecondChunkIsRefused);
+    loadIds.forEach(id -> simulation.awaitResult(client.putChunk(id, 2, createRows("second"))));
+    assertValues("second");
+  }
+
+  private void assertOtherSecondChunkIsRefused(String loadId) {
     CompletableFuture<Throwable> failure =
-        client.putChunk(LOAD_ID, 2, createRows("other")).handle((_, cause) -> cause);
+        client.putChunk(loadId, 2, createRows("other")).handle((_, cause) -> cause);
 
     assertThat(simulation.awaitResult(failure))
+        .as("the failure of loadId=%s", loadId)
         .isInstanceOfSatisfying(
             BatonException.class,
             exception -> assertThat(exception.getCode()).isEqualTo(ErrorCode.CHUNK_MISMATCH));
-    assertValues("third");
   }
 
   @SeededTest

@@ -56,7 +56,7 @@ final class CursorScan {
               Router.NO_DEADLINE,
               response -> {
                 cursors[cursorIndex] = response.sequence();
-                branchIds[cursorIndex] = response.branchId();
+                branchIds[cursorIndex] = response.digest();
                 if (--pendingCount == 0) {
                   onCursors.accept(cursors);
                 }

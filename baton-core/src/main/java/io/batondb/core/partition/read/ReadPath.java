@@ -22,7 +22,6 @@ import io.batondb.protocol.message.CursorResponse;
 import io.batondb.protocol.message.CutStateRequest;
 import io.batondb.protocol.message.LookupRequest;
 import io.batondb.protocol.message.LostRow;
-import io.batondb.protocol.message.ProducerId;
 import io.batondb.protocol.message.ReadRequest;
 import io.batondb.protocol.message.ReadResponse;
 import io.batondb.protocol.message.ReplayCheckRequest;
@@ -199,8 +198,8 @@ public final class ReadPath {
         responder,
         counted -> {
           PartitionState state = log.getState();
-          Cursor link =
-              request.producer().kind() == ProducerId.Kind.INBOUND
+          Cursor cursor =
+              request.producer().kind().isBulk()
                   ? state.getCursors().findCursor(request.producer())
                   : null;
           counted.respond(
@@ -209,7 +208,7 @@ public final class ReadPath {
                   Math.max(
                       context.loads().raiseClock(state.getClock()),
                       context.clock().requireTimeMicros()),
-                  link == null ? 0 : link.getBranchId()));
+                  cursor == null ? 0 : cursor.computeDigest()));
         });
   }
 

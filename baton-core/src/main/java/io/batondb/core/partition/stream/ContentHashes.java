@@ -3,15 +3,13 @@ package io.batondb.core.partition.stream;
 import io.batondb.protocol.Limits;
 import io.batondb.protocol.message.Batch;
 import io.batondb.protocol.message.ProducerId;
-import java.util.Arrays;
 
 /**
  * Operations on the array that holds the content hashes of one cursor.
  *
- * <p>A load's array is indexed by sequence, and covers every chunk. A named producer skips
- * sequences, so its array has pairs of a sequence and a hash, the oldest first, for its last {@link
- * Limits#PRODUCER_WINDOW} unconfirmed batches. An inbound link's array has only the source's branch
- * id of its last batch.
+ * <p>{@link ChunkHashes} describes a load's array. A named producer skips sequences, so its array
+ * has pairs of a sequence and a hash, the oldest first, for its last {@link Limits#PRODUCER_WINDOW}
+ * unconfirmed batches. An inbound link's array has only the source's branch id of its last batch.
  */
 final class ContentHashes {
   static final long[] EMPTY = {};
@@ -29,7 +27,7 @@ final class ContentHashes {
       return UNKNOWN;
     }
     if (batch.producer().kind() != ProducerId.Kind.NAMED) {
-      return batch.sequence() < hashes.length ? hashes[(int) batch.sequence()] : UNKNOWN;
+      return ChunkHashes.findHash(hashes, batch.sequence());
     }
     for (int offset = 0; offset < hashes.length; offset += PAIR_LONGS) {
       if (hashes[offset] == batch.sequence()) {
@@ -47,11 +45,7 @@ final class ContentHashes {
     if (batch.producer().kind() == ProducerId.Kind.NAMED) {
       return addPair(hashes, batch);
     }
-    int sequence = Math.toIntExact(batch.sequence());
-    long[] result =
-        sequence < hashes.length ? hashes : Arrays.copyOf(hashes, sequence + sequence / 4 + 1);
-    result[sequence] = batch.contentHash();
-    return result;
+    return ChunkHashes.addHash(hashes, Math.toIntExact(batch.sequence()), batch.contentHash());
   }
 
   private static long[] addPair(long[] pairs, Batch batch) {

@@ -27,9 +27,17 @@ public record Cursor(
         : usedAtMillis;
   }
 
-  /** Returns the source's branch id in an inbound link's last batch, or 0 if it had none. */
-  public long getBranchId() {
-    return history == null || history.contentHashes().length == 0 ? 0 : history.contentHashes()[0];
+  /**
+   * Returns the digest of a load's chunks, or the source's branch id in an inbound link's last
+   * batch. It is 0 if unknown.
+   */
+  public long computeDigest() {
+    if (history == null || history.contentHashes().length == 0) {
+      return ContentHashes.UNKNOWN;
+    }
+    return producer.kind() == ProducerId.Kind.LOAD
+        ? ChunkHashes.computeDigest(history.contentHashes(), sequence)
+        : history.contentHashes()[0];
   }
 
   long getIdleSinceMillis() {

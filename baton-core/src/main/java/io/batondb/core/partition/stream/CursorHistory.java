@@ -6,8 +6,7 @@ import io.netty.buffer.ByteBuf;
  * What only some cursors save.
  *
  * @param receipts as {@link ReceiptLog#getReceipts} returns them
- * @param contentHashes see {@link ContentHashes}; for a named producer, and in a load's anchor
- *     partition
+ * @param contentHashes see {@link ContentHashes}
  */
 record CursorHistory(long[] receipts, long[] contentHashes) {
   void writeTo(ByteBuf output) {
