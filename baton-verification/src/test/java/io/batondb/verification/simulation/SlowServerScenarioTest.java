@@ -156,17 +156,13 @@ class SlowServerScenarioTest {
   @SeededTest
   void equallySlowServersKeepTheirLeaderships(long seed) {
     var fixture = new Fixture(seed, 3);
+    long expectedTermSum = fixture.sumTerms();
     for (SimulatedServer server : fixture.simulation.getPair().getServers(EAST)) {
       fixture.simulation.getNetwork().addDelay(selectOutgoing(server), Duration.ofMillis(50));
-      getProcess(server)
-          .limitDutyCycle(
-              Duration.ofMillis(60), Duration.ofMillis(130 + 7L * server.getInfo().id()));
+      getProcess(server).limitDutyCycle(Duration.ofMillis(60), Duration.ofMillis(140));
       fixture.simulation.runFor(Duration.ofMillis(30));
     }
-    // The first server to slow down may lose its leaderships once.
-    fixture.simulation.runFor(Duration.ofSeconds(25));
-    assertThat(fixture.countLeaderships(EAST).values()).containsExactlyInAnyOrder(6L, 5L, 5L);
-    long expectedTermSum = fixture.sumTerms();
+
     fixture.measureMaxWaitMillis(Duration.ofSeconds(20));
 
     assertThat(fixture.sumTerms()).isEqualTo(expectedTermSum);
