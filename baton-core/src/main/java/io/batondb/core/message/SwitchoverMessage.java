@@ -33,10 +33,10 @@ public sealed interface SwitchoverMessage extends Message {
     }
   }
 
-  /** The last of a server's {@code count} occurrences of {@code step}. */
-  record PauseEvent(PauseStep step, long timeMillis, @Nullable Integer partition, int count) {
+  /** A step of a server, or of one of its leaders. */
+  record PauseEvent(PauseStep step, long timeMillis, @Nullable Integer partition) {
     private PauseEvent shiftTime(long offsetMillis) {
-      return new PauseEvent(step, timeMillis + offsetMillis, partition, count);
+      return new PauseEvent(step, timeMillis + offsetMillis, partition);
     }
   }
 

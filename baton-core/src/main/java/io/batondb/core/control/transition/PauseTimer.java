@@ -13,7 +13,7 @@ import io.batondb.protocol.cluster.RoleRecord;
 import io.batondb.protocol.cluster.ServerInfo;
 import java.time.Duration;
 import java.util.Collection;
-import java.util.EnumMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -30,7 +30,7 @@ final class PauseTimer {
   private final ControlContext context;
   private final PeerPoll<PauseLog, Collection<PauseLog>> poll;
 
-  private final Map<PauseStep, PauseEvent> events = new EnumMap<>(PauseStep.class);
+  private final Map<PauseTimeline.Key, PauseEvent> events = new LinkedHashMap<>();
 
   private long fencedEpoch;
   private long requestedAtNanos;
@@ -66,9 +66,9 @@ final class PauseTimer {
       events.clear();
     }
     if (epoch == fencedEpoch) {
-      PauseEvent previous = events.get(step);
-      int count = previous == null ? 1 : previous.count() + 1;
-      events.put(step, new PauseEvent(step, context.scheduler().getWallMillis(), partition, count));
+      events.putIfAbsent(
+          new PauseTimeline.Key(step, partition),
+          new PauseEvent(step, context.scheduler().getWallMillis(), partition));
     }
   }
 
