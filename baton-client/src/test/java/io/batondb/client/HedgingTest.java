@@ -59,6 +59,27 @@ class HedgingTest {
   }
 
   @Test
+  void partitionsShareTheRetryRateOfAnOverloadedServer() {
+    ClientFixture large = ClientFixture.createConnected(64, null);
+    FakeServer server = large.pair.getServer(1);
+    server.forcedError = ErrorCode.OVERLOADED;
+    var writes = new CompletableFuture<?>[500];
+    for (int index = 0; index < writes.length; index++) {
+      writes[index] =
+          large.core.put(FakePair.TABLE, ClientFixture.createRow("p" + index, 0, index));
+    }
+    large.scheduler.runFor(Duration.ofSeconds(2));
+    server.requests.clear();
+
+    large.scheduler.runFor(Duration.ofSeconds(10));
+
+    assertThat(server.requests).hasSizeBetween(180, 240);
+    server.forcedError = null;
+    assertThat(large.measureSuccess(CompletableFuture.allOf(writes)))
+        .isLessThan(Duration.ofMillis(1100));
+  }
+
+  @Test
   void usefulHedgesDoNotExhaustTheBudget() {
     for (int value = 0; value < 100; value++) {
       leader.setClientLinkStalled(true);

@@ -41,6 +41,11 @@ final class Backoff {
 
   /** Counts a failure and runs {@code retry} later, unless a retry is scheduled already. */
   void scheduleRetry(Runnable retry) {
+    scheduleRetry(0, retry);
+  }
+
+  /** Like {@link #scheduleRetry(Runnable)}, with a delay of at least {@code minDelayNanos}. */
+  void scheduleRetry(long minDelayNanos, Runnable retry) {
     if (timer != null) {
       return;
     }
@@ -48,7 +53,9 @@ final class Backoff {
     failureCount = Math.min(failureCount + 1, MAX_DOUBLING_COUNT);
     timer =
         scheduler.schedule(
-            Duration.ofNanos(scheduler.getRandom().nextLong(limitNanos / 2, limitNanos)),
+            Duration.ofNanos(
+                Math.max(
+                    minDelayNanos, scheduler.getRandom().nextLong(limitNanos / 2, limitNanos))),
             () -> {
               timer = null;
               retry.run();
@@ -61,6 +68,10 @@ final class Backoff {
       timer.cancel();
       timer = null;
     }
+  }
+
+  boolean hasReachedMaxDelay() {
+    return minDelay.toNanos() << failureCount >= maxDelay.toNanos();
   }
 
   /** Makes the next delay the maximum. */

@@ -344,49 +344,6 @@ public final class ProducerPipeline {
         response -> receiveResponse(attempt, response));
   }
 
-  /**
-   * Duplicates the late writes in the order of the window. A hedge that overtakes an earlier write
-   * is refused as a gap, so the order never depends on the routes.
-   */
-  private long hedgeLateWrites(long nowNanos) {
-    // A hedge adds to an overload, and would keep a refused write waiting for its outcome.
-    boolean sending =
-        lastFailure == null
-            || (lastFailure.code().isRetryable() && lastFailure.code() != ErrorCode.OVERLOADED);
-    long nextDueNanos = Router.NO_DEADLINE;
-    for (int index = 0; index < window.size(); index++) {
-      InFlightWrite pending = window.get(index);
-      if (pending.currentAttemptId != 0 && pending.response == null) {
-        if (pending.getHedgeDueNanos() <= nowNanos) {
-          int hedgeIndex = pending.advanceHedge(router, nowNanos);
-          sending = sending && tryHedgeWrite(index, hedgeIndex);
-        }
-        nextDueNanos = Math.min(nextDueNanos, pending.getHedgeDueNanos());
-      }
-    }
-    return nextDueNanos;
-  }
-
-  private boolean tryHedgeWrite(int index, int hedgeIndex) {
-    Route hedgeRoute = router.findRelayRoute(partition, Objects.requireNonNull(route), hedgeIndex);
-    if (hedgeRoute == null) {
-      return false;
-    }
-    InFlightWrite pending = window.get(index);
-    // It never becomes the current attempt, so its failure causes no retry.
-    var attempt = new Attempt(pending, ++attemptCount, hedgeRoute, index == 0);
-    boolean sent =
-        pending.trySendHedge(
-            router,
-            hedgeRoute,
-            createRequest(hedgeRoute, index),
-            response -> receiveResponse(attempt, response));
-    if (sent) {
-      pending.inFlightCount++;
-    }
-    return sent;
-  }
-
   private WriteRequest createRequest(Route attemptRoute, int index) {
     InFlightWrite pending = window.get(index);
     long previous =
@@ -480,8 +437,14 @@ public final class ProducerPipeline {
         failure.code() == ErrorCode.SEQUENCE_GAP
             || failure.code() == ErrorCode.UNKNOWN_PRODUCER
             || (next != null && !next.hasSameServer(failedRoute));
-    if (!isCorrected || !backoff.tryImmediateRetry()) {
-      backoff.scheduleRetry(this::advanceWindow);
+    if ((!isCorrected || !backoff.tryImmediateRetry()) && !backoff.isWaiting()) {
+      boolean isLastingOverload =
+          failure.code() == ErrorCode.OVERLOADED
+              && !producer.kind().isBulk()
+              && backoff.hasReachedMaxDelay();
+      backoff.scheduleRetry(
+          isLastingOverload ? failedRoute.connection().reserveOverloadDelayNanos() : 0,
+          this::advanceWindow);
     }
   }
 
@@ -499,7 +462,19 @@ public final class ProducerPipeline {
 
     @Override
     public long sendHedges(long nowNanos) {
-      return hedgeLateWrites(nowNanos);
+      Route current = route;
+      if (current == null) {
+        return Router.NO_DEADLINE;
+      }
+      // A hedge is never the current attempt, so its failure causes no retry.
+      return new WindowHedger(
+              router,
+              partition,
+              window,
+              index -> createRequest(current, index),
+              (pending, response) ->
+                  receiveResponse(new Attempt(pending, -1, current, false), response))
+          .sendHedges(current, lastFailure, nowNanos);
     }
 
     @Override

@@ -44,6 +44,8 @@ final class ServerConnection implements ConnectionListener {
   private static final Duration MIN_RECONNECT_DELAY = Duration.ofMillis(100);
   private static final Duration MAX_RECONNECT_DELAY = Duration.ofSeconds(2);
   private static final long MIN_DIAL_INTERVAL_NANOS = Duration.ofMillis(200).toNanos();
+  private static final long OVERLOAD_RETRY_INTERVAL_NANOS = Duration.ofMillis(50).toNanos();
+  private static final long MAX_OVERLOAD_DELAY_NANOS = Duration.ofSeconds(1).toNanos();
   private static final Ping PING = new Ping();
 
   /** The owner of the connection. */
@@ -80,6 +82,7 @@ final class ServerConnection implements ConnectionListener {
   private long roundTripNanos = Long.MAX_VALUE;
   private long minLatencyNanos = Long.MAX_VALUE;
   private long messageCount;
+  private long overloadRetryNanos;
   private boolean bypassed;
   private boolean pingInFlight;
   private int unresponsiveTicks;
@@ -137,7 +140,19 @@ final class ServerConnection implements ConnectionListener {
     return roundTripNanos;
   }
 
+  /** Spaces the retries of all partitions while the server refuses every request. */
+  long reserveOverloadDelayNanos() {
+    long nowNanos = scheduler.getNanoTime();
+    overloadRetryNanos =
+        Math.min(
+            Math.max(overloadRetryNanos, nowNanos) + OVERLOAD_RETRY_INTERVAL_NANOS,
+            nowNanos + MAX_OVERLOAD_DELAY_NANOS);
+    return overloadRetryNanos - nowNanos;
+  }
+
+  /** Records a request that has succeeded after {@code nanos}. */
   void recordLatency(long nanos) {
+    overloadRetryNanos = 0;
     minLatencyNanos = Math.min(minLatencyNanos, nanos);
   }
 

@@ -5,6 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.batondb.protocol.Message;
 import io.batondb.protocol.Permission;
 import io.batondb.protocol.message.AdminRequest;
+import io.batondb.protocol.message.Batch;
+import io.batondb.protocol.message.Consistency;
+import io.batondb.protocol.message.ProducerId;
+import io.batondb.protocol.message.ReadRequest;
+import io.batondb.protocol.message.RelayRequest;
+import io.batondb.protocol.message.WriteRequest;
+import io.batondb.protocol.schema.RowBlock;
+import io.batondb.protocol.schema.RowRange;
 import java.lang.reflect.Array;
 import java.lang.reflect.RecordComponent;
 import java.util.stream.Stream;
@@ -24,6 +32,24 @@ final class AccessRulesTest {
   void unknownMessageNeedsServer() {
     record Unknown() implements Message {}
     assertThat(AccessRules.getRequiredPermission(new Unknown())).isEqualTo(Permission.SERVER);
+  }
+
+  @Test
+  void relayedRequestNeedsItsOwnPermission() {
+    Stream<RelayRequest.Relayable> requests =
+        Stream.of(
+            new ReadRequest(0, 1, 1, Consistency.STRONG, RowRange.ALL, 1),
+            createWrite(ProducerId.forName("scanner")),
+            createWrite(ProducerId.forInboundLink("third", 0, 1, 1)));
+
+    assertThat(
+            requests.map(
+                request -> AccessRules.getRequiredPermission(new RelayRequest(false, request))))
+        .containsExactly(Permission.READ, Permission.WRITE, Permission.LOAD);
+  }
+
+  static WriteRequest createWrite(ProducerId producer) {
+    return new WriteRequest(0, 1, 1, new Batch(producer, 0, 1, 0, 0, 1, 0, RowBlock.EMPTY));
   }
 
   private static Stream<Class<?>> listRecordTypes(Class<?> type) {

@@ -24,7 +24,7 @@ class SubscriptionsTest {
 
   private final Subscriptions subscriptions = new Subscriptions(new ManualScheduler());
 
-  private static PairView createView(long roleVersion, long topologyVersion) {
+  static PairView createView(long roleVersion, long topologyVersion) {
     return new PairView(
         new RoleRecord(
             PAIR_ID, "orders", roleVersion, 1, new TreeMap<>(Map.of("east", Role.ACTIVE)), null),
