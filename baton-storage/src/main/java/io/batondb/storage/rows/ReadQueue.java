@@ -9,7 +9,6 @@ import io.batondb.protocol.schema.SalvagePage;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -29,7 +28,7 @@ final class ReadQueue {
   private final Workers workers;
   private final DamagedSegments damagedSegments;
   private final Batcher<Read> batcher;
-  private final Executor pool;
+  private final ReaderPool pool;
 
   /**
    * A read that holds a reference to {@code segment}, {@code files} and {@code buffers} until its
@@ -61,7 +60,7 @@ final class ReadQueue {
     }
   }
 
-  ReadQueue(Workers workers, DamagedSegments damagedSegments, Executor pool, int maxBatchSize) {
+  ReadQueue(Workers workers, DamagedSegments damagedSegments, ReaderPool pool, int maxBatchSize) {
     this.damagedSegments = damagedSegments;
     this.workers = workers;
     this.pool = pool;
@@ -69,7 +68,8 @@ final class ReadQueue {
         new Batcher<>(
             workers::runOnOwner,
             maxBatchSize,
-            reads -> pool.execute(workers.guardTask(() -> readPages(reads))));
+            reads ->
+                pool.submitBatch(reads, part -> workers.guardTask(() -> readPages(part)).run()));
   }
 
   /**
@@ -92,7 +92,7 @@ final class ReadQueue {
    */
   void submitSalvage(Read read, SalvageQuery salvage, Consumer<SalvagePage> onRead) {
     retainSources(read);
-    pool.execute(
+    Runnable task =
         workers.guardTask(() -> {
           SalvagePage page = new SalvageReader(read, salvage.toKey()).readPage(salvage.fromKey());
           workers.runOnOwner(() -> {
@@ -101,7 +101,8 @@ final class ReadQueue {
             read.segment().release();
             onRead.accept(page);
           });
-        }));
+        });
+    pool.submitBatch(List.of(read), _ -> task.run());
   }
 
   private void readPages(List<Read> reads)

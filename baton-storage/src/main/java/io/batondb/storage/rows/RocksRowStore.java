@@ -61,13 +61,17 @@ public final class RocksRowStore implements RowStore, AutoCloseable {
         new ReadQueue(
             workers,
             files.getDamagedSegments(),
-            workers.createPool("rows-lookup", settings.readerThreadCount()),
+            new ReaderPool.Adaptive(
+                workers.createPool("rows-lookup", settings.readerThreadCount()),
+                workers.createPool("rows-lookup-disk", settings.getDiskReaderThreadCount()),
+                new DiskReadProbe(DiskReadProbe::readThreadDiskBytes)),
             LOOKUP_BATCH_SIZE);
     scans =
         new ReadQueue(
             workers,
             files.getDamagedSegments(),
-            workers.createPool("rows-scan", Math.ceilDiv(settings.readerThreadCount(), 2)),
+            new ReaderPool.Fixed(
+                workers.createPool("rows-scan", Math.ceilDiv(settings.readerThreadCount(), 2))),
             1);
     planner =
         new LookupPlanner(

@@ -21,6 +21,9 @@ public record RowStoreSettings(
   private static final long DEFAULT_DISK_RESERVE_BYTES = 512 << 20;
   private static final long MAX_BUFFER_BYTES = 256 << 20;
 
+  /** Each reader thread may hold a page, so their number follows the heap. */
+  private static final long BUFFER_BYTES_PER_DISK_READER = 8 << 20;
+
   public RowStoreSettings {
     if (bufferBytes < 1 || bufferBytes > MAX_BUFFER_BYTES) {
       throw new IllegalArgumentException(
@@ -42,6 +45,11 @@ public record RowStoreSettings(
         readerThreadCount,
         compactionThreadCount,
         DEFAULT_DISK_RESERVE_BYTES);
+  }
+
+  /** Returns the number of threads for look-ups while those wait for the disk. */
+  int getDiskReaderThreadCount() {
+    return Math.max(readerThreadCount, (int) (bufferBytes / BUFFER_BYTES_PER_DISK_READER));
   }
 
   public RowStoreSettings withDiskReserve(long byteCount) {

@@ -142,7 +142,7 @@ public final class RowStoreBenchmark {
         sumThreadNanos("C[12] Compiler.*") / 1e3 / rowCount);
   }
 
-  private static long sumThreadNanos(String namePattern) throws IOException {
+  static long sumThreadNanos(String namePattern) throws IOException {
     long totalNanos = 0;
     try (DirectoryStream<Path> threads = Files.newDirectoryStream(Path.of("/proc/self/task"))) {
       for (Path thread : threads) {
