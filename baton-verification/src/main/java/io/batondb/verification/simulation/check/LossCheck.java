@@ -341,7 +341,8 @@ public final class LossCheck {
     Set<List<Object>> exported =
         collectExportedRows(
             report,
-            checkStoredRows(hasLostExport(report) ? rows.getAllRows() : rows.getSurvivingRows()));
+            checkStoredRows(
+                report, hasLostExport(report) ? rows.getAllRows() : rows.getSurvivingRows()));
     boolean complete = Boolean.TRUE.equals(report.exportComplete());
     Predicate<StreamRow> isOptional =
         complete ? _ -> false : optionalRowsByEpoch.get(report.epoch());
@@ -386,10 +387,10 @@ public final class LossCheck {
   }
 
   /**
-   * Requires that each row exported from a row store was committed, and returns all other rows. A
-   * snapshot may have raised its position.
+   * Requires that each row exported from a row store was committed, and is above the cut of an
+   * incomplete {@code report}. A snapshot may have raised its position. Returns all other rows.
    */
-  private List<StreamRow> checkStoredRows(List<StreamRow> candidates) {
+  private List<StreamRow> checkStoredRows(LossReport report, List<StreamRow> candidates) {
     Set<StoredRow> committed =
         rows.getAllRows().stream()
             .map(row -> row.row().withoutPosition())
@@ -404,6 +405,12 @@ public final class LossCheck {
       if (!committed.contains(
           new StoredRow(lost.tableId(), lost.key(), lost.value(), lost.version(), 0))) {
         throw new AssertionError("P7: the exported %s was never committed".formatted(row));
+      }
+      if (row.row().tableId() == LostRow.getExportTableId(report.epoch())
+          && (Boolean.TRUE.equals(report.exportComplete())
+              || lost.position() <= report.partitions().get(row.partition()).cutPosition())) {
+        throw new AssertionError(
+            "P7: the exported %s does not belong to %s".formatted(row, report));
       }
     }
     return rowsByOrigin.getOrDefault(false, List.of());
