@@ -2,7 +2,10 @@
 
 source "$(dirname "${BASH_SOURCE[0]}")/../../jvm-options.sh"
 
-start_servers() { "$BATON" local up --base-port 26100 "${UP_OPTIONS[@]}" >up.log 2>&1; }
+TLS_OPTIONS=()
+[[ $TLS == off ]] || TLS_OPTIONS=(--tls)
+
+start_servers() { "$BATON" local up --base-port 26100 "${TLS_OPTIONS[@]}" "${UP_OPTIONS[@]}" >up.log 2>&1; }
 stop_servers() { "$BATON" local down >down.log; }
 
 # run_bench LABEL OPTION...: prints the report of "baton bench" in the driver's format.

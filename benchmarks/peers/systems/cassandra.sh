@@ -12,6 +12,12 @@ initial_token: $((((index - 1) % 3 - 1) * 6148914691236517205 + index))
 listen_address: 127.0.1.$index
 rpc_address: 127.0.1.$index
 YAML
+  local stores="keystore: $DATA_DIRECTORY/key.p12, keystore_password: $STORE_PASSWORD, store_type: PKCS12,
+    truststore: $DATA_DIRECTORY/trust.p12, truststore_password: $STORE_PASSWORD"
+  [[ $TLS == off ]] || cat >>"node$index/cassandra.yaml" <<YAML
+server_encryption_options: {internode_encryption: all, optional: false, $stores}
+client_encryption_options: {enabled: true, optional: false, $stores}
+YAML
 }
 
 start_node() {
@@ -42,6 +48,7 @@ is_node_ready() {
 
 start_servers() {
   local index
+  [[ $TLS == off ]] || create_certificate
   for index in {1..6}; do
     write_configuration "$index"
     start_node "$index"

@@ -1,5 +1,7 @@
 package io.batondb.peers;
 
+import java.time.Instant;
+import com.datastax.oss.driver.api.core.servererrors.TruncateException;
 import com.datastax.oss.driver.api.core.CqlSession;
 import com.datastax.oss.driver.api.core.config.DefaultDriverOption;
 import com.datastax.oss.driver.api.core.config.DriverConfigLoader;
@@ -49,6 +51,10 @@ final class CassandraBackend implements Backend {
             .withInt(DefaultDriverOption.REQUEST_PAGE_SIZE, 1_000_000)
             .withInt(DefaultDriverOption.CONNECTION_MAX_REQUESTS, 16_384)
             .withInt(DefaultDriverOption.NETTY_IO_SIZE, 3);
+    if (System.getProperty("peers.certificate") != null) {
+      configuration.withString(
+          DefaultDriverOption.SSL_ENGINE_FACTORY_CLASS, "DefaultSslEngineFactory");
+    }
     return CqlSession.builder()
         .addContactPoint(new InetSocketAddress("127.0.1.1", 26742))
         .withLocalDatacenter("dc1")
@@ -57,8 +63,20 @@ final class CassandraBackend implements Backend {
   }
 
   @Override
-  public void truncateTable() {
-    session.execute("TRUNCATE peers.scans");
+  public void truncateTable() throws InterruptedException {
+    // The driver waits for a new table only in the local data center.
+    Instant deadline = Instant.now().plusSeconds(60);
+    while (true) {
+      try {
+        session.execute("TRUNCATE peers.scans");
+        return;
+      } catch (TruncateException exception) {
+        if (Instant.now().isAfter(deadline)) {
+          throw exception;
+        }
+        Thread.sleep(1000);
+      }
+    }
   }
 
   /** A batch is applied as one mutation only if it has one partition key. */

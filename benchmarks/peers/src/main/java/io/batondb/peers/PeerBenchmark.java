@@ -53,7 +53,8 @@ public final class PeerBenchmark {
     Backend backend =
         switch (options.system()) {
           case "cassandra" -> new CassandraBackend();
-          case "postgresql" -> new PostgresqlBackend(options.concurrency());
+          case "postgresql", "postgresql-pipeline", "postgresql-pooler" ->
+            new PostgresqlBackend(options.concurrency());
           default ->
               throw new IllegalArgumentException("system=" + options.system() + "; " + USAGE);
         };

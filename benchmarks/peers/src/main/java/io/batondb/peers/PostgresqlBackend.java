@@ -25,8 +25,15 @@ import org.postgresql.copy.CopyIn;
  * One thread and connection per request in flight. A row is an autocommit INSERT, a batch a COPY.
  */
 final class PostgresqlBackend implements Backend {
-  private static final String URL =
-      "jdbc:postgresql://127.0.1.1:26432/postgres?user=peers&sslmode=disable&prepareThreshold=1";
+  static final String URL =
+      "jdbc:postgresql://127.0.1.1:%d/postgres?user=peers&prepareThreshold=%d&sslmode=%s"
+          .formatted(
+              Integer.getInteger("peers.port", 26432),
+              Integer.getInteger("peers.prepareThreshold", 1),
+              System.getProperty("peers.certificate") == null
+                  ? "disable"
+                  : "verify-full&sslrootcert=" + System.getProperty("peers.certificate"));
+  static final String INSERT = "INSERT INTO scans VALUES (?,?,?,?,?,?,?,?)";
   private static final Duration REPLAY_TIMEOUT = Duration.ofSeconds(60);
 
   private interface Operation<R> {
@@ -130,13 +137,16 @@ final class PostgresqlBackend implements Backend {
   }
 
   private static int insertRow(Connection connection, ScanRow row) throws SQLException {
-    try (PreparedStatement insert =
-        connection.prepareStatement("INSERT INTO scans VALUES (?,?,?,?,?,?,?,?)")) {
-      Object[] values = getValues(row);
-      for (int index = 0; index < values.length; index++) {
-        insert.setObject(index + 1, values[index]);
-      }
+    try (PreparedStatement insert = connection.prepareStatement(INSERT)) {
+      bindRow(insert, row);
       return insert.executeUpdate();
+    }
+  }
+
+  static void bindRow(PreparedStatement insert, ScanRow row) throws SQLException {
+    Object[] values = getValues(row);
+    for (int index = 0; index < values.length; index++) {
+      insert.setObject(index + 1, values[index]);
     }
   }
 
