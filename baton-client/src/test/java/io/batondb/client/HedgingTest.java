@@ -80,6 +80,17 @@ class HedgingTest {
   }
 
   @Test
+  void requestIsHedgedAgainAfterBothFollowersHaveFailed() {
+    leader.setClientLinkStalled(true);
+    leader.forcedError = ErrorCode.UNAVAILABLE;
+    CompletableFuture<Receipt> write = fixture.putValue(1);
+    fixture.scheduler.runFor(Duration.ofMillis(300));
+    leader.forcedError = null;
+
+    assertThat(fixture.measureSuccess(write)).isLessThan(Duration.ofMillis(300));
+  }
+
+  @Test
   void usefulHedgesDoNotExhaustTheBudget() {
     for (int value = 0; value < 100; value++) {
       leader.setClientLinkStalled(true);

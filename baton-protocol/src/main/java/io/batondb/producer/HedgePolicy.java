@@ -10,8 +10,10 @@ import java.time.Duration;
  * duplicated without a gain. See journal/hedged-requests.md.
  */
 final class HedgePolicy {
-  /** One for each follower. */
-  static final int MAX_HEDGE_COUNT = 2;
+  /** One for each follower. Further hedges follow at {@link #REPEAT_INTERVAL_NANOS}. */
+  static final int EARLY_HEDGE_COUNT = 2;
+
+  static final long REPEAT_INTERVAL_NANOS = Duration.ofMillis(500).toNanos();
 
   private static final long MIN_DELAY_NANOS = Duration.ofMillis(25).toNanos();
 
@@ -25,6 +27,10 @@ final class HedgePolicy {
   private static final long CREDITS_PER_HEDGE = 50;
 
   private static final long MAX_CREDITS = 16 * CREDITS_PER_HEDGE;
+
+  /** Kept for the requests that have waited longest. */
+  private static final long RESERVED_CREDITS = 2 * CREDITS_PER_HEDGE;
+
   private static final int BYTES_PER_CREDIT = 512;
 
   /** The estimated median of the latencies above their connections' minimum, times the multiple. */
@@ -58,9 +64,9 @@ final class HedgePolicy {
    * Takes and returns the credits for a hedge of {@code byteCount} bytes, or 0 if there are too
    * few.
    */
-  long tryAcquireCredits(int byteCount) {
+  long tryAcquireCredits(int byteCount, boolean mayUseReserve) {
     long cost = CREDITS_PER_HEDGE + byteCount / BYTES_PER_CREDIT;
-    if (cost > credits) {
+    if (cost > credits - (mayUseReserve ? 0 : RESERVED_CREDITS)) {
       return 0;
     }
     credits -= cost;

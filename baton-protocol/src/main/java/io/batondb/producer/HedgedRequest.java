@@ -35,9 +35,9 @@ abstract class HedgedRequest {
   /** Starts the delay before the next hedge, and returns the index of this one. */
   final int advanceHedge(Router router, long nowNanos) {
     hedgeDueNanos =
-        hedgeCount + 1 < HedgePolicy.MAX_HEDGE_COUNT
+        hedgeCount + 1 < HedgePolicy.EARLY_HEDGE_COUNT
             ? nowNanos + router.getHedgePolicy().computeDelayNanos(Objects.requireNonNull(route))
-            : Router.NO_DEADLINE;
+            : nowNanos + HedgePolicy.REPEAT_INTERVAL_NANOS;
     return hedgeCount++;
   }
 
@@ -50,7 +50,11 @@ abstract class HedgedRequest {
       Route hedgeRoute,
       RelayRequest.Relayable request,
       Consumer<Message> onResponse) {
-    long cost = router.getHedgePolicy().tryAcquireCredits(request.countPayloadBytes());
+    long cost =
+        router
+            .getHedgePolicy()
+            .tryAcquireCredits(
+                request.countPayloadBytes(), hedgeCount > HedgePolicy.EARLY_HEDGE_COUNT);
     if (cost == 0) {
       return false;
     }

@@ -169,7 +169,7 @@ final class RoutingTable {
   }
 
   /**
-   * Returns a route to the leader of {@code lateRoute} through another replica, a different one for
+   * Returns a route to the leader of {@code lateRoute} through another replica, the next one for
    * each {@code hedgeIndex}, or null.
    */
   @Nullable Route findRelayRoute(
@@ -188,7 +188,7 @@ final class RoutingTable {
                         && replica.isResponsive()
                         && !replica.isBypassed())
                 .toList();
-        return hedgeIndex >= relays.size()
+        return relays.isEmpty()
             ? null
             : new Route(
                 relays.get((selectionOffset + hedgeIndex) % relays.size()),
