@@ -410,3 +410,40 @@ A second review found three checks that had been relaxed too far for forks and l
 | 15001630 | A product fault. The new Active lost a group before its failover's report. The seed ignored the old Active's copy, which the plan had named, and an empty export counted as complete. | The seed fetches the copy first, and the export is reported as incomplete. See `SecondLossScenarioTest#recoveryDuring*`. |
 
 `DamageProcessTest` infers from a file count that a flush has ended. Waiting for a later checkpoint would prove it.
+
+## The audit of the latency work
+
+The auditor wrote none of the audited code. It read the changes since `484c6f4` for lost, repeated or wrong answers, a second writer and bypassed permissions.
+
+One fault was found. A load's [skip](replay-order.md#a-resumed-load-that-stops) may pass several chunks, but admission bounded only its previous sequence.
+`AdmissionTest#skipBeyond*` showed that a skip past the last possible chunk was admitted. With a content hash and a sequence of 2^31 or more, applying it
+would throw on every replica, after each restart too. No client of this project sends one. Admission now bounds the sequence.
+
+| suspicion | why it does not hold |
+| --- | --- |
+| An early commit is missing from a read on the role store's leader | No code uses ZooKeeper's `sync`, which would now miss it. Each read that must be current follows a transaction, and so does each new session's first read. |
+| An early commit is lost in an election or a resynchronization | Every quorum has one of the two logs, a follower stops committing before it votes, and the leader synchronizes no follower before it has applied what it announced. |
+| A lease of 3.4 s ends when the Standby's site, with the role store's leader, is lost | Measured on real processes with TLS, at a load average of 48 to 123: in 6 isolations and 2 cut links, the longest wait of a write was 15 to 89 ms. The slack is 1.6 s less than before. |
+| A takeover ends a leadership that a read relies on | Strong reads use ReadIndex, and no leader lease. |
+| A held read misses a write of the new epoch | Its ReadIndex follows its arrival, and it is answered only after the activation. |
+| A relay lends its permissions, or hides a schema change | It requires the permission of the inner request, and refuses rows whose catalog it lacks. |
+| A hedge is applied after its write was refused | It counts as in flight, so the failure is `OUTCOME_UNKNOWN`, and the producer id is kept. |
+| A client starts between a time repair's append and its apply | The leader appends nothing until then. |
+
+Two limits were found by reading only. `salvage` can return a row that a rewind had removed, if the damage prevented the flush of that removal.
+A skip needs no open load, and one with a hash can make its cursor take 10 MB.
+
+### Changed tests
+
+| change | result |
+| --- | --- |
+| `SlowServerScenarioTest#equallySlow*` allowed any move for 25 s, with other duty cycles | Weakened without need. The original passes, and is restored. |
+| `LossCheck` accepted any committed row from a row store | Too weak. Such a row must now be above the cut of an incomplete report. Random runs still do not require these rows. |
+| `FenceScenarioTest#leaderWithoutTheNewRoleRecord*` blocks the server instead of pausing it, and waits 400 ms | As strict: the assertions are the same, and `drop-log-fence` fails 3 of 3 seeds. |
+| `StreamCheck` accepts a skipped load row without a position | Follows the design. The row must have been committed once, and be covered by a replayed or later row. |
+| `Simulation` has fewer checks after a fork's backfill | Weaker for the whole run, but only if a fork has lost rows that both clusters had. That still fails after a plain failover. |
+| `LossCheck` accepts an incomplete export after a recovery of the new Active | Acceptable: it still requires the rows. |
+| `LoadOrderWorkload` accepts `undecided` | Narrow: only for a row from the row store, against another row of its version. |
+| `ThrottleScenarioTest`, `BulkThrottleTest`, `RecordCompressionTest`, `LossRetirementScenarioTest` | They follow the minimum share, the new threshold and the placeholder report. |
+| `MemoryBoundsTest`, `SwitchoverScenarioTest` (the relays are cut too), `PauseScenarioTest`, the narrowed exemptions | As strict or stricter. |
+| `SimulatedConnection` counts a resumed peer's keepalives; new faults in `RandomizedRaftTest` and `CatalogAccidents` | No check is relaxed. |
