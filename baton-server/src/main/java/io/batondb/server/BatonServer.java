@@ -2,6 +2,7 @@ package io.batondb.server;
 
 import io.batondb.core.node.RemovedServerException;
 import io.batondb.protocol.BatonException;
+import io.batondb.server.command.AsyncLogStream;
 import io.batondb.server.config.ListenAddresses;
 import io.batondb.server.config.ServerConfig;
 import io.batondb.storage.log.CorruptLogException;
@@ -128,8 +129,8 @@ public final class BatonServer implements AutoCloseable {
         LOGGER.error("halting after a fatal error", error);
       }
     } finally {
-      Runtime.getRuntime()
-          .halt(error instanceof RemovedServerException ? REMOVED_EXIT_STATUS : FATAL_EXIT_STATUS);
+      AsyncLogStream.haltProcess(
+          error instanceof RemovedServerException ? REMOVED_EXIT_STATUS : FATAL_EXIT_STATUS);
     }
   }
 

@@ -6,9 +6,10 @@ package io.batondb.core.port;
  * @param bufferedBytes the heap of the rows that are not in files yet
  * @param segmentCount the number of tables, summed over all keyspaces
  * @param trackedKeyCount the partition keys whose runs of tombstones are cached
+ * @param checkpointCount the checkpoints completed since the store was opened
  */
 public record RowStoreMetrics(
-    long bufferedBytes, int segmentCount, int trackedKeyCount, Disk disk) {
+    long bufferedBytes, int segmentCount, int trackedKeyCount, long checkpointCount, Disk disk) {
   /**
    * The row files.
    *

@@ -1,5 +1,6 @@
 package io.batondb.server.main;
 
+import io.batondb.server.command.AsyncLogStream;
 import io.batondb.server.command.RootCommand;
 import java.util.List;
 
@@ -8,6 +9,7 @@ public final class NodeMain {
   private NodeMain() {}
 
   public static void main(String[] arguments) {
+    AsyncLogStream.installAsStandardError();
     if (arguments.length > 0 && arguments[0].equals("role-store")) {
       // Without a quorum, ZooKeeper's listener throws after every failed TLS handshake, even a port
       // probe's.

@@ -18,6 +18,8 @@ final class RowStoreCollector {
         "store_tracked_keys",
         "The partition keys whose runs of tombstones are cached.",
         rows.trackedKeyCount());
+    families.addCounter(
+        "store_checkpoints", "The completed checkpoints of the row store.", rows.checkpointCount());
     families.addGauge("store_size_bytes", "The size of the row files.", (double) disk.sizeBytes());
     families.addGauge(
         "store_garbage_bytes",

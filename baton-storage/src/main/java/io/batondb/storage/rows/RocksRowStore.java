@@ -49,6 +49,7 @@ public final class RocksRowStore implements RowStore, AutoCloseable {
   private final LookupPlanner planner;
   private final AtomicBoolean closed = new AtomicBoolean();
   private boolean checkpointInProgress;
+  private long checkpointCount;
 
   private RocksRowStore(
       RowFiles files, Workers workers, StoreMetadata recovered, RowStoreSettings settings) {
@@ -260,6 +261,7 @@ public final class RocksRowStore implements RowStore, AutoCloseable {
         new StoreMetadata(recovered.openCount(), catalog.listEntries(), Map.copyOf(states)),
         () -> {
           checkpointInProgress = false;
+          checkpointCount++;
           droppedSegments.forEach(Shared::release);
           onDurable.run();
         });
@@ -287,6 +289,7 @@ public final class RocksRowStore implements RowStore, AutoCloseable {
         pipeline.getPendingBytes(),
         catalog.getSegmentCount(),
         planner.getTrackedKeyCount(),
+        checkpointCount,
         pipeline.getDiskMetrics());
   }
 

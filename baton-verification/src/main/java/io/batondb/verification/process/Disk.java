@@ -112,12 +112,6 @@ public record Disk(ProcessDeployment deployment, String server) {
     flipBit(segment, (long) offset + DAMAGE_OFFSET);
   }
 
-  public long countRowFiles() throws IOException {
-    try (Stream<Path> files = Files.list(getPath().resolve("rows"))) {
-      return files.filter(file -> file.toString().endsWith(".sst")).count();
-    }
-  }
-
   /** Returns the row files that consist mostly of rows, sorted by name. */
   public List<Path> listLargeRowFiles() throws IOException {
     try (Stream<Path> files = Files.list(getPath().resolve("rows"))) {

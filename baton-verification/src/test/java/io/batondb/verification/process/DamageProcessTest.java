@@ -7,15 +7,19 @@ import io.batondb.cli.local.Site;
 import io.batondb.protocol.cluster.Problem;
 import io.batondb.verification.process.workload.RecordingClient;
 import io.batondb.verification.simulation.workload.RowKey;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.URI;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** Flipped bits in real row files and logs, under load. */
 class DamageProcessTest extends ProcessTestBase {
-  /** One file per shard of the row store, and two of metadata. */
-  private static final int FIRST_FLUSH_FILE_COUNT = 10;
+  private static final String CHECKPOINT_METRIC = "baton_store_checkpoints_total";
 
   @Test
   void damageCostsNoQuorumAndIsRepaired() throws Exception {
@@ -54,14 +58,16 @@ class DamageProcessTest extends ProcessTestBase {
 
   private void flipRowBitsOnTwoServersAndVerify() throws Exception {
     List<Disk> disks = List.of(new Disk(deployment, "east-1"), new Disk(deployment, "east-2"));
+    var files = new ArrayList<Path>();
     for (Disk disk : disks) {
       deployment.waitUntil("the rows were in files", () -> disk.listLargeRowFiles().size() > 1);
+      files.add(disk.listLargeRowFiles().get(files.size()));
       // Reads use the write buffer until its whole flush has ended, and so would miss the damage.
+      long checkpointCount = readCheckpointCount(disk.server());
       deployment.waitUntil(
-          "a second flush had begun", () -> disk.countRowFiles() > FIRST_FLUSH_FILE_COUNT);
+          "a later checkpoint had completed",
+          () -> readCheckpointCount(disk.server()) > checkpointCount);
     }
-    List<Path> files =
-        List.of(disks.get(0).listLargeRowFiles().get(0), disks.get(1).listLargeRowFiles().get(1));
     for (Path file : files) {
       Disk.flipBit(file, Files.size(file) / 2);
     }
@@ -76,6 +82,19 @@ class DamageProcessTest extends ProcessTestBase {
       assertThat(readLog(disk.server()))
           .containsPattern("segmentId=\\d+ is damaged")
           .doesNotContain("moving the data", "UNTRUSTED_DISK", "NO_QUORUM");
+    }
+  }
+
+  private long readCheckpointCount(String server) throws IOException, InterruptedException {
+    URI metrics = URI.create(deployment.getServer(server).httpUrl() + "/metrics");
+    try (InputStream body = metrics.toURL().openStream()) {
+      String sample =
+          new String(body.readAllBytes(), StandardCharsets.UTF_8)
+              .lines()
+              .filter(line -> line.startsWith(CHECKPOINT_METRIC))
+              .findFirst()
+              .orElseThrow();
+      return (long) Double.parseDouble(sample.substring(sample.lastIndexOf(' ')));
     }
   }
 

@@ -222,7 +222,7 @@ public final class SimulatedRowStore implements RowStore {
   /** The simulation has no buffers, segments or files. */
   @Override
   public RowStoreMetrics getMetrics() {
-    return new RowStoreMetrics(0, 0, 0, RowStoreMetrics.Disk.NONE);
+    return new RowStoreMetrics(0, 0, 0, 0, RowStoreMetrics.Disk.NONE);
   }
 
   @Override
