@@ -1,5 +1,13 @@
 package io.batondb.transport;
 
+import io.netty.channel.FixedRecvByteBufAllocator;
+import io.netty.channel.uring.IoUringServerSocketChannel;
+import io.netty.channel.uring.IoUringSocketChannel;
+import io.netty.channel.uring.IoUringChannelOption;
+import io.netty.channel.uring.IoUringFixedBufferRingAllocator;
+import io.netty.channel.uring.IoUringBufferRingConfig;
+import io.netty.channel.uring.IoUringIoHandlerConfig;
+import io.netty.channel.uring.IoUringIoHandler;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.ChannelHandler;
@@ -23,6 +31,9 @@ public final class Sockets {
   private static final WriteBufferWaterMark SOCKET_WATERMARK =
       new WriteBufferWaterMark(512 << 10, 2 << 20);
   private static final boolean EPOLL = Epoll.isAvailable();
+private static final boolean URING = Boolean.getBoolean("batondb.uring");
+private static final boolean MULTISHOT = Boolean.getBoolean("batondb.multishot");
+private static final FixedRecvByteBufAllocator FIXED_BUFFERS = new FixedRecvByteBufAllocator(16 << 10);
   private static final int CONNECT_TIMEOUT_MILLIS = 5_000;
   private static final int KEEPALIVE_IDLE_SECONDS = 60;
   private static final int KEEPALIVE_INTERVAL_SECONDS = 10;
@@ -30,13 +41,20 @@ public final class Sockets {
   private Sockets() {}
 
   public static IoHandlerFactory createIoHandlerFactory() {
-    return EPOLL ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
+    if (URING) {
+  var config = new IoUringIoHandlerConfig().setRingSize(4096);
+  if (MULTISHOT) {
+    config.setBufferRingConfig(IoUringBufferRingConfig.builder().bufferGroupId((short) 1).bufferRingSize((short) 512).batchSize(256).allocator(new IoUringFixedBufferRingAllocator(16 << 10)).build());
+  }
+  return IoUringIoHandler.newFactory(config);
+}
+return EPOLL ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
   }
 
   /** Returns a bootstrap that still needs its group and its handler. */
   public static Bootstrap createBootstrap() {
     return new Bootstrap()
-        .channel(EPOLL ? EpollSocketChannel.class : NioSocketChannel.class)
+        .channel(URING ? IoUringSocketChannel.class : EPOLL ? EpollSocketChannel.class : NioSocketChannel.class)
         .option(ChannelOption.TCP_NODELAY, true)
         .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS);
   }
@@ -46,12 +64,12 @@ public final class Sockets {
     // Keepalive reclaims the sockets of peers that disappeared without closing them.
     var bootstrap =
         new ServerBootstrap()
-            .channel(EPOLL ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
+            .channel(URING ? IoUringServerSocketChannel.class : EPOLL ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
             .handler(AcceptFailureHandler.createInitializer())
             .option(ChannelOption.SO_REUSEADDR, true)
             .childOption(ChannelOption.TCP_NODELAY, true)
             .childOption(ChannelOption.SO_KEEPALIVE, true);
-    if (EPOLL) {
+    if (EPOLL && !URING) {
       bootstrap.childOption(EpollChannelOption.TCP_KEEPIDLE, KEEPALIVE_IDLE_SECONDS);
       bootstrap.childOption(EpollChannelOption.TCP_KEEPINTVL, KEEPALIVE_INTERVAL_SECONDS);
     }
@@ -66,7 +84,13 @@ public final class Sockets {
         if (EPOLL) {
           SocketTuning.setOptions(socket);
         }
-        addHandlers.accept(socket);
+        if (MULTISHOT) {
+  socket.config().setOption(IoUringChannelOption.IO_URING_BUFFER_GROUP_ID, (short) 1);
+}
+if (Boolean.getBoolean("batondb.fixedBuffers")) {
+  socket.config().setRecvByteBufAllocator(FIXED_BUFFERS);
+}
+addHandlers.accept(socket);
       }
     };
   }
