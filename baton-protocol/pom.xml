@@ -34,15 +34,6 @@
       <classifier>linux-x86_64</classifier>
     </dependency>
     <dependency>
-      <groupId>io.netty</groupId>
-      <artifactId>netty-transport-classes-io_uring</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>io.netty</groupId>
-      <artifactId>netty-transport-native-io_uring</artifactId>
-      <classifier>linux-x86_64</classifier>
-    </dependency>
-    <dependency>
       <!-- This and LZ4 serve the STREAM lane, which only servers use. -->
       <groupId>io.netty</groupId>
       <artifactId>netty-codec-compression</artifactId>

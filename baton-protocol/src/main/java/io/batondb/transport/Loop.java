@@ -17,7 +17,7 @@ final class Loop extends SingleThreadIoEventLoop {
   // Netty's default is 1 s, longer than an election timeout.
   private static final long TASK_QUANTUM_MILLIS = 2;
 
-  private static final Duration POLL_CYCLE = Duration.ofMillis(Integer.getInteger("batondb.cycleMillis", 1));
+  private static final Duration POLL_CYCLE = Duration.ofMillis(1);
 
   private final LoopPacer pacer = new LoopPacer(POLL_CYCLE, System.nanoTime());
 

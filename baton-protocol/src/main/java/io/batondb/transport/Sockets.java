@@ -1,13 +1,5 @@
 package io.batondb.transport;
 
-import io.netty.channel.FixedRecvByteBufAllocator;
-import io.netty.channel.uring.IoUringServerSocketChannel;
-import io.netty.channel.uring.IoUringSocketChannel;
-import io.netty.channel.uring.IoUringChannelOption;
-import io.netty.channel.uring.IoUringFixedBufferRingAllocator;
-import io.netty.channel.uring.IoUringBufferRingConfig;
-import io.netty.channel.uring.IoUringIoHandlerConfig;
-import io.netty.channel.uring.IoUringIoHandler;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.ChannelHandler;
@@ -31,9 +23,6 @@ public final class Sockets {
   private static final WriteBufferWaterMark SOCKET_WATERMARK =
       new WriteBufferWaterMark(512 << 10, 2 << 20);
   private static final boolean EPOLL = Epoll.isAvailable();
-private static final boolean URING = Boolean.getBoolean("batondb.uring");
-private static final boolean MULTISHOT = Boolean.getBoolean("batondb.multishot");
-private static final FixedRecvByteBufAllocator FIXED_BUFFERS = new FixedRecvByteBufAllocator(16 << 10);
   private static final int CONNECT_TIMEOUT_MILLIS = 5_000;
   private static final int KEEPALIVE_IDLE_SECONDS = 60;
   private static final int KEEPALIVE_INTERVAL_SECONDS = 10;
@@ -41,20 +30,13 @@ private static final FixedRecvByteBufAllocator FIXED_BUFFERS = new FixedRecvByte
   private Sockets() {}
 
   public static IoHandlerFactory createIoHandlerFactory() {
-    if (URING) {
-  var config = new IoUringIoHandlerConfig().setRingSize(4096);
-  if (MULTISHOT) {
-    config.setBufferRingConfig(IoUringBufferRingConfig.builder().bufferGroupId((short) 1).bufferRingSize((short) 512).batchSize(256).allocator(new IoUringFixedBufferRingAllocator(16 << 10)).build());
-  }
-  return IoUringIoHandler.newFactory(config);
-}
-return EPOLL ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
+    return EPOLL ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
   }
 
   /** Returns a bootstrap that still needs its group and its handler. */
   public static Bootstrap createBootstrap() {
     return new Bootstrap()
-        .channel(URING ? IoUringSocketChannel.class : EPOLL ? EpollSocketChannel.class : NioSocketChannel.class)
+        .channel(EPOLL ? EpollSocketChannel.class : NioSocketChannel.class)
         .option(ChannelOption.TCP_NODELAY, true)
         .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS);
   }
@@ -64,12 +46,12 @@ return EPOLL ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
     // Keepalive reclaims the sockets of peers that disappeared without closing them.
     var bootstrap =
         new ServerBootstrap()
-            .channel(URING ? IoUringServerSocketChannel.class : EPOLL ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
+            .channel(EPOLL ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
             .handler(AcceptFailureHandler.createInitializer())
             .option(ChannelOption.SO_REUSEADDR, true)
             .childOption(ChannelOption.TCP_NODELAY, true)
             .childOption(ChannelOption.SO_KEEPALIVE, true);
-    if (EPOLL && !URING) {
+    if (EPOLL) {
       bootstrap.childOption(EpollChannelOption.TCP_KEEPIDLE, KEEPALIVE_IDLE_SECONDS);
       bootstrap.childOption(EpollChannelOption.TCP_KEEPINTVL, KEEPALIVE_INTERVAL_SECONDS);
     }
@@ -84,13 +66,7 @@ return EPOLL ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
         if (EPOLL) {
           SocketTuning.setOptions(socket);
         }
-        if (MULTISHOT) {
-  socket.config().setOption(IoUringChannelOption.IO_URING_BUFFER_GROUP_ID, (short) 1);
-}
-if (Boolean.getBoolean("batondb.fixedBuffers")) {
-  socket.config().setRecvByteBufAllocator(FIXED_BUFFERS);
-}
-addHandlers.accept(socket);
+        addHandlers.accept(socket);
       }
     };
   }
