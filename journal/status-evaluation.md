@@ -47,6 +47,4 @@ simulated role store has no members, so only unit tests and `StatusCommandTest` 
 ## Late reports
 
 On a link of 1 Mbit/s with a backlog, two process tests saw a live cluster as unreachable, one of them for three minutes.
-No connection was logged as replaced. The inferred cause: a report took longer than the poll's second, so it was discarded, and
-the next round queued another one behind it. A round now waits up to 4 s for a server that sends heartbeats, and a switchover
-does not take such a server for an outage. No deterministic test reproduces this yet.
+Late reports were the wrong guess; see [the cause](saturated-link.md).
