@@ -1,0 +1,75 @@
+# Failure detection and leader placement
+
+## Problem
+
+Each Raft group had its own election timeout of 500 to 900 ms, and nothing else moved a leader off a bad server. A closed socket
+still cost a timeout, and a server that answered at least twice a second kept its partitions however slow it was.
+
+## Design
+
+The rules are in [the architecture](../docs/architecture.md#dead-and-slow-servers). The reasons:
+
+- **Probes use the existing 50 ms tick.** They add 20 messages a second per neighbor, and nothing per row or group. Raft's own heartbeats
+  and timeouts remain, as the fallback for two failures, a stalled RAFT connection and an Offline cluster. Idle groups therefore still tick.
+- **Limits are relative** to the other neighbors and to the observer's own late ticks.
+- **A nomination is a pre-vote without a request.** An ordinary pre-vote cannot replace a slow leader, whose next append ends the candidacy.
+  Ignoring its appends would let one wrong suspicion remove a follower from the quorum. Both were rejected on paper.
+- **The nominee is chosen without comparing logs**, which still grow under a slow leader. If its log is shorter, the nominator campaigns in the
+  next term. That costs one more round of votes and cannot split a group of three.
+
+## Measurements
+
+The longest wait of a write in ms. The slice has 3 + 3 servers, 4,000 clients, TLS and the full load. **Each column is one run**, and the runs did not alternate.
+"Before" is 484c6f4. Runs 2 (0a11184) and 3 (d6ba874) also have hedged requests and cheaper replication, so they do not isolate the detector.
+Run 1 (ed34890) has no hedging. Runs 1 and 2 used other machines, whose hosts withheld up to 5 of a server's 8 cores.
+
+| fault | target | before | run 1 | run 2 | run 3 |
+| --- | --- | --- | --- | --- | --- |
+| SIGKILL | 150 | 1,504 | 5,371 | 1,043 | 1,097 |
+| its restart | 100 | 582 | 7,810 | 3,984 | 1,105 |
+| graceful stop | 100 | | 1,224 | 664 | 102, and 304 two seconds later |
+| paused | 400 | 3,032 | 1,338 | 2,874 | 540 |
+| cut off | 400 | | | | 616 |
+| runs for 100 ms in each 500 | 500 | 6,608 | 4,714 | 471 | 519, and 1,918 three seconds after its end |
+| packets delayed by 200 ms | 600 | 1,000, and over 700 throughout | | | 732, then 154 to 315 |
+| 5% loss | 300 | 947 | | | 683 |
+
+Nearly all targets are missed on the slice. Seconds without any fault had waits of 50 to 1,040 ms in run 3, and of 4,270 in run 1.
+In the simulator, which has no CPU limit, `SlowServerScenarioTest` holds every target but that for loss, which it does not test.
+In run 3, a paused and a killed Standby server kept the sampled lag at or below 541 ms; 60 samples were unknown.
+
+The servers' logs of run 3 isolate the detector. Their clocks differ by about 130 ms.
+
+| step | ms |
+| --- | --- |
+| start of a pause to the suspicion | 90 to 320 |
+| SIGKILL to the closed socket | 160 to 290 |
+| suspicion to the last election of a successor, logged once per tick | 50 to 100 |
+
+The rest of the wait is spent on the clients, and on the two remaining servers, which get half as much load again together with the backlog.
+
+## The price
+
+Three times the slice's load, with all three Active servers running for 100 ms in each 500 during 10 of the 36 s. One run each.
+
+| commit | client rows/s | leader changes |
+| --- | --- | --- |
+| 484c6f4 | not measured | not logged |
+| d6ba874 | 118,130 | one takeover; 43, 21 and 0 leaderships for 14 s, and still 38, 21 and 5 after 38 s |
+| 62ff25b | 116,707 | one takeover, undone after 16 s |
+
+The gain in throughput comes from other changes. The equal slowness caused no takeover. A reconnect storm was not measured.
+
+## Wrong guesses
+
+- **SIGKILL does not close sockets at once.** A test process closed its socket after 2 ms without memory, after 451 ms with 2 GiB and after 940 ms
+  with 6 GiB, in small pages on a busy machine. The kernel frees the memory first. The target of 150 ms would need a timeout near 50 ms, below the pauses of healthy servers.
+- **A successor is slow because it is the successor.** In run 1, two demotions each followed another one, and put most partitions on one server. The limits now double while
+  another neighbor is impaired. Suspending the mean's limit altogether (474fbde) lost too: in run 2 a starved server kept 32 partitions, and a write waited 10 s.
+- **An overloaded observer suspects idle servers**, probably because their probes wait in its saturated I/O thread. It kept their leaderships, and so stayed overloaded (d6ba874 above). A suspicion that
+  the peer's other neighbors do not share now stops blocking returns after 2 s.
+- **5% loss is not detected.** The two followers rarely see a late probe within the same 2 s.
+
+## Left open
+
+A failed server's partitions can go only to their other replicas. Those do not pass their own leaderships further along the ring.
