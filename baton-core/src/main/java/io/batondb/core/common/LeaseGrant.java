@@ -16,7 +16,7 @@ public record LeaseGrant(long startNanos, long wallOffsetMicros) {
    * Covers an election in the role store, and bounds a failover. See
    * journal/leases-and-failover.md.
    */
-  public static final long DURATION_MILLIS = 3400;
+  public static final long DURATION_MILLIS = 5000;
 
   /** On a {@link WaitClock}. Allows the clocks' rates to differ by 5%, and one jump of any size. */
   public static final long EXPIRY_WAIT_MILLIS =

@@ -124,7 +124,7 @@ public final class Controller {
    * particular.
    */
   private boolean isResponsible(RoleRecord roles) {
-    return roles.hasTransition(Transition.Kind.SWITCHOVER) && roles.getActive() == null
+    return (roles.hasTransition(Transition.Kind.SWITCHOVER) && roles.getActive() == null)
         ? context.election().isCandidate()
         : context.election().isController();
   }

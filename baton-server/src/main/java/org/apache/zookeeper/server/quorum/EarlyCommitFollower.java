@@ -1,6 +1,7 @@
 package org.apache.zookeeper.server.quorum;
 
 import java.io.IOException;
+import java.net.SocketException;
 import java.util.Set;
 import org.apache.zookeeper.server.Request;
 import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
@@ -69,6 +70,22 @@ public final class EarlyCommitFollower extends Follower {
       committedZxid = next.zxid;
       fzk.commit(committedZxid);
     }
+  }
+
+  /**
+   * Closing a TLS socket waits one more read timeout for a silent leader, which delays the
+   * election.
+   */
+  @Override
+  void closeSocket() {
+    try {
+      if (sock != null) {
+        sock.setSoTimeout(1);
+      }
+    } catch (SocketException expected) {
+      // Another thread has closed the socket.
+    }
+    super.closeSocket();
   }
 
   /** A proposal that is logged from now on may be missing from this member's next vote. */
