@@ -409,8 +409,6 @@ A second review found three checks that had been relaxed too far for forks and l
 | 15001896 | A fork lost inbound rows that both clusters had confirmed, and the link's backfill omitted overwritten versions. | Such a run gets the checks of a backfill after a last resort. |
 | 15001630 | A product fault. The new Active lost a group before its failover's report. The seed ignored the old Active's copy, which the plan had named, and an empty export counted as complete. | The seed fetches the copy first, and the export is reported as incomplete. See `SecondLossScenarioTest#recoveryDuring*`. |
 
-`DamageProcessTest` infers from a file count that a flush has ended. Waiting for a later checkpoint would prove it.
-
 ## The audit of the latency work
 
 The auditor wrote none of the audited code. It read the changes since `484c6f4` for lost, repeated or wrong answers, a second writer and bypassed permissions.
