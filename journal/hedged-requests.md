@@ -47,17 +47,18 @@ On the slice, one run per cell, as the longest wait of a write on the worst clie
 The runs include the failure detector and other changes, so they do not give this change's own gain. Hosts withheld up to 3.8 of a server's
 8 cores, and seconds without a fault often exceeded 100 ms.
 
-| fault | target | 484c6f4 | first version | with rare dials |
-| --- | --- | --- | --- | --- |
-| SIGKILL | 150 | 1,504 | 1,111 (370) | 757 |
-| restart | 100 | 583 | 1,131 (150) | 1,318, on another server |
-| graceful stop | 100 | | 626 (83) | |
-| paused | 400 | | 719 | |
-| 5% loss | 300 | | 598 (161); 304 in one second on most machines | |
-| packets delayed by 200 ms | 600 | | 880 | |
+| fault | target | 484c6f4 | first version | with rare dials | 82f06d0, on other hosts |
+| --- | --- | --- | --- | --- | --- |
+| SIGKILL | 150 | 1,504 | 1,111 (370) | 757 | 543; 748 for a second server |
+| restart | 100 | 583 | 1,131 (150) | 1,318, on another server | 166 |
+| graceful stop | 100 | | 626 (83) | | |
+| paused | 400 | | 719 | | 477 |
+| 5% loss | 300 | | 598 (161); 304 in one second on most machines | | |
+| packets delayed by 200 ms | 600 | | 880 | | |
 
-Every target is missed on the worst machine. After a kill, `client_busy` is the largest stage: each generator holds 1,000 clients on a few
-threads, which close 1,000 TLS connections and run the retry code for the first time.
+Every target is missed on the worst machine. After a kill, `client_busy` is 110 to 420 ms of the longest wait in the last two runs.
+Each generator holds 1,000 clients on a few threads, which all lose a TLS connection at once. Cold code was a wrong guess: a second kill
+was no faster. The rest, mostly `connection` and `network` on a surviving server, is not explained.
 
 At four times the slice's load, where the generators saturate, one run each: 155,600 client writes a second before the change and 161,400
 with it, at a median of 2.2 and 4.0 s and a longest wait of 11.5 and 9.2 s. About 4% of the requests were relayed. The hedge timer and its
@@ -70,8 +71,8 @@ bookkeeping take 2 to 3% of the client's threads. The library's own code is abou
 
 **Two hedges per request.** At full size, on hosts so starved that the echo control had a p99 of 2.7 s, writes waited 9 s on one connection.
 Its server was the leader for most of that time, and one follower was starved too. The wait matches the stall timeout, which was the only
-way out once both hedges had failed or lacked credit. Hedges now repeat every 500 ms, with a reserve of credit. A unit test reproduces the
-wait; that it explains those runs is an inference.
+way out once both hedges had failed or lacked credit. Hedges now repeat every 500 ms, with a reserve of credit. A unit test waited
+9.2 s before that change; that it explains those runs is an inference.
 
 **A backoff per partition.** With one server refusing everything, each client retried 21 partitions five times a second each, and the
 generators starved. Lasting refusals now share about 20 retries a second per connection. The price is up to 1 s after the overload ends.
