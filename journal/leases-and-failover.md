@@ -86,6 +86,28 @@ patches `ignore-store-renewals` and `ignore-other-grantors` each fail their scen
 The records of servers that have been removed from the old Active are not read. Such a server votes in no group, so Raft
 keeps it from acknowledging a write or answering a strong read.
 
+## A shorter lease lost
+
+**Problem.** The target for a failover's first write is 4 s, with the same tolerance for outages. A cut-off Active cannot know whether a
+failover has begun, so that needs a lease of about 3.4 s (948b07e).
+
+One run each, on 3 + 3 virtual machines with TLS and 45,000 writes/s. First the Standby's servers and the role store's leader were stopped
+for 6 s. Later the Active's servers and their member were stopped, as the command was launched.
+
+| variant | first outage: election begins, servers have a session | longest write in it | failover: role change, promotion | longest write in it |
+| --- | --- | --- | --- | --- |
+| lease of 3.4 s | 2.0 s, 3.5 s | 1,421 ms, as the lease ended | 3.4 s, 3.8 s | 5.6 s |
+| lease of 5 s, quick close (chosen) | 1.0 s, 2.4 s | 465 ms, at its start | 5.1 s, 5.4 s | 9.8 s |
+
+The lease was sized for a new session after 1.9 s, a figure measured without TLS. Closing a TLS socket waits for one more read timeout, so a
+follower needed 2 s to give up its leader. It now shortens that timeout first. A lease of 3.4 s would then have a few tenths of a second to spare,
+by calculation, and would still stop a fully isolated Active 1.6 s sooner. The lease stays at 5 s, and the target is missed.
+
+One more change was kept: a server whose member has not responded for 1 s dials the others, and takes the first that connects. It waited 3 s.
+
+Open: the command took 3.4 and 5.1 s to change the role record, for a reason that was not examined. After the promotion, the clients' backlog
+of 240,000 writes took another 4 s.
+
 ## Removing a grantor
 
 **Problem.** A removed server counted as having every record. With two of three grantors cut off together with the Active,

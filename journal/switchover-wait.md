@@ -18,7 +18,7 @@ run the append and the acknowledgement, and adds load at the worst moment. An ah
 training run in the build, and was not tried.
 
 **Not built: ZooKeeper's leader in the target's site.** It would save 70 ms, but ZooKeeper has no way to move its leader, and
-a leader in a cluster's site makes a failover of that site 4 s slower.
+a leader in a cluster's site makes a failover of that site 4 s slower. [An early commit](early-commit.md) later saved the same 70 ms.
 
 ## At the peak
 
@@ -52,5 +52,45 @@ reserve it on huge pages, and have the first three changes of `owner-thread.md`,
 
 A trap limit of 0 also turns off the intrinsic that allocates a capturing lambda, which costs about 4% of the owner thread.
 
-**What limits it now.** The servers' logs put the promotion 200 to 260 ms after the fence, of which 175 are the network. The
+**What limited it then.** The servers' logs put the promotion 200 to 260 ms after the fence, of which 175 are the network. The
 rest of the wait is the backlog, on a machine that also runs the generator and has a quarter of its CPU left.
+
+## On separate machines
+
+3 + 3 virtual machines, 64 partitions, 4,000 clients, 45,000 writes/s, all write paths, TLS and 70 ms between sites. There were three
+runs, of 10, 15 and 16 switchovers, and other changes came between them. Hosts withheld up to 5 of a server's 8 cores in them.
+
+The report's phases came first. They showed that after the [early commit](early-commit.md), the activation was the largest excess.
+
+| change | its own result | kept |
+| --- | --- | --- |
+| Held writes per partition and iteration: 12, 48 or all, in turns within one run | activation 141, 68, 84, 52, 767; 240, 51, 116, 76, 99; 122, 57, 46, 48, 35 ms. The longest waits did not differ beyond the noise. | all, up to 1,024 |
+| Fence after three quick rounds of markers | Fence and drain had a median of 90 ms before and 88 after: no measurable gain on a healthy pair, for 0.6 s more before the fence. In the simulator it outwaits a delay of 80 ms that the lag accepted. | yes; the prediction needs them too |
+| Push the promotion to clients 150 ms later (2595f5d), in turns within one run | undisturbed waits of 293, 329, 339, 346 ms with it, and 366, 292, 345 without | no |
+| A copy of each strong read is held at the target | Simulator: reads wait at most 161 ms, like writes. Sending them only there would stop reads while the Standby is unreachable. | yes |
+| Three servers race the promotion and the rollback | Simulator, together with fast failure detection: waits of at most 191 ms with a controller killed at the fence, and 351 ms with one paused. Not measured alone. | yes |
+| A timer for the rollback's deadline | Simulator: the longest wait is 112 to 153 ms above `--max-pause`. | yes |
+| Validate and encode held writes during the pause | Not built: the slowest writes spent about 3 ms in encoding. | |
+
+Small batches had helped on one machine, where a commit takes 2 ms. Here one takes 20 to 50 ms, and only three small records may be
+uncommitted, so the rest of the backlog waited for a second commit.
+
+| last run, ms | floor | median | range |
+| --- | --- | --- | --- |
+| fence | 0 | 22 | 14-50 |
+| drain | 35 | 60 | 41-111 |
+| commit | 70 | 86 | 78-110 |
+| activation | 0 | 51 | 38-266 |
+| writes refused | 105 | 175 | 128-241 |
+| longest wait of a write | 140 | 397 | 292-463 in the first nine; up to 2,922 afterwards, on starved servers |
+| request to result | | 1,630 | 1,180-2,580 |
+
+**The target of 200 ms is missed.** The pause has three Raft commits in sequence, each the slowest of 64, and under load a round trip
+inside a site takes 8 to 10 ms on these machines. The slowest writes then lose 30 to 70 ms in the network and as much in the client, when
+about 9,000 answers reach four client machines at once.
+
+**The prediction** of `--dry-run` was below the pause by a median of 38 ms in 28 switchovers, from 127 ms above to 179 below. Three more had
+none. Markers do not cause the resends and role pushes that compete with a real fence, which is the likely reason.
+
+**Wrong at first.** The phases took each step's last occurrence. With 40 + 40 servers, leaderships moved after the promotion, the new
+leaders repeated the fence's event, and the report showed a commit of 0 ms. A step now counts when a partition first takes it.
