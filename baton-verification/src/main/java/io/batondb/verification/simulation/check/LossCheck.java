@@ -387,8 +387,9 @@ public final class LossCheck {
   }
 
   /**
-   * Requires that each row exported from a row store was committed, and is above the cut of an
-   * incomplete {@code report}. A snapshot may have raised its position. Returns all other rows.
+   * Requires that each row exported from a row store was committed, and is above the cut of {@code
+   * report}. A snapshot may have raised its position. If another leader has completed the export
+   * from its log, that must have replaced the row. Returns all other rows.
    */
   private List<StreamRow> checkStoredRows(LossReport report, List<StreamRow> candidates) {
     Set<StoredRow> committed =
@@ -407,13 +408,20 @@ public final class LossCheck {
         throw new AssertionError("P7: the exported %s was never committed".formatted(row));
       }
       if (row.row().tableId() == LostRow.getExportTableId(report.epoch())
-          && (Boolean.TRUE.equals(report.exportComplete())
+          && ((Boolean.TRUE.equals(report.exportComplete()) && !isReplaced(row, candidates))
               || lost.position() <= report.partitions().get(row.partition()).cutPosition())) {
         throw new AssertionError(
             "P7: the exported %s does not belong to %s".formatted(row, report));
       }
     }
     return rowsByOrigin.getOrDefault(false, List.of());
+  }
+
+  private static boolean isReplaced(StreamRow stored, List<StreamRow> candidates) {
+    return candidates.stream()
+        .filter(other -> other.row().tableId() == stored.row().tableId())
+        .filter(other -> Arrays.equals(other.row().key(), stored.row().key()))
+        .anyMatch(other -> other.row().position() > stored.row().position());
   }
 
   private static List<Object> describeLostRow(StreamRow row) {
