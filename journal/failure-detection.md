@@ -54,11 +54,11 @@ Three times the slice's load, with all three Active servers running for 100 ms i
 
 | commit | client rows/s | leader changes |
 | --- | --- | --- |
-| 484c6f4 | not measured | not logged |
+| 484c6f4 | 119,037 | not logged |
 | d6ba874 | 118,130 | one takeover; 43, 21 and 0 leaderships for 14 s, and still 38, 21 and 5 after 38 s |
 | 62ff25b | 116,707 | one takeover, undone after 16 s |
 
-The gain in throughput comes from other changes. The equal slowness caused no takeover. A reconnect storm was not measured.
+The client rate is 2% below the baseline; single runs cannot tell that from noise. The equal slowness caused no takeover. A reconnect storm was not measured.
 
 ## Wrong guesses
 
@@ -68,6 +68,8 @@ The gain in throughput comes from other changes. The equal slowness caused no ta
   another neighbor is impaired. Suspending the mean's limit altogether (474fbde) lost too: in run 2 a starved server kept 32 partitions, and a write waited 10 s.
 - **An overloaded observer suspects idle servers**, probably because their probes wait in its saturated I/O thread. It kept their leaderships, and so stayed overloaded (d6ba874 above). A suspicion that
   the peer's other neighbors do not share now stops blocking returns after 2 s.
+- **A transfer does not always help.** With the third replica dead, every commit and vote needs the slow disk, and a transfer tripled a wait of 300 ms in the simulator.
+  A demoted server now keeps a partition that has no responsive majority without it.
 - **5% loss is not detected.** The two followers rarely see a late probe within the same 2 s.
 
 ## Left open

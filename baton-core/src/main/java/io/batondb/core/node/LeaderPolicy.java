@@ -115,9 +115,7 @@ public final class LeaderPolicy implements ProblemSource {
       String cause = isStorageBehind() ? "STORAGE_BEHIND" : "SLOW";
       listLeaders().stream()
           .filter(replica ->
-              successors
-                  .findResponsiveSuccessor(replica.getPartition(), context.self().id())
-                  .isPresent())
+              successors.hasResponsiveQuorumWithout(replica.getPartition(), context.self().id()))
           .forEach(replica -> transferLeadership(replica, true, cause));
     }
     if (++tickCount % RETURN_INTERVAL_TICKS == 0) {

@@ -44,6 +44,16 @@ public final class SuccessorRanking {
         .findFirst();
   }
 
+  /**
+   * Returns whether a majority can commit without {@code serverId}; otherwise a transfer gains
+   * nothing.
+   */
+  public boolean hasResponsiveQuorumWithout(int partition, int serverId) {
+    List<Integer> replicas = placement.get(partition);
+    return replicas.stream().filter(id -> id != serverId && isResponsive(id)).count()
+        > replicas.size() / 2;
+  }
+
   private boolean isResponsive(int serverId) {
     return detector.findSuspicion(serverId) == null
         && detector.getReportedState(serverId).compareTo(Probe.State.SLOW) < 0;
