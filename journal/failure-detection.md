@@ -27,7 +27,7 @@ Run 1 (ed34890) has no hedging. Runs 1 and 2 used other machines, whose hosts wi
 | --- | --- | --- | --- | --- | --- |
 | SIGKILL | 150 | 1,504 | 5,371 | 1,043 | 1,097 |
 | its restart | 100 | 582 | 7,810 | 3,984 | 1,105 |
-| graceful stop | 100 | | 1,224 | 664 | 102, and 304 two seconds later |
+| graceful stop | 100 | 374 | 1,224 | 664 | 102, and 304 two seconds later |
 | paused | 400 | 3,032 | 1,338 | 2,874 | 540 |
 | cut off | 400 | | | | 616 |
 | runs for 100 ms in each 500 | 500 | 6,608 | 4,714 | 471 | 519, and 1,918 three seconds after its end |
