@@ -46,7 +46,10 @@ final class LeaderTable {
     return changed;
   }
 
-  /** Returns whether {@link #selectLeaderId} stands in for a leader without a usable connection. */
+  /**
+   * Returns whether {@link #selectLeaderId} returns a substitute for a leader without a usable
+   * connection.
+   */
   boolean needsRelay(int partition) {
     return !isUsable(partition, announcedIds[partition])
         || !isUsable(partition, guessedIds[partition]);

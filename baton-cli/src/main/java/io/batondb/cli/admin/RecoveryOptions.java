@@ -2,7 +2,7 @@ package io.batondb.cli.admin;
 
 import picocli.CommandLine.Option;
 
-/** The operator's assertions that the last resorts share. */
+/** The operator's assertions that the recovery commands share. */
 final class RecoveryOptions {
   @Option(
       names = "--accept-data-loss",

@@ -60,13 +60,7 @@ public record NodeSettings(
   }
 
   public NodeSettings withCursors(CursorSettings next) {
-    return new NodeSettings(
-        raft,
-        checkpointInterval,
-        cacheBytes,
-        shipInterval,
-        maxPushBytes,
-        streamWindowBytes,
+    return withLimits(
         logBudgetBytes,
         diskReserveBytes,
         rebuildDelay,
@@ -81,6 +75,32 @@ public record NodeSettings(
   }
 
   public NodeSettings withDiskLimits(long budgetBytes, long reserveBytes) {
+    return withLimits(
+        budgetBytes, reserveBytes, rebuildDelay, tombstoneGrace, snapshotBytesPerSecond, cursors);
+  }
+
+  public NodeSettings withRebuildDelay(Duration delay) {
+    return withLimits(
+        logBudgetBytes, diskReserveBytes, delay, tombstoneGrace, snapshotBytesPerSecond, cursors);
+  }
+
+  public NodeSettings withTombstoneGrace(Duration grace) {
+    return withLimits(
+        logBudgetBytes, diskReserveBytes, rebuildDelay, grace, snapshotBytesPerSecond, cursors);
+  }
+
+  public NodeSettings withSnapshotRate(long bytesPerSecond) {
+    return withLimits(
+        logBudgetBytes, diskReserveBytes, rebuildDelay, tombstoneGrace, bytesPerSecond, cursors);
+  }
+
+  private NodeSettings withLimits(
+      long budgetBytes,
+      long reserveBytes,
+      Duration delay,
+      Duration grace,
+      long bytesPerSecond,
+      CursorSettings cursorSettings) {
     return new NodeSettings(
         raft,
         checkpointInterval,
@@ -90,57 +110,9 @@ public record NodeSettings(
         streamWindowBytes,
         budgetBytes,
         reserveBytes,
-        rebuildDelay,
-        tombstoneGrace,
-        snapshotBytesPerSecond,
-        cursors);
-  }
-
-  public NodeSettings withRebuildDelay(Duration delay) {
-    return new NodeSettings(
-        raft,
-        checkpointInterval,
-        cacheBytes,
-        shipInterval,
-        maxPushBytes,
-        streamWindowBytes,
-        logBudgetBytes,
-        diskReserveBytes,
         delay,
-        tombstoneGrace,
-        snapshotBytesPerSecond,
-        cursors);
-  }
-
-  public NodeSettings withTombstoneGrace(Duration grace) {
-    return new NodeSettings(
-        raft,
-        checkpointInterval,
-        cacheBytes,
-        shipInterval,
-        maxPushBytes,
-        streamWindowBytes,
-        logBudgetBytes,
-        diskReserveBytes,
-        rebuildDelay,
         grace,
-        snapshotBytesPerSecond,
-        cursors);
-  }
-
-  public NodeSettings withSnapshotRate(long bytesPerSecond) {
-    return new NodeSettings(
-        raft,
-        checkpointInterval,
-        cacheBytes,
-        shipInterval,
-        maxPushBytes,
-        streamWindowBytes,
-        logBudgetBytes,
-        diskReserveBytes,
-        rebuildDelay,
-        tombstoneGrace,
         bytesPerSecond,
-        cursors);
+        cursorSettings);
   }
 }

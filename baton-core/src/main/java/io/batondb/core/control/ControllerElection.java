@@ -37,7 +37,7 @@ public record ControllerElection(ServerInfo self, RoleStore roleStore, PeerNetwo
             < serverCount;
   }
 
-  /** Sends {@code message} to the other servers that are first in line to be the controller. */
+  /** Sends {@code message} to the other candidates for the controller. */
   public void sendToControllers(Message message) {
     peers
         .getPeers(self.cluster())
@@ -48,10 +48,7 @@ public record ControllerElection(ServerInfo self, RoleStore roleStore, PeerNetwo
         .forEach(peer -> peer.send(Lane.CONTROL, message));
   }
 
-  /**
-   * An impaired server is passed over by the others, but still acts, so that some server always
-   * does.
-   */
+  /** The other servers skip an impaired one. It still acts, so there is always a controller. */
   private boolean isImpaired(Peer peer) {
     return peers.isImpaired(peer.getServer().id());
   }

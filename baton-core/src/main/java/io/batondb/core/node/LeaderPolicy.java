@@ -177,7 +177,7 @@ public final class LeaderPolicy implements ProblemSource {
         returnable.add(replica);
       }
     }
-    // A partition that cannot move must not keep the others waiting.
+    // A partition that cannot move must not block the others.
     Collections.shuffle(returnable, context.scheduler().getRandom());
     returnable.stream()
         .limit(Math.ceilDiv(shard.getReplicas().size(), REPLICAS_PER_RETURN))
@@ -198,7 +198,7 @@ public final class LeaderPolicy implements ProblemSource {
     return isReadyToLead(getPreferredId(replica));
   }
 
-  /** The longest log wins a takeover, so one follower may have got all partitions of a server. */
+  /** The longest log wins a takeover, so one follower may lead all partitions of a server. */
   private boolean hasOtherPlannedLeader(Replica replica) {
     int preferredId = getPreferredId(replica);
     return !isOffline()

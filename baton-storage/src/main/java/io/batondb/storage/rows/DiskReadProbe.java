@@ -6,8 +6,8 @@ import java.nio.file.Path;
 import java.util.function.LongSupplier;
 
 /**
- * Tells whether look-ups wait for the disk, from the bytes that the kernel has read for their
- * threads. Elapsed time would not do: it also grows when the processors are saturated, and more
+ * Detects whether look-ups wait for the disk, from the bytes that the kernel has read for their
+ * threads. Elapsed time is unsuitable: it also grows when the processors are saturated, and more
  * threads then do harm. Thread-safe.
  */
 final class DiskReadProbe {
@@ -36,7 +36,9 @@ final class DiskReadProbe {
     this.threadDiskBytes = threadDiskBytes;
   }
 
-  /** Returns the bytes that this thread has read from a disk, or 0 if the system does not tell. */
+  /**
+   * Returns the bytes that this thread has read from a disk, or 0 if the counter is unavailable.
+   */
   static long readThreadDiskBytes() {
     try {
       return Files.readAllLines(COUNTERS).stream()

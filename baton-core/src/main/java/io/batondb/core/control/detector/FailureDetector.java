@@ -123,7 +123,7 @@ public final class FailureDetector {
       return null;
     }
     List<PeerMonitor> others = neighbors.stream().filter(other -> !other.equals(peer)).toList();
-    double usualPeakMillis =
+    double baselinePeakMillis =
         Math.max(
             ownDelays.getPeakMillis(),
             computeMedian(
@@ -131,16 +131,16 @@ public final class FailureDetector {
                 other -> Math.max(other.getStatistics().getPeakMillis(), other.getDelayMillis())));
     double loadFactor = mayHaveExtraLoad(peer) ? EXTRA_LOAD_FACTOR : 1;
     if (delayMillis
-        >= Math.max(loadFactor * MIN_TIMEOUT_MILLIS, TIMEOUT_PEAK_FACTOR * usualPeakMillis)) {
+        >= Math.max(loadFactor * MIN_TIMEOUT_MILLIS, TIMEOUT_PEAK_FACTOR * baselinePeakMillis)) {
       return Suspicion.UNRESPONSIVE;
     }
-    double usualMeanMillis =
+    double baselineMeanMillis =
         Math.max(
             ownDelays.getMeanMillis(),
             computeMedian(others, other -> other.getStatistics().getMeanMillis()));
 
     return meanMillis
-            >= Math.max(loadFactor * MIN_SLOW_MEAN_MILLIS, SLOW_MEAN_FACTOR * usualMeanMillis)
+            >= Math.max(loadFactor * MIN_SLOW_MEAN_MILLIS, SLOW_MEAN_FACTOR * baselineMeanMillis)
         ? Suspicion.SLOW
         : null;
   }

@@ -4,12 +4,12 @@ import io.batondb.core.message.PeerMessage.Stamp;
 import io.batondb.core.message.Probe;
 import org.jspecify.annotations.Nullable;
 
-/** What the probes of one peer have shown. */
+/** The delays and the state of one peer, derived from its probes. */
 final class PeerMonitor {
-  /** 2 s, for which a suspicion is remembered. */
+  /** 2 s, for which a suspicion is retained. */
   private static final int HOLD_TICK_COUNT = 40;
 
-  /** 5 s, for which the peer's report that it is slow is remembered. */
+  /** 5 s, for which the peer's report that it is slow is retained. */
   private static final int SLOW_REPORT_TICK_COUNT = 100;
 
   private static final long MAX_REFUTATION_AGE_NANOS = 5 * FailureDetector.TICK_NANOS;
@@ -28,13 +28,13 @@ final class PeerMonitor {
   private long probeAgeNanos;
 
   private long roundTripNanos;
-  private int impairedTicksLeft;
-  private int slowTicksLeft;
+  private int remainingImpairedTicks;
+  private int remainingSlowTicks;
 
   /** The consecutive probes since the start of a suspicion in which the peer was healthy. */
   private long healthyProbeCount;
 
-  private int slowReportTicksLeft;
+  private int remainingSlowReportTicks;
 
   /**
    * Returns whether the peer shares a partition with this server, and so probes it on each tick.
@@ -61,7 +61,7 @@ final class PeerMonitor {
         stamp,
         lastProbe == null ? Stamp.NONE : lastProbe.stamp(),
         stamp.nanos() - receivedAtNanos,
-        slowTicksLeft > 0,
+        remainingSlowTicks > 0,
         ownState);
   }
 
@@ -75,7 +75,7 @@ final class PeerMonitor {
     receivedAtNanos = now.nanos();
     probeAgeNanos = 0;
     healthyProbeCount =
-        impairedTicksLeft > 0 && probe.senderState() == Probe.State.HEALTHY
+        remainingImpairedTicks > 0 && probe.senderState() == Probe.State.HEALTHY
             ? healthyProbeCount + 1
             : 0;
     Stamp echo = probe.echo();
@@ -97,8 +97,8 @@ final class PeerMonitor {
     }
     suspicion = Suspicion.DISCONNECTED;
     disconnectedAtNanos = nowNanos;
-    impairedTicksLeft = HOLD_TICK_COUNT;
-    slowTicksLeft = 0;
+    remainingImpairedTicks = HOLD_TICK_COUNT;
+    remainingSlowTicks = 0;
     healthyProbeCount = 0;
   }
 
@@ -106,13 +106,13 @@ final class PeerMonitor {
   void recordTick(long nowNanos, long stepNanos) {
     probeAgeNanos += Math.min(stepNanos, nowNanos - receivedAtNanos);
     if (suspicion == null) {
-      impairedTicksLeft = Math.max(0, impairedTicksLeft - 1);
+      remainingImpairedTicks = Math.max(0, remainingImpairedTicks - 1);
     }
-    slowTicksLeft = Math.max(0, slowTicksLeft - 1);
-    slowReportTicksLeft =
+    remainingSlowTicks = Math.max(0, remainingSlowTicks - 1);
+    remainingSlowReportTicks =
         getReportedState() == Probe.State.SLOW
             ? SLOW_REPORT_TICK_COUNT
-            : Math.max(0, slowReportTicksLeft - 1);
+            : Math.max(0, remainingSlowReportTicks - 1);
     if (isMeasured()) {
       statistics.recordDelay(getDelayMillis());
     }
@@ -132,8 +132,8 @@ final class PeerMonitor {
   void setSuspicion(@Nullable Suspicion next) {
     suspicion = next;
     if (next != null) {
-      impairedTicksLeft = HOLD_TICK_COUNT;
-      slowTicksLeft = HOLD_TICK_COUNT;
+      remainingImpairedTicks = HOLD_TICK_COUNT;
+      remainingSlowTicks = HOLD_TICK_COUNT;
     }
   }
 
@@ -148,11 +148,11 @@ final class PeerMonitor {
         healthyProbeCount >= HOLD_TICK_COUNT
             && probeAgeNanos < MAX_REFUTATION_AGE_NANOS
             && suspicion != Suspicion.DISCONNECTED;
-    return (impairedTicksLeft > 0 && !refuted) || getReportedState().isImpaired();
+    return (remainingImpairedTicks > 0 && !refuted) || getReportedState().isImpaired();
   }
 
   boolean hasRecentlyReportedSlow() {
-    return slowReportTicksLeft > 0;
+    return remainingSlowReportTicks > 0;
   }
 
   /** Returns whether the peer finds the run {@code runId} of this server slow. */

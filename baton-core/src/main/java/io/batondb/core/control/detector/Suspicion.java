@@ -1,6 +1,6 @@
 package io.batondb.core.control.detector;
 
-/** Why a server wants a peer's leaderships to move. */
+/** The cause for which a server nominates successors for a peer's leaderships. */
 public enum Suspicion {
   /** The connection has closed, and the peer has not responded since. */
   DISCONNECTED,

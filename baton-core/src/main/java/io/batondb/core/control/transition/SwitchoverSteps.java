@@ -14,7 +14,7 @@ final class SwitchoverSteps implements TransitionSteps {
   private static final long LAG_MARGIN_MILLIS = 100;
   private static final long STALL_MILLIS = 3000;
 
-  /** The lag, beyond the round trip, from which on markers are sent. */
+  /** The maximum lag, beyond the round trip, at which the rounds of markers start. */
   private static final long MARKER_LAG_MILLIS = 400;
 
   /** How long the pair may be unhealthy from the request on. */

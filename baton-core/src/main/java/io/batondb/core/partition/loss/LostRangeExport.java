@@ -139,7 +139,7 @@ final class LostRangeExport {
         });
   }
 
-  /** Counts and sends {@code rows}, which {@code current} has got, and reads on. */
+  /** Counts and sends {@code rows}, which were added to {@code current}, and continues reading. */
   private void sendRows(TargetPartition current, List<LostRow> rows) {
     counts =
         LossReport.sumCounts(

@@ -12,25 +12,12 @@ import io.batondb.core.partition.log.Keyspaces;
 import io.batondb.core.partition.log.LogTrimmer;
 import io.batondb.core.partition.read.CheckpointSnapshots;
 import io.batondb.core.partition.read.ReadPath;
-import io.batondb.core.partition.read.SalvageRead;
 import io.batondb.core.partition.replication.RemoteLeader;
 import io.batondb.core.partition.snapshot.SnapshotFetcher;
 import io.batondb.core.partition.snapshot.SnapshotSender;
 import io.batondb.protocol.cluster.PairStatus;
 import io.batondb.protocol.cluster.Problem;
-import io.batondb.protocol.message.CheckpointRead;
-import io.batondb.protocol.message.CheckpointRequest;
-import io.batondb.protocol.message.CursorRequest;
-import io.batondb.protocol.message.CutStateRequest;
-import io.batondb.protocol.message.LookupRequest;
 import io.batondb.protocol.message.PartitionRequest;
-import io.batondb.protocol.message.ReadRequest;
-import io.batondb.protocol.message.ReplayCheckRequest;
-import io.batondb.protocol.message.ReplayRequest;
-import io.batondb.protocol.message.RestoreRowsRequest;
-import io.batondb.protocol.message.SalvageRequest;
-import io.batondb.protocol.message.TimeRepairRequest;
-import io.batondb.protocol.message.WriteRequest;
 import io.batondb.raft.Membership;
 import io.batondb.raft.RaftNode;
 import java.util.List;
@@ -53,6 +40,7 @@ public final class Replica implements PendingCheckpoint.Source {
   private final WritePath writePath;
   private final ReadPath readPath;
   private final CheckpointSnapshots checkpoints;
+  private final RequestDispatcher dispatcher;
   private final RemoteLeader remoteLeader;
 
   private final int groupId;
@@ -100,6 +88,7 @@ public final class Replica implements PendingCheckpoint.Source {
             host.getRoleRecordCheck(),
             health::isReadable,
             this::findStopReason);
+    dispatcher = new RequestDispatcher(context, log, writePath, readPath, checkpoints);
     snapshotSender =
         new SnapshotSender(context, raft, log, host.getSnapshotSlots(), members.getDamaged());
     snapshotFetcher = SnapshotFetcher.forFollower(context, raft, log, host::requestCheckpoint);
@@ -121,22 +110,7 @@ public final class Replica implements PendingCheckpoint.Source {
       log.applyCommitted();
     }
     updateLeadership();
-    switch (request) {
-      case WriteRequest write -> writePath.handleWrite(write, responder, context.getNanoTime());
-      case CheckpointRequest checkpoint -> writePath.handleCheckpoint(checkpoint, responder);
-      case TimeRepairRequest _ ->
-          writePath.handleRepair(responder, repair -> repair.handleStart(responder));
-      case RestoreRowsRequest restore ->
-          writePath.handleRepair(responder, repair -> repair.handleRestore(restore, responder));
-      case ReadRequest read -> readPath.handleRead(read, responder);
-      case CursorRequest cursor -> readPath.handleCursorRead(cursor, responder);
-      case CheckpointRead read -> checkpoints.handleRead(read, responder);
-      case ReplayRequest replay -> writePath.handleReplay(replay, responder);
-      case ReplayCheckRequest check -> readPath.handleReplayCheck(check, responder);
-      case LookupRequest lookup -> readPath.handleLookup(lookup, responder);
-      case SalvageRequest salvage -> SalvageRead.handleRequest(context, log, salvage, responder);
-      case CutStateRequest cut -> readPath.handleCutStateRead(cut.pageIndex(), responder);
-    }
+    dispatcher.dispatchRequest(request, responder);
     requestFlush();
   }
 
