@@ -5,7 +5,7 @@
 At full size, the balancer copied 49 replicas at the peak, for keys that were hot for three minutes. A real replica has 29 GB, and
 takes 8 minutes at the default snapshot rate.
 
-A leader costs about three times the CPU of a Standby's replica, so moving the leaderships gives most of the gain, and they now move after one
+An Active server uses about three times the CPU of a Standby server with the same replicas, so moving the leaderships gives most of the gain, and they now move after one
 measurement of 30 s. Replicas move only after an hour in which every measurement was hot. The controller keeps that time in memory,
 so a new controller starts the hour again, which errs towards not copying.
 

@@ -64,7 +64,7 @@ abstract class HedgedRequest {
     hedgeRoute
         .connection()
         .send(
-            hedgeRoute.relayed() ? new RelayRequest(true, request) : request,
+            new RelayRequest(true, !hedgeRoute.relayed(), request),
             response -> {
               onResponse.accept(response);
               if (!(response instanceof Failure)) {

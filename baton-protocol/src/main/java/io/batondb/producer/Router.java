@@ -307,7 +307,7 @@ public final class Router {
         .connection()
         .send(
             route.relayed() && isRelayable(request)
-                ? new RelayRequest(false, (RelayRequest.Relayable) request)
+                ? new RelayRequest(false, false, (RelayRequest.Relayable) request)
                 : request,
             response -> {
               if (response instanceof Failure failure && failure.code() == ErrorCode.NOT_LEADER) {

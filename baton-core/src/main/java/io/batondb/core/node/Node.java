@@ -225,9 +225,11 @@ public final class Node implements ConnectionListener {
 
   /** A server that has no other leader to forward to treats the request as a direct one. */
   private void relayRequest(Connection connection, long requestId, RelayRequest relayed) {
-    subscriptions.watchRoute(connection, relayed.request());
+    if (!relayed.direct()) {
+      subscriptions.watchRoute(connection, relayed.request());
+    }
     int leaderId = subscriptions.getLeaderFeed().getLeaderId(relayed.request().partition());
-    if (running != null && running.getRelay().canReach(leaderId)) {
+    if (!relayed.direct() && running != null && running.getRelay().canReach(leaderId)) {
       running
           .getRelay()
           .forwardRequest(
@@ -235,7 +237,8 @@ public final class Node implements ConnectionListener {
     } else {
       handleRequest(
           relayed.request(),
-          createResponder(connection, new Envelope(requestId, relayed.request())));
+          createResponder(
+              connection, new Envelope(requestId, relayed.hedged() ? relayed : relayed.request())));
     }
   }
 

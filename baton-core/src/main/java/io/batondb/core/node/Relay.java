@@ -16,7 +16,7 @@ import java.util.function.LongPredicate;
 
 /**
  * Forwards requests to their leaders for clients whose own connection is late or not open yet. Each
- * request is forwarded once, as a plain request, so it cannot loop and a refusal means no effect.
+ * request is forwarded once, as a direct request, so it cannot loop and a refusal means no effect.
  */
 final class Relay {
   /** What a request costs beyond its rows. */
@@ -72,7 +72,7 @@ final class Relay {
     addBytes(leaderId, byteCount);
     connections.sendRequest(
         leaderId,
-        relayed.request(),
+        relayed.hedged() ? new RelayRequest(true, true, relayed.request()) : relayed.request(),
         response -> {
           addBytes(leaderId, -byteCount);
           // No server of a cluster that a failover has replaced sends an acknowledgement.

@@ -43,8 +43,8 @@ final class AccessRulesTest {
             createWrite(ProducerId.forInboundLink("third", 0, 1, 1)));
 
     assertThat(
-            requests.map(
-                request -> AccessRules.getRequiredPermission(new RelayRequest(false, request))))
+            requests.map(request ->
+                AccessRules.getRequiredPermission(new RelayRequest(false, false, request))))
         .containsExactly(Permission.READ, Permission.WRITE, Permission.LOAD);
   }
 

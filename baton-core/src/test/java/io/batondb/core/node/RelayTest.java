@@ -68,7 +68,9 @@ class RelayTest {
 
   private void forwardRequest(boolean hedged, RelayRequest.Relayable request) {
     relay.forwardRequest(
-        new RelayRequest(hedged, request), LEADER.id(), new Responder(responses::add, () -> null));
+        new RelayRequest(hedged, false, request),
+        LEADER.id(),
+        new Responder(responses::add, () -> null));
   }
 
   private void respondToLastRequest(Message response) {

@@ -4,9 +4,12 @@ package io.batondb.protocol.message;
  * Asks a replica to forward {@code request} to the partition's leader, and to return the leader's
  * response. It needs the permission of {@code request}.
  *
- * @param hedged whether another attempt is in flight, so that a busy server may refuse this one
+ * @param hedged whether another attempt is in flight, so that a busy server may refuse this one,
+ *     and the metrics do not count it
+ * @param direct whether the receiver is taken for the leader, and so must not forward the request
  */
-public record RelayRequest(boolean hedged, Relayable request) implements DataRequest {
+public record RelayRequest(boolean hedged, boolean direct, Relayable request)
+    implements DataRequest {
   /** A request that is safe to duplicate, and that depends on no state of its connection. */
   public sealed interface Relayable extends PartitionRequest
       permits WriteRequest, ReadRequest, CursorRequest {

@@ -16,7 +16,7 @@ final class RelayFormat {
   private RelayFormat() {}
 
   static void writeRequest(RelayRequest relayed, ByteBuf buffer) {
-    buffer.writeBoolean(relayed.hedged());
+    buffer.writeBoolean(relayed.hedged()).writeBoolean(relayed.direct());
     if (relayed.request() instanceof WriteRequest write) {
       PartitionFormats.writeWriteRequest(write, buffer.writeByte(WRITE_KIND));
     } else if (relayed.request() instanceof ReadRequest read) {
@@ -29,9 +29,11 @@ final class RelayFormat {
 
   static RelayRequest readRequest(ByteBuf buffer) {
     boolean hedged = buffer.readBoolean();
+    boolean direct = buffer.readBoolean();
     int kind = buffer.readByte();
     return new RelayRequest(
         hedged,
+        direct,
         switch (kind) {
           case WRITE_KIND -> PartitionFormats.readWriteRequest(buffer);
           case READ_KIND -> PartitionFormats.readReadRequest(buffer);

@@ -101,7 +101,7 @@ class HedgeScenarioTest {
     simulation
         .getNetwork()
         .addObserver((_, _, message) -> {
-          if (message instanceof Envelope(_, RelayRequest(_, WriteRequest write))) {
+          if (message instanceof Envelope(_, RelayRequest(_, _, WriteRequest write))) {
             hedgedKinds.add(write.batch().producer().kind());
           }
         });

@@ -63,7 +63,7 @@ class SecondLossScenarioTest {
     var pair = simulation.getPair();
     Scheduler.Cancellable lag = failOverWithTail(simulation);
     Scenario.writeKeys(simulation, RowKey.listKeys(), ClientWorkload::put);
-    var unused = simulation.getOperator().startRejoin(false);
+    var _ = simulation.getOperator().startRejoin(false);
     simulation.runFor(SETTLE_TIME);
     pair.getServers(WEST).forEach(SimulatedServer::kill);
     simulation.runFor(Duration.ofSeconds(20));
