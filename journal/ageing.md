@@ -43,11 +43,15 @@ through their idle sessions. The first version reported one value for ever: ZooK
 RocksDB's binding kept the handle of every dropped column family, 59 per cycle. Its own method of removal also deletes the files, and
 would need a lock that a flush waits for, so closed handles are removed from its list by reflection.
 
-The run in [the manual](../docs/limits.md#long-runs) is of commit `2a03228`, before these fixes. Its native memory rose from 367 to 536 MiB,
+The first run was of commit `2a03228`, before these fixes. Its native memory rose from 367 to 536 MiB,
 ever more slowly. `jcmd System.native_heap_info` showed 188 to 195 MiB allocated from minute 45 to 65, beside about 400 MiB of free chunks in
 136 arenas. `-XX:TrimNativeHeapInterval=60000` gave 297 MiB in place of 367 after one cycle of a later build, but each trim took 8 to 51 ms and
 locks the arenas. With an interval of 30 s, which is now the default, a second run had 396 MiB at minute 18 and 408 at minute 55. Its 672 trims
 took 12 ms in the median and at most 75 ms, on a thread of their own. Their effect on write latency was not measured. `MALLOC_ARENA_MAX` was not tried.
 
-The run was meant to pass the client cursors' retention of one hour, and 68 minutes were too few: an expired cursor is only marked, and its block
+The first run was meant to pass the client cursors' retention of one hour, and 68 minutes were too few: an expired cursor is only marked, and its block
 is rewritten once it is sparse.
+
+The second run, of `2d0e568`, is in [the manual](../docs/limits.md#long-runs). Its cursors were level from minute 65. By then the largest live heap had
+doubled to about 90 MiB, of which 72 were byte arrays, and it stayed there. The machine was overloaded at that time, so a buffer that keeps its
+peak size is the first suspect. No heap dump was taken.
