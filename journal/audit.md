@@ -421,22 +421,24 @@ would throw on every replica, after each restart too. No client of this project 
 | --- | --- |
 | An early commit is missing from a read on the role store's leader | No code uses ZooKeeper's `sync`, which would now miss it. Each read that must be current follows a transaction, and so does each new session's first read. |
 | An early commit is lost in an election or a resynchronization | Every quorum has one of the two logs, a follower stops committing before it votes, and the leader synchronizes no follower before it has applied what it announced. |
-| A lease of 3.4 s ends when the Standby's site, with the role store's leader, is lost | Measured on real processes with TLS, at a load average of 48 to 123: in 6 isolations and 2 cut links, the longest wait of a write was 15 to 89 ms. The slack is 1.6 s less than before. |
 | A takeover ends a leadership that a read relies on | Strong reads use ReadIndex, and no leader lease. |
 | A held read misses a write of the new epoch | Its ReadIndex follows its arrival, and it is answered only after the activation. |
 | A relay lends its permissions, or hides a schema change | It requires the permission of the inner request, and refuses rows whose catalog it lacks. |
 | A hedge is applied after its write was refused | It counts as in flight, so the failure is `OUTCOME_UNKNOWN`, and the producer id is kept. |
 | A client starts between a time repair's append and its apply | The leader appends nothing until then. |
 
+The auditor's trial of the lease of 3.4 s was too weak. With one writer on one machine, no write waited over 89 ms in 8 cuts of the Standby's site or link,
+with the role store's leader there. Under load on separate machines [that lease ended](leases-and-failover.md#a-shorter-lease-lost), so it is 5 s again.
+
 Two limits were found by reading only. `salvage` can return a row that a rewind had removed, if the damage prevented the flush of that removal.
-A skip needs no open load, and one with a hash can make its cursor take 10 MB.
+A skip needs no open load, and two with hashes can make a cursor take 10 MB.
 
 ### Changed tests
 
 | change | result |
 | --- | --- |
 | `SlowServerScenarioTest#equallySlow*` allowed any move for 25 s, with other duty cycles | Weakened without need. The original passes, and is restored. |
-| `LossCheck` accepted any committed row from a row store | Too weak. Such a row must now be above the cut of an incomplete report. Random runs still do not require these rows. |
+| `LossCheck` accepted any committed row from a row store | Too weak. Such a row must now be above the cut, and a complete export must have replaced it. Random runs still do not require these rows. |
 | `FenceScenarioTest#leaderWithoutTheNewRoleRecord*` blocks the server instead of pausing it, and waits 400 ms | As strict: the assertions are the same, and `drop-log-fence` fails 3 of 3 seeds. |
 | `StreamCheck` accepts a skipped load row without a position | Follows the design. The row must have been committed once, and be covered by a replayed or later row. |
 | `Simulation` has fewer checks after a fork's backfill | Weaker for the whole run, but only if a fork has lost rows that both clusters had. That still fails after a plain failover. |
@@ -445,3 +447,22 @@ A skip needs no open load, and one with a hash can make its cursor take 10 MB.
 | `ThrottleScenarioTest`, `BulkThrottleTest`, `RecordCompressionTest`, `LossRetirementScenarioTest` | They follow the minimum share, the new threshold and the placeholder report. |
 | `MemoryBoundsTest`, `SwitchoverScenarioTest` (the relays are cut too), `PauseScenarioTest`, the narrowed exemptions | As strict or stricter. |
 | `SimulatedConnection` counts a resumed peer's keepalives; new faults in `RandomizedRaftTest` and `CatalogAccidents` | No check is relaxed. |
+
+### Runs
+
+Real processes had default settings and TLS, with 6,000 rows/s offered, beside the test suite on 32 cores. The run passed on its first attempt.
+
+| run | commit | writes | reads | result |
+| --- | --- | --- | --- | --- |
+| 150 and 900 seeds of all accidents from 16,000,000 and 16,001,000 | `ccd08d7` | 1,602,070 | 1,772,979 | no failure |
+| 900 seeds from 16,005,000 | `857062f` | 1,413,747 | 1,574,934 | 16005832 failed |
+| 800 seeds from 16,010,000 | `9a66a42` | 1,160,878 | 1,301,043 | 16010001 failed |
+| 400 seeds each from 16,011,000 and 16,012,000 | `084cd4f` | 1,193,069 | 1,339,044 | no failure |
+| random faults for 4 min 3 s, seed 160109, 9 rounds | `084cd4f` | 1,176,675 | 104,317 | 2 failovers; all 6,636 lost receipts were exported |
+
+Both failures were wrong checks. Each seed passes the corrected check on its own commit. The auditor wrote both corrections.
+
+| seed | cause | correction |
+| --- | --- | --- |
+| 16005832 | The auditor's new check forbade stored rows in a complete export. A first attempt had exported some, and a later one had replaced them from a log. | It requires that replacement. |
+| 16010001 | A recovery lost inbound rows only in exempt partitions. Their exemption hid the loss, so the check refused the link's backfill of the remaining partition. Every key had its last version. | The loss is evaluated before the exemption. |

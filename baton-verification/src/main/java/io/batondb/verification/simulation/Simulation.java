@@ -235,6 +235,8 @@ public final class Simulation {
         PROGRESS_TIMEOUT,
         CONVERGENCE_POLL_INTERVAL);
     events.runFor(Convergence.computeInboundDelay(thirdRows, pair, getNetwork().getMachines()));
+    // A loss in an exempt partition makes the link backfill the other partitions too.
+    boolean mayBackfill = lossCheck.coversReleasedRows();
     Set<Integer> exemptPartitions = overreportedLosses.findPartitions();
     if (!exemptPartitions.isEmpty()) {
       verifyAndExcludePartitions(exemptPartitions);
@@ -243,8 +245,7 @@ public final class Simulation {
         "the inbound link had caught up",
         () ->
             hasInboundLinkCaughtUp()
-                || (lossCheck.coversReleasedRows()
-                    && Convergence.hasBackfilledRows(thirdRows, pairRows)),
+                || (mayBackfill && Convergence.hasBackfilledRows(thirdRows, pairRows)),
         PROGRESS_TIMEOUT,
         CONVERGENCE_POLL_INTERVAL);
     boolean backfilled = !hasInboundLinkCaughtUp();
