@@ -450,7 +450,8 @@ A skip needs no open load, and two with hashes can make a cursor take 10 MB.
 
 ### Runs
 
-Real processes had default settings and TLS, with 6,000 rows/s offered, beside the test suite on 32 cores. The run passed on its first attempt.
+Real processes had default settings and TLS, with 6,000 rows/s offered, on 32 shared cores. Both runs passed on their first attempt.
+The second followed a change to hedged requests.
 
 | run | commit | writes | reads | result |
 | --- | --- | --- | --- | --- |
@@ -459,6 +460,8 @@ Real processes had default settings and TLS, with 6,000 rows/s offered, beside t
 | 800 seeds from 16,010,000 | `9a66a42` | 1,160,878 | 1,301,043 | 16010001 failed |
 | 400 seeds each from 16,011,000 and 16,012,000 | `084cd4f` | 1,193,069 | 1,339,044 | no failure |
 | random faults for 4 min 3 s, seed 160109, 9 rounds | `084cd4f` | 1,176,675 | 104,317 | 2 failovers; all 6,636 lost receipts were exported |
+| 600 seeds from 16,013,000 | `c9cf518` | 894,243 | 996,972 | no failure |
+| random faults for 4 min 14 s, seed 160110, 13 rounds | `c9cf518` | 1,248,267 | 114,237 | 4 failovers; all 6,083 lost receipts were exported |
 
 Both failures were wrong checks. Each seed passes the corrected check on its own commit. The auditor wrote both corrections.
 
