@@ -35,3 +35,17 @@ has its listener on only in ba0e3f5.
 At twice that load the machine is saturated. 4a102f6 waited 8.9, 2.3 and 2.4 s at 61.3, 56.3 and 53.3 µs per row, and 6d5773f,
 which lacks the write stages, 5.1, 2.1 and 1.7 s at 55.7, 52.8 and 51.9 µs. The host withheld more CPU from the former, so
 this shows no gain.
+
+## With the speed work
+
+`97fd222` adds the early commit, commit rounds, failure detection and hedging. The method is the same, and no write was lost or failed.
+
+| | 4a102f6 | `97fd222` |
+| --- | --- | --- |
+| longest wait in the first switchover, ms | 469, 382, 438 | 441, 312, 433 |
+| in the second | 442, 344, 354 | 361, 339, 366 |
+| in the other eight | 387, 474, 339 | 344, 283, 289 |
+| shortest of the ten | 293, 269, 265 | 233, 200, 243 |
+| server CPU per row, µs | 78.2, 78.3, 77.3 | 69.6, 65.0, 71.5 |
+
+The first switchover in each direction is now the worst in every run, so cold code is the next thing to remove.
