@@ -44,7 +44,8 @@ public record ControllerElection(ServerInfo self, RoleStore roleStore, PeerNetwo
         .filter(ControllerElection::mayBeController)
         .sorted(
             Comparator.comparing(this::isImpaired).thenComparingInt(peer -> peer.getServer().id()))
-        .limit(CANDIDATE_COUNT)
+        .limit(
+            isCandidate() && !peers.isImpaired(self.id()) ? CANDIDATE_COUNT - 1 : CANDIDATE_COUNT)
         .forEach(peer -> peer.send(Lane.CONTROL, message));
   }
 
