@@ -133,7 +133,7 @@ With both changes, the slice's longest wait during the return and the `rejoin` w
 
 ## The slice, and the tunnel's limit
 
-[docs/sizing.md](../docs/sizing.md#one-slice-of-the-full-load) has the figures. Three servers with 4,000 clients have as many
+[slice-runs.md](slice-runs.md#earlier-runs-without-tls) has the figures. Three servers with 4,000 clients have as many
 client connections to each server as 40, and the same rate on each connection.
 
 - **Wrong guess: more peers need more packets.** The control needs 57,000 packets/s per server at both sizes. What grows is the
