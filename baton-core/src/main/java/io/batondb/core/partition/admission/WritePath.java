@@ -255,6 +255,10 @@ public final class WritePath {
         && tail.appendControl(StreamRecord.Type.HEARTBEAT, context.getView().getRoles().epoch());
   }
 
+  public void releaseIdleMemory() {
+    writeTimer.releaseIfIdle();
+  }
+
   /** See {@link Admission#admitHorizon}. */
   public void appendHorizon(long replicatedPosition) {
     if (tail != null) {

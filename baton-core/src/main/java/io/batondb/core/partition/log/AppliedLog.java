@@ -476,6 +476,7 @@ public final class AppliedLog {
 
   /** See {@link Reclaimer#reclaimSpace}. */
   public void reclaimSpace() {
+    keyspaces.pruneCopiedTables(state.getTableIds());
     reclaimer.reclaimSpace(keyspaces.getLive());
   }
 }

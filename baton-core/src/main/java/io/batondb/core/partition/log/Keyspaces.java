@@ -178,6 +178,13 @@ public final class Keyspaces {
     }
   }
 
+  /** Keeps the tables during a rewind, which ends by installing a state that may lack them. */
+  void pruneCopiedTables(Set<Integer> streamTables) {
+    if (copiedPosition != Long.MAX_VALUE) {
+      copiedTables.removeAll(streamTables);
+    }
+  }
+
   void installStaged() {
     copiedTables = Objects.requireNonNull(stagedTables, "no keyspace is being staged");
     advanceGeneration(1, null);

@@ -302,6 +302,7 @@ public final class Replica implements PendingCheckpoint.Source {
       writePath.appendHorizon(leadership.getDeliveredPosition());
     }
     log.reclaimSpace();
+    writePath.releaseIdleMemory();
   }
 
   /** A leader that applies nothing takes any successor; another one still serves writes. */

@@ -84,6 +84,13 @@ public final class WriteTimer {
     tailOffset += SLOT_LENGTH;
   }
 
+  /** Frees the queue if no write is pending. */
+  public void releaseIfIdle() {
+    if (tailOffset == 0 && slots.length > 0) {
+      slots = new long[0];
+    }
+  }
+
   /** Moves the queue to the start of an array that it fills at most by half. */
   private void compactSlots() {
     int length = tailOffset - headOffset;
