@@ -4,12 +4,14 @@ import io.batondb.raft.RaftMessage.VoteKind;
 import io.batondb.raft.RaftMessage.VoteRequest;
 import io.batondb.raft.RaftMessage.VoteResponse;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 
 /** The state of a candidate in one round of pre-votes or votes. */
 final class Election {
   private final RaftContext context;
   private final Membership membership;
+  private final List<Long> tieBreakingQuorum;
   private final VoteRequest request;
   private final Set<Long> grantingVoters = new HashSet<>();
   private boolean requestsDue = true;
@@ -19,6 +21,7 @@ final class Election {
     this.context = context;
     this.membership = membership;
     this.request = request;
+    tieBreakingQuorum = context.findTieBreakingQuorum(membership);
     requestNanos = context.getNanos();
     recordGrant(context.selfId);
   }
@@ -43,7 +46,8 @@ final class Election {
   }
 
   boolean isWon() {
-    return grantingVoters.size() >= membership.getQuorumSize();
+    return grantingVoters.size() >= membership.getQuorumSize()
+        || (!tieBreakingQuorum.isEmpty() && grantingVoters.containsAll(tieBreakingQuorum));
   }
 
   /**

@@ -26,6 +26,9 @@ final class Leader {
   /** The voters among {@link #followers}. */
   private List<FollowerProgress> otherVoters = List.of();
 
+  /** See {@link Membership#findTieBreakingQuorum}. */
+  private List<Long> tieBreakingQuorum = List.of();
+
   /** Scratch space for {@link #getQuorumValue}, with one element per voter. */
   private long[] voterValues = new long[0];
 
@@ -80,6 +83,7 @@ final class Leader {
     followers = nextFollowers;
     otherVoters = followers.stream().filter(progress -> next.isVoter(progress.memberId)).toList();
     voterValues = new long[next.voters().size()];
+    tieBreakingQuorum = context.findTieBreakingQuorum(next);
   }
 
   private @Nullable FollowerProgress findProgress(long memberId) {
@@ -107,7 +111,17 @@ final class Leader {
               : ownValue;
     }
     Arrays.sort(voterValues);
-    return voterValues[voterValues.length - membership.getQuorumSize()];
+    long majorityValue = voterValues[voterValues.length - membership.getQuorumSize()];
+    if (tieBreakingQuorum.isEmpty()) {
+      return majorityValue;
+    }
+    long tieBreakingValue = Long.MAX_VALUE;
+    for (long memberId : tieBreakingQuorum) {
+      FollowerProgress progress = findProgress(memberId);
+      tieBreakingValue =
+          Math.min(tieBreakingValue, progress == null ? ownValue : getValue.applyAsLong(progress));
+    }
+    return Math.max(majorityValue, tieBreakingValue);
   }
 
   void handleAcceptance(long memberId, AppendAccepted accepted) {

@@ -2,7 +2,9 @@ package io.batondb.raft;
 
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.function.LongUnaryOperator;
 import java.util.stream.Stream;
 
 /**
@@ -69,6 +71,22 @@ public record Membership(List<Long> voters, List<Long> learners) {
 
   int getQuorumSize() {
     return voters.size() / 2 + 1;
+  }
+
+  /**
+   * If one server has two of four voters, returns the other two, which are a quorum besides every
+   * majority. Otherwise the result is empty.
+   *
+   * <p>These two intersect every majority of the four, and every majority of the three that remain
+   * without one of that server's voters. The host must make no other change of the voters next.
+   */
+  List<Long> findTieBreakingQuorum(LongUnaryOperator getServerId) {
+    List<Long> serverIds = voters.stream().map(getServerId::applyAsLong).toList();
+    List<Long> soleVoters =
+        voters.stream()
+            .filter(id -> Collections.frequency(serverIds, getServerId.applyAsLong(id)) == 1)
+            .toList();
+    return voters.size() == 4 && soleVoters.size() == 2 ? soleVoters : List.of();
   }
 
   /**

@@ -1,5 +1,6 @@
 package io.batondb.raft;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The identity, settings, clock and outputs that the parts of one node share. */
@@ -42,6 +43,11 @@ final class RaftContext {
 
   long drawElectionTimeoutNanos() {
     return host.getRandom().nextLong(minElectionNanos, maxElectionNanos);
+  }
+
+  /** See {@link Membership#findTieBreakingQuorum}. */
+  List<Long> findTieBreakingQuorum(Membership membership) {
+    return membership.findTieBreakingQuorum(host::getServerId);
   }
 
   long drawNonce() {

@@ -13,6 +13,11 @@ public interface RaftHost {
 
   RandomGenerator getRandom();
 
+  /** Returns the server of {@code memberId}. A server runs one member of a group at a time. */
+  default long getServerId(long memberId) {
+    return memberId;
+  }
+
   /** Sends {@code message}, which may be lost, duplicated, delayed or reordered. */
   void sendMessage(long toMemberId, RaftMessage message);
 

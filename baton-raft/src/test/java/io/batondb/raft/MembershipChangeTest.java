@@ -137,4 +137,40 @@ final class MembershipChangeTest {
         new LogEntry(previous.index() + 1, 1, LogEntry.Type.MEMBERSHIP, membership.encode());
     return new AppendRequest(1, 1, previous, 0, 0, false, List.of(entry));
   }
+
+  @Test
+  void twoServersElectAndCommitWithoutAServerThatHasTwoOfFourVoters() {
+    var node = new ScriptedNode(THREE_VOTERS.withVoter(103));
+    campaignWithVoteOf(node, 2);
+    assertThat(node.raft.isLeader()).isTrue();
+    AppendRequest append = node.takeOnlyAppendTo(2);
+    node.syncDisk();
+    node.acknowledge(103, append);
+    assertThat(node.raft.getCommitIndex()).isZero();
+    node.acknowledge(2, append);
+
+    node.takeMessages();
+    node.proposeEntries(1);
+    node.acknowledge(2, node.takeOnlyAppendTo(2));
+    assertThat(node.raft.getCommitIndex()).isEqualTo(1);
+    node.syncDisk();
+    assertThat(node.raft.getCommitIndex()).isEqualTo(2);
+  }
+
+  /** Members 2 and 3 may have elected a leader of this term under the previous membership. */
+  @Test
+  void oneOfAServersTwoVotersElectsNoLeader() {
+    var node = new ScriptedNode(THREE_VOTERS.withVoter(103));
+    campaignWithVoteOf(node, 103);
+    assertThat(node.raft.isLeader()).isFalse();
+  }
+
+  private static void campaignWithVoteOf(ScriptedNode node, long voterId) {
+    node.raft.campaign();
+    node.flush();
+    node.receive(voterId, new VoteResponse(1, true, true));
+    node.syncDisk();
+    node.takeMessages();
+    node.receive(voterId, new VoteResponse(1, false, true));
+  }
 }

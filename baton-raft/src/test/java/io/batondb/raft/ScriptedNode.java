@@ -198,6 +198,12 @@ final class ScriptedNode implements RaftHost {
     return random;
   }
 
+  /** Members 3 and 103 are on one server. */
+  @Override
+  public long getServerId(long memberId) {
+    return memberId % 100;
+  }
+
   @Override
   public void sendMessage(long toMemberId, RaftMessage message) {
     outbox.add(new Sent(toMemberId, message));

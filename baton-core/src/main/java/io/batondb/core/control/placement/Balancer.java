@@ -5,6 +5,7 @@ import io.batondb.core.control.metadata.Documents;
 import io.batondb.core.control.port.RoleStore;
 import io.batondb.core.control.status.StatusCollector;
 import io.batondb.core.control.topology.MovePlanner;
+import io.batondb.core.control.topology.Placement;
 import io.batondb.core.message.PartitionRecovery;
 import io.batondb.protocol.Message;
 import io.batondb.protocol.cluster.PairStatus;
@@ -115,12 +116,29 @@ public final class Balancer {
                 .filter(usable -> !serverIds.contains(usable))
                 .max(Comparator.comparing(usable -> getZone(usable).equals(getZone(serverId))))
                 .orElse(serverId));
+    resizeGrantors(serverIds, usableIds);
     var replacement = new RoleRecord.Grantors(context.getCluster(), List.copyOf(serverIds));
     if (!replacement.equals(current)) {
       next.remove(replacement);
       next.add(replacement);
     }
     return next;
+  }
+
+  /** Gives a cluster that has grown or shrunk as many grantors as a partition has replicas. */
+  private void resizeGrantors(List<Integer> serverIds, List<Integer> usableIds) {
+    Topology topology = context.metadata().getTopology();
+    int grantorCount = Placement.getReplicaCount(topology, context.getCluster());
+    for (Integer drainingId : topology.drainingServerIds()) {
+      if (serverIds.size() > grantorCount) {
+        serverIds.remove(/* element */ drainingId);
+      }
+    }
+    for (int usableId : usableIds) {
+      if (serverIds.size() < grantorCount && !serverIds.contains(usableId)) {
+        serverIds.add(usableId);
+      }
+    }
   }
 
   private String getZone(int serverId) {

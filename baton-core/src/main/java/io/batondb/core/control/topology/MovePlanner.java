@@ -18,20 +18,24 @@ import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /**
  * Plans the next few changes of one cluster's placement. In order, it empties the servers that must
- * be vacated, spreads each partition over zones, separates persistently hot partitions, and evens
- * out the replicas and then the leaders.
+ * be vacated, spreads each partition over zones, adds missing replicas, separates persistently hot
+ * partitions, and evens out the replicas and then the leaders.
  */
 public final class MovePlanner {
   /** Bounds the rate of a rebalance: each new replica is a snapshot or a replay of the log. */
   private static final int MAX_MOVES_PER_TARGET = 2;
 
+  /** The source of a replica that replaces none. No server has this id. */
+  private static final int NO_SOURCE = 0;
+
   private final List<List<Integer>> placement;
   private final Map<Integer, ServerInfo> serversById;
   private final Conditions conditions;
+  private final int replicaCount;
+  private final List<Integer> drainingServerIds;
   private final Set<Integer> movingPartitions;
   private final Map<Integer, Integer> moveCountsByTarget = new HashMap<>();
   private final Map<Integer, SortedSet<Integer>> partitionsByServer = new HashMap<>();
@@ -55,6 +59,8 @@ public final class MovePlanner {
 
   private MovePlanner(Topology topology, String cluster, Conditions conditions) {
     this.conditions = conditions;
+    replicaCount = Placement.getReplicaCount(topology, cluster);
+    drainingServerIds = topology.drainingServerIds();
     placement = topology.getPlacement(cluster).stream().<List<Integer>>map(ArrayList::new).toList();
     serversById =
         topology.getServers(cluster).stream()
@@ -80,6 +86,7 @@ public final class MovePlanner {
       Topology topology, String cluster, Conditions conditions) {
     var planner = new MovePlanner(topology, cluster, conditions);
     planner.repairPartitions();
+    planner.addMissingReplicas();
     planner.spreadReplicas(
         conditions.persistentlyHotPartitions()::contains,
         conditions.persistentlyHotPartitions()::contains);
@@ -101,15 +108,27 @@ public final class MovePlanner {
                     .joiningServerIds()
                     .getOrDefault(partition, List.of())
                     .contains(source);
-        if ((vacated || isZoneShared(partition, source, source))
-            && (abandonsMove || !movingPartitions.contains(partition))) {
-          findTargets(partition)
+        if (movingPartitions.contains(partition) && !abandonsMove) {
+          continue;
+        }
+        if (drainingServerIds.contains(source) && placement.get(partition).size() > replicaCount) {
+          removeReplica(partition, source);
+        } else if (vacated || isZoneShared(partition, source, source)) {
+          findTarget(partition, source)
               .filter(target -> vacated || !isZoneShared(partition, source, target))
-              .min(
-                  Comparator.comparing((Integer target) -> isZoneShared(partition, source, target))
-                      .thenComparingInt(target -> getPartitions(target).size()))
-              .filter(this::hasCapacity)
               .ifPresent(target -> moveReplica(partition, source, target));
+        }
+      }
+    }
+  }
+
+  /** A partition gets its missing replicas together, because two voters tolerate no failure. */
+  private void addMissingReplicas() {
+    for (int index = 0; index < placement.size(); index++) {
+      int partition = index;
+      if (!movingPartitions.contains(partition)) {
+        for (int count = placement.get(partition).size(); count < replicaCount; count++) {
+          findTarget(partition, NO_SOURCE).ifPresent(target -> addReplica(partition, target));
         }
       }
     }
@@ -181,9 +200,18 @@ public final class MovePlanner {
         .toList();
   }
 
-  private Stream<Integer> findTargets(int partition) {
+  /**
+   * Returns the server with the fewest replicas among those that can receive one now, so that a
+   * stalled target blocks only its own moves. A busy server in an unused zone is waited for.
+   */
+  private Optional<Integer> findTarget(int partition, int source) {
     return conditions.usableServerIds().stream()
-        .filter(target -> !placement.get(partition).contains(target));
+        .filter(target -> !placement.get(partition).contains(target))
+        .min(
+            Comparator.comparing((Integer target) -> isZoneShared(partition, source, target))
+                .thenComparing(target -> !hasCapacity(target))
+                .thenComparingInt(target -> getPartitions(target).size()))
+        .filter(this::hasCapacity);
   }
 
   private boolean isHealthy(int partition) {
@@ -215,11 +243,20 @@ public final class MovePlanner {
     return partitionsByServer.computeIfAbsent(serverId, _ -> new TreeSet<>());
   }
 
-  /** The new replica goes last, so the leadership passes to one that has the data. */
   private void moveReplica(int partition, int source, int target) {
+    removeReplica(partition, source);
+    addReplica(partition, target);
+  }
+
+  private void removeReplica(int partition, int source) {
     placement.get(partition).remove(Integer.valueOf(source));
-    placement.get(partition).add(target);
     getPartitions(source).remove(partition);
+    movingPartitions.add(partition);
+  }
+
+  /** The new replica goes last, so the leadership passes to one that has the data. */
+  private void addReplica(int partition, int target) {
+    placement.get(partition).add(target);
     getPartitions(target).add(partition);
     movingPartitions.add(partition);
     moveCountsByTarget.merge(target, 1, Integer::sum);

@@ -14,6 +14,7 @@ import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Chooses the servers that hold each partition's replicas. */
 public final class Placement {
@@ -53,6 +54,27 @@ public final class Placement {
     var balanced = new TreeMap<String, List<List<Integer>>>();
     placement.keySet().forEach(cluster -> balanced.put(cluster, balancePlacement(ring, cluster)));
     return new Topology(pairId, 1, partitionCount, ring.servers(), balanced);
+  }
+
+  /**
+   * Returns how many replicas each partition of {@code cluster} should have, which is also its
+   * number of grantors. A dead server counts until it is drained.
+   */
+  public static int getReplicaCount(Topology topology, String cluster) {
+    return (int)
+        topology.getServers(cluster).stream()
+            .filter(server -> !topology.drainingServerIds().contains(server.id()))
+            .limit(REPLICA_COUNT)
+            .count();
+  }
+
+  /** Returns the replica count with which {@code cluster} began, below which no drain takes it. */
+  static int getMinReplicaCount(Topology topology, String cluster) {
+    return Stream.concat(
+            topology.getInitialVoters(cluster).stream(), topology.getPlacement(cluster).stream())
+        .mapToInt(List::size)
+        .min()
+        .orElseThrow();
   }
 
   /** Makes the moves now that the controller would otherwise make later, with data. */

@@ -82,18 +82,15 @@ public final class ServerChanges {
 
   public static Topology drainServer(Topology topology, String name) {
     ServerInfo server = topology.getServer(name);
-    int replicaCount = topology.getReplicas(server.cluster(), 0).size();
-    long remainingCount =
-        topology.getServers(server.cluster()).stream()
-            .filter(other ->
-                other.id() != server.id() && !topology.drainingServerIds().contains(other.id()))
-            .count();
+    Topology next = setDraining(topology, server, true);
+    int replicaCount = Placement.getMinReplicaCount(topology, server.cluster());
+    int remainingCount = Placement.getReplicaCount(next, server.cluster());
     if (remainingCount < replicaCount) {
       throw BatonException.conflict(
           "cluster=%s would have %d servers left for %d replicas of each partition; add a server first",
           server.cluster(), remainingCount, replicaCount);
     }
-    return setDraining(topology, server, true);
+    return next;
   }
 
   /** {@code status} must have been gathered for this request. */

@@ -152,27 +152,38 @@ final class GroupMembers {
     }
   }
 
+  /** A predecessor leaves before its successor is promoted, so that no server gets two votes. */
   private Optional<Membership> findNextMembership() {
     Membership members = raft.getMembership();
+    Optional<Membership> withoutObsoleteMember =
+        members.getMembers().stream()
+            .filter(memberId ->
+                isReplaced(memberId) || !(members.isVoter(memberId) || isPlaced(memberId)))
+            .findFirst()
+            .map(members::withoutMember);
+    if (withoutObsoleteMember.isPresent() || hasServerWithTwoVoters()) {
+      return withoutObsoleteMember;
+    }
     return members.learners().stream()
-        .filter(learner -> !isPlaced(learner))
+        .filter(this::isPromotable)
         .findFirst()
-        .map(members::withoutMember)
-        .or(() ->
-            members.learners().stream()
-                .filter(raft::isCaughtUp)
-                .findFirst()
-                .map(members::withVoter))
+        .map(members::withVoter)
         .or(() ->
             members.voters().stream()
                 .filter(this::isSurplus)
                 .findFirst()
-                .map(members::withoutMember))
-        .or(() ->
-            members.voters().stream()
-                .filter(this::isReplaced)
-                .findFirst()
                 .map(members::withoutMember));
+  }
+
+  /** A log that an earlier release has written can end with such a membership. */
+  private boolean hasServerWithTwoVoters() {
+    List<Integer> serverIds = getVoterServerIds(false);
+    return serverIds.stream().distinct().count() < serverIds.size();
+  }
+
+  private boolean isPromotable(long learnerId) {
+    return raft.isCaughtUp(learnerId)
+        && getVoters(MemberIds.getServerId(learnerId)).findAny().isEmpty();
   }
 
   private boolean isPlaced(long memberId) {
@@ -203,13 +214,18 @@ final class GroupMembers {
   }
 
   /**
-   * A server runs one replica of a partition at a time, so a silent member beside a responding one
-   * is its predecessor.
+   * A server runs one replica of a partition at a time, so a silent member is obsolete once another
+   * member on its server has caught up.
    */
   private boolean isReplaced(long memberId) {
-    return !isCaughtUp(memberId)
+    return memberId != raft.getSelfId()
         && !raft.hasRecentResponse(memberId)
-        && getVoters(MemberIds.getServerId(memberId)).anyMatch(this::isCaughtUp);
+        && getMembers(MemberIds.getServerId(memberId)).anyMatch(raft::isCaughtUp);
+  }
+
+  private Stream<Long> getMembers(int serverId) {
+    return raft.getMembership().getMembers().stream()
+        .filter(memberId -> MemberIds.getServerId(memberId) == serverId);
   }
 
   private boolean isCaughtUp(long memberId) {
@@ -218,8 +234,7 @@ final class GroupMembers {
   }
 
   Stream<Long> getVoters(int serverId) {
-    return raft.getMembership().voters().stream()
-        .filter(memberId -> MemberIds.getServerId(memberId) == serverId);
+    return getMembers(serverId).filter(raft.getMembership()::isVoter);
   }
 
   /** A late request of an earlier replica may displace a learner, which then asks again. */
@@ -294,8 +309,6 @@ final class GroupMembers {
   }
 
   void reportUnreachable(int serverId) {
-    raft.getMembership().getMembers().stream()
-        .filter(memberId -> MemberIds.getServerId(memberId) == serverId)
-        .forEach(raft::reportUnreachable);
+    getMembers(serverId).forEach(raft::reportUnreachable);
   }
 }

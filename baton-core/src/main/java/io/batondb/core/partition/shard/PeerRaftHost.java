@@ -29,6 +29,11 @@ public record PeerRaftHost(
   }
 
   @Override
+  public long getServerId(long otherMemberId) {
+    return MemberIds.getServerId(otherMemberId);
+  }
+
+  @Override
   public void sendMessage(long toMemberId, RaftMessage message) {
     long durableSequence = context.logStore().getDurableSequence();
     var envelope =

@@ -143,4 +143,44 @@ class MovePlannerTest {
 
     assertThat(next).isEqualTo(topology.getPlacement(CLUSTER));
   }
+
+  @Test
+  void singleReplicasThatAreSpreadOverThreeServersGrowToThree() {
+    Topology topology =
+        Placement.createTopology("pair", createServers(1, 3), 4)
+            .withServers(createServers(3, 3), List.of())
+            .withPlacement(CLUSTER, List.of(List.of(2), List.of(3), List.of(1), List.of(1)));
+    var conditions =
+        new MovePlanner.Conditions(List.of(1, 2, 3), Set.of(), Map.of(), Set.of(), Set.of());
+
+    for (int round = 0; round < 2; round++) {
+      topology =
+          topology.withPlacement(CLUSTER, MovePlanner.planPlacement(topology, CLUSTER, conditions));
+    }
+
+    assertThat(topology.getPlacement(CLUSTER))
+        .allSatisfy(replicas -> assertThat(replicas).containsExactlyInAnyOrder(1, 2, 3));
+  }
+
+  @Test
+  void stalledTargetDoesNotBlockTheMovesToOtherServers() {
+    Topology topology =
+        Placement.createTopology("pair", createServers(5, 9), 8)
+            .withPlacement(
+                CLUSTER,
+                IntStream.of(1, 4, 4, 5, 5, 5, 5, 5).mapToObj(id -> List.of(2, 3, id)).toList());
+
+    List<List<Integer>> next =
+        MovePlanner.planPlacement(
+            topology,
+            CLUSTER,
+            new MovePlanner.Conditions(
+                List.of(2, 3, 4, 5),
+                Set.of(1),
+                Map.of(1, List.of(4), 2, List.of(4)),
+                Set.of(),
+                Set.of()));
+
+    assertThat(next.getFirst()).containsExactly(2, 3, 5);
+  }
 }

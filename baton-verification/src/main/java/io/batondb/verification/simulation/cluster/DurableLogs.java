@@ -214,7 +214,7 @@ public final class DurableLogs {
 
   /**
    * Returns whether the voters of {@code group} agree on their membership, and all still have their
-   * logs.
+   * logs. A group that has removed a voter, and has yet to promote its successor, is not intact.
    */
   public boolean isIntact(Group group) {
     if (misconfiguredServers.stream()
@@ -226,6 +226,7 @@ public final class DurableLogs {
         .map(GroupLog::getLastMembership)
         .filter(latest ->
             !latest.voters().isEmpty()
+                && (latest.voters().size() >= 3 || latest.learners().isEmpty())
                 && latest.voters().stream()
                     .map(members::get)
                     .allMatch(member ->

@@ -1,0 +1,145 @@
+package io.batondb.verification.simulation;
+
+import static io.batondb.verification.simulation.cluster.Deployment.EAST;
+import static io.batondb.verification.simulation.cluster.Deployment.WEST;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.batondb.core.message.MemberIds;
+import io.batondb.core.message.PeerMessage;
+import io.batondb.protocol.cluster.PairStatus;
+import io.batondb.protocol.cluster.RoleRecord;
+import io.batondb.protocol.runtime.Scheduler;
+import io.batondb.raft.LogEntry;
+import io.batondb.raft.Membership;
+import io.batondb.raft.RaftMessage;
+import io.batondb.verification.simulation.Scenario.SeededTest;
+import io.batondb.verification.simulation.cluster.DeploymentSettings;
+import io.batondb.verification.simulation.cluster.SimulatedServer;
+import io.batondb.verification.simulation.runtime.EventQueue;
+import io.batondb.verification.simulation.runtime.PathFilter;
+import io.batondb.verification.simulation.storage.DiskImage;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** The voters of partitions while disks are replaced, and servers are added and removed. */
+class MembershipScenarioTest {
+  @SeededTest
+  void serverThatFailsDuringItsPromotionCostsNoQuorum(long seed) {
+    var simulation = new Simulation(seed);
+    Scenario.writeToEveryPartition(simulation);
+    SimulatedServer server = simulation.getPair().getServers(EAST).getLast();
+    long initialMemberId = MemberIds.forInitialVoter(server.getInfo().id(), 1);
+    var outages = new ArrayList<Scheduler.Cancellable>();
+    simulation
+        .getNetwork()
+        .addObserver((_, destination, message) -> {
+          if (outages.isEmpty()
+              && destination.equals(server.getMachine())
+              && message instanceof PeerMessage.RaftEnvelope envelope
+              && envelope.toMemberId() != initialMemberId
+              && promotesRecipient(envelope)) {
+            outages.add(simulation.getNetwork().block(PathFilter.around(destination::equals)));
+          }
+        });
+
+    replaceDisk(server);
+    simulation.runUntil("a promotion was appended", () -> !outages.isEmpty());
+    simulation.runFor(Duration.ofSeconds(2));
+    Scenario.writeToEveryPartition(simulation);
+
+    replaceDisk(server);
+    outages.getFirst().cancel();
+    simulation.finishAndVerify();
+    awaitVotersOn(simulation, EAST, simulation.getPair().getServers(EAST));
+  }
+
+  private static void replaceDisk(SimulatedServer server) {
+    server.kill();
+    server.getDisk().restoreImage(new DiskImage());
+    server.start();
+  }
+
+  private static boolean promotesRecipient(PeerMessage.RaftEnvelope envelope) {
+    return envelope.message() instanceof RaftMessage.AppendRequest request
+        && request.entries().stream()
+            .filter(entry -> entry.type() == LogEntry.Type.MEMBERSHIP)
+            .map(entry -> Membership.readFrom(ByteBuffer.wrap(entry.payload())))
+            .anyMatch(membership -> membership.isVoter(envelope.toMemberId()));
+  }
+
+  @SeededTest
+  void clustersThatGrowToThreeServersSurviveTheLossOfTheirFirstServers(long seed) {
+    Simulation simulation = createSmallPair(seed);
+    for (String cluster : List.of(EAST, WEST)) {
+      while (simulation.getPair().getServers(cluster).size() < 3) {
+        simulation.awaitResult(simulation.getOperator().addServer(cluster));
+      }
+      awaitVotersOn(simulation, cluster, simulation.getPair().getServers(cluster));
+    }
+
+    replaceDisk(simulation.getPair().getServers(EAST).getFirst());
+    Scenario.writeToEveryPartition(simulation);
+    SimulatedServer firstGrantor = simulation.getPair().getServers(WEST).getFirst();
+    firstGrantor.cutPower();
+    simulation.runFor(Duration.ofSeconds(3));
+    Scheduler.Cancellable isolation = Scenario.isolateCluster(simulation, EAST);
+    Scenario.completeFailover(simulation);
+
+    isolation.cancel();
+    firstGrantor.start();
+    Scenario.completeRejoin(simulation, false);
+    simulation.finishAndVerify();
+  }
+
+  @SeededTest
+  void serverOfASmallClusterIsReplacedByAnAdditionAndARemoval(long seed) {
+    Simulation simulation = createSmallPair(seed);
+    simulation.awaitResult(simulation.getOperator().addServer(EAST));
+    List<SimulatedServer> servers = simulation.getPair().getServers(EAST);
+    awaitVotersOn(simulation, EAST, servers);
+
+    simulation.awaitResult(simulation.getOperator().drainServer(servers.getFirst().toString()));
+    awaitVotersOn(simulation, EAST, servers.subList(1, servers.size()));
+    simulation.awaitResult(simulation.getOperator().removeServer(servers.getFirst().toString()));
+
+    Throwable refusal =
+        simulation.awaitResult(
+            simulation
+                .getOperator()
+                .drainServer(servers.getLast().toString())
+                .handle((_, failure) -> failure));
+    assertThat(refusal).hasMessageContaining("add a server first");
+    simulation.finishAndVerify();
+  }
+
+  /** Returns a pair with rows, and with one or two servers in each cluster. */
+  private static Simulation createSmallPair(long seed) {
+    var simulation =
+        new Simulation(
+            new EventQueue(seed),
+            DeploymentSettings.DEFAULT.withServerCount(seed % 2 == 0 ? 2 : 1));
+    Scenario.writeToEveryPartition(simulation);
+    return simulation;
+  }
+
+  /** Runs until exactly {@code servers} vote in every partition, and are the only grantors. */
+  private static void awaitVotersOn(
+      Simulation simulation, String cluster, List<SimulatedServer> servers) {
+    List<Integer> expectedIds = servers.stream().map(server -> server.getInfo().id()).toList();
+    simulation.runUntil(
+        "the voters and grantors were on " + servers,
+        () -> {
+          List<PairStatus.PartitionStatus> partitions =
+              Scenario.getStatus(simulation).getCluster(cluster).partitions();
+          return partitions.size() == simulation.getPair().getPartitionCount()
+              && Stream.concat(
+                      partitions.stream().map(PairStatus.PartitionStatus::voterIds),
+                      simulation.getPair().getRoles().getGrantors(cluster).stream()
+                          .map(RoleRecord.Grantors::serverIds))
+                  .allMatch(serverIds -> serverIds.stream().sorted().toList().equals(expectedIds));
+        });
+  }
+}
