@@ -137,7 +137,8 @@ final class RunningNode {
             shardContext::isAuthoritative);
     shard = new Shard(shardContext, registration, this::handleShardReport);
     diskGuard = new DiskGuard(context, registration, shard);
-    registration.setTimeSource(context::getTimeMillis);
+    registration.setTimeSource(
+        () -> context.clock().isSynchronized() ? context.getTimeMillis() : 0);
     problemSources.add(context.clock());
     problemSources.add(diskGuard);
     observer = new ServerObserver(context, shardContext, shard);

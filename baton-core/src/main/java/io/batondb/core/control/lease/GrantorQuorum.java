@@ -9,11 +9,15 @@ import io.batondb.protocol.cluster.Role;
 import io.batondb.protocol.cluster.RoleRecord;
 import io.batondb.protocol.cluster.ServerInfo;
 import io.batondb.protocol.runtime.Scheduler;
+import java.util.OptionalLong;
 import java.util.function.IntToLongFunction;
 import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
 
 /** Computes what a majority of the grantors has confirmed, from their heartbeats and reports. */
 public final class GrantorQuorum {
+  private static final long UNKNOWN_AGE = -1;
+
   private final ServerInfo self;
   private final Scheduler scheduler;
   private final WaitClock waitClock;
@@ -21,6 +25,8 @@ public final class GrantorQuorum {
   private final PeerNetwork peers;
   private long ageRoleVersion;
   private long ageStartMillis;
+  private long grantAgeStartMillis;
+  private @Nullable RoleRecord followedRoles;
 
   public GrantorQuorum(
       ServerInfo self,
@@ -34,12 +40,14 @@ public final class GrantorQuorum {
     this.metadata = metadata;
     this.peers = peers;
     ageStartMillis = waitClock.getMillis();
+    grantAgeStartMillis = ageStartMillis;
   }
 
   /** The response to a heartbeat of the other cluster may renew a lease there. */
   public void recordHeartbeat(int serverId) {
     if (!peers.getPeer(serverId).getServer().cluster().equals(self.cluster())) {
       ageStartMillis = waitClock.getMillis();
+      grantAgeStartMillis = ageStartMillis;
     }
   }
 
@@ -98,13 +106,27 @@ public final class GrantorQuorum {
     if (roles.version() != ageRoleVersion && !beginsFailover) {
       ageStartMillis = waitClock.getMillis();
     }
+    if (roles.version() != ageRoleVersion && !keepsGrantors(roles)) {
+      grantAgeStartMillis = waitClock.getMillis();
+    }
     ageRoleVersion = roles.version();
+    followedRoles = roles;
+  }
+
+  /** While this cluster is Offline, the other cluster's own grantors renew its leases. */
+  private boolean keepsGrantors(RoleRecord next) {
+    return followedRoles != null
+        && next.version() == followedRoles.version() + 1
+        && followedRoles.getRole(self.cluster()) != Role.OFFLINE
+        && next.getGrantors(self.cluster()).equals(followedRoles.getGrantors(self.cluster()));
   }
 
   public PeerMessage.RemoteHeartbeatAge getRemoteHeartbeatAge() {
     followRoleVersion();
     return new PeerMessage.RemoteHeartbeatAge(
-        ageRoleVersion, waitClock.getMillis() - ageStartMillis);
+        ageRoleVersion,
+        waitClock.getMillis() - ageStartMillis,
+        waitClock.getMillis() - grantAgeStartMillis);
   }
 
   public void recordHeartbeatAge(int serverId, PeerMessage.RemoteHeartbeatAge heartbeatAge) {
@@ -120,13 +142,44 @@ public final class GrantorQuorum {
    */
   public long getGrantorHeartbeatAgeMillis() {
     PeerMessage.RemoteHeartbeatAge own = getRemoteHeartbeatAge();
+    return getOwnMajorityValue(
+        own.millis(), peer -> peer.getRemoteHeartbeatAgeMillis(own.roleVersion()), 0);
+  }
+
+  /**
+   * Returns for how long a majority of each grantor list of this cluster had granted no lease to
+   * the other cluster at its last report, or nothing if no majority has reported under this
+   * server's role record.
+   */
+  public OptionalLong findGrantAgeMillis() {
+    long ageMillis =
+        getOwnMajorityValue(
+            getRemoteHeartbeatAge().grantAgeMillis(), this::getGrantAgeMillis, UNKNOWN_AGE);
+    return ageMillis == UNKNOWN_AGE ? OptionalLong.empty() : OptionalLong.of(ageMillis);
+  }
+
+  /** Returns the shortest silence of the other cluster that a live server of this one reports. */
+  public long getMinGrantAgeMillis() {
+    return peers
+        .getPeers(self.cluster())
+        .mapToLong(this::getGrantAgeMillis)
+        .filter(ageMillis -> ageMillis != UNKNOWN_AGE)
+        .reduce(getRemoteHeartbeatAge().grantAgeMillis(), Math::min);
+  }
+
+  private long getGrantAgeMillis(Peer peer) {
+    PeerMessage.RemoteHeartbeatAge reported = peer.getReportedHeartbeatAge();
+    return peer.findRecentHeartbeat() != null
+            && reported.roleVersion() == metadata.getRoles().version()
+        ? reported.grantAgeMillis()
+        : UNKNOWN_AGE;
+  }
+
+  /** Returns the highest value that a majority of each grantor list of this cluster has reached. */
+  private long getOwnMajorityValue(
+      long selfValue, ToLongFunction<Peer> getValue, long absentValue) {
     return metadata.getRoles().getGrantors(self.cluster()).stream()
-        .mapToLong(grantors ->
-            getMajorityValue(
-                grantors,
-                own.millis(),
-                peer -> peer.getRemoteHeartbeatAgeMillis(own.roleVersion()),
-                _ -> 0))
+        .mapToLong(grantors -> getMajorityValue(grantors, selfValue, getValue, _ -> absentValue))
         .min()
         .orElseThrow();
   }

@@ -264,10 +264,7 @@ public final class MetadataCache {
     var documents = new ArrayList<>(loads.listDocuments());
     documents.add(new CachedDocument(Documents.FORMAT, 1, DocumentFormat.CURRENT));
     documents.add(
-        new CachedDocument(
-            Documents.FAILOVER_POLICY,
-            versionsByPath.getOrDefault(Documents.FAILOVER_POLICY, 0L),
-            failoverPolicy));
+        new CachedDocument(Documents.FAILOVER_POLICY, getFailoverPolicyVersion(), failoverPolicy));
     lossReportsByEpoch.forEach((epoch, report) ->
         documents.add(
             new CachedDocument(Documents.getLossPath(epoch), report.isFinal() ? 2 : 1, report)));
@@ -318,6 +315,10 @@ public final class MetadataCache {
     return loads.getOpenLoads().stream()
         .filter(load -> codecsByTable.containsKey(load.tableId()))
         .toList();
+  }
+
+  public long getFailoverPolicyVersion() {
+    return versionsByPath.getOrDefault(Documents.FAILOVER_POLICY, 0L);
   }
 
   public FailoverPolicy getFailoverPolicy() {

@@ -56,7 +56,7 @@ public final class Peer {
   private long roundTripNanos;
   private long stallCount;
   private long grantNanos = Long.MIN_VALUE;
-  private PeerMessage.RemoteHeartbeatAge heartbeatAge = new PeerMessage.RemoteHeartbeatAge(0, 0);
+  private PeerMessage.RemoteHeartbeatAge heartbeatAge = new PeerMessage.RemoteHeartbeatAge(0, 0, 0);
 
   /** On {@link #waitClock}, like {@link #heardAtMillis}. */
   private long ageReportedAtMillis;
@@ -172,6 +172,11 @@ public final class Peer {
     return heartbeatAge.roleVersion() == roleVersion
         ? heartbeatAge.millis() + waitClock.getMillis() - ageReportedAtMillis
         : 0;
+  }
+
+  /** Returns the last report of the peer. */
+  public PeerMessage.RemoteHeartbeatAge getReportedHeartbeatAge() {
+    return heartbeatAge;
   }
 
   /** Returns whether the server has sent no heartbeat for as long as it takes to count as dead. */

@@ -1,12 +1,11 @@
 package io.batondb.core.control.transition;
 
-import io.batondb.core.common.LeaseGrant;
 import io.batondb.core.common.Responder;
 import io.batondb.core.control.ControlContext;
-import io.batondb.core.control.disk.ServerRecord;
+import io.batondb.core.control.ServerActivity;
+import io.batondb.core.control.metadata.Documents;
 import io.batondb.core.control.port.RoleStore;
 import io.batondb.core.control.status.StatusCollector;
-import io.batondb.protocol.Json;
 import io.batondb.protocol.cluster.FailoverPolicy;
 import io.batondb.protocol.cluster.PairStatus;
 import io.batondb.protocol.cluster.Role;
@@ -14,27 +13,27 @@ import io.batondb.protocol.cluster.RoleRecord;
 import io.batondb.protocol.cluster.Transition;
 import io.batondb.protocol.message.AdminRequest;
 import io.batondb.protocol.message.Failure;
-import java.util.HashMap;
-import java.util.Map;
-import java.util.Objects;
-import org.jspecify.annotations.Nullable;
+import java.util.OptionalLong;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * On the Standby's controller, follows a silent Active in the role store, and starts a failover
- * when the {@link FailoverPolicy} allows it.
+ * when the {@link FailoverPolicy} allows it. {@link AutomaticTakeover} checks that again before the
+ * promotion.
  */
 public final class AutomaticFailover {
   private static final Logger LOGGER = LoggerFactory.getLogger(AutomaticFailover.class);
 
-  /** A server updates its record once a second. */
-  private static final long RECORD_INTERVAL_MILLIS = 1000;
+  private static final String ID_PREFIX = "automatic-";
+  private static final String REQUESTER = "automatic failover";
 
   private final ControlContext context;
   private final StatusCollector statusCollector;
   private final TransitionRequests requests;
-  private final Map<Integer, Long> recordVersions = new HashMap<>();
+  private final ServerActivity activity;
+  private final LossBound lossBound;
   private long aliveAtMillis;
 
   /**
@@ -44,7 +43,6 @@ public final class AutomaticFailover {
   private long decidedAtMillis;
 
   private long ownerHeartbeatAgeMillis;
-  private long lastRecordTimeMillis;
   private boolean deciding;
 
   public AutomaticFailover(
@@ -52,6 +50,8 @@ public final class AutomaticFailover {
     this.context = context;
     this.statusCollector = statusCollector;
     this.requests = requests;
+    activity = new ServerActivity(context);
+    lossBound = new LossBound(context, activity);
   }
 
   /**
@@ -72,10 +72,8 @@ public final class AutomaticFailover {
       ownerHeartbeatAgeMillis = 0;
     } else if (!deciding) {
       deciding = true;
-      ServerRecord.readDocuments(
-          context.roleStore(),
+      activity.readRecords(
           context.metadata().getTopology().getServers(roles.getOwner()),
-          (server, document) -> recordActivity(server.id(), document),
           () -> startIfUnresponsive(roles, policy));
     }
   }
@@ -90,7 +88,7 @@ public final class AutomaticFailover {
 
   private void startIfUnresponsive(RoleRecord roles, FailoverPolicy policy) {
     long nowMillis = context.waitClock().getMillis();
-    ownerHeartbeatAgeMillis = nowMillis - aliveAtMillis;
+    ownerHeartbeatAgeMillis = Math.min(nowMillis - aliveAtMillis, activity.getSilenceMillis());
     if (policy.automatic()
         && Math.min(ownerHeartbeatAgeMillis, nowMillis - decidedAtMillis)
             >= policy.silenceMillis()) {
@@ -100,56 +98,44 @@ public final class AutomaticFailover {
     }
   }
 
-  private void recordActivity(int serverId, RoleStore.@Nullable Document document) {
-    if (!recordVersions.containsKey(serverId)) {
-      recordVersions
-          .keySet()
-          .removeIf(id -> context.metadata().getTopology().findServer(id) == null);
-    }
-    if (document == null
-        || !Objects.equals(recordVersions.put(serverId, document.version()), document.version())) {
-      aliveAtMillis = context.waitClock().getMillis();
-    }
-    if (document != null && document.version() > 0) {
-      lastRecordTimeMillis =
-          Math.max(
-              lastRecordTimeMillis, Json.decode(document.data(), ServerRecord.class).timeMillis());
-    }
+  /** Returns whether this class has requested {@code transition}. */
+  static boolean isAutomatic(Transition transition) {
+    return transition.id().startsWith(ID_PREFIX) && transition.requestedBy().equals(REQUESTER);
   }
 
   private void startIfLossIsAcceptable(RoleRecord roles, FailoverPolicy policy, PairStatus status) {
-    long nowMillis = context.getTimeMillis();
-    long lastActivityMillis =
-        Math.max(
-            lastRecordTimeMillis + RECORD_INTERVAL_MILLIS,
-            nowMillis - context.peers().getClusterHeartbeatAgeMillis(roles.getOwner()));
-    long lastWriteMillis = Math.min(nowMillis, lastActivityMillis) + LeaseGrant.EXPIRY_WAIT_MILLIS;
-    long lossMillis =
-        lastWriteMillis
-            - status.getCluster(context.getCluster()).partitions().stream()
-                .mapToLong(PairStatus.PartitionStatus::timeMillis)
-                .min()
-                .orElse(0);
-    if (lossMillis > policy.maxLossMillis()) {
+    OptionalLong lossMillis = lossBound.findMaxLossMillis(status);
+    if (lossMillis.isEmpty()
+        || !policy.equals(context.metadata().getFailoverPolicy())
+        || context.grantors().getMinGrantAgeMillis() < policy.silenceMillis()) {
+      deciding = false;
+      return;
+    }
+    if (lossMillis.getAsLong() > policy.maxLossMillis()) {
       deciding = false;
       decidedAtMillis = context.waitClock().getMillis();
       LOGGER.warn(
           "cluster={} is silent, but a failover could lose {} ms of writes; maxLossMillis={}",
           roles.getOwner(),
-          lossMillis,
+          lossMillis.getAsLong(),
           policy.maxLossMillis());
       return;
     }
     var request =
         new Transition(
-            "automatic-" + roles.version(),
+            ID_PREFIX + roles.version(),
             Transition.Kind.FAILOVER,
             context.getCluster(),
             false,
-            "automatic failover",
-            nowMillis);
-    requests.startTransition(
+            REQUESTER,
+            context.getTimeMillis());
+    var policyCheck =
+        new RoleStore.Check(
+            Documents.FAILOVER_POLICY, context.metadata().getFailoverPolicyVersion());
+    requests.startFailover(
         new AdminRequest.StartTransition(request, roles.epoch()),
+        status,
+        Stream.concat(Stream.of(policyCheck), activity.createChecks()).toList(),
         new Responder(
             response -> {
               deciding = false;

@@ -17,17 +17,23 @@ final class FailoverSteps implements TransitionSteps {
   private final ControlContext context;
   private final Controller controller;
   private final LeaseExpiry leaseExpiry;
+  private final AutomaticTakeover automaticTakeover;
 
   FailoverSteps(ControlContext context, Controller controller) {
     this.context = context;
     this.controller = controller;
     leaseExpiry = new LeaseExpiry(context, controller);
+    automaticTakeover = new AutomaticTakeover(context, controller);
   }
 
   @Override
   public void advance(RoleRecord roles) {
     if (context.getRole() == Role.STANDBY_TO_ACTIVE && leaseExpiry.checkExpired(roles)) {
-      controller.commit(RoleTransitions.takeOver(roles, context.getCluster()), List.of());
+      if (AutomaticFailover.isAutomatic(Objects.requireNonNull(roles.transition()))) {
+        automaticTakeover.advance(roles);
+      } else {
+        controller.commit(RoleTransitions.takeOver(roles, context.getCluster()), List.of());
+      }
     } else if (context.getRole() == Role.ACTIVE) {
       controller.withStatus(roles, status -> reportCuts(roles, status));
     }

@@ -4,6 +4,7 @@ import io.batondb.core.common.Responder;
 import io.batondb.core.control.ControlContext;
 import io.batondb.core.control.DocumentUpdate;
 import io.batondb.core.control.metadata.Documents;
+import io.batondb.core.control.port.RoleStore;
 import io.batondb.core.control.status.StatusCollector;
 import io.batondb.core.control.status.TransitionRules;
 import io.batondb.core.message.Recoveries;
@@ -12,6 +13,7 @@ import io.batondb.protocol.ErrorCode;
 import io.batondb.protocol.Json;
 import io.batondb.protocol.Names;
 import io.batondb.protocol.cluster.LossReport;
+import io.batondb.protocol.cluster.PairStatus;
 import io.batondb.protocol.cluster.RoleChange;
 import io.batondb.protocol.cluster.RoleRecord;
 import io.batondb.protocol.cluster.Topology;
@@ -50,17 +52,7 @@ public final class TransitionRequests {
   public void startTransition(AdminRequest.StartTransition request, Responder responder) {
     TransitionRules.validate(request.transition(), context.metadata().getRoles().roles().keySet());
     if (request.transition().kind() == Transition.Kind.FAILOVER) {
-      statusCollector.collectStatus(status ->
-          recordTransition(
-              request.transition(),
-              responder,
-              (_, roles) -> {
-                TransitionRules.requireStartable(
-                    roles, request.transition(), request.expectedEpoch());
-                TransitionRules.requireFailoverPossible(
-                    request.transition(), status, roles.epoch());
-                return roles;
-              }));
+      statusCollector.collectStatus(status -> startFailover(request, status, List.of(), responder));
     } else {
       recordTransition(
           request.transition(),
@@ -70,6 +62,30 @@ public final class TransitionRequests {
             return roles;
           });
     }
+  }
+
+  /** Starts a failover that {@code status} allows, if all {@code conditions} hold at its commit. */
+  void startFailover(
+      AdminRequest.StartTransition request,
+      PairStatus status,
+      List<RoleStore.Check> conditions,
+      Responder responder) {
+    recordTransition(
+        request.transition(),
+        responder,
+        (update, roles) -> {
+          for (RoleStore.Check condition : conditions) {
+            if (update.getVersion(condition.path()) != condition.expectedVersion()) {
+              throw BatonException.conflict(
+                  "path=%s has changed since version=%d",
+                  condition.path(), condition.expectedVersion());
+            }
+          }
+          TransitionRules.requireStartable(roles, request.transition(), request.expectedEpoch());
+          TransitionRules.requireFailoverPossible(request.transition(), status, roles.epoch());
+          return roles;
+        },
+        conditions.stream().map(RoleStore.Check::path).toArray(String[]::new));
   }
 
   /** Starts a failover to an Offline cluster, if the role record is still {@code plannedRoles}. */

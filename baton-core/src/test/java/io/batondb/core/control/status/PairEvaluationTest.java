@@ -121,7 +121,7 @@ final class PairEvaluationTest {
             List.copyOf(unresponsiveIds),
             members,
             ownerHeartbeatAgeMillis),
-        new PeerMessage.RemoteHeartbeatAge(1, remoteHeartbeatAgeMillis));
+        new PeerMessage.RemoteHeartbeatAge(1, remoteHeartbeatAgeMillis, remoteHeartbeatAgeMillis));
   }
 
   private PairStatus evaluateStatus(Predicate<Integer> responds) {

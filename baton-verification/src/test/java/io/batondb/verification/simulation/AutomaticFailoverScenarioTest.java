@@ -1,0 +1,153 @@
+package io.batondb.verification.simulation;
+
+import static io.batondb.verification.simulation.cluster.Deployment.EAST;
+import static io.batondb.verification.simulation.cluster.Deployment.WEST;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.batondb.core.control.metadata.Documents;
+import io.batondb.protocol.cluster.FailoverPolicy;
+import io.batondb.protocol.runtime.Scheduler;
+import io.batondb.verification.simulation.Scenario.SeededTest;
+import io.batondb.verification.simulation.cluster.SimulatedPair;
+import io.batondb.verification.simulation.cluster.SimulatedServer;
+import io.batondb.verification.simulation.runtime.Machine;
+import io.batondb.verification.simulation.runtime.PathFilter;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Predicate;
+
+/** An automatic failover promotes only while it is turned on, and with proof of its loss bound. */
+class AutomaticFailoverScenarioTest {
+  private static final FailoverPolicy POLICY = new FailoverPolicy(true, 8000, 10_000);
+  private static final Duration OBSERVATION_TIME = Duration.ofSeconds(25);
+
+  @SeededTest
+  void activeThatReachesAGrantorMajorityIsNotSilent(long seed) {
+    Simulation simulation = createSimulation(seed);
+    SimulatedPair pair = simulation.getPair();
+    List<Machine> unreachable =
+        List.of(pair.getRoleStore().getMachine(), pair.getServers(WEST).getFirst().getMachine());
+
+    simulation
+        .getNetwork()
+        .block(PathFilter.between(selectServers(pair, EAST), unreachable::contains));
+    simulation.runFor(OBSERVATION_TIME);
+
+    assertThat(pair.getRoles().version()).isEqualTo(1);
+  }
+
+  @SeededTest
+  void recordOfAStartingServerDoesNotHideEarlierWrites(long seed) {
+    Simulation simulation = createSimulation(seed);
+    SimulatedPair pair = simulation.getPair();
+    simulation.getNetwork().block(simulation.getDeployment().selectReplicationLink());
+    Scheduler.Cancellable cut = blockRoleStore(simulation, WEST);
+    simulation.runFor(Duration.ofSeconds(15));
+    pair.getServers(EAST).forEach(SimulatedServer::kill);
+    simulation.runFor(Duration.ofSeconds(1));
+    for (SimulatedServer server : pair.getServers(EAST)) {
+      String path = Documents.getServerPath(server.getInfo().id());
+      long version = pair.getRoleStore().getDocument(path).version();
+      pair.getRoleStore()
+          .addObserver(document -> {
+            if (document.path().equals(path)) {
+              server.kill();
+            }
+          });
+      server.start();
+      simulation.runUntil(
+          "the server had registered",
+          () -> pair.getRoleStore().getDocument(path).version() > version);
+    }
+
+    cut.cancel();
+    simulation.runFor(OBSERVATION_TIME);
+
+    assertThat(pair.getRoles().version()).isEqualTo(1);
+  }
+
+  @SeededTest
+  void staleCopyOfThePolicyStartsNoFailover(long seed) {
+    Simulation simulation = createSimulation(seed);
+    SimulatedPair pair = simulation.getPair();
+    pair.getServers(EAST).forEach(SimulatedServer::kill);
+    simulation.runFor(Duration.ofSeconds(3));
+    Scheduler.Cancellable lag =
+        pair.getRoleStore().addReadLag(selectServers(pair, WEST), Duration.ofMinutes(1));
+
+    simulation.awaitResult(simulation.getOperator().setFailoverPolicy(FailoverPolicy.MANUAL));
+    lag.cancel();
+    simulation.runFor(OBSERVATION_TIME);
+
+    assertThat(pair.getRoles().version()).isEqualTo(1);
+  }
+
+  @SeededTest
+  void policyThatIsTurnedOffBeforeThePromotionCausesARollback(long seed) {
+    Simulation simulation = createSimulation(seed);
+    SimulatedPair pair = simulation.getPair();
+    Scenario.isolateCluster(simulation, EAST);
+    simulation.runUntil("the failover had started", () -> pair.getRoles().transition() != null);
+
+    pair.getRoleStore()
+        .applyTransaction(
+            List.of(Documents.put(Documents.FAILOVER_POLICY, 1, FailoverPolicy.MANUAL)));
+    simulation.runUntil("the failover had ended", () -> pair.getRoles().transition() == null);
+
+    assertThat(pair.getRoles().getActive()).isEqualTo(EAST);
+  }
+
+  @SeededTest
+  void leaseThatIsRenewedAfterTheStartCausesARollback(long seed) {
+    Simulation simulation = createSimulation(seed);
+    SimulatedPair pair = simulation.getPair();
+    Scheduler.Cancellable linkCut =
+        simulation.getNetwork().block(simulation.getDeployment().selectReplicationLink());
+    blockRoleStore(simulation, EAST);
+    Scenario.blockStream(simulation);
+    simulation.runUntil("the failover had started", () -> pair.getRoles().transition() != null);
+    Scheduler.Cancellable storeCut = blockRoleStore(simulation, WEST);
+    linkCut.cancel();
+    Scenario.writeToEveryPartition(simulation);
+
+    storeCut.cancel();
+    simulation.runUntil("the failover had ended", () -> pair.getRoles().transition() == null);
+
+    assertThat(pair.getRoles().getActive()).isEqualTo(EAST);
+  }
+
+  @SeededTest
+  void refusedSwitchoverDuringTheOutageDoesNotPreventTheFailover(long seed) {
+    Simulation simulation = createSimulation(seed);
+    SimulatedPair pair = simulation.getPair();
+    pair.getServers(EAST).forEach(SimulatedServer::kill);
+    simulation.runFor(Duration.ofSeconds(6));
+
+    simulation.awaitResult(
+        simulation
+            .getOperator()
+            .startSwitchover(false, Duration.ofSeconds(1), Duration.ofMillis(500)));
+
+    simulation.runUntil("west was promoted", () -> WEST.equals(pair.getRoles().getActive()));
+  }
+
+  private static Simulation createSimulation(long seed) {
+    var simulation = new Simulation(seed);
+    simulation.awaitResult(simulation.getOperator().setFailoverPolicy(POLICY));
+    simulation.runFor(Duration.ofSeconds(3));
+    return simulation;
+  }
+
+  private static Scheduler.Cancellable blockRoleStore(Simulation simulation, String cluster) {
+    SimulatedPair pair = simulation.getPair();
+    return simulation
+        .getNetwork()
+        .block(
+            PathFilter.between(
+                selectServers(pair, cluster), pair.getRoleStore().getMachine()::equals));
+  }
+
+  private static Predicate<Machine> selectServers(SimulatedPair pair, String cluster) {
+    return pair.getServers(cluster).stream().map(SimulatedServer::getMachine).toList()::contains;
+  }
+}
