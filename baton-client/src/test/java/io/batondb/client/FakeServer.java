@@ -148,6 +148,12 @@ final class FakeServer {
     if (request instanceof Ping) {
       return request;
     }
+    if (request instanceof AdminRequest.GetChangeVersion) {
+      return new AdminRequest.ChangeVersion(0, true);
+    }
+    if (request instanceof AdminRequest.GuardedChange guarded) {
+      return respondToRequest(guarded.change());
+    }
     requests.add(request);
     ErrorCode error = forcedError != null ? forcedError : pair.drawError();
     if (error != null

@@ -196,11 +196,14 @@ class RouterTest {
 
   @Test
   void closeFailsEveryOperationAndLeavesNoTimer() {
-    CompletableFuture<Receipt> sent = fixture.putValue(1);
     CompletableFuture<Table> created = fixture.core.createTable("other", FakePair.SCHEMA);
+    fixture.scheduler.runUntil(() -> !pair.getRequests(AdminRequest.CreateTable.class).isEmpty());
+    CompletableFuture<Table> unsent = fixture.core.createTable("unsent", FakePair.SCHEMA);
+    CompletableFuture<Receipt> sent = fixture.putValue(1);
     fixture.router.close();
     assertThat(fixture.awaitFailure(sent).getCode()).isEqualTo(ErrorCode.OUTCOME_UNKNOWN);
     assertThat(fixture.awaitFailure(created).getCode()).isEqualTo(ErrorCode.OUTCOME_UNKNOWN);
+    assertThat(fixture.awaitFailure(unsent).getCode()).isEqualTo(ErrorCode.UNAVAILABLE);
     assertThat(fixture.awaitFailure(fixture.putValue(2))).hasMessage("the client is closed");
     fixture.scheduler.runFor(Duration.ofSeconds(1));
     assertThat(fixture.scheduler.getPendingEventCount()).isZero();

@@ -32,6 +32,8 @@ final class Call<T extends Message> extends HedgedRequest
       Consumer<? super T> onResponse,
       Consumer<? super BatonException> onFailure) {}
 
+  private static final long NO_VERSION = -1;
+
   private final Router router;
   private final Specification<T> specification;
   private final Backoff backoff;
@@ -42,9 +44,14 @@ final class Call<T extends Message> extends HedgedRequest
   /** The route of a strong read's copy that the target of a switchover holds. */
   private @Nullable Route heldRoute;
 
+  /** Like {@link #baseVersion}, a component of an {@link AdminRequest.GuardedChange}. */
+  private long changeId;
+
+  private long baseVersion = NO_VERSION;
   private long heldEpoch;
   private @Nullable Failure lastFailure;
   private int attemptCount;
+  private int firstAttemptNumber;
   private int indeterminateCount;
   private boolean inFlight;
   private boolean finished;
@@ -103,13 +110,41 @@ final class Call<T extends Message> extends HedgedRequest
     if (finished || view == null) {
       return null;
     }
-    request = specification.createRequest().apply(view);
+    request = guardChange(specification.createRequest().apply(view));
     try {
       return router.findRoute(view, specification.destination(), request, failedConnections);
     } catch (BatonException e) {
       router.getScheduler().execute(() -> failCall(e));
       return null;
     }
+  }
+
+  private Message guardChange(Message message) {
+    if (!(message instanceof AdminRequest.Change change) || !change.confirmed()) {
+      return message;
+    }
+    return baseVersion == NO_VERSION
+        ? new AdminRequest.GetChangeVersion(change instanceof AdminRequest.AcceptTime)
+        : new AdminRequest.GuardedChange(changeId, baseVersion, change);
+  }
+
+  private void continueChange(AdminRequest.ChangeVersion response) {
+    if (baseVersion == NO_VERSION) {
+      changeId = router.getScheduler().getRandom().nextLong();
+      // The earlier attempts were queries.
+      firstAttemptNumber = attemptCount + 1;
+      indeterminateCount = 0;
+    } else if (--indeterminateCount > 0 && !response.notApplied()) {
+      failCall(
+          RoutingErrors.createOutcomeUnknown(
+              BatonException.conflict(
+                  "the changes between baseVersion=%d and version=%d are unknown",
+                  baseVersion, response.version())));
+      return;
+    }
+    baseVersion = response.version();
+    inFlight = false;
+    onRouteChange();
   }
 
   private boolean isWorthResending(Route current, Route next) {
@@ -188,7 +223,15 @@ final class Call<T extends Message> extends HedgedRequest
   }
 
   private void receiveResponse(int attemptNumber, Route attemptRoute, Message response) {
-    if (finished) {
+    if (finished || attemptNumber < firstAttemptNumber) {
+      return;
+    }
+    if (response instanceof AdminRequest.ChangeVersion version) {
+      if (attemptNumber == attemptCount) {
+        continueChange(version);
+      } else {
+        indeterminateCount--;
+      }
       return;
     }
     Failure failure = findFailure(attemptRoute, response);
@@ -207,9 +250,19 @@ final class Call<T extends Message> extends HedgedRequest
     }
     if (failure.code().isRetryable()) {
       retryAfterFailure(attemptRoute, failure);
+    } else if (indeterminateCount > 0
+        && failure.code() == ErrorCode.CONFLICT
+        && isRoleChange(request)) {
+      failCall(RoutingErrors.createOutcomeUnknown(failure.toException()));
     } else {
       failCall(failure.toException());
     }
+  }
+
+  /** The refusal of such a request says nothing about an attempt that has had no response. */
+  private static boolean isRoleChange(@Nullable Message message) {
+    return message instanceof AdminRequest.StartTransition
+        || message instanceof AdminRequest.ResolveFork;
   }
 
   /**

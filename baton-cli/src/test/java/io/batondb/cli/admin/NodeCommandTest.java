@@ -140,8 +140,9 @@ final class NodeCommandTest {
     private Message respondToRequest(Message request) {
       return switch (request) {
         case AdminRequest.GetStatus _ -> new AdminRequest.StatusResponse(createStatus());
-        case AdminRequest change -> {
-          changes.add(change);
+        case AdminRequest.GetChangeVersion _ -> new AdminRequest.ChangeVersion(0, true);
+        case AdminRequest.GuardedChange guarded -> {
+          changes.add(guarded.change());
           yield createView().topology();
         }
         default -> request;

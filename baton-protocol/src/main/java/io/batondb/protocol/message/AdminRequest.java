@@ -1,5 +1,6 @@
 package io.batondb.protocol.message;
 
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.batondb.protocol.Message;
 import io.batondb.protocol.cluster.FailoverPolicy;
 import io.batondb.protocol.cluster.InboundLink;
@@ -21,12 +22,47 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A request that any server of either cluster answers. Each is idempotent, so it can be retried on
- * another server.
+ * A request that any server of either cluster answers. Each can be retried on another server: it is
+ * a {@link Change}, or its id or expected epoch makes a repetition harmless.
  */
 public sealed interface AdminRequest extends Message {
   /** A request that changes nothing, so its outcome is never unknown. */
   sealed interface Query extends AdminRequest {}
+
+  /** A request whose repetition could undo a later one. It is sent in a {@link GuardedChange}. */
+  sealed interface Change extends AdminRequest {
+    /** Returns false for a preview, which changes nothing and needs no guard. */
+    default boolean confirmed() {
+      return true;
+    }
+  }
+
+  /**
+   * Returns the {@link ChangeVersion} for the first attempt of a change.
+   *
+   * @param ofTime whether the change is an {@link AcceptTime}, which needs no role store
+   */
+  record GetChangeVersion(boolean ofTime) implements Query {}
+
+  /**
+   * Applies {@code change} unless an attempt with {@code changeId} has been applied, and returns
+   * its response. If its table, link, server or setting has changed since {@code baseVersion}, it
+   * changes nothing and returns a {@link ChangeVersion}, so only a caller that still waits can
+   * continue.
+   */
+  record GuardedChange(
+      long changeId,
+      long baseVersion,
+      @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, include = JsonTypeInfo.As.WRAPPER_OBJECT)
+          Change change)
+      implements AdminRequest {}
+
+  /**
+   * The {@code baseVersion} for the next attempt of a {@link GuardedChange}.
+   *
+   * @param notApplied whether the server knows that no earlier attempt has been applied
+   */
+  record ChangeVersion(long version, boolean notApplied) implements Message {}
 
   /**
    * Returns the {@link Catalog} from the role store, or the server's copy if the role store is
@@ -35,13 +71,13 @@ public sealed interface AdminRequest extends Message {
   record GetCatalog() implements Query {}
 
   /** Returns the {@link Catalog} with the table. CONFLICT if it exists with another schema. */
-  record CreateTable(String name, TableSchema schema) implements AdminRequest {}
+  record CreateTable(String name, TableSchema schema) implements Change {}
 
   /** Returns the {@link Catalog} with the column. CONFLICT if it exists with another type. */
-  record AddColumn(int tableId, Column column) implements AdminRequest {}
+  record AddColumn(int tableId, Column column) implements Change {}
 
   /** Returns the {@link Catalog} without the table. */
-  record DropTable(int tableId) implements AdminRequest {}
+  record DropTable(int tableId) implements Change {}
 
   /**
    * Returns a {@link StatusResponse}. Takes up to a second if a server is silent. Needs no role
@@ -61,7 +97,7 @@ public sealed interface AdminRequest extends Message {
    * Returns the {@link TimeStep} from the agreed time to the wall clocks of {@code cluster}. With
    * {@code confirmed}, the agreed time makes that step.
    */
-  record AcceptTime(String cluster, boolean confirmed) implements AdminRequest {}
+  record AcceptTime(String cluster, boolean confirmed) implements Change {}
 
   /** The response to {@link AcceptTime}. */
   record TimeStep(long fromMillis, long toMillis) implements Message {}
@@ -144,7 +180,7 @@ public sealed interface AdminRequest extends Message {
       boolean confirmed,
       boolean poweredOff,
       boolean allowEmpty)
-      implements AdminRequest {}
+      implements Change {}
 
   /** Like {@link RecoverPartitions}, for a failover whose target is Offline. */
   record PromoteCluster(
@@ -165,13 +201,13 @@ public sealed interface AdminRequest extends Message {
       implements Message {}
 
   /** Stores and returns {@code policy}. */
-  record SetFailoverPolicy(FailoverPolicy policy) implements AdminRequest {}
+  record SetFailoverPolicy(FailoverPolicy policy) implements Change {}
 
   /** Adds a server, whose id is ignored, or ends its drain. Returns the {@link Topology}. */
-  record AddServer(ServerInfo server) implements AdminRequest {}
+  record AddServer(ServerInfo server) implements Change {}
 
   /** Starts to move a server's replicas away, and returns the {@link Topology}. */
-  record DrainServer(String name) implements AdminRequest {}
+  record DrainServer(String name) implements Change {}
 
   /**
    * Returns the {@link Topology} without the server. CONFLICT unless it has been drained, and while
@@ -179,10 +215,10 @@ public sealed interface AdminRequest extends Message {
    *
    * @param poweredOff the operator's assurance that the server does not run, and so grants no lease
    */
-  record RemoveServer(String name, boolean poweredOff) implements AdminRequest {}
+  record RemoveServer(String name, boolean poweredOff) implements Change {}
 
   /** Returns the {@link Topology} in which the server {@code name} has these addresses. */
-  record SetServerAddress(String name, String address, String httpUrl) implements AdminRequest {}
+  record SetServerAddress(String name, String address, String httpUrl) implements Change {}
 
   /** Returns the server's copy of the {@link InboundLinks} that start at this cluster. */
   record GetLinks() implements Query {}
@@ -192,7 +228,7 @@ public sealed interface AdminRequest extends Message {
    * its target, are taken, or if it could miss deletes of a table that is not in {@code
    * acceptedTables}; see {@link InboundLinks#listTablesWithMissedDeletes}.
    */
-  record CreateLink(InboundLink link, List<String> acceptedTables) implements AdminRequest {
+  record CreateLink(InboundLink link, List<String> acceptedTables) implements Change {
 
     public CreateLink(InboundLink link) {
       this(link, List.of());
@@ -205,7 +241,7 @@ public sealed interface AdminRequest extends Message {
    */
   record UpdateLink(
       String name, boolean paused, @Nullable Long skipBeforeMicros, List<String> acceptedTables)
-      implements AdminRequest {
+      implements Change {
 
     /** The target may keep the rows of the dropped predecessors of {@code acceptedTables}. */
     public UpdateLink {
@@ -218,7 +254,7 @@ public sealed interface AdminRequest extends Message {
   }
 
   /** Returns the {@link InboundLinks} without the link. */
-  record DropLink(String name) implements AdminRequest {}
+  record DropLink(String name) implements Change {}
 
   /** The response to {@link GetStatus}. */
   record StatusResponse(PairStatus status) implements Message {}

@@ -287,6 +287,8 @@ class RecoveryScenarioTest {
         .contains("run and reach the role store");
     Scheduler.Cancellable isolation = Scenario.isolateCluster(simulation, EAST);
     simulation.runFor(SETTLE_TIME);
+    // A late commit of a server's record would rightly be a second blocker.
+    simulation.getPair().getRoleStore().discardLateTransactions();
     assertThat(simulation.awaitResult(operator.promoteCluster(WEST, false)).blockers())
         .singleElement()
         .asString()

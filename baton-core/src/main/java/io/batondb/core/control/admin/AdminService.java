@@ -1,32 +1,23 @@
 package io.batondb.core.control.admin;
 
-import io.batondb.core.common.LeaseGrant;
 import io.batondb.core.common.ResourceUsage;
 import io.batondb.core.common.Responder;
 import io.batondb.core.control.ControlContext;
-import io.batondb.core.control.DocumentUpdate;
 import io.batondb.core.control.metadata.DocumentRefresh;
 import io.batondb.core.control.metadata.Documents;
 import io.batondb.core.control.port.RoleStore;
 import io.batondb.core.control.recovery.RecoveryService;
 import io.batondb.core.control.status.StatusCollector;
-import io.batondb.core.control.topology.ServerChanges;
 import io.batondb.core.control.transition.ForkResolution;
 import io.batondb.core.control.transition.TransitionRequests;
 import io.batondb.protocol.BatonException;
 import io.batondb.protocol.ErrorCode;
 import io.batondb.protocol.Message;
-import io.batondb.protocol.cluster.FailoverPolicy;
-import io.batondb.protocol.cluster.InboundLinks;
 import io.batondb.protocol.cluster.LossReport;
 import io.batondb.protocol.cluster.RoleRecord;
-import io.batondb.protocol.cluster.Topology;
 import io.batondb.protocol.cluster.Transition;
 import io.batondb.protocol.message.AdminRequest;
-import io.batondb.protocol.schema.Catalog;
 import java.util.List;
-import java.util.function.BiFunction;
-import java.util.function.UnaryOperator;
 
 /** Dispatches the requests that concern the whole pair. */
 public final class AdminService {
@@ -85,20 +76,6 @@ public final class AdminService {
   private void dispatchRequest(AdminRequest request, Responder responder) {
     switch (request) {
       case AdminRequest.GetCatalog _ -> getCatalog(responder);
-      case AdminRequest.CreateTable create ->
-          changeCatalog(
-              responder,
-              catalog ->
-                  CatalogChanges.createTable(
-                      catalog,
-                      create.name(),
-                      create.schema(),
-                      TableLimit.getMaxTableCount(context)));
-      case AdminRequest.AddColumn add ->
-          changeCatalog(
-              responder, catalog -> CatalogChanges.addColumn(catalog, add.tableId(), add.column()));
-      case AdminRequest.DropTable drop ->
-          changeCatalog(responder, catalog -> CatalogChanges.dropTable(catalog, drop.tableId()));
       case AdminRequest.GetStatus _ ->
           statusCollector.collectSettledStatus(
               status -> responder.respond(new AdminRequest.StatusResponse(status)));
@@ -110,49 +87,33 @@ public final class AdminService {
           transitions.awaitResult(abort.transitionId(), true, responder);
       case AdminRequest.ResolveFork resolve ->
           new ForkResolution(context, statusCollector).resolveForks(resolve, responder);
-      case AdminRequest.RecoverPartitions recover -> recovery.recoverPartitions(recover, responder);
+      case AdminRequest.RecoverPartitions recover when !recover.confirmed() ->
+          recovery.recoverPartitions(recover, responder);
       case AdminRequest.PromoteCluster promote -> recovery.promoteCluster(promote, responder);
       case AdminRequest.RestoreRoleStore restore -> recovery.restoreRoleStore(restore, responder);
       case AdminRequest.GetLossReport get -> respondWithLossReport(get, responder);
-      case AdminRequest.SetFailoverPolicy set -> setFailoverPolicy(set.policy(), responder);
-      case AdminRequest.AddServer add ->
-          changeTopology(
-              responder, (topology, _) -> ServerChanges.addServer(topology, add.server()));
-      case AdminRequest.SetServerAddress set ->
-          changeTopology(responder, (topology, _) -> ServerChanges.setAddress(topology, set));
-      case AdminRequest.DrainServer drain ->
-          changeTopology(
-              responder, (topology, _) -> ServerChanges.drainServer(topology, drain.name()));
-      case AdminRequest.RemoveServer remove ->
-          statusCollector.collectStatus(status ->
-              changeTopology(
-                  responder,
-                  (topology, roles) ->
-                      ServerChanges.removeServer(topology, roles, status, remove)));
-      case AdminRequest.AcceptTime accept ->
-          responder.respond(
-              context.clock().acceptClusterTime(accept.cluster(), accept.confirmed()));
+      case AdminRequest.AcceptTime accept when !accept.confirmed() ->
+          responder.respond(context.clock().acceptClusterTime(accept.cluster(), false));
       case AdminRequest.GetLinks _ ->
           respondWithCopy(responder, context.getView().getLinksDocument());
-      case AdminRequest.CreateLink create ->
-          changeLinks(
-              responder,
-              (links, catalog) ->
-                  LinkChanges.createLink(links, catalog, context.metadata().getRoles(), create));
-      case AdminRequest.UpdateLink update ->
-          changeLinks(
-              responder, (links, catalog) -> LinkChanges.updateLink(links, catalog, update));
-      case AdminRequest.DropLink drop ->
-          changeLinks(
-              responder,
-              (links, catalog) ->
-                  LinkChanges.dropLink(
-                      links, catalog, drop.name(), context.clock().requireTimeMicros()));
       case AdminRequest.OpenLoad open -> loads.openLoad(open, responder);
       case AdminRequest.GetLoad get -> loads.getLoad(get, responder);
       case AdminRequest.CompleteLoad complete -> loads.completeLoad(complete, responder);
       case AdminRequest.CancelLoad cancel -> loads.cancelLoad(cancel, responder);
       case AdminRequest.RepairLoads _ -> loads.repairLoads(responder);
+      case AdminRequest.GetChangeVersion get ->
+          responder.respond(
+              new AdminRequest.ChangeVersion(
+                  get.ofTime()
+                      ? context.clock().createStamp().acceptanceCount()
+                      : context.metadata().getAdminChangeVersion(),
+                  true));
+      case AdminRequest.GuardedChange guarded ->
+          new ChangeRequest(context, statusCollector, barrier, recovery, guarded)
+              .applyChange(responder);
+      case AdminRequest.Change _ ->
+          throw BatonException.invalid(
+              "%s must be sent in a GuardedChange", request.getClass().getSimpleName());
     }
   }
 
@@ -181,47 +142,6 @@ public final class AdminService {
     } else {
       responder.failWithoutLease();
     }
-  }
-
-  private void changeCatalog(Responder responder, UnaryOperator<Catalog> change) {
-    changeDocument(
-        barrier.delayResponse(responder),
-        List.of(Documents.CATALOG),
-        Catalog.class,
-        (catalog, _) -> change.apply(catalog));
-  }
-
-  private void changeLinks(
-      Responder responder, BiFunction<InboundLinks, Catalog, InboundLinks> change) {
-    changeDocument(
-        barrier.delayResponse(responder),
-        List.of(Documents.LINKS, Documents.CATALOG),
-        InboundLinks.class,
-        (links, update) -> change.apply(links, update.get(Documents.CATALOG, Catalog.class)));
-  }
-
-  /** Changes the first of {@code paths}. {@code change} may read the others. */
-  private <T extends Message> void changeDocument(
-      Responder responder,
-      List<String> paths,
-      Class<T> type,
-      BiFunction<T, DocumentUpdate, T> change) {
-    String path = paths.getFirst();
-    DocumentUpdate.run(
-        context,
-        responder,
-        paths,
-        update -> {
-          T stored = update.get(path, type);
-          T next = change.apply(stored, update);
-          if (!next.equals(stored)) {
-            update.put(path, next);
-          }
-          return () -> {
-            context.metadata().offer(next);
-            responder.respond(next);
-          };
-        });
   }
 
   private LossReport getLossReport(long epoch) {
@@ -260,40 +180,6 @@ public final class AdminService {
           } else {
             responder.respond(report);
           }
-        });
-  }
-
-  private void setFailoverPolicy(FailoverPolicy policy, Responder responder) {
-    if (policy.automatic()
-        && (policy.silenceMillis() < LeaseGrant.DURATION_MILLIS
-            || policy.maxLossMillis() < 2 * LeaseGrant.DURATION_MILLIS)) {
-      throw BatonException.invalid(
-          "silenceMillis=%d must be at least %d, and maxLossMillis=%d at least twice that, since a cut-off Active accepts writes for one lease",
-          policy.silenceMillis(), LeaseGrant.DURATION_MILLIS, policy.maxLossMillis());
-    }
-    DocumentUpdate.run(
-        context,
-        responder,
-        List.of(Documents.FAILOVER_POLICY),
-        update -> {
-          update.put(Documents.FAILOVER_POLICY, policy);
-          return () -> responder.respond(policy);
-        });
-  }
-
-  private void changeTopology(
-      Responder responder, BiFunction<Topology, RoleRecord, Topology> change) {
-    DocumentUpdate.run(
-        context,
-        responder,
-        List.of(Documents.TOPOLOGY, Documents.ROLES),
-        update -> {
-          Topology stored = update.get(Documents.TOPOLOGY, Topology.class);
-          Topology next = change.apply(stored, update.get(Documents.ROLES, RoleRecord.class));
-          if (next.version() != stored.version()) {
-            update.put(Documents.TOPOLOGY, next);
-          }
-          return () -> responder.respond(next);
         });
   }
 }

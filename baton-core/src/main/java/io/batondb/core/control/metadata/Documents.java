@@ -24,6 +24,7 @@ public final class Documents {
   public static final String LOAD_CHANGES = "load-changes";
   public static final String RETIRED_LOADS = "retired-loads";
   public static final String LINKS = "links";
+  public static final String ADMIN_CHANGES = "admin-changes";
   public static final String HISTORY = "history";
   public static final String LOSSES = "losses";
   public static final String RECOVERIES = "recoveries";

@@ -49,6 +49,7 @@ public final class MetadataCache {
   private Map<Long, LossReport> lossReportsByEpoch = Map.of();
   private @Nullable ClusterView clusterView;
   private FailoverPolicy failoverPolicy = FailoverPolicy.MANUAL;
+  private AdminChangeLog adminChanges = AdminChangeLog.EMPTY;
   private int catalogBytes;
   private Recoveries recoveries = Recoveries.NONE;
 
@@ -73,6 +74,8 @@ public final class MetadataCache {
         store, Documents.RECOVERIES, Recoveries.class, (path, document) -> offer(document));
     watchDocuments(store, Documents.ROLES, RoleRecord.class, (path, document) -> offer(document));
     watchDocuments(store, Documents.TOPOLOGY, Topology.class, (path, document) -> offer(document));
+    watchDocuments(
+        store, Documents.ADMIN_CHANGES, AdminChangeLog.class, (path, log) -> adminChanges = log);
     store.watch(Documents.CATALOG, this::updateCatalog);
     watchDocuments(store, Documents.LOAD_CHANGES, LoadChangeLog.class, (path, log) -> offer(log));
     store.watch(Documents.LOADS, document -> updateLoad(store, document));
@@ -265,6 +268,8 @@ public final class MetadataCache {
     documents.add(new CachedDocument(Documents.FORMAT, 1, DocumentFormat.CURRENT));
     documents.add(
         new CachedDocument(Documents.FAILOVER_POLICY, getFailoverPolicyVersion(), failoverPolicy));
+    documents.add(
+        new CachedDocument(Documents.ADMIN_CHANGES, adminChanges.version(), adminChanges));
     lossReportsByEpoch.forEach((epoch, report) ->
         documents.add(
             new CachedDocument(Documents.getLossPath(epoch), report.isFinal() ? 2 : 1, report)));
@@ -279,6 +284,10 @@ public final class MetadataCache {
     addDocument.accept(Documents.CATALOG, getCatalog());
     addDocument.accept(Documents.ROLES, getRoles());
     return documents;
+  }
+
+  public long getAdminChangeVersion() {
+    return adminChanges.version();
   }
 
   public LoadStates getLoadStates() {

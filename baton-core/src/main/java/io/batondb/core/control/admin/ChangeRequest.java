@@ -1,0 +1,173 @@
+package io.batondb.core.control.admin;
+
+import io.batondb.core.common.LeaseGrant;
+import io.batondb.core.common.Responder;
+import io.batondb.core.control.ControlContext;
+import io.batondb.core.control.DocumentUpdate;
+import io.batondb.core.control.metadata.Documents;
+import io.batondb.core.control.recovery.RecoveryService;
+import io.batondb.core.control.status.StatusCollector;
+import io.batondb.core.control.topology.ServerChanges;
+import io.batondb.protocol.BatonException;
+import io.batondb.protocol.Message;
+import io.batondb.protocol.cluster.FailoverPolicy;
+import io.batondb.protocol.cluster.InboundLinks;
+import io.batondb.protocol.cluster.RoleRecord;
+import io.batondb.protocol.cluster.Topology;
+import io.batondb.protocol.message.AdminRequest;
+import io.batondb.protocol.schema.Catalog;
+import java.util.List;
+import java.util.function.BiFunction;
+import java.util.function.UnaryOperator;
+
+/** Applies one attempt of an {@link AdminRequest.Change}. */
+final class ChangeRequest {
+  private final ControlContext context;
+  private final StatusCollector statusCollector;
+  private final ChangeBarrier barrier;
+  private final RecoveryService recovery;
+  private final AdminRequest.GuardedChange request;
+  private final ChangeGuard guard;
+
+  ChangeRequest(
+      ControlContext context,
+      StatusCollector statusCollector,
+      ChangeBarrier barrier,
+      RecoveryService recovery,
+      AdminRequest.GuardedChange request) {
+    this.context = context;
+    this.statusCollector = statusCollector;
+    this.barrier = barrier;
+    this.recovery = recovery;
+    this.request = request;
+    guard = new ChangeGuard(context, request);
+  }
+
+  void applyChange(Responder responder) {
+    switch (request.change()) {
+      case AdminRequest.CreateTable create ->
+          changeCatalog(
+              responder,
+              catalog ->
+                  CatalogChanges.createTable(
+                      catalog,
+                      create.name(),
+                      create.schema(),
+                      TableLimit.getMaxTableCount(context)));
+      case AdminRequest.AddColumn add ->
+          changeCatalog(
+              responder, catalog -> CatalogChanges.addColumn(catalog, add.tableId(), add.column()));
+      case AdminRequest.DropTable drop ->
+          changeCatalog(responder, catalog -> CatalogChanges.dropTable(catalog, drop.tableId()));
+      case AdminRequest.SetFailoverPolicy set -> setFailoverPolicy(set.policy(), responder);
+      case AdminRequest.AddServer add ->
+          changeTopology(
+              responder, (topology, _) -> ServerChanges.addServer(topology, add.server()));
+      case AdminRequest.SetServerAddress set ->
+          changeTopology(responder, (topology, _) -> ServerChanges.setAddress(topology, set));
+      case AdminRequest.DrainServer drain ->
+          changeTopology(
+              responder, (topology, _) -> ServerChanges.drainServer(topology, drain.name()));
+      case AdminRequest.RemoveServer remove ->
+          statusCollector.collectStatus(status ->
+              changeTopology(
+                  responder,
+                  (topology, roles) ->
+                      ServerChanges.removeServer(topology, roles, status, remove)));
+      case AdminRequest.CreateLink create ->
+          changeLinks(
+              responder,
+              (links, catalog) ->
+                  LinkChanges.createLink(links, catalog, context.metadata().getRoles(), create));
+      case AdminRequest.UpdateLink update ->
+          changeLinks(
+              responder, (links, catalog) -> LinkChanges.updateLink(links, catalog, update));
+      case AdminRequest.DropLink drop ->
+          changeLinks(
+              responder,
+              (links, catalog) ->
+                  LinkChanges.dropLink(
+                      links, catalog, drop.name(), context.clock().requireTimeMicros()));
+      case AdminRequest.RecoverPartitions recover ->
+          guard.runIfCurrent(responder, () -> recovery.recoverPartitions(recover, responder));
+      case AdminRequest.AcceptTime accept -> acceptTime(accept.cluster(), responder);
+    }
+  }
+
+  private void acceptTime(String cluster, Responder responder) {
+    int acceptanceCount = context.clock().createStamp().acceptanceCount();
+    responder.respond(
+        acceptanceCount == request.baseVersion()
+            ? context.clock().acceptClusterTime(cluster, true)
+            : new AdminRequest.ChangeVersion(acceptanceCount, false));
+  }
+
+  private void changeTopology(
+      Responder responder, BiFunction<Topology, RoleRecord, Topology> change) {
+    changeDocument(
+        responder,
+        List.of(Documents.TOPOLOGY, Documents.ROLES),
+        Topology.class,
+        (topology, update) ->
+            change.apply(topology, update.get(Documents.ROLES, RoleRecord.class)));
+  }
+
+  private void changeCatalog(Responder responder, UnaryOperator<Catalog> change) {
+    changeDocument(
+        barrier.delayResponse(responder),
+        List.of(Documents.CATALOG),
+        Catalog.class,
+        (catalog, _) -> change.apply(catalog));
+  }
+
+  private void changeLinks(
+      Responder responder, BiFunction<InboundLinks, Catalog, InboundLinks> change) {
+    changeDocument(
+        barrier.delayResponse(responder),
+        List.of(Documents.LINKS, Documents.CATALOG),
+        InboundLinks.class,
+        (links, update) -> change.apply(links, update.get(Documents.CATALOG, Catalog.class)));
+  }
+
+  /** Changes the first of {@code paths}. {@code change} may read the others. */
+  private <T extends Message> void changeDocument(
+      Responder responder,
+      List<String> paths,
+      Class<T> type,
+      BiFunction<T, DocumentUpdate, T> change) {
+    String path = paths.getFirst();
+    guard.updateDocuments(
+        responder,
+        paths,
+        update -> {
+          T stored = update.get(path, type);
+          T next = change.apply(stored, update);
+          if (!next.equals(stored)) {
+            update.put(path, next);
+          }
+          return () -> {
+            context.metadata().offer(next);
+            responder.respond(next);
+          };
+        },
+        update -> update.get(path, type));
+  }
+
+  private void setFailoverPolicy(FailoverPolicy policy, Responder responder) {
+    if (policy.automatic()
+        && (policy.silenceMillis() < LeaseGrant.DURATION_MILLIS
+            || policy.maxLossMillis() < 2 * LeaseGrant.DURATION_MILLIS)) {
+      throw BatonException.invalid(
+          "silenceMillis=%d must be at least %d, and maxLossMillis=%d at least twice that, since a cut-off Active accepts writes for one lease",
+          policy.silenceMillis(), LeaseGrant.DURATION_MILLIS, policy.maxLossMillis());
+    }
+    guard.updateDocuments(
+        responder,
+        List.of(Documents.FAILOVER_POLICY),
+        update -> {
+          update.put(Documents.FAILOVER_POLICY, policy);
+          return () -> responder.respond(policy);
+        },
+        _ -> policy);
+  }
+}
