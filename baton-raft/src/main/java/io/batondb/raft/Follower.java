@@ -49,6 +49,7 @@ final class Follower {
   }
 
   void handleAppend(AppendRequest request) {
+    log.setAnnouncedCommitIndex(request.commitIndex());
     LogPoint previous = request.previous();
     TermIndex terms = log.getTerms();
     // A point below the base is rejected too. The base may come from a snapshot that a deposed

@@ -15,6 +15,7 @@ final class FollowerProgress {
   private record InflightAppend(long lastIndex, int size) {}
 
   final long memberId;
+  final LagTracker lagTracker = new LagTracker();
 
   /** Whether the next flush sends an append that requires a response. */
   boolean heartbeatDue = true;

@@ -146,7 +146,13 @@ final class Leader {
   }
 
   void tick() {
-    followers.forEach(FollowerProgress::recordTick);
+    for (FollowerProgress progress : followers) {
+      progress.recordTick();
+      progress.lagTracker.recordProgress(
+          progress.getMatchIndex(),
+          Math.max(termStartIndex, log.getCommitIndex()),
+          context.getNanos());
+    }
     if (transferTarget != null
         && context.getNanos() - transferStartNanos >= context.minElectionNanos) {
       transferTarget = null;
@@ -282,6 +288,15 @@ final class Leader {
     return !progress.isProbing()
         && progress.getMatchIndex() >= Math.max(termStartIndex, heartbeatCommitIndex)
         && hasRecentResponse(memberId);
+  }
+
+  boolean isKeepingUp(long memberId) {
+    FollowerProgress progress = findProgress(memberId);
+    return isCaughtUp(memberId)
+        || (progress != null
+            && !progress.isProbing()
+            && progress.lagTracker.isKeepingUp(context.getNanos())
+            && hasRecentResponse(memberId));
   }
 
   boolean hasRecentResponse(long memberId) {

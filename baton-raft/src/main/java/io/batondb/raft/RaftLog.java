@@ -30,6 +30,9 @@ final class RaftLog {
   private long durableIndex;
   private long commitIndex;
 
+  /** The last commit index that a leader has announced. The log may not reach it. */
+  private long announcedCommitIndex;
+
   private static final class UnsyncedWrite {
     /** The index up to which this write makes the log in memory durable. A truncation lowers it. */
     long lastIndex;
@@ -94,6 +97,14 @@ final class RaftLog {
 
   boolean hasPendingMembershipChange() {
     return state.getMembershipIndex() > commitIndex;
+  }
+
+  long getAnnouncedCommitIndex() {
+    return announcedCommitIndex;
+  }
+
+  void setAnnouncedCommitIndex(long index) {
+    announcedCommitIndex = index;
   }
 
   void advanceCommitIndex(long index) {

@@ -218,6 +218,11 @@ public final class RaftNode {
     return log.getCommitIndex();
   }
 
+  /** Returns the leader's commit index as last announced, which this log may not reach. */
+  public long getLeaderCommitIndex() {
+    return isLeader() ? getCommitIndex() : log.getAnnouncedCommitIndex();
+  }
+
   public long getLastIndex() {
     return log.getLastIndex();
   }
@@ -297,6 +302,12 @@ public final class RaftNode {
   public boolean isCaughtUp(long memberId) {
     Leader leader = roles.getLeader();
     return leader != null && leader.isCaughtUp(memberId);
+  }
+
+  /** Like {@link #isCaughtUp}, but permits a small, steady lag: see {@link LagTracker}. */
+  public boolean isKeepingUp(long memberId) {
+    Leader leader = roles.getLeader();
+    return leader != null && leader.isKeepingUp(memberId);
   }
 
   /**

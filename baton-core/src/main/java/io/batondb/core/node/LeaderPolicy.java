@@ -83,7 +83,7 @@ public final class LeaderPolicy implements ProblemSource {
         && !detector.isDemoted()
         && shard.getReplicas().stream()
             .filter(replica -> replica.isVoter() && !replica.isDamaged())
-            .allMatch(replica -> replica.getHealth().isCaughtUp());
+            .allMatch(replica -> replica.getHealth().allowsLeaderships());
   }
 
   /**

@@ -88,6 +88,7 @@ final class RunningNode {
   private final LossReporter lossReporter;
   private final SuspensionReporter suspensionReporter;
   private final Balancer balancer;
+  private final QuarantineCleaner quarantineCleaner;
   private final DocumentPruner documentPruner;
   private final AutomaticFailover automaticFailover;
   private final DiskGuard diskGuard;
@@ -103,7 +104,6 @@ final class RunningNode {
   private final List<ProblemSource> problemSources = new ArrayList<>();
   private long electionCount;
   private long tickCount;
-  private boolean quarantineDeleted;
 
   RunningNode(
       ServerInfo self,
@@ -170,6 +170,8 @@ final class RunningNode {
     documentPruner =
         new DocumentPruner(environment.roleStore(), metadata, context.election()::isController);
     balancer = new Balancer(context, statusCollector);
+    quarantineCleaner =
+        new QuarantineCleaner(shardContext, shard, statusCollector, environment.disk());
     healthLog = new HealthLog(context);
     problemLog =
         new ProblemLog(
@@ -234,23 +236,7 @@ final class RunningNode {
     TargetClockProbe.probeTargets(context, shard.getRouterPool());
     balancer.advance();
     documentPruner.pruneDocuments(context.clock().getTimeMicros() / 1000);
-    deleteQuarantineIfDue();
-  }
-
-  /**
-   * Deletes the old files once the replicas have caught up, or earlier if they take the space that
-   * the catch-up needs and every group has a leader and an intact replica.
-   */
-  private void deleteQuarantineIfDue() {
-    if (!quarantineDeleted
-        && (isReady()
-            || (shardContext.isDiskFull()
-                && shard.countLeaderless() == 0
-                && shard.getReplicas().stream()
-                    .noneMatch(replica -> replica.getHealth().isBeyondRepair())))) {
-      quarantineDeleted = true;
-      environment.disk().deleteQuarantine();
-    }
+    quarantineCleaner.deleteQuarantineIfDue();
   }
 
   /** The replicas come first: a switchover waits for their role records. */

@@ -4,6 +4,7 @@ import static io.batondb.verification.simulation.cluster.Deployment.EAST;
 import static io.batondb.verification.simulation.cluster.Deployment.WEST;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.batondb.core.common.NodeSettings;
 import io.batondb.core.message.MemberIds;
 import io.batondb.core.message.PeerMessage;
 import io.batondb.protocol.cluster.PairStatus;
@@ -113,6 +114,28 @@ class MembershipScenarioTest {
                 .handle((_, failure) -> failure));
     assertThat(refusal).hasMessageContaining("add a server first");
     simulation.finishAndVerify();
+  }
+
+  @SeededTest
+  void learnerWithAConstantLagIsPromotedUnderSteadyWrites(long seed) {
+    var simulation =
+        new Simulation(
+            new EventQueue(seed),
+            new DeploymentSettings(
+                4, 1, 1, 2, Duration.ofMillis(35), 4 << 20, NodeSettings.DEFAULT));
+    Scenario.startLoad(simulation);
+    List<SimulatedServer> replicas = simulation.getPair().getReplicas(EAST, 0);
+    var remaining = new ArrayList<>(simulation.getPair().getServers(EAST));
+    remaining.remove(replicas.getLast());
+    remaining.stream()
+        .filter(server -> !replicas.contains(server))
+        .forEach(server -> server.getDisk().addLatency(Duration.ofMillis(300)));
+
+    simulation.awaitResult(simulation.getOperator().drainServer(replicas.getLast().toString()));
+
+    awaitVotersOn(simulation, EAST, remaining);
+    simulation.finishAndVerify();
+    Scenario.assertNoApplicationErrors(simulation);
   }
 
   /** Returns a pair with rows, and with one or two servers in each cluster. */

@@ -182,7 +182,7 @@ final class GroupMembers {
   }
 
   private boolean isPromotable(long learnerId) {
-    return raft.isCaughtUp(learnerId)
+    return raft.isKeepingUp(learnerId)
         && getVoters(MemberIds.getServerId(learnerId)).findAny().isEmpty();
   }
 
@@ -220,7 +220,7 @@ final class GroupMembers {
   private boolean isReplaced(long memberId) {
     return memberId != raft.getSelfId()
         && !raft.hasRecentResponse(memberId)
-        && getMembers(MemberIds.getServerId(memberId)).anyMatch(raft::isCaughtUp);
+        && getMembers(MemberIds.getServerId(memberId)).anyMatch(raft::isKeepingUp);
   }
 
   private Stream<Long> getMembers(int serverId) {

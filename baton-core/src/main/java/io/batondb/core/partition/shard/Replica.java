@@ -79,7 +79,9 @@ public final class Replica implements PendingCheckpoint.Source {
     remoteLeader = new RemoteLeader(context);
     members = new GroupMembers(context, partition, raft);
     damageRepair = new DamageRepair(context, raft, log, members, host);
-    health = new ReplicaHealth(raft, log, members, damageRepair, applyMonitor, writePath);
+    health =
+        new ReplicaHealth(
+            context.scheduler(), raft, log, members, damageRepair, applyMonitor, writePath);
     readPath =
         new ReadPath(
             context,
@@ -253,6 +255,7 @@ public final class Replica implements PendingCheckpoint.Source {
   /** Runs every 50 ms. */
   public void tick() {
     raft.tick();
+    health.recordProgress();
     applyMonitor.recordTick(raft, log, leadership == null ? null : leadership.getTail());
     reconcileRole();
     writePath.retryHeldWritesIfDue();

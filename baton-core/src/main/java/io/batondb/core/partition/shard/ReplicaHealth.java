@@ -5,7 +5,9 @@ import io.batondb.core.message.WriteObstacle;
 import io.batondb.core.partition.admission.WritePath;
 import io.batondb.core.partition.log.AppliedLog;
 import io.batondb.protocol.cluster.Problem;
+import io.batondb.protocol.runtime.Scheduler;
 import io.batondb.raft.ElectionCause;
+import io.batondb.raft.LagTracker;
 import io.batondb.raft.RaftNode;
 import java.util.List;
 import java.util.Optional;
@@ -16,20 +18,24 @@ public final class ReplicaHealth {
   /** A replica with more committed entries left to apply answers no reads. */
   private static final int MAX_READABLE_APPLY_LAG = 1000;
 
+  private final Scheduler scheduler;
   private final RaftNode raft;
   private final AppliedLog log;
   private final GroupMembers members;
   private final DamageRepair damageRepair;
   private final ApplyMonitor applyMonitor;
   private final WritePath writePath;
+  private final LagTracker lagTracker = new LagTracker();
 
   ReplicaHealth(
+      Scheduler scheduler,
       RaftNode raft,
       AppliedLog log,
       GroupMembers members,
       DamageRepair damageRepair,
       ApplyMonitor applyMonitor,
       WritePath writePath) {
+    this.scheduler = scheduler;
     this.raft = raft;
     this.log = log;
     this.members = members;
@@ -38,11 +44,30 @@ public final class ReplicaHealth {
     this.writePath = writePath;
   }
 
+  /** Runs on every tick. */
+  void recordProgress() {
+    if (raft.getLeaderId() != 0 && log.hasAppliedCurrentTerm()) {
+      lagTracker.recordProgress(
+          Math.min(log.getAppliedIndex(), raft.getDurableIndex()),
+          raft.getLeaderCommitIndex(),
+          scheduler.getNanoTime());
+    }
+  }
+
   /**
-   * Returns whether the replica follows a leader, and has applied nearly everything that it knows
-   * to be committed.
+   * Returns whether the replica, unless it has left its group, keeps up with a leader's commits.
    */
   public boolean isCaughtUp() {
+    boolean needed = members.isPlaced() || (members.isVoter() && raft.getLeaderId() != 0);
+    return !needed || (allowsLeaderships() && lagTracker.isKeepingUp(scheduler.getNanoTime()));
+  }
+
+  /**
+   * Returns whether the replica follows a leader, and has applied nearly everything that it has
+   * received. Entries that it has yet to receive do not keep its server from leading other
+   * partitions.
+   */
+  public boolean allowsLeaderships() {
     return !members.isPlaced()
         || (raft.getLeaderId() != 0
             && isReadable()

@@ -42,6 +42,7 @@ public final class SimulatedServer {
   private @Nullable Incarnation incarnation;
   private @Nullable String refusal;
   private boolean uninstalled;
+  private boolean quarantineDeleted;
 
   SimulatedServer(
       SimulatedPair pair,
@@ -73,6 +74,7 @@ public final class SimulatedServer {
     if (incarnation != null || uninstalled) {
       return;
     }
+    quarantineDeleted = false;
     SimulatedProcess process = machine.startProcess();
     var logStore =
         new SimulatedLogStore(
@@ -162,6 +164,11 @@ public final class SimulatedServer {
   /** Returns the state machine of the running process, or null. */
   public @Nullable Node findNode() {
     return incarnation == null ? null : incarnation.node();
+  }
+
+  /** Returns whether the latest process has deleted the set-aside files. */
+  public boolean hasDeletedQuarantine() {
+    return quarantineDeleted;
   }
 
   public boolean isReady() {
@@ -286,7 +293,9 @@ public final class SimulatedServer {
       }
 
       @Override
-      public void deleteQuarantine() {}
+      public void deleteQuarantine() {
+        quarantineDeleted = true;
+      }
     };
   }
 
