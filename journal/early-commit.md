@@ -19,8 +19,10 @@ of ZooKeeper must check that an acknowledgement still follows the fsync, and tha
 
 **The first design was unsafe.** A leader resets the log of a follower that reconnects to its own committed prefix. If the
 acknowledgement was lost with the connection, that removes a transaction which the follower has applied, and the leader's death then
-loses it. The leader now synchronizes a follower only after it has applied all that it has announced. `commit_model.py` finds the
-loss without that rule. No test on real members hits that window.
+loses it. The leader now synchronizes a follower only after it has applied all that it has proposed. `commit_model.py` finds the
+loss without that rule. So does `MemberFaultTest#earlyCommitSurvives*` on real members, which an audit (by a model) had asked for: it drops the
+acknowledgement, reconnects the follower, blocks both followers' logs, and stops the leader. At first the rule covered only what the leader had announced.
+By reading, ZooKeeper also counts an acknowledgement from an earlier connection, which the same reset makes untrue.
 
 **Result.** On 3 + 3 servers with 45,000 writes/s, TLS and 70 ms between sites, writes were refused for 168 to 258 ms in ten
 switchovers with this change alone. Before, it was 232 to 369 ms in nine, on other and more disturbed machines. Each is one run.

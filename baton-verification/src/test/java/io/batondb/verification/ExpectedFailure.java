@@ -9,7 +9,8 @@ import org.junit.jupiter.api.extension.ExtendWith;
 
 /**
  * Marks the test of an open bug, which the README lists. The test runs, and counts as passed only
- * if the named assertion fails. It fails if it ends in any other way, so a fix must remove the mark.
+ * if the named assertion fails. It fails if it ends in any other way, so a fix must remove the
+ * mark.
  */
 @Target(ElementType.METHOD)
 @Retention(RetentionPolicy.RUNTIME)

@@ -9,11 +9,11 @@ import java.util.Map;
 import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
 import org.apache.zookeeper.server.quorum.EarlyCommitFollower;
 import org.apache.zookeeper.server.quorum.EarlyCommitLeader;
+import org.apache.zookeeper.server.quorum.ExternalEpochQuorumPeer;
 import org.apache.zookeeper.server.quorum.Follower;
 import org.apache.zookeeper.server.quorum.Leader;
 import org.apache.zookeeper.server.quorum.MultipleAddresses;
 import org.apache.zookeeper.server.quorum.QuorumCnxManager;
-import org.apache.zookeeper.server.quorum.QuorumPeer;
 import org.apache.zookeeper.server.quorum.auth.NullQuorumAuthLearner;
 import org.apache.zookeeper.server.quorum.auth.NullQuorumAuthServer;
 import org.apache.zookeeper.server.quorum.flexible.QuorumMaj;
@@ -22,9 +22,9 @@ import org.slf4j.LoggerFactory;
 
 /**
  * A ZooKeeper member that dials its peers through the address map, has a sync limit for each role,
- * and logs its state changes.
+ * votes only with what is durable, and logs its state changes.
  */
-final class MappedQuorumPeer extends QuorumPeer {
+final class MappedQuorumPeer extends ExternalEpochQuorumPeer {
   private static final Logger LOGGER = LoggerFactory.getLogger(RoleStoreMember.class);
 
   private static final int TICK_MILLIS = 500;
@@ -33,19 +33,23 @@ final class MappedQuorumPeer extends QuorumPeer {
   private static final int LEADER_SYNC_LIMIT_TICKS = 8;
 
   /**
-   * How long a follower waits for any packet. The leader pings twice a tick without touching its
-   * disk. A failover from the leader's site waits this long; see journal/leases-and-failover.md.
+   * How long a synchronized follower waits for any packet. The leader pings twice a tick without
+   * touching its disk. A failover from the leader's site waits this long; see
+   * journal/leases-and-failover.md.
    */
   private static final int FOLLOWER_SYNC_LIMIT_TICKS = 2;
 
   private final RoleStoreConfig config;
-  private final SyncedSnapshotLog files;
+  private final MemberFailureGuard guard;
+  private final VerifiedSnapshotLog files;
   private final Map<Long, Address> electionAddresses = new HashMap<>();
 
-  MappedQuorumPeer(RoleStoreConfig config) throws IOException {
+  MappedQuorumPeer(RoleStoreConfig config, MemberFailureGuard guard) throws IOException {
     this.config = config;
-    files = new SyncedSnapshotLog(config.dataDirectory().toFile());
+    this.guard = guard;
+    files = new VerifiedSnapshotLog(config.dataDirectory(), config.members().size() > 1, guard);
     setTxnFactory(files);
+    setZKDatabase(new BoundedDatabase(files));
     var servers = new HashMap<Long, QuorumServer>();
     for (RoleStoreConfig.Member member : config.members()) {
       long id = member.id();
@@ -64,13 +68,11 @@ final class MappedQuorumPeer extends QuorumPeer {
 
   @Override
   protected Follower makeFollower(FileTxnSnapLog log) throws IOException {
-    setSyncLimit(FOLLOWER_SYNC_LIMIT_TICKS);
-    return new EarlyCommitFollower(this, log);
+    return new EarlyCommitFollower(this, log, TICK_MILLIS * FOLLOWER_SYNC_LIMIT_TICKS);
   }
 
   @Override
   protected Leader makeLeader(FileTxnSnapLog log) throws IOException {
-    setSyncLimit(LEADER_SYNC_LIMIT_TICKS);
     return new EarlyCommitLeader(this, log);
   }
 
@@ -96,17 +98,49 @@ final class MappedQuorumPeer extends QuorumPeer {
     };
   }
 
-  /** ZooKeeper renames the epoch's file without syncing its directory. */
   @Override
-  public void setAcceptedEpoch(long epoch) throws IOException {
-    super.setAcceptedEpoch(epoch);
-    files.syncDirectories();
+  public void run() {
+    guard.setRunning(isRunning());
+    try {
+      super.run();
+    } catch (RuntimeException | Error e) {
+      throw guard.reportFailure(
+          new IllegalStateException("the election thread has failed: " + e, e));
+    }
   }
 
   @Override
-  public void setCurrentEpoch(long epoch) throws IOException {
-    super.setCurrentEpoch(epoch);
-    files.syncDirectories();
+  public void shutdown() {
+    guard.setRunning(false);
+    super.shutdown();
+  }
+
+  /** Precedes each vote and each connection to a leader. */
+  @Override
+  public long getLastLoggedZxid() {
+    long zxid = super.getLastLoggedZxid();
+    files.requireDurable(zxid);
+    return zxid;
+  }
+
+  @Override
+  public long getAcceptedEpoch() {
+    return files.getManifest().acceptedEpoch();
+  }
+
+  @Override
+  public long getCurrentEpoch() {
+    return files.getManifest().currentEpoch();
+  }
+
+  @Override
+  public void setAcceptedEpoch(long epoch) {
+    files.setAcceptedEpoch(epoch);
+  }
+
+  @Override
+  public void setCurrentEpoch(long epoch) {
+    files.setCurrentEpoch(epoch);
   }
 
   @Override

@@ -1,7 +1,10 @@
 package io.batondb.server.rolestore;
 
+import static io.batondb.server.rolestore.VerifiedSnapshotLog.INITIALIZE_FILE;
+
 import io.batondb.protocol.Address;
 import io.batondb.protocol.BatonException;
+import io.batondb.server.command.AsyncLogStream;
 import io.batondb.server.config.ListenAddresses;
 import io.batondb.server.config.RoleStoreConfig;
 import io.batondb.transport.TransportSecurity;
@@ -15,23 +18,25 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
+import org.apache.zookeeper.server.ExitCode;
 import org.apache.zookeeper.server.ServerCnxnFactory;
 import org.apache.zookeeper.server.persistence.FileTxnLog;
 import org.apache.zookeeper.server.quorum.QuorumPeer;
 import org.apache.zookeeper.server.quorum.QuorumPeerConfig;
+import org.apache.zookeeper.util.ServiceUtils;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * One member of an embedded ZooKeeper ensemble, which may have a single member.
  *
- * <p>A member whose directory is empty and was not {@linkplain #initializeDirectory initialized}
- * copies the leader's data before it votes. Among members with equal data, the highest id leads.
+ * <p>A member whose directory is damaged, or empty and not {@linkplain #initializeDirectory
+ * initialized}, copies the leader's data before it votes. Among members with equal data, the
+ * highest id leads.
  */
 public final class RoleStoreMember implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(RoleStoreMember.class);
 
-  private static final String INITIALIZE_FILE = "initialize";
   private static final String DATABASE_DIRECTORY = "version-2";
   private static final int FAST_LEADER_ELECTION = 3;
   private static final int INIT_LIMIT_TICKS = 20;
@@ -40,6 +45,7 @@ public final class RoleStoreMember implements AutoCloseable {
   private static final int LOG_PREALLOCATION_BYTES = 4 << 20;
 
   private static final Duration FIRST_ELECTION_DELAY = Duration.ofMillis(500);
+  private static final Duration DISK_TIMEOUT = Duration.ofSeconds(20);
   private static final Duration STOP_TIMEOUT = Duration.ofSeconds(10);
 
   /** ZooKeeper reads these settings only from system properties. */
@@ -90,11 +96,28 @@ public final class RoleStoreMember implements AutoCloseable {
   }
 
   /**
-   * Starts the member, without waiting for a quorum.
+   * Starts the member, without waiting for a quorum. A disk operation that later fails or hangs
+   * halts the process.
    *
    * @param insecure whether plaintext may leave loopback
    */
   public static RoleStoreMember start(RoleStoreConfig config, boolean insecure) {
+    // ZooKeeper calls System.exit while it holds monitors that the shutdown hook needs.
+    ServiceUtils.setSystemExitProcedure(AsyncLogStream::haltProcess);
+    return start(
+        config,
+        insecure,
+        new MemberFailureGuard(
+            DISK_TIMEOUT,
+            _ -> {},
+            failure -> {
+              LOGGER.error(
+                  "halting the member with dataDirectory={}", config.dataDirectory(), failure);
+              AsyncLogStream.haltProcess(ExitCode.UNEXPECTED_ERROR.getValue());
+            }));
+  }
+
+  static RoleStoreMember start(RoleStoreConfig config, boolean insecure, MemberFailureGuard guard) {
     RoleStoreConfig.Member self = config.getSelf();
     configureSecurity(config, insecure);
     requireBindable(self.electionAddress());
@@ -105,7 +128,7 @@ public final class RoleStoreMember implements AutoCloseable {
     File directory = config.dataDirectory().toFile();
     try {
       prepareFirstElection(config);
-      QuorumPeer peer = createPeer(config);
+      QuorumPeer peer = createPeer(config, guard);
       peer.start();
 
       LOGGER.info("member id={} listens on clientAddress={}", config.id(), self.clientAddress());
@@ -155,14 +178,9 @@ public final class RoleStoreMember implements AutoCloseable {
       if (config.members().stream().anyMatch(member -> member.id() > config.id())) {
         Thread.sleep(FIRST_ELECTION_DELAY);
       }
-    } else if (!hasDatabase(directory)) {
-      if (config.members().size() == 1) {
-        throw BatonException.invalid(
-            "dataDirectory=%s is empty and there is no other member to copy from; initialize it to create a new role store",
-            directory);
-      }
-      LOGGER.warn(
-          "dataDirectory={} is empty and not initialized; this member votes once it has copied the leader's data",
+    } else if (!hasDatabase(directory) && config.members().size() == 1) {
+      throw BatonException.invalid(
+          "dataDirectory=%s is empty and there is no other member to copy from; initialize it to create a new role store",
           directory);
     }
   }
@@ -177,9 +195,9 @@ public final class RoleStoreMember implements AutoCloseable {
     }
   }
 
-  private static QuorumPeer createPeer(RoleStoreConfig config) throws IOException {
-    var peer = new MappedQuorumPeer(config);
-    peer.setZKDatabase(new BoundedDatabase(peer.getTxnFactory()));
+  private static QuorumPeer createPeer(RoleStoreConfig config, MemberFailureGuard guard)
+      throws IOException {
+    var peer = new MappedQuorumPeer(config, guard);
     peer.initConfigInZKDatabase();
     peer.setElectionType(FAST_LEADER_ELECTION);
     peer.setInitLimit(INIT_LIMIT_TICKS);
@@ -203,8 +221,15 @@ public final class RoleStoreMember implements AutoCloseable {
 
   /** Returns whether this member leads a quorum. */
   public boolean isLeader() {
-    return peer.getPeerState() == QuorumPeer.ServerState.LEADING
-        && peer.getZabState() == QuorumPeer.ZabState.BROADCAST;
+    return isElected() && isServing();
+  }
+
+  boolean isElected() {
+    return peer.getPeerState() == QuorumPeer.ServerState.LEADING;
+  }
+
+  boolean isServing() {
+    return peer.getZabState() == QuorumPeer.ZabState.BROADCAST;
   }
 
   @Override

@@ -6,7 +6,6 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.ConcurrentHashMap;
 import org.apache.zookeeper.server.DataTree;
-import org.apache.zookeeper.server.PurgeTxnLog;
 import org.apache.zookeeper.server.Request;
 import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
 
@@ -14,13 +13,11 @@ import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
  * Syncs what ZooKeeper does not. After a power loss, a member refuses to start if its first
  * snapshot was not synced, and forgets acknowledged transactions if a directory entry was not.
  */
-final class SyncedSnapshotLog extends FileTxnSnapLog {
+class SyncedSnapshotLog extends FileTxnSnapLog {
   /** Makes the entries of a directory durable. */
   interface DirectorySync {
     void syncDirectory(Path directory) throws IOException;
   }
-
-  private static final int RETAINED_SNAPSHOT_COUNT = 3;
 
   private final DirectorySync directorySync;
   private boolean logFileOpen;
@@ -47,9 +44,6 @@ final class SyncedSnapshotLog extends FileTxnSnapLog {
       throws IOException {
     File snapshot = super.save(tree, sessionTimeouts, true);
     syncDirectories();
-    // ZooKeeper's own purge is hourly, which does not bound the disk.
-    File directory = getSnapDir().getParentFile();
-    PurgeTxnLog.purge(directory, directory, RETAINED_SNAPSHOT_COUNT);
     return snapshot;
   }
 
@@ -74,11 +68,5 @@ final class SyncedSnapshotLog extends FileTxnSnapLog {
   public synchronized void rollLog() throws IOException {
     super.rollLog();
     logFileOpen = false;
-  }
-
-  @Override
-  public synchronized boolean truncateLog(long zxid) {
-    logFileOpen = false;
-    return super.truncateLog(zxid);
   }
 }

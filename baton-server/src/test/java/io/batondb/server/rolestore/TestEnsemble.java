@@ -4,21 +4,35 @@ import io.batondb.server.Conditions;
 import io.batondb.server.TestAddresses;
 import io.batondb.server.config.RoleStoreAccess;
 import io.batondb.server.config.RoleStoreConfig;
+import io.batondb.server.rolestore.MemberFailureGuard.DiskInterceptor;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** An embedded ensemble whose members reach each other through proxies. Ids count from 1. */
 public final class TestEnsemble implements AutoCloseable {
   private record Link(int from, int to, DroppingProxy proxy) {}
 
+  /** One run of a member, which is closed once {@code stopRequest} is complete. */
+  private record Run(
+      RoleStoreMember member,
+      CompletableFuture<Boolean> stopRequest,
+      CompletableFuture<Void> stop) {}
+
+  private static final Duration DISK_TIMEOUT = Duration.ofMinutes(2);
+
   private final Map<Integer, RoleStoreConfig> configs = new TreeMap<>();
-  private final Map<Integer, RoleStoreMember> running = new HashMap<>();
+  private final Map<Integer, Run> running = new HashMap<>();
+  private final Map<Integer, DiskInterceptor> interceptors = new ConcurrentHashMap<>();
   private final List<Link> links = new ArrayList<>();
 
   public TestEnsemble(Path directory, int memberCount) {
@@ -66,16 +80,41 @@ public final class TestEnsemble implements AutoCloseable {
         Arrays.stream(ids).mapToObj(this::getClientAddress).toList(), List.of(), "/baton/test");
   }
 
+  /** A member that fails is closed in the background, instead of halting this process. */
   void startMember(int id) {
-    running.put(id, RoleStoreMember.start(getConfig(id), false));
+    var stopRequest = new CompletableFuture<Boolean>();
+    var guard =
+        new MemberFailureGuard(
+            DISK_TIMEOUT,
+            operation -> interceptors.getOrDefault(id, _ -> {}).interceptOperation(operation),
+            _ -> stopRequest.complete(true));
+    var member = RoleStoreMember.start(getConfig(id), false, guard);
+    running.put(
+        id,
+        new Run(
+            member,
+            stopRequest,
+            stopRequest.thenRunAsync(member::close, Thread.ofPlatform()::start)));
+  }
+
+  /** Applies until member {@code id} is stopped. */
+  void interceptDisk(int id, DiskInterceptor interceptor) {
+    interceptors.put(id, interceptor);
+  }
+
+  boolean hasFailed(int id) {
+    return running.get(id).stopRequest().isDone();
   }
 
   RoleStoreMember getMember(int id) {
-    return running.get(id);
+    return running.get(id).member();
   }
 
   void stopMember(int id) {
-    running.remove(id).close();
+    Run run = running.remove(id);
+    run.stopRequest().complete(true);
+    run.stop().join();
+    interceptors.remove(id);
   }
 
   int waitForLeader() {
@@ -84,7 +123,7 @@ public final class TestEnsemble implements AutoCloseable {
         "a member leads",
         () -> {
           running.forEach(
-              (id, member) -> leaderIds.addAll(member.isLeader() ? List.of(id) : List.of()));
+              (id, run) -> leaderIds.addAll(run.member().isLeader() ? List.of(id) : List.of()));
           return !leaderIds.isEmpty();
         });
     return leaderIds.getFirst();
@@ -102,6 +141,18 @@ public final class TestEnsemble implements AutoCloseable {
     links.stream()
         .filter(link -> link.to() == id)
         .forEach(link -> link.proxy().setDropping(true, false));
+  }
+
+  void dropRequests(int from, int to) {
+    selectProxies(from, to).forEach(proxy -> proxy.setDropping(true, false));
+  }
+
+  private Stream<DroppingProxy> selectProxies(int from, int to) {
+    return links.stream().filter(link -> link.from() == from && link.to() == to).map(Link::proxy);
+  }
+
+  void healLinks(int from, int to) {
+    selectProxies(from, to).forEach(DroppingProxy::heal);
   }
 
   void healLinks() {

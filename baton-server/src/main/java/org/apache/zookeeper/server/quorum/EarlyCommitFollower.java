@@ -19,13 +19,25 @@ public final class EarlyCommitFollower extends Follower {
   /** Orders the commits of the thread that reads packets and of the thread that syncs the log. */
   private final Object commitLock = new Object();
 
+  private final int readTimeoutMillis;
   private long leaderLoggedZxid;
   private long loggedZxid;
   private long committedZxid;
   private boolean stopped;
 
-  public EarlyCommitFollower(QuorumPeer peer, FileTxnSnapLog log) throws IOException {
+  public EarlyCommitFollower(QuorumPeer peer, FileTxnSnapLog log, int readTimeoutMillis)
+      throws IOException {
     super(peer, new FollowerZooKeeperServer(log, peer, peer.getZkDb()));
+    this.readTimeoutMillis = readTimeoutMillis;
+  }
+
+  /**
+   * The short timeout starts afterwards, because a leader sends no pings while it stores its epoch.
+   */
+  @Override
+  protected void syncWithLeader(long newLeaderZxid) throws Exception {
+    super.syncWithLeader(newLeaderZxid);
+    sock.setSoTimeout(readTimeoutMillis);
   }
 
   @Override
