@@ -1,5 +1,6 @@
 package io.batondb.verification.simulation;
 
+import io.batondb.protocol.cluster.Problem;
 import static io.batondb.verification.simulation.Scenario.LONG_TIMEOUT;
 import static io.batondb.verification.simulation.cluster.Deployment.EAST;
 import static io.batondb.verification.simulation.cluster.Deployment.WEST;
@@ -112,5 +113,29 @@ class ChurnScenarioTest {
               .sum();
       assertThat(cursorCount).isBetween(1, churn.getClientCount() / 3);
     }
+  }
+
+  @Test
+  void newClientsAreAdmittedWhileTheTimeIsUnconfirmed() {
+    var simulation =
+        new Simulation(
+            new EventQueue(1),
+            DeploymentSettings.DEFAULT.withNode(
+                NodeSettings.DEFAULT.withCursors(RandomScenario.CHURN_SETTINGS)));
+    simulation.getPair().getServers().forEach(SimulatedServer::kill);
+    for (SimulatedServer server : simulation.getPair().getServers()) {
+      boolean east = server.getInfo().cluster().equals(EAST);
+      server.getMachine().setClockOffset(Duration.ofSeconds(east ? 16 : 8));
+      server.start();
+    }
+
+    simulation.getWorkloads().addChurn(EAST, Duration.ofSeconds(10)).start(Duration.ofMillis(5));
+    simulation.runFor(Duration.ofSeconds(30));
+    simulation.stopWorkloads();
+
+    Scenario.writeToEveryPartition(simulation);
+    assertThat(Scenario.getStatus(simulation).problems())
+        .filteredOn(problem -> problem.kind() == Problem.Kind.SITE_CLOCK_OFFSET)
+        .hasSize(2);
   }
 }

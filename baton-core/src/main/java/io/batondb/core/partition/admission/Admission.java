@@ -184,16 +184,17 @@ final class Admission {
 
   /**
    * Appends a horizon record if one is due and the partition is open. See {@link HorizonPlanner}.
+   * Cursors are released without a confirmed time too, or new clients would be refused until then.
    */
   void admitHorizon(StreamTail tail, long replicatedPosition) {
     if (!isOpen(tail)
-        || !context.clock().isConfirmed()
+        || !context.clock().isSynchronized()
         || tail.hasPendingHorizon()
         || !log.getHead().role().equals(tail.getRole())) {
       return;
     }
     List<HorizonChange> changes =
-        new HorizonPlanner(
+        !context.clock().isConfirmed() ? List.of() : new HorizonPlanner(
                 context.getView(),
                 context.loads(),
                 context.settings().tombstoneGrace(),
