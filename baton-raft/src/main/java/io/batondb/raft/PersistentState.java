@@ -10,10 +10,16 @@ import org.jspecify.annotations.Nullable;
  * memberships repeat the log's entries, so that a node recovers without reading any entry.
  */
 final class PersistentState {
-  private static final byte FORMAT_VERSION = 1;
-
-  /** Has the same fields, and says that the member is uncertain. */
-  private static final byte UNCERTAIN_FORMAT_VERSION = 2;
+  /**
+   * What the log may lack. The ordinal plus one is the format version; all have the same fields.
+   */
+  enum Completeness {
+    COMPLETE,
+    /** Recovery has dropped a torn or damaged write. */
+    DROPPED_WRITE,
+    /** The member has crashed, so its log may be an old copy. */
+    UNCONFIRMED
+  }
 
   /**
    * The membership at the base, under key 0, and that of each later MEMBERSHIP entry, under its
@@ -23,7 +29,7 @@ final class PersistentState {
 
   private long term;
   private long votedFor;
-  private boolean uncertain;
+  private Completeness completeness = Completeness.COMPLETE;
   private boolean modified;
 
   PersistentState(Membership initial) {
@@ -33,12 +39,13 @@ final class PersistentState {
   PersistentState(int groupId, byte[] encoded) {
     ByteBuffer input = ByteBuffer.wrap(encoded);
     byte formatVersion = input.get();
-    uncertain = formatVersion == UNCERTAIN_FORMAT_VERSION;
-    if (formatVersion != FORMAT_VERSION && !uncertain) {
+    int maxVersion = Completeness.values().length;
+    if (formatVersion < 1 || formatVersion > maxVersion) {
       throw new IllegalStateException(
-          "the Raft state of groupId=%d has formatVersion=%d, expected %d"
-              .formatted(groupId, formatVersion, FORMAT_VERSION));
+          "the Raft state of groupId=%d has formatVersion=%d, expected 1 to %d"
+              .formatted(groupId, formatVersion, maxVersion));
     }
+    completeness = Completeness.values()[formatVersion - 1];
     term = input.getLong();
     votedFor = input.getLong();
     while (input.hasRemaining()) {
@@ -57,10 +64,7 @@ final class PersistentState {
             .mapToInt(membership -> Long.BYTES + membership.encode().length)
             .sum();
     ByteBuffer output = ByteBuffer.allocate(1 + 2 * Long.BYTES + membershipBytes);
-    output
-        .put(uncertain ? UNCERTAIN_FORMAT_VERSION : FORMAT_VERSION)
-        .putLong(term)
-        .putLong(votedFor);
+    output.put((byte) (completeness.ordinal() + 1)).putLong(term).putLong(votedFor);
     memberships.forEach((index, membership) -> output.putLong(index).put(membership.encode()));
     return output.array();
   }
@@ -71,12 +75,16 @@ final class PersistentState {
 
   /** See {@link Uncertainty}. */
   boolean isUncertain() {
-    return uncertain;
+    return completeness != Completeness.COMPLETE;
   }
 
-  void setUncertain(boolean next) {
-    modified |= next != uncertain;
-    uncertain = next;
+  boolean hasDroppedWrite() {
+    return completeness == Completeness.DROPPED_WRITE;
+  }
+
+  void setCompleteness(Completeness next) {
+    modified |= next != completeness;
+    completeness = next;
   }
 
   long getTerm() {

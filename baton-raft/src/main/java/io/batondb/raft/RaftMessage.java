@@ -80,6 +80,7 @@ public sealed interface RaftMessage {
    * Answers the {@link LogQuery} with {@code nonce}.
    *
    * @param uncertain whether the sender may have lost its last write too
+   * @param damaged whether the sender cannot read an entry of its log, and so cannot lead
    */
   record LogReport(
       long term,
@@ -87,8 +88,15 @@ public sealed interface RaftMessage {
       LogPoint lastPoint,
       Membership membership,
       boolean uncertain,
-      boolean leading)
+      boolean leading,
+      boolean damaged)
       implements RaftMessage {}
+
+  /**
+   * Answers the {@link LogQuery} with {@code term} and {@code nonce}, on behalf of a member whose
+   * log is not on its server's disk.
+   */
+  record LogMissing(long term, long nonce) implements RaftMessage {}
 
   /** The ordinal is sent on the wire, so constants are only ever appended. */
   enum VoteKind {

@@ -3,6 +3,7 @@ package io.batondb.raft;
 import io.batondb.raft.RaftMessage.AppendAccepted;
 import io.batondb.raft.RaftMessage.AppendRejected;
 import io.batondb.raft.RaftMessage.AppendRequest;
+import io.batondb.raft.RaftMessage.LogMissing;
 import io.batondb.raft.RaftMessage.LogQuery;
 import io.batondb.raft.RaftMessage.LogReport;
 import io.batondb.raft.RaftMessage.TimeoutNow;
@@ -27,6 +28,7 @@ final class RaftMessageCodec {
   private static final byte TIMEOUT_NOW = 6;
   private static final byte LOG_QUERY = 7;
   private static final byte LOG_REPORT = 8;
+  private static final byte LOG_MISSING = 9;
 
   private static final int HEADER_BYTES = 1 + Long.BYTES;
   private static final int POINT_BYTES = 2 * Long.BYTES;
@@ -47,9 +49,9 @@ final class RaftMessageCodec {
           case VoteRequest _ -> 1 + POINT_BYTES;
           case VoteResponse _ -> 2;
           case TimeoutNow _ -> 0;
-          case LogQuery _ -> Long.BYTES;
+          case LogQuery _, LogMissing _ -> Long.BYTES;
           case LogReport report ->
-              Long.BYTES + POINT_BYTES + report.membership().encode().length + 2;
+              Long.BYTES + POINT_BYTES + report.membership().encode().length + 3;
         };
   }
 
@@ -88,13 +90,15 @@ final class RaftMessageCodec {
               .put(encodeBoolean(response.granted()));
       case TimeoutNow _ -> output.put(TIMEOUT_NOW).putLong(term);
       case LogQuery query -> output.put(LOG_QUERY).putLong(term).putLong(query.nonce());
+      case LogMissing missing -> output.put(LOG_MISSING).putLong(term).putLong(missing.nonce());
       case LogReport report -> {
         writePoint(
             report.lastPoint(), output.put(LOG_REPORT).putLong(term).putLong(report.nonce()));
         output
             .put(report.membership().encode())
             .put(encodeBoolean(report.uncertain()))
-            .put(encodeBoolean(report.leading()));
+            .put(encodeBoolean(report.leading()))
+            .put(encodeBoolean(report.damaged()));
       }
     }
   }
@@ -146,6 +150,7 @@ final class RaftMessageCodec {
                 readConstant(input, "granted", BOOLEANS));
         case TIMEOUT_NOW -> new TimeoutNow(term);
         case LOG_QUERY -> new LogQuery(term, input.getLong());
+        case LOG_MISSING -> new LogMissing(term, input.getLong());
         case LOG_REPORT ->
             new LogReport(
                 term,
@@ -153,7 +158,8 @@ final class RaftMessageCodec {
                 readPoint(input),
                 Membership.readFrom(input),
                 readConstant(input, "uncertain", BOOLEANS),
-                readConstant(input, "leading", BOOLEANS));
+                readConstant(input, "leading", BOOLEANS),
+                readConstant(input, "damaged", BOOLEANS));
         default -> throw new IllegalArgumentException("unknown Raft message type=" + type);
       };
     } catch (BufferUnderflowException e) {

@@ -3,6 +3,7 @@ package io.batondb.raft;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,11 +42,52 @@ public final class RaftNode {
   }
 
   /**
-   * Records, before the first message after a restart, that the store has dropped a write that may
-   * have been durable. See {@link Uncertainty}.
+   * Records, before the first message after a restart, that the store may lack writes that were
+   * durable. See {@link Uncertainty}.
+   *
+   * @param droppedWrite whether the store has found and dropped a torn or damaged write
    */
-  public void markUncertain() {
-    roles.markUncertain();
+  public void markUncertain(boolean droppedWrite) {
+    roles.markUncertain(droppedWrite);
+  }
+
+  /**
+   * Returns whether {@link #markUncertain} is still in force, in this run or from an earlier one.
+   */
+  public boolean isUncertain() {
+    return log.getState().isUncertain();
+  }
+
+  /**
+   * Lets an uncertain node continue without the voters that {@code isExempt} selects. The store
+   * must have everything that this node has acknowledged to them, or committed with them.
+   */
+  public void exemptVoters(LongPredicate isExempt) {
+    Uncertainty uncertainty = roles.getUncertainty();
+    if (uncertainty != null) {
+      uncertainty.exemptVoters(isExempt);
+    }
+  }
+
+  /** Returns the silent voters without which this uncertain node grants no vote. */
+  public List<Long> listAwaitedVoters() {
+    Uncertainty uncertainty = roles.getUncertainty();
+    return uncertainty == null ? List.of() : uncertainty.listAwaitedVoters();
+  }
+
+  /**
+   * Returns whether a quorum has responded for an election timeout, and has no leader because of
+   * {@link #listAwaitedVoters}.
+   */
+  public boolean isBlockingQuorum() {
+    Uncertainty uncertainty = roles.getUncertainty();
+    return uncertainty != null && uncertainty.isBlockingQuorum();
+  }
+
+  /** Sends a message that {@code memberId} answers in any role, without changing its term. */
+  public void probeMember(long memberId) {
+    long firstTerm = Incarnations.getFirstTerm(Incarnations.getIncarnation(getTerm()));
+    context.sendMessage(memberId, new RaftMessage.LogQuery(firstTerm, 0));
   }
 
   /** With false, the node steps down and starts no election. It still votes and acknowledges. */

@@ -1,8 +1,10 @@
 package io.batondb.raft;
 
+import io.batondb.raft.PersistentState.Completeness;
 import io.batondb.raft.RaftMessage.AppendAccepted;
 import io.batondb.raft.RaftMessage.AppendRejected;
 import io.batondb.raft.RaftMessage.AppendRequest;
+import io.batondb.raft.RaftMessage.LogMissing;
 import io.batondb.raft.RaftMessage.LogQuery;
 import io.batondb.raft.RaftMessage.LogReport;
 import io.batondb.raft.RaftMessage.TimeoutNow;
@@ -40,6 +42,7 @@ final class RoleMachine {
   private boolean candidacy = true;
   private boolean diverged;
   private boolean left;
+  private boolean campaignDeferred;
   private boolean voteResponseDue;
   private boolean withdrewInTerm;
   private long announcedCompactableIndex;
@@ -59,11 +62,19 @@ final class RoleMachine {
   }
 
   /** See {@link RaftNode#markUncertain}. */
-  void markUncertain() {
+  void markUncertain(boolean droppedWrite) {
+    campaignDeferred = election != null;
     becomeIdle();
     uncertainty = new Uncertainty(context, log);
-    state.setUncertain(true);
+    state.setCompleteness(
+        droppedWrite || state.hasDroppedWrite()
+            ? Completeness.DROPPED_WRITE
+            : Completeness.UNCONFIRMED);
     log.writeChanges();
+  }
+
+  @Nullable Uncertainty getUncertainty() {
+    return left ? null : uncertainty;
   }
 
   /** See {@link RaftNode#setCandidacy}. */
@@ -86,7 +97,7 @@ final class RoleMachine {
     adoptTerm(Incarnations.getFirstTerm(incarnation));
     left = false;
     uncertainty = null;
-    state.setUncertain(false);
+    state.setCompleteness(Completeness.COMPLETE);
   }
 
   boolean hasLeftGroup() {
@@ -155,7 +166,9 @@ final class RoleMachine {
     if (uncertainty != null) {
       uncertainty.recordContact(fromMemberId);
       if (!uncertainty.isSettled()
-          && !(message instanceof LogQuery || message instanceof LogReport)) {
+          && !(message instanceof LogQuery
+              || message instanceof LogReport
+              || message instanceof LogMissing)) {
         return;
       }
     }
@@ -188,10 +201,18 @@ final class RoleMachine {
                   log.getLastPoint(),
                   state.getMembership(),
                   state.isUncertain(),
-                  leader != null));
+                  leader != null,
+                  !candidacy));
       case LogReport report when uncertainty != null ->
           uncertainty.handleReport(fromMemberId, report);
-      case AppendAccepted _, AppendRejected _, VoteResponse _, TimeoutNow _, LogReport _ -> {}
+      case LogMissing missing when uncertainty != null ->
+          uncertainty.handleMissingLog(fromMemberId, missing);
+      case AppendAccepted _,
+          AppendRejected _,
+          VoteResponse _,
+          TimeoutNow _,
+          LogReport _,
+          LogMissing _ -> {}
     }
   }
 
@@ -360,7 +381,7 @@ final class RoleMachine {
     context.selfId = memberId;
     // A new member has promised nothing.
     uncertainty = null;
-    state.setUncertain(false);
+    state.setCompleteness(Completeness.COMPLETE);
   }
 
   /** See {@link RaftNode#restoreSnapshot}. */
@@ -384,7 +405,10 @@ final class RoleMachine {
   void flush() {
     if (uncertainty != null && uncertainty.allowsLog(log.getLastPoint())) {
       uncertainty = null;
-      state.setUncertain(false);
+      state.setCompleteness(Completeness.COMPLETE);
+      if (campaignDeferred && follower == null) {
+        startElection(VoteKind.PRE_VOTE);
+      }
     }
     if (election != null && election.isPreVote() && election.isWon()) {
       startElection(VoteKind.VOTE);

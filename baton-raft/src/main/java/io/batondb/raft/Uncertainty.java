@@ -1,24 +1,24 @@
 package io.batondb.raft;
 
+import io.batondb.raft.RaftMessage.LogMissing;
 import io.batondb.raft.RaftMessage.LogQuery;
 import io.batondb.raft.RaftMessage.LogReport;
-import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The state of a member whose last write was torn or damaged. That write may have held a term, a
- * vote and acknowledged entries, so the member ignores appends and elections until the other voters
- * have reported their terms and logs. It then votes as if it had the best of those logs.
+ * The state of a member that may have lost its last writes, to a damaged batch or to an old copy of
+ * its disk. They may have held a term, a vote and acknowledged entries, so the member ignores
+ * appends and elections until the other voters have reported their terms and logs. It then votes as
+ * if it had the best of those logs. No timeout ends the wait.
  */
 final class Uncertainty {
-  /** How long a quorum waits for the missing voters, before it accepts a possible loss. */
-  static final Duration SETTLE_TIMEOUT = Duration.ofSeconds(30);
-
   private static final int REPORT_VALIDITY_TIMEOUTS = 3;
 
   private record TimedReport(LogReport report, long receivedNanos) {}
@@ -33,6 +33,11 @@ final class Uncertainty {
 
   /** The last sender of another message, which the local membership may lack. */
   private long contactId;
+
+  /** Selects the voters with which the lost writes cannot have formed a quorum. */
+  private LongPredicate isExempt = _ -> false;
+
+  private final Set<Long> lostMemberIds = new TreeSet<>();
 
   private long queryNanos;
   private long waitStartNanos;
@@ -57,6 +62,20 @@ final class Uncertainty {
     return requiredPoint != null && lastPoint.isAtLeast(requiredPoint);
   }
 
+  void exemptVoters(LongPredicate next) {
+    isExempt = next;
+  }
+
+  /**
+   * A lost log is the one faulty log that a group tolerates, so this member stops waiting for it,
+   * unless its own log is known to have dropped a write.
+   */
+  void handleMissingLog(long memberId, LogMissing missing) {
+    if (missing.nonce() == nonce && !log.getState().hasDroppedWrite()) {
+      lostMemberIds.add(memberId);
+    }
+  }
+
   void recordContact(long memberId) {
     contactId = memberId;
   }
@@ -66,13 +85,17 @@ final class Uncertainty {
     if (report.nonce() != nonce) {
       return;
     }
+    lostMemberIds.remove(memberId);
     reportsByMember.put(memberId, new TimedReport(report, context.getNanos()));
     if (isConclusive(reportsByMember)) {
       settle(reportsByMember);
     }
   }
 
-  /** Repeats the queries, and returns the term that starts a new era if one is due, else 0. */
+  /**
+   * Repeats the queries. Returns the term that starts a new era if this member is the only voter,
+   * so that no other log can have the lost writes, else 0.
+   */
   long tick() {
     if (context.isHeartbeatDue(queryNanos)) {
       queryNanos = context.getNanos();
@@ -82,21 +105,47 @@ final class Uncertainty {
       memberIds.forEach(
           id -> context.sendMessage(id, new LogQuery(log.getState().getTerm(), nonce)));
     }
-    var recent = new TreeMap<>(reportsByMember);
-    long oldestNanos = context.getNanos() - REPORT_VALIDITY_TIMEOUTS * context.maxElectionNanos;
-    recent.values().removeIf(timed -> timed.receivedNanos() < oldestNanos);
+    Map<Long, TimedReport> recent = selectRecentReports();
+    if (isConclusive(recent)) {
+      settle(recent);
+    }
     if (!isBlockingQuorum(recent)) {
       waitStartNanos = context.getNanos();
       return 0;
     }
-    boolean alone = getMembership(recent).voters().equals(List.of(context.selfId));
-    if (!alone && context.getNanos() - waitStartNanos < SETTLE_TIMEOUT.toNanos()) {
+    if (!getMembership(recent).voters().equals(List.of(context.selfId))) {
       return 0;
     }
     settle(recent);
     long term = log.getState().getTerm();
-    // Another uncertain member may have started an era that has no leader yet.
+    // An earlier run may have started an era that has no leader yet.
     return Eras.isInLaterEra(term, findBestPoint(recent).term()) ? 0 : Eras.getNextEraStart(term);
+  }
+
+  private Map<Long, TimedReport> selectRecentReports() {
+    var recent = new TreeMap<>(reportsByMember);
+    long oldestNanos = context.getNanos() - REPORT_VALIDITY_TIMEOUTS * context.maxElectionNanos;
+    recent.values().removeIf(timed -> timed.receivedNanos() < oldestNanos);
+    return recent;
+  }
+
+  /** See {@link RaftNode#listAwaitedVoters}. */
+  List<Long> listAwaitedVoters() {
+    Map<Long, TimedReport> recent = selectRecentReports();
+    return allowsLog(findBestPoint(recent)) ? List.of() : listMissingVoters(recent);
+  }
+
+  private List<Long> listMissingVoters(Map<Long, TimedReport> reports) {
+    return getMembership(reports).voters().stream()
+        .filter(id -> id != context.selfId && !reports.containsKey(id) && !isExempt.test(id))
+        .filter(id -> !lostMemberIds.contains(id))
+        .toList();
+  }
+
+  /** See {@link RaftNode#isBlockingQuorum}. */
+  boolean isBlockingQuorum() {
+    return context.getNanos() - waitStartNanos > context.maxElectionNanos
+        && isBlockingQuorum(selectRecentReports());
   }
 
   /**
@@ -115,8 +164,9 @@ final class Uncertainty {
   }
 
   /**
-   * Returns whether every other voter has reported, or a quorum of certain ones with the current
-   * leader. Only that leader can still count an acknowledgement from before the restart.
+   * Returns whether every other voter has reported or is exempt, or a quorum of certain ones has
+   * reported with the current leader. Only that leader can still count an acknowledgement from
+   * before the restart.
    */
   private boolean isConclusive(Map<Long, TimedReport> reports) {
     Membership membership = getMembership(reports);
@@ -127,8 +177,7 @@ final class Uncertainty {
             .filter(report -> !report.uncertain())
             .toList();
     return (membership.voters().stream().anyMatch(id -> id != context.selfId)
-            && membership.voters().stream()
-                .allMatch(id -> id == context.selfId || reports.containsKey(id)))
+            && listMissingVoters(reports).isEmpty())
         || (certain.size() >= membership.getQuorumSize()
             && certain.stream()
                 .anyMatch(report -> report.leading() && report.term() == log.getState().getTerm()));
@@ -149,7 +198,12 @@ final class Uncertainty {
   }
 
   private LogPoint findBestPoint(Map<Long, TimedReport> reports) {
-    LogReport best = findBetterReport(reports);
+    var intact = new TreeMap<>(reports);
+    // A damaged log counts as a lost one: see handleMissingLog.
+    intact
+        .values()
+        .removeIf(timed -> timed.report().damaged() && !log.getState().hasDroppedWrite());
+    LogReport best = findBetterReport(intact);
     return best == null ? log.getLastPoint() : best.lastPoint();
   }
 

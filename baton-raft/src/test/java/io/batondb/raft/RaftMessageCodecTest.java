@@ -70,7 +70,7 @@ final class RaftMessageCodecTest {
   private RaftMessage generateMessage() {
     long term = generateNumber();
     var point = new LogPoint(generateNumber(), random.nextLong(term));
-    return switch (random.nextInt(10)) {
+    return switch (random.nextInt(11)) {
       case 0 -> new AppendAccepted(term, generateNumber(), generateNumber());
       case 1 -> new AppendRejected(term, generateNumber(), point);
       case 2 ->
@@ -85,7 +85,9 @@ final class RaftMessageCodecTest {
               point,
               Membership.EMPTY.withVoter(generateNumber()),
               random.nextBoolean(),
+              random.nextBoolean(),
               random.nextBoolean());
+      case 7 -> new RaftMessage.LogMissing(term, random.nextLong());
       default ->
           new AppendRequest(
               term,

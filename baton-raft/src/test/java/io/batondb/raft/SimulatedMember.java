@@ -194,7 +194,7 @@ final class SimulatedMember implements RaftHost {
       raft = new RaftNode(0, id, initial, SimulatedGroup.SETTINGS, store, this);
       if (lostBatch) {
         // A real log keeps its marker until the state is durable.
-        raft.markUncertain();
+        raft.markUncertain(/* droppedWrite= */ true);
         store.completeWrites(store.getPendingWriteCount());
         lostBatch = false;
       }

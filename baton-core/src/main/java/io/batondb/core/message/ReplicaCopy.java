@@ -10,6 +10,7 @@ import java.util.List;
  * @param leads whether it leads with a quorum
  * @param usable whether its log and rows can found a group
  * @param voterIds the voters of the last membership in its log
+ * @param awaitedVoterIds the voters that must confirm its log before it votes
  * @param lastPoint the end of its log, or the last applied entry if that is later
  * @param verifiedIndex the end of what it knows to be committed
  * @param truncatable whether its row store has nothing from beyond {@code verifiedIndex}. After a
@@ -24,6 +25,7 @@ public record ReplicaCopy(
     boolean leads,
     boolean usable,
     List<Long> voterIds,
+    List<Long> awaitedVoterIds,
     LogPoint lastPoint,
     long verifiedIndex,
     boolean truncatable,

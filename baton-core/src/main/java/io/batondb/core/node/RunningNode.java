@@ -92,6 +92,7 @@ final class RunningNode {
   private final DocumentPruner documentPruner;
   private final AutomaticFailover automaticFailover;
   private final DiskGuard diskGuard;
+  private final RestartGuard restartGuard;
   private final DiskWitness witness = new DiskWitness();
   private final ChangeBarrier changeBarrier;
   private final AdminService adminService;
@@ -141,6 +142,8 @@ final class RunningNode {
         () -> context.clock().isSynchronized() ? context.getTimeMillis() : 0);
     problemSources.add(context.clock());
     problemSources.add(diskGuard);
+    restartGuard = new RestartGuard(context, registration, witness, shard);
+    problemSources.add(restartGuard);
     observer = new ServerObserver(context, shardContext, shard);
     leaderPolicy =
         new LeaderPolicy(context, shardContext, shard, observer::sampleServingPartitions);
@@ -185,7 +188,7 @@ final class RunningNode {
   }
 
   void start() {
-    shard.start();
+    restartGuard.startReplicas();
     tick();
   }
 
@@ -221,6 +224,7 @@ final class RunningNode {
     recovery.advance();
     suspensionReporter.advance();
     shard.runMaintenance();
+    restartGuard.updateExclusions();
   }
 
   private void runPerSecondTasks() {
@@ -322,6 +326,9 @@ final class RunningNode {
       case PeerMessage.ForPartition forPartition -> {
         if (message instanceof PeerMessage.RaftEnvelope envelope) {
           witness.recordSequence(serverId, envelope.durableSequence());
+          if (!restartGuard.admitMessage(envelope)) {
+            return;
+          }
         }
         Replica replica = shard.findReplica(forPartition.partition());
         if (replica != null) {
@@ -472,7 +479,8 @@ final class RunningNode {
   }
 
   void stopGracefully(Runnable onStopped) {
-    leaderPolicy.resignAll(() -> context.scheduler().schedule(STOP_DELAY, onStopped));
+    leaderPolicy.resignAll(() ->
+        context.scheduler().schedule(STOP_DELAY, () -> restartGuard.recordCleanStop(onStopped)));
   }
 
   @Nullable AppliedLog findLog(int partition) {

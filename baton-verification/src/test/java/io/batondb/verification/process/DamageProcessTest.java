@@ -40,11 +40,14 @@ class DamageProcessTest extends ProcessTestBase {
     assertThat(deployment.waitUntilHealthy().epoch()).isEqualTo(1);
     assertThat(readLog("east-2")).contains("dropping the last batch");
 
-    faults.kill("east-1");
+    faults.kill("east-3");
     workloads.waitForProgress();
-    faults.kill("east-2");
+    faults.kill("east-1", "east-2");
     new Disk(deployment, "east-2").flipBitInLastBatch();
-    faults.start("east-2");
+    faults.start("east-2", "east-3");
+    waitUntilAwaited("east-1");
+    requireNoAnswers(1, "east-2", "east-3");
+    commands.run("recover --cluster east --accept-data-loss").requireStatus(ExitStatus.OK);
     deployment.waitForStatus(
         "a possible loss was reported",
         status ->
@@ -104,10 +107,11 @@ class DamageProcessTest extends ProcessTestBase {
 
   /** The log of east-2 brings east-3 up to date, whose rows then repair east-2. */
   private void loseTheRowsOfTheOnlyServerThatHasTheLog() throws Exception {
-    faults.kill("east-3");
+    faults.stop("east-3");
     var client = RecordingClient.create(deployment, Site.EAST, "writer");
     RowKey.listKeysByPartition(deployment.getTable().partitionCount()).forEach(client::put);
-    faults.kill("east-1", "east-2");
+    faults.kill("east-1");
+    faults.stop("east-2");
     new Disk(deployment, "east-2").corrupt("rows");
 
     faults.start("east-2", "east-3");

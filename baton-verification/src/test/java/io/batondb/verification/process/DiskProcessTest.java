@@ -31,7 +31,7 @@ class DiskProcessTest extends ProcessTestBase {
     for (Damage damage : Damage.values()) {
       faults.kill("east-3");
       if (damage == Damage.OLD) {
-        faults.kill("east-2");
+        faults.stop("east-2");
         disk.createBackup();
         faults.start("east-2");
       }

@@ -125,6 +125,15 @@ abstract class ProcessTestBase {
     }
   }
 
+  /** Waits until the status says that a restarted majority waits for {@code server}. */
+  void waitUntilAwaited(String server) throws Exception {
+    deployment.waitForStatus(
+        "the majority waited for " + server,
+        status ->
+            status.problems().stream()
+                .anyMatch(problem -> problem.message().contains("servers=[" + server + "]")));
+  }
+
   /** Waits until a switchover is in the role record, and writes still flow. */
   PairStatus waitForCatchUp() throws Exception {
     return deployment.waitForStatus(

@@ -25,8 +25,10 @@ class RestartProcessTest extends ProcessTestBase {
     workloads.waitForProgress();
     faults.kill("east-1", "east-2");
     faults.start("east-2", "east-3");
-    workloads.waitForProgress();
+    waitUntilAwaited("east-1");
+    requireNoAnswers(1, "east-2", "east-3");
     faults.start("east-1");
+    workloads.waitForProgress();
     switchOver(WEST);
     finishAndAudit();
   }

@@ -18,6 +18,8 @@ class RestoredDiskProcessTest extends ProcessTestBase {
     faults.start(faults.listServers(Site.WEST));
     faults.findLeader(WEST, 0);
     faults.start("east-2", "east-3");
+    waitUntilAwaited("east-1");
+    commands.run("recover --cluster east --accept-data-loss").requireStatus(ExitStatus.OK);
 
     deployment.waitForStatus(
         "east had reported its repair", status -> status.epoch() > 1 && status.writable());
@@ -33,6 +35,10 @@ class RestoredDiskProcessTest extends ProcessTestBase {
     int partitionCount = deployment.getTable().partitionCount();
     restoreOldDisk();
     faults.start("east-2", "east-3");
+    waitUntilAwaited("east-1");
+    commands
+        .run("recover --cluster east --accept-data-loss --powered-off")
+        .requireStatus(ExitStatus.OK);
     writeHop(2);
     faults.start(faults.listServers(Site.WEST));
     deployment.waitForStatus(

@@ -97,7 +97,7 @@ class DamageScenarioTest {
     var members = getMembers(servers.get(1));
 
     servers.get(2).kill();
-    servers.get(1).kill();
+    Scenario.stopGracefully(simulation, List.of(servers.get(1)));
     servers.get(1).getDisk().getImage().removeRows();
     servers.get(1).start();
     Scenario.writeToEveryPartition(simulation);
@@ -169,7 +169,7 @@ class DamageScenarioTest {
     // The uncertainty is durable, although the log no longer ends with the damaged batch.
     servers.get(1).kill();
     servers.get(1).start();
-    requireNoAcknowledgement(simulation, Duration.ofSeconds(10));
+    Scenario.requireWaitForServer(simulation, servers.getFirst());
 
     servers.getFirst().start();
     simulation.finishAndVerify();
@@ -177,10 +177,11 @@ class DamageScenarioTest {
   }
 
   @SeededTest
-  void damagedLastBatchComesFromTheStandbyIfItsOtherReplicaStaysDown(long seed) {
+  void recoveryTakesADamagedLastBatchFromTheStandby(long seed) {
     var simulation = new Simulation(seed);
     List<SimulatedServer> servers = damageAcknowledgedBatch(simulation);
-    requireNoAcknowledgement(simulation, Duration.ofSeconds(25));
+    Scenario.requireWaitForServer(simulation, servers.getFirst());
+    Scenario.recoverEast(simulation);
     Scenario.readEveryKey(simulation);
     Scenario.writeToEveryPartition(simulation);
     assertThat(listProblems(simulation, Problem.Kind.POSSIBLE_LOSS)).hasSize(1);
@@ -190,13 +191,14 @@ class DamageScenarioTest {
   }
 
   @SeededTest
-  void damagedLastBatchThatTheStandbyLacksIsReportedAsLost(long seed) {
+  void recoveryReportsADamagedLastBatchThatTheStandbyLacks(long seed) {
     var simulation = new Simulation(seed);
     Scenario.writeToEveryPartition(simulation);
     var lag = Scenario.blockStream(simulation);
     List<SimulatedServer> servers = damageAcknowledgedBatch(simulation);
-    requireNoAcknowledgement(simulation, Duration.ofSeconds(25));
+    Scenario.requireWaitForServer(simulation, servers.getFirst());
     lag.cancel();
+    Scenario.recoverEast(simulation);
 
     Scenario.readEveryKey(simulation);
 
@@ -276,13 +278,14 @@ class DamageScenarioTest {
   }
 
   @SeededTest
-  void powerLossWithOneServerMissingHealsAndReportsAPossibleLoss(long seed) {
+  void powerLossWithOneServerMissingWaitsForARecovery(long seed) {
     var simulation = new Simulation(seed);
     Scenario.startLoad(simulation);
     List<SimulatedServer> servers = tearLogs(simulation);
 
     servers.subList(1, 3).forEach(SimulatedServer::start);
-    requireNoAcknowledgement(simulation, Duration.ofSeconds(25));
+    Scenario.requireWaitForServer(simulation, servers.getFirst());
+    Scenario.recoverEast(simulation);
     Scenario.writeToEveryPartition(simulation);
     assertThat(listProblems(simulation, Problem.Kind.POSSIBLE_LOSS)).hasSize(1);
     assertThat(simulation.getPair().getLossReports()).isNotEmpty();

@@ -1,23 +1,18 @@
 package io.batondb.verification.simulation;
 
-import static io.batondb.verification.simulation.Scenario.LONG_TIMEOUT;
 import static io.batondb.verification.simulation.cluster.Deployment.EAST;
 import static io.batondb.verification.simulation.cluster.Deployment.WEST;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.batondb.client.ReadOptions;
 import io.batondb.core.common.DiskIdentity;
 import io.batondb.protocol.cluster.PairStatus;
 import io.batondb.protocol.cluster.Problem;
 import io.batondb.protocol.runtime.Scheduler;
-import io.batondb.verification.history.Write;
 import io.batondb.verification.simulation.Scenario.SeededTest;
 import io.batondb.verification.simulation.cluster.SimulatedPair;
 import io.batondb.verification.simulation.cluster.SimulatedServer;
 import io.batondb.verification.simulation.runtime.PathFilter;
 import io.batondb.verification.simulation.storage.DiskImage;
-import io.batondb.verification.simulation.workload.ClientWorkload;
-import io.batondb.verification.simulation.workload.RowKey;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -270,14 +265,8 @@ class DiskIdentityScenarioTest {
         .toList();
   }
 
-  /** Requires that no write is saved for 15 seconds. The final checks judge the strong reads. */
   private static void requireNoAnswers(Simulation simulation) {
-    ClientWorkload client = simulation.getWorkloads().addClient(EAST, LONG_TIMEOUT);
-    List<RowKey> keys = RowKey.listKeysByPartition(simulation.getPair().getPartitionCount());
-    keys.forEach(key -> client.readParcel(key, ReadOptions.STRONG));
-    List<Write> writes = keys.stream().map(client::put).toList();
-    simulation.runFor(Duration.ofSeconds(15));
-    assertThat(writes).extracting(Write::getOutcome).containsOnly(Write.Outcome.UNKNOWN);
+    Scenario.requireNoAnswers(simulation, Duration.ofSeconds(15));
   }
 
   private static void finishWithoutErrors(Simulation simulation) {

@@ -50,6 +50,8 @@ class ForkScenarioTest {
     backup.restoreCopies();
     pair.getServers(WEST).forEach(SimulatedServer::start);
     east.subList(1, 3).forEach(SimulatedServer::start);
+    Scenario.requireWaitForServer(simulation, east.getFirst());
+    Scenario.recoverEast(simulation);
 
     Scenario.readEveryKey(simulation);
     writeHop(simulation, 2);

@@ -9,7 +9,10 @@ import io.batondb.core.common.NodeSettings;
 import io.batondb.protocol.Receipt;
 import io.batondb.protocol.cluster.LossReport;
 import io.batondb.protocol.cluster.PairStatus;
+import io.batondb.protocol.cluster.Problem;
+import io.batondb.protocol.cluster.RecoveryPlan;
 import io.batondb.protocol.cluster.RoleChange;
+import io.batondb.protocol.message.AdminRequest;
 import io.batondb.protocol.runtime.Lane;
 import io.batondb.protocol.runtime.Scheduler;
 import io.batondb.verification.history.Write;
@@ -151,6 +154,52 @@ final class Scenario {
     ClientWorkload client = simulation.getWorkloads().addClient(WEST, LONG_TIMEOUT);
     RowKey.listKeys().forEach(key -> client.readParcel(key, ReadOptions.STRONG));
     simulation.runUntil("the reads had results", client::isIdle);
+  }
+
+  /**
+   * Requires that no write is saved for {@code duration}. The final checks judge the strong reads.
+   */
+  static void requireNoAnswers(Simulation simulation, Duration duration) {
+    ClientWorkload client = simulation.getWorkloads().addClient(EAST, LONG_TIMEOUT);
+    List<RowKey> keys = RowKey.listKeysByPartition(simulation.getPair().getPartitionCount());
+    keys.forEach(key -> client.readParcel(key, ReadOptions.STRONG));
+    List<Write> writes = keys.stream().map(client::put).toList();
+    simulation.runFor(duration);
+    assertThat(writes).extracting(Write::getOutcome).containsOnly(Write.Outcome.UNKNOWN);
+  }
+
+  /** Requires that east waits for {@code server} without a timeout, and that its status says so. */
+  static void requireWaitForServer(Simulation simulation, SimulatedServer server) {
+    requireNoAnswers(simulation, Duration.ofSeconds(45));
+    PairStatus status = getStatus(simulation);
+    assertThat(status.writable()).isFalse();
+    assertThat(status.problems())
+        .filteredOn(problem -> problem.kind() == Problem.Kind.NO_QUORUM)
+        .extracting(Problem::message)
+        .isNotEmpty()
+        .allSatisfy(message ->
+            assertThat(message)
+                .contains(
+                    "servers=[" + server + "]",
+                    "'baton recover --cluster east --accept-data-loss'"));
+  }
+
+  /** Runs {@code recover --accept-data-loss} for east, whose silent servers are powered off. */
+  static void recoverEast(Simulation simulation) {
+    RecoveryPlan plan =
+        simulation.awaitResult(
+            simulation
+                .getOperator()
+                .recoverPartitions(
+                    new AdminRequest.RecoverPartitions(EAST, List.of(), null, true, true, false)));
+    assertThat(plan.started()).as("%s", plan).isTrue();
+  }
+
+  static void stopGracefully(Simulation simulation, List<SimulatedServer> servers) {
+    servers.forEach(SimulatedServer::stopGracefully);
+    simulation.runUntil(
+        "the servers had stopped",
+        () -> servers.stream().allMatch(server -> server.findNode() == null));
   }
 
   static PairStatus getStatus(Simulation simulation) {

@@ -115,7 +115,10 @@ class StallScenarioTest {
     follower.getDisk().failNextSync(follower::kill);
     snapshotCut.cancel();
     simulation.runUntil("the follower had saved the snapshot", () -> follower.findView() == null);
-    servers.forEach(SimulatedServer::kill);
+    // The first server's record must confirm the follower's disk.
+    simulation.runFor(Duration.ofSeconds(2));
+    servers.getFirst().kill();
+    Scenario.stopGracefully(simulation, servers);
     servers.subList(1, 3).forEach(SimulatedServer::start);
 
     assertThat(Scenario.writeToEveryPartition(simulation)).hasSize(1);

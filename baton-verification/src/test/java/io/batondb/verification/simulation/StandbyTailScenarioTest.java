@@ -71,7 +71,9 @@ final class StandbyTailScenarioTest {
     damaged.getDisk().damageLastBatch();
     storeCut.cancel();
     east.subList(1, 3).forEach(SimulatedServer::start);
-    simulation.runFor(Duration.ofSeconds(25));
+    simulation.runFor(Duration.ofSeconds(45));
+    assertThat(pair.getLossReports()).isEmpty();
+    Scenario.recoverEast(simulation);
     simulation.runUntil("the loss was reported", () -> !pair.getLossReports().isEmpty());
     simulation.runFor(SETTLE_TIME);
     east.getFirst().start();

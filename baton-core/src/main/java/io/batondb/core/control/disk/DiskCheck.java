@@ -1,6 +1,8 @@
 package io.batondb.core.control.disk;
 
 import io.batondb.core.common.DiskIdentity;
+import io.batondb.core.common.RestartEvidence;
+import io.batondb.core.common.VoterExclusion;
 import io.batondb.core.control.metadata.Documents;
 import io.batondb.core.control.metadata.MetadataCache;
 import io.batondb.core.control.port.ControlEnvironment;
@@ -38,9 +40,11 @@ public final class DiskCheck {
   private final RandomGenerator random;
   private final long runId;
   private final StartGuard guard;
+  private final long recoveredSequence;
   private final long startSequence;
 
   private @Nullable DiskIdentity identity;
+  private @Nullable RestartEvidence evidence;
 
   /** By the time of {@code onPassed}, the server's view has been confirmed by a transaction. */
   public DiskCheck(
@@ -57,9 +61,10 @@ public final class DiskCheck {
     runId = random.nextLong(1, Long.MAX_VALUE);
     guard = new StartGuard(self, environment, metadata, runId);
     ServerLog log = environment.logStore();
+    recoveredSequence = log.getDurableSequence();
     // The members recover a dropped batch from their peers, so it does not make the disk an old
     // one.
-    startSequence = log.getDurableSequence() + (log.hasTornBatch() ? 1 : 0);
+    startSequence = recoveredSequence + (log.hasTornBatch() ? 1 : 0);
     identity = DiskIdentity.read(environment.logStore());
   }
 
@@ -74,11 +79,15 @@ public final class DiskCheck {
     readRecord(
         view,
         document ->
-            witnesses.whenFinished(() -> {
-              if (guard.permitsStart(witnesses, this::start)) {
-                checkDisk(view.topology(), document, witnesses.getObservations());
-              }
-            }));
+            readClusterRecords(
+                view.topology(),
+                document,
+                records ->
+                    witnesses.whenFinished(() -> {
+                      if (guard.permitsStart(witnesses, this::start)) {
+                        checkDisk(view.topology(), document, records, witnesses.getObservations());
+                      }
+                    })));
   }
 
   public StartGuard getGuard() {
@@ -108,6 +117,25 @@ public final class DiskCheck {
                     }));
   }
 
+  private void readClusterRecords(
+      Topology topology, RoleStore.Document ownRecord, Consumer<ClusterRecords> onRead) {
+    if (ownRecord.version() == 0) {
+      // A first start has nothing to prove.
+      onRead.accept(new ClusterRecords());
+      return;
+    }
+    ClusterRecords.readRecords(
+        environment.roleStore(),
+        topology.getServers(self.cluster()),
+        records -> {
+          if (records == null) {
+            scheduleRetry();
+          } else {
+            onRead.accept(records);
+          }
+        });
+  }
+
   private void commitOrRetry(List<RoleStore.Operation> operations, Runnable onCommitted) {
     environment
         .roleStore()
@@ -127,7 +155,10 @@ public final class DiskCheck {
   }
 
   private void checkDisk(
-      Topology topology, RoleStore.Document document, List<DiskObservation> witnessed) {
+      Topology topology,
+      RoleStore.Document document,
+      ClusterRecords records,
+      List<DiskObservation> witnessed) {
     String fault = identity == null ? null : findDiscardReason(topology, identity);
     if (identity == null && environment.hasStoredRows().getAsBoolean()) {
       fault = "the disk has rows, but no log";
@@ -154,10 +185,18 @@ public final class DiskCheck {
     identity = current;
     var earlierDisks = new ArrayList<>(observations);
     earlierDisks.removeIf(observation -> observation.diskId() == current.diskId());
+    List<VoterExclusion> exclusions = record == null ? List.of() : record.exclusions();
+    // An earlier attempt of this run may have replaced the record of the previous run.
+    RestartEvidence proven =
+        evidence != null && record != null && record.runId() == runId
+            ? evidence
+            : records.createEvidence(
+                current, observations, exclusions, environment.logStore(), recoveredSequence);
+    evidence = proven;
     // The run is durable before any witness can observe it.
     current.write(
         environment.logStore(),
-        () -> register(current, DiskObservation.merge(earlierDisks), document));
+        () -> register(current, DiskObservation.merge(earlierDisks), exclusions, proven, document));
   }
 
   private DiskRun createRun(DiskIdentity disk, List<DiskObservation> observations) {
@@ -170,14 +209,24 @@ public final class DiskCheck {
   }
 
   private void register(
-      DiskIdentity current, List<DiskObservation> earlierDisks, RoleStore.Document document) {
-    var record = ServerRecord.create(current, earlierDisks, environment, 0, 0);
+      DiskIdentity current,
+      List<DiskObservation> earlierDisks,
+      List<VoterExclusion> exclusions,
+      RestartEvidence proven,
+      RoleStore.Document document) {
+    var record = ServerRecord.create(current, earlierDisks, exclusions, environment, 0, 0);
     commitOrRetry(
         List.of(Documents.put(document.path(), document.version(), record)),
         () ->
             onPassed.accept(
                 new DiskRegistration(
-                    environment, current, earlierDisks, document.path(), document.version() + 1)));
+                    environment,
+                    current,
+                    earlierDisks,
+                    exclusions,
+                    proven,
+                    document.path(),
+                    document.version() + 1)));
   }
 
   /**

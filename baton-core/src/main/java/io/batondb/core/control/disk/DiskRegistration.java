@@ -2,6 +2,8 @@ package io.batondb.core.control.disk;
 
 import io.batondb.core.common.DiskIdentity;
 import io.batondb.core.common.IdentityStore;
+import io.batondb.core.common.RestartEvidence;
+import io.batondb.core.common.VoterExclusion;
 import io.batondb.core.control.metadata.CachedDocument;
 import io.batondb.core.control.metadata.Documents;
 import io.batondb.core.control.port.ControlEnvironment;
@@ -23,6 +25,8 @@ import org.jspecify.annotations.Nullable;
 public final class DiskRegistration implements IdentityStore {
   private final ControlEnvironment environment;
   private final String path;
+  private final RestartEvidence evidence;
+  private final VoterExclusions exclusions;
   private DiskIdentity identity;
   private List<DiskObservation> earlierDisks;
   private LongSupplier timeSource = () -> 0;
@@ -37,9 +41,13 @@ public final class DiskRegistration implements IdentityStore {
       ControlEnvironment environment,
       DiskIdentity identity,
       List<DiskObservation> earlierDisks,
+      List<VoterExclusion> storedExclusions,
+      RestartEvidence evidence,
       String path,
       long version) {
     this.earlierDisks = earlierDisks;
+    exclusions = new VoterExclusions(environment.logStore(), storedExclusions);
+    this.evidence = evidence;
     this.environment = environment;
     this.identity = identity;
     this.path = path;
@@ -80,6 +88,19 @@ public final class DiskRegistration implements IdentityStore {
     return history.describeLoss(observation);
   }
 
+  public RestartEvidence getEvidence() {
+    return evidence;
+  }
+
+  public VoterExclusions getExclusions() {
+    return exclusions;
+  }
+
+  /** Records that this run processes no further Raft message. */
+  public void writeStopMarker(Runnable onDurable) {
+    StopMarker.writeMarker(environment.logStore(), identity.runs().getLast().id(), onDurable);
+  }
+
   /** Sets the source of {@link ServerRecord#timeMillis}. */
   public void setTimeSource(LongSupplier getTimeMillis) {
     timeSource = getTimeMillis;
@@ -88,7 +109,7 @@ public final class DiskRegistration implements IdentityStore {
   /** Returns the first record of a restored role store that is to trust this disk. */
   public CachedDocument createFirstRecord() {
     return new CachedDocument(
-        path, 1, ServerRecord.create(identity, earlierDisks, environment, 0, 0));
+        path, 1, ServerRecord.create(identity, earlierDisks, List.of(), environment, 0, 0));
   }
 
   public void updateRecord() {
@@ -119,13 +140,19 @@ public final class DiskRegistration implements IdentityStore {
   private void commitRecord(List<RoleStore.Operation> checks, Runnable onCommitted) {
     updating = true;
     long renewalAgeMillis = environment.waitClock().getMillis() - renewedAtMillis;
+    List<VoterExclusion> recorded = exclusions.prepareRecord();
     var operations = new ArrayList<>(checks);
     operations.add(
         Documents.put(
             path,
             version,
             ServerRecord.create(
-                identity, earlierDisks, environment, timeSource.getAsLong(), renewalAgeMillis)));
+                identity,
+                earlierDisks,
+                recorded,
+                environment,
+                timeSource.getAsLong(),
+                renewalAgeMillis)));
     environment
         .roleStore()
         .commit(
@@ -138,8 +165,12 @@ public final class DiskRegistration implements IdentityStore {
               updating = false;
               if (outcome == RoleStore.Outcome.COMMITTED) {
                 version++;
+                exclusions.recordCommit(recorded);
                 updateDue = false;
                 onCommitted.run();
+                if (!recorded.equals(exclusions.listActive())) {
+                  updateRecord();
+                }
               }
             });
   }

@@ -1,6 +1,7 @@
 package io.batondb.core.control.disk;
 
 import io.batondb.core.common.DiskIdentity;
+import io.batondb.core.common.VoterExclusion;
 import io.batondb.core.control.metadata.Documents;
 import io.batondb.core.control.port.ControlEnvironment;
 import io.batondb.core.control.port.RoleStore;
@@ -24,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  *     record has none, which reads as 0
  * @param runId see {@link DiskRun}; like {@code startCount}, 0 in an older record
  * @param earlierDisks how far the server's other disks had come, any of which may return
+ * @param exclusions the voters whose messages the server ignores, on any disk and in later runs too
  */
 public record ServerRecord(
     long diskId,
@@ -33,14 +35,17 @@ public record ServerRecord(
     long renewalAgeMillis,
     long runId,
     long startCount,
-    List<DiskObservation> earlierDisks) {
+    List<DiskObservation> earlierDisks,
+    List<VoterExclusion> exclusions) {
   public ServerRecord {
     earlierDisks = Objects.requireNonNullElse(earlierDisks, List.of());
+    exclusions = Objects.requireNonNullElse(exclusions, List.of());
   }
 
   static ServerRecord create(
       DiskIdentity identity,
       List<DiskObservation> earlierDisks,
+      List<VoterExclusion> exclusions,
       ControlEnvironment environment,
       long timeMillis,
       long renewalAgeMillis) {
@@ -53,7 +58,8 @@ public record ServerRecord(
         renewalAgeMillis,
         run.id(),
         run.startCount(),
-        earlierDisks);
+        earlierDisks,
+        exclusions);
   }
 
   /** Returns what the record says about every disk, the current one last. */

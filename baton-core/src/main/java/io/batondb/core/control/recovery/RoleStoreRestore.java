@@ -50,7 +50,7 @@ public final class RoleStoreRestore {
         .forEach(server -> {
           var record =
               new ServerRecord(
-                  0, topology.getGeneration(server.cluster()), 0, 0, 0, 0, 0, List.of());
+                  0, topology.getGeneration(server.cluster()), 0, 0, 0, 0, 0, List.of(), List.of());
           String path = Documents.getServerPath(server.id());
           if (documents.stream().noneMatch(document -> document.path().equals(path))) {
             documents.add(new CachedDocument(path, 1, record).encode());

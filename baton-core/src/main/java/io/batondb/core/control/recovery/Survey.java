@@ -142,10 +142,16 @@ final class Survey {
   }
 
   /**
-   * Returns whether a majority of the voters has responded, so that the group can elect a leader.
+   * Returns whether a majority of the voters has responded and awaits no missing voter, so that the
+   * group can elect a leader.
    */
   boolean canElect(String cluster, int partition) {
-    List<ReplicaCopy> copies = getCopies(cluster, partition);
+    List<Long> presentIds =
+        getCopies(cluster, partition).stream().map(ReplicaCopy::memberId).toList();
+    List<ReplicaCopy> copies =
+        getCopies(cluster, partition).stream()
+            .filter(copy -> presentIds.containsAll(copy.awaitedVoterIds()))
+            .toList();
     return copies.stream()
         .filter(copy -> copy.usable() && copy.voterIds().contains(copy.memberId()))
         .anyMatch(candidate ->

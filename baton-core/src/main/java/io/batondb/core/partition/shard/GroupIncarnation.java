@@ -127,6 +127,7 @@ final class GroupIncarnation {
         leads && !damaged,
         !members.isRemoved() && !damaged,
         raft.getMembership().voters(),
+        raft.listAwaitedVoters(),
         raft.isMissing(applied) ? applied : raft.getLogPoint(raft.getLastIndex()),
         verifiedIndex,
         verifiedIndex >= log.getRecoveredIndex(),

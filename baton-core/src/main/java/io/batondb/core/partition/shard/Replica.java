@@ -48,6 +48,7 @@ public final class Replica implements PendingCheckpoint.Source {
   private final DamageRepair damageRepair;
   private final ReplicaHealth health;
   private final GroupIncarnation incarnation;
+  private final RestartCheck restartCheck;
   private final SnapshotSender snapshotSender;
   private final SnapshotFetcher snapshotFetcher;
   private final ApplyMonitor applyMonitor = new ApplyMonitor();
@@ -77,6 +78,7 @@ public final class Replica implements PendingCheckpoint.Source {
 
     checkpoints = new CheckpointSnapshots(context, log);
     remoteLeader = new RemoteLeader(context);
+    restartCheck = new RestartCheck(context, raft, log);
     members = new GroupMembers(context, partition, raft);
     damageRepair = new DamageRepair(context, raft, log, members, host);
     health =
@@ -331,9 +333,8 @@ public final class Replica implements PendingCheckpoint.Source {
     return damageRepair;
   }
 
-  /** See {@link RaftNode#markUncertain}. */
-  void markUncertain() {
-    raft.markUncertain();
+  public RestartCheck getRestartCheck() {
+    return restartCheck;
   }
 
   /** Returns whether the replica must be retired; see {@link RaftNode#isDiverged}. */

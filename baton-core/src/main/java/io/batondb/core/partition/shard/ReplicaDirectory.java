@@ -2,6 +2,7 @@ package io.batondb.core.partition.shard;
 
 import io.batondb.core.common.DiskIdentity;
 import io.batondb.core.common.IdentityStore;
+import io.batondb.core.common.RestartEvidence;
 import io.batondb.core.partition.ShardContext;
 import io.batondb.core.partition.log.Keyspaces;
 import io.batondb.core.partition.log.ReplicaCheckpoint;
@@ -43,7 +44,7 @@ final class ReplicaDirectory {
     replicasByPartition = new Replica[context.getView().getTopology().partitionCount()];
   }
 
-  void start() {
+  void start(RestartEvidence evidence) {
     DiskIdentity identity = identities.getIdentity();
     identity
         .retiredGroupIds()
@@ -51,6 +52,7 @@ final class ReplicaDirectory {
             deleteGroup(
                 groupId, ReplicaCheckpoint.readCheckpointedKeyspaces(context.rowStore(), groupId)));
     identity.members().keySet().forEach(this::startReplica);
+    replicas.forEach(replica -> replica.getRestartCheck().applyEvidence(evidence));
     watchLogDamage();
     reconcile();
   }
@@ -58,7 +60,6 @@ final class ReplicaDirectory {
   private void watchLogDamage() {
     ServerLog log = context.logStore();
     if (log.hasTornBatch()) {
-      replicas.forEach(Replica::markUncertain);
       log.write(new LogWrite(ServerLog.TORN_BATCH_GROUP_ID, null, List.of(), NO_STATE), () -> {});
     }
     log.setDamageListener((groupId, index) ->

@@ -2,6 +2,7 @@ package io.batondb.core.partition.shard;
 
 import io.batondb.core.common.IdentityStore;
 import io.batondb.core.common.Responder;
+import io.batondb.core.common.RestartEvidence;
 import io.batondb.core.partition.ShardContext;
 import io.batondb.core.partition.link.RouterPool;
 import io.batondb.core.partition.read.RoleRecordCheck;
@@ -63,8 +64,8 @@ public final class Shard implements ReplicaHost {
     checkpointedAtNanos = context.getNanoTime();
   }
 
-  public void start() {
-    directory.start();
+  public void start(RestartEvidence evidence) {
+    directory.start(evidence);
   }
 
   /**

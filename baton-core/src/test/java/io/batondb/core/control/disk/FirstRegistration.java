@@ -1,11 +1,13 @@
 package io.batondb.core.control.disk;
 
 import io.batondb.core.common.DiskIdentity;
+import io.batondb.core.common.RestartEvidence;
 import io.batondb.core.control.port.ControlEnvironment;
 import io.batondb.core.message.DiskRun;
 import io.batondb.protocol.cluster.ServerInfo;
 import io.batondb.protocol.cluster.Topology;
 import java.util.List;
+import java.util.Set;
 
 /** Gives the tests of other packages the result of a server's first {@link DiskCheck}. */
 public final class FirstRegistration {
@@ -16,6 +18,13 @@ public final class FirstRegistration {
     DiskIdentity identity =
         DiskIdentity.create(self, topology, -1, environment.scheduler().getRandom())
             .withRun(self.id(), new DiskRun(1, 1, 0));
-    return new DiskRegistration(environment, identity, List.of(), "servers/" + self.id(), 0);
+    return new DiskRegistration(
+        environment,
+        identity,
+        List.of(),
+        List.of(),
+        new RestartEvidence(true, Set.of(), Set.of(), Set.of()),
+        "servers/" + self.id(),
+        0);
   }
 }

@@ -118,7 +118,7 @@ class ControllerTest {
         new Transition("first", Transition.Kind.FAILOVER, EAST, true, "test", 0),
         Role.OFFLINE,
         Role.STANDBY_TO_ACTIVE);
-    var record = new ServerRecord(1, 0, 0, 0, 0, 1, 1, List.of());
+    var record = new ServerRecord(1, 0, 0, 0, 0, 1, 1, List.of(), List.of());
     commitDocument(Documents.getServerPath(ServerFixture.WEST_IDS.getFirst()), record);
     advanceFor(Duration.ofMinutes(1));
     assertThat(readRoles().getActive())

@@ -19,8 +19,8 @@ import java.util.Objects;
 
 /**
  * P9: an old copy of a disk is not trusted if a server that knows better is reachable throughout
- * the start-up. If other faults leave no such witness, nothing can tell, and the copy is erased
- * before it votes.
+ * the start-up. If other faults leave no such witness, the copy is trusted, and the history checks
+ * show that its groups lose nothing.
  */
 final class RestoredDiskCheck {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(10);
@@ -60,7 +60,7 @@ final class RestoredDiskCheck {
       return;
     }
     witnesses.removeIf(witness -> !canTell(witness));
-    if (server.isRemoved() || !copy.equals(server.getDisk().getImage())) {
+    if (isCopyGone()) {
       finish();
     } else {
       deployment.getEvents().schedule(POLL_INTERVAL, this::pollWitnesses);
@@ -97,7 +97,8 @@ final class RestoredDiskCheck {
       finish();
     } else if (witnesses.isEmpty()) {
       finished = true;
-      deployment.getEvents().schedule(Duration.ZERO, this::eraseCopy);
+      deployment.getEvents().logEvent("the copy of " + server + " has no witness");
+      finishWhenCaughtUp();
     } else {
       throw new AssertionError(
           "P9: server=%s trusts a disk at sequence=%d, although %s have seen more"
@@ -105,12 +106,17 @@ final class RestoredDiskCheck {
     }
   }
 
-  private void eraseCopy() {
-    deployment.getEvents().logEvent("erase the copy of " + server + ", which has no witness");
-    server.kill();
-    server.getDisk().restoreImage(new DiskImage());
-    server.start();
-    finish();
+  /** Until then, the copy is the one faulty disk of its groups. */
+  private void finishWhenCaughtUp() {
+    if (server.isReady() || isCopyGone()) {
+      finish();
+    } else {
+      deployment.getEvents().schedule(POLL_INTERVAL, this::finishWhenCaughtUp);
+    }
+  }
+
+  private boolean isCopyGone() {
+    return server.isRemoved() || !copy.equals(server.getDisk().getImage());
   }
 
   private void finish() {

@@ -1,0 +1,32 @@
+package io.batondb.core.common;
+
+import io.batondb.core.message.MemberIds;
+import java.util.Set;
+
+/**
+ * What a starting server can prove about the end of its previous run. After a crash, its disk is
+ * indistinguishable from a copy that lacks the last writes.
+ *
+ * @param complete whether that run has stopped cleanly on this disk, or the disk's members are new
+ * @param ownExclusions those in the server's own record
+ * @param peerExclusions those in other servers' records whose sequence this disk has reached
+ * @param unstartedServerIds the servers that have never run in this generation
+ */
+public record RestartEvidence(
+    boolean complete,
+    Set<VoterExclusion.Key> ownExclusions,
+    Set<VoterExclusion.Key> peerExclusions,
+    Set<Integer> unstartedServerIds) {
+  /**
+   * Returns whether the disk has everything that {@code memberId} has done with {@code voterId}.
+   *
+   * @param wasUncertain whether the member was uncertain in the previous run too. A peer's sequence
+   *     says nothing about the runs before that one.
+   */
+  public boolean coversVoter(int partition, long memberId, long voterId, boolean wasUncertain) {
+    return unstartedServerIds.contains(MemberIds.getServerId(voterId))
+        || ownExclusions.contains(new VoterExclusion.Key(partition, memberId, voterId))
+        || (!wasUncertain
+            && peerExclusions.contains(new VoterExclusion.Key(partition, voterId, memberId)));
+  }
+}

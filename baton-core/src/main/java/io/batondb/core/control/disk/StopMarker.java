@@ -1,0 +1,33 @@
+package io.batondb.core.control.disk;
+
+import io.batondb.raft.LogStore;
+import io.batondb.raft.LogWrite;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * The id of the last run that has stopped cleanly, in the write-ahead log. A log with the marker
+ * has every entry and vote that the run has acknowledged to a peer.
+ */
+final class StopMarker {
+  private static final int GROUP_ID = Integer.MAX_VALUE - 2;
+
+  private StopMarker() {}
+
+  static boolean isWritten(LogStore store, long runId) {
+    return Arrays.equals(store.getRecoveredLog(GROUP_ID).state(), encodeRunId(runId));
+  }
+
+  static void writeMarker(LogStore store, long runId, Runnable onDurable) {
+    store.write(new LogWrite(GROUP_ID, null, List.of(), encodeRunId(runId)), onDurable);
+  }
+
+  static void clearMarker(LogStore store, Runnable onDurable) {
+    store.write(new LogWrite(GROUP_ID, null, List.of(), new byte[0]), onDurable);
+  }
+
+  private static byte[] encodeRunId(long runId) {
+    return ByteBuffer.allocate(Long.BYTES).putLong(runId).array();
+  }
+}
