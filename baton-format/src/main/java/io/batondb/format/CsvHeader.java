@@ -67,7 +67,7 @@ final class CsvHeader {
     }
     throw BatonException.invalid(
         "the header has unknown column %s; the table has %s. If lines precede the header, load with --skip-lines; to skip the column, with --ignore-unknown-columns",
-        Diagnostics.describeValue(name), columns.stream().map(Column::name).toList());
+        Diagnostics.describeValue(name), Diagnostics.describeNames(columns, Column::name));
   }
 
   /** Returns a column for which {@code fields} have an empty value that is not null, or null. */
@@ -77,15 +77,11 @@ final class CsvHeader {
       if (index >= 0
           && fields.quoted()[field]
           && fields.texts()[field].isEmpty()
-          && hasEmptyValue(columns.get(index))) {
+          && columns.get(index).type().hasEmptyValue()) {
         return columns.get(index);
       }
     }
     return null;
-  }
-
-  private static boolean hasEmptyValue(Column column) {
-    return column.type() == ColumnType.TEXT || column.type() == ColumnType.BLOB;
   }
 
   static boolean hasPadding(String text) {
@@ -120,7 +116,7 @@ final class CsvHeader {
   private @Nullable Object parseField(Column column, String text, boolean quoted) {
     if (quoted) {
       boolean isNull =
-          hasEmptyValue(column) ? text.isEmpty() && options.emptyIsNull() : text.isBlank();
+          column.type().hasEmptyValue() ? text.isEmpty() && options.emptyIsNull() : text.isBlank();
       return isNull ? null : valueText.parse(column, text);
     }
     String value = column.type() != ColumnType.TEXT || options.trimText() ? text.strip() : text;

@@ -31,7 +31,7 @@ public final class RowJson {
    * their time.
    */
   private static final JsonFactory PARSERS =
-      JsonFactory.builder().recyclerPool(JsonRecyclerPools.threadLocalPool()).build();
+      Json.createFactoryBuilder().recyclerPool(JsonRecyclerPools.threadLocalPool()).build();
 
   private final RowCodec codec;
   private final List<Column> columns;

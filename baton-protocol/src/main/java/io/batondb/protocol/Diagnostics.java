@@ -1,10 +1,14 @@
 package io.batondb.protocol;
 
+import java.util.List;
+import java.util.StringJoiner;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Renders untrusted values for error messages. */
 public final class Diagnostics {
   private static final int MAX_CODE_POINTS = 80;
+  private static final int MAX_LIST_LENGTH = 400;
 
   private Diagnostics() {}
 
@@ -28,5 +32,17 @@ public final class Diagnostics {
       }
     }
     return result.append(codePoints.length > MAX_CODE_POINTS ? "...'" : "'").toString();
+  }
+
+  /** Returns the names of the first {@code items}, and the number of those that do not fit. */
+  public static <T> String describeNames(List<T> items, Function<T, String> getName) {
+    var names = new StringJoiner(", ", "[", "]");
+    int count = 0;
+    while (count < items.size() && names.length() < MAX_LIST_LENGTH) {
+      names.add(getName.apply(items.get(count++)));
+    }
+    return count == items.size()
+        ? names.toString()
+        : names + " and " + (items.size() - count) + " more";
   }
 }

@@ -4,17 +4,22 @@ import java.util.LinkedHashSet;
 import java.util.Set;
 
 /**
- * Bounds the large requests that all clients are sending, or the decompressed frames of the STREAM
- * lane. A socket reserves the length in a frame's header before it reads the body, which meanwhile
- * waits in the kernel and in the client. Waiting sockets are served in order. Thread-safe.
+ * Bounds the large or the small requests that all clients are sending, or the decompressed frames
+ * of the STREAM lane. A socket reserves the length in a frame's header before it reads the body,
+ * which meanwhile waits in the kernel and in the client. Waiting sockets are served in order.
+ * Thread-safe.
  */
 final class FrameBudget {
-  /** Frames up to this size need no reservation. */
-  static final int MAX_UNRESERVED_BYTES = 64 << 10;
+  /** Frames and reads up to this size need no reservation. */
+  static final int MAX_UNRESERVED_BYTES = 1 << 10;
+
+  /** Frames up to this size never wait for larger ones. */
+  static final int MAX_SMALL_BYTES = 64 << 10;
 
   private final long capacityBytes;
   private final Set<Reservation> waiting = new LinkedHashSet<>();
   private long usedBytes;
+  private volatile boolean hasWaiters;
 
   /** One frame's share. It is granted at most once. */
   static final class Reservation {
@@ -37,6 +42,7 @@ final class FrameBudget {
   synchronized boolean acquire(Reservation reservation) {
     if (usedBytes >= capacityBytes) {
       waiting.add(reservation);
+      hasWaiters = true;
       return false;
     }
     usedBytes += reservation.byteCount;
@@ -54,9 +60,11 @@ final class FrameBudget {
       usedBytes += next.byteCount;
       next.onGranted.run();
     }
+    hasWaiters = !waiting.isEmpty();
   }
 
-  synchronized boolean hasWaiters() {
-    return !waiting.isEmpty();
+  /** Takes no lock, because every read of a client's socket calls it. */
+  boolean hasWaiters() {
+    return hasWaiters;
   }
 }

@@ -5,9 +5,11 @@ import io.batondb.protocol.ErrorCode;
 import io.batondb.protocol.Message;
 import io.batondb.protocol.message.Failure;
 import io.batondb.protocol.runtime.Lane;
+import io.batondb.protocol.wire.MalformedRequestException;
 import io.batondb.transport.security.RefusalLog;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.handler.codec.ByteToMessageDecoder;
@@ -30,6 +32,9 @@ final class FrameChannel extends ByteToMessageDecoder {
   /** How long a closed connection may take to send its queue and see the peer's end of stream. */
   private static final long LINGER_SECONDS = 5;
 
+  /** A client with more unsent responses gets no more requests served. */
+  private static final long MAX_UNREAD_RESPONSE_BYTES = 2 << 20;
+
   /**
    * What the owner sent in one iteration: either encoded {@code frames} or {@code messages}.
    *
@@ -45,10 +50,13 @@ final class FrameChannel extends ByteToMessageDecoder {
   private final FrameCodec frames;
   private final FrameGate gate;
   private final Keepalive keepalive;
+  private final ResponseQueue responses = new ResponseQueue();
+  private final BufferBudget.Account responseAccount;
   private final AtomicLong queuedBytes = new AtomicLong();
   private final AtomicLong readCount = new AtomicLong();
   private @Nullable SocketChannel socket;
   private int writesInFlight;
+  private boolean writingResponses;
   private boolean paused;
   private boolean closing;
 
@@ -62,7 +70,15 @@ final class FrameChannel extends ByteToMessageDecoder {
     keepalive = new Keepalive(lane, accepted);
     gate =
         new FrameGate(
-            worker.getFrameBudget(lane), worker.getLoop(), this::updateAutoRead, this::handleError);
+            frameBytes -> worker.getInbox().findFrameBudget(lane, frameBytes),
+            worker.getLoop(),
+            this::updateAutoRead,
+            this::handleError);
+    responseAccount =
+        worker
+            .getInbox()
+            .getResponseBudget()
+            .createAccount(() -> worker.getLoop().runInLoop(this::evictConnection));
   }
 
   /** Returns whether messages on {@code lane} bypass the I/O loops and the inbox. */
@@ -93,6 +109,8 @@ final class FrameChannel extends ByteToMessageDecoder {
         .addListener(future -> {
           closing = true;
           gate.releaseFrame();
+          responses.clear();
+          responseAccount.setBytes(0, /* progressed= */ false);
           worker.stopKeepalives(this);
           // TLS closes the socket first, and then reports the reason.
           worker.getLoop().executeUnlessShutDown(this::reportClose);
@@ -108,13 +126,21 @@ final class FrameChannel extends ByteToMessageDecoder {
     if (peerLane == Lane.STREAM) {
       Compression.addDecoder(newSocket.pipeline());
     }
+    if (accepted) {
+      LimitedReadAllocator.setLimit(newSocket, this::getMaxReadBytes);
+    }
     newSocket.pipeline().addLast(this);
     updateAutoRead();
   }
 
   void writeOutput(Output output) {
     ByteBuf buffer = output.frames();
-    if (!output.messages().isEmpty()) {
+    if (isFromClient()) {
+      if (!closing) {
+        responses.addMessages(output.messages());
+        writeResponses(/* progressed= */ false);
+      }
+    } else if (!output.messages().isEmpty()) {
       buffer = ByteBufAllocator.DEFAULT.ioBuffer();
       long available = NettyConnection.MAX_QUEUED_BYTES - getQueuedBytes() + output.bytes();
       for (Message message : output.messages()) {
@@ -138,6 +164,32 @@ final class FrameChannel extends ByteToMessageDecoder {
     }
   }
 
+  /** Writes responses for as long as the kernel takes them, and counts the rest in their budget. */
+  private void writeResponses(boolean progressed) {
+    // A write may complete within its flush.
+    if (writingResponses || socket == null) {
+      return;
+    }
+    writingResponses = true;
+    while (writesInFlight == 0 && !responses.isEmpty()) {
+      ByteBuf buffer = ByteBufAllocator.DEFAULT.ioBuffer();
+      long estimatedBytes = responses.encodePart(frames, buffer);
+      addQueuedBytes(buffer.readableBytes() - estimatedBytes);
+      startWrite(socket, buffer);
+    }
+    writingResponses = false;
+    responseAccount.setBytes(
+        writesInFlight > 0 && socket.isOpen() ? getQueuedBytes() : 0, progressed);
+    updateAutoRead();
+  }
+
+  private void evictConnection() {
+    RefusalLog.logRefusal(
+        "closing the %s: the responses that clients have not read exceed capacityBytes=%d"
+            .formatted(connection, worker.getInbox().getResponseBudget().getCapacityBytes()));
+    closeSocket();
+  }
+
   /** Output that is still in flight shows the same progress once it arrives. */
   void sendKeepaliveIfDue() {
     if (keepalive.advanceTick(paused || gate.isWaiting()) && writesInFlight == 0) {
@@ -153,6 +205,10 @@ final class FrameChannel extends ByteToMessageDecoder {
       buffer.release();
       return;
     }
+    startWrite(target, buffer);
+  }
+
+  private void startWrite(SocketChannel target, ByteBuf buffer) {
     int bytes = buffer.readableBytes();
     writesInFlight++;
     keepalive.recordWrite();
@@ -163,8 +219,10 @@ final class FrameChannel extends ByteToMessageDecoder {
           writesInFlight--;
           if (!future.isSuccess()) {
             closeSocket();
-          } else if (closing && writesInFlight == 0) {
+          } else if (closing && writesInFlight == 0 && responses.isEmpty()) {
             target.shutdownOutput();
+          } else if (isFromClient()) {
+            worker.getOwner().runTask(() -> writeResponses(/* progressed= */ true));
           }
         });
     if (target.isActive()) {
@@ -232,8 +290,21 @@ final class FrameChannel extends ByteToMessageDecoder {
   @Override
   protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> unused) {
     while (!closing) {
+      if (isFromClient() && (paused || pauseBeforeFrame(input))) {
+        return;
+      }
       int start = input.readerIndex();
-      Message message = frames.decode(input, lane, isFromClient());
+      Message message;
+      try {
+        message = frames.decode(input, lane, isFromClient());
+      } catch (MalformedRequestException e) {
+        if (!isFromClient()) {
+          throw e;
+        }
+        releaseFrame();
+        writeRefusal(e.toResponse());
+        continue;
+      }
       if (message == null) {
         reserveFrame(FrameCodec.peekLength(input));
         return;
@@ -244,6 +315,37 @@ final class FrameChannel extends ByteToMessageDecoder {
       }
     }
     input.skipBytes(input.readableBytes());
+  }
+
+  /** Returns whether a whole frame must wait, undecoded, because the inbox is full. */
+  private boolean pauseBeforeFrame(ByteBuf input) {
+    if (worker.isInboxFull() && FrameCodec.countMissingBytes(input) == 0) {
+      gate.stopTimeout();
+      pauseReading();
+    }
+    return paused;
+  }
+
+  private void pauseReading() {
+    paused = true;
+    updateAutoRead();
+    worker.resumeWhenInboxDrains(this);
+  }
+
+  /** During a backlog, a client's socket reads little more than the frame that it has reserved. */
+  private int getMaxReadBytes() {
+    if (!isFromClient() || closing || !worker.isInputBacklogged()) {
+      return Integer.MAX_VALUE;
+    }
+    long missingBytes = gate.isWaiting() ? 0 : FrameCodec.countMissingBytes(internalBuffer());
+    return (int)
+        Math.min(Math.max(missingBytes, FrameBudget.MAX_UNRESERVED_BYTES), Integer.MAX_VALUE);
+  }
+
+  private void writeRefusal(Message refusal) {
+    long byteCount = ResponseQueue.estimateBytes(refusal);
+    addQueuedBytes(byteCount);
+    writeOutput(new Output(null, List.of(refusal), byteCount, false));
   }
 
   private boolean isFromClient() {
@@ -276,17 +378,38 @@ final class FrameChannel extends ByteToMessageDecoder {
     worker.addEvent(
         new Inbox.Event(connection, message),
         isFromClient() ? FrameCodec.estimateDecodedBytes(message, frameBytes) : frameBytes);
-    if (!paused && worker.isInboxFull()) {
-      paused = true;
-      updateAutoRead();
-      worker.resumeWhenInboxDrains(this);
+    if (!isFromClient() && !paused && worker.isInboxFull()) {
+      pauseReading();
     }
   }
 
   void resumeReading() {
     paused = false;
-    gate.releaseFrame();
+    if (!isFromClient()) {
+      gate.releaseFrame();
+    } else if (!closing) {
+      decodeInput(Unpooled.EMPTY_BUFFER);
+      shrinkInput();
+    }
     updateAutoRead();
+  }
+
+  /** Decodes the undecoded input, followed by {@code added}. */
+  private void decodeInput(ByteBuf added) {
+    try {
+      channelRead(Objects.requireNonNull(socket).pipeline().context(this), added);
+    } catch (Exception e) {
+      handleError(e);
+    }
+  }
+
+  /** Keeps a few undecoded bytes from retaining the buffer of a large read or frame. */
+  private void shrinkInput() {
+    ByteBuf input = internalBuffer();
+    int byteCount = input.readableBytes();
+    if (!closing && input.capacity() > 3L * byteCount + FrameBudget.MAX_UNRESERVED_BYTES) {
+      decodeInput(ByteBufAllocator.DEFAULT.ioBuffer(byteCount).writeBytes(input));
+    }
   }
 
   @Override
@@ -296,11 +419,9 @@ final class FrameChannel extends ByteToMessageDecoder {
     keepalive.recordRead();
     // The superclass would also request another read, which defeats backpressure.
     discardSomeReadBytes();
-  }
-
-  @Override
-  public void channelWritabilityChanged(ChannelHandlerContext context) {
-    updateAutoRead();
+    if (isFromClient()) {
+      shrinkInput();
+    }
   }
 
   private void updateAutoRead() {
@@ -308,7 +429,7 @@ final class FrameChannel extends ByteToMessageDecoder {
     if (socket != null && !socket.isInputShutdown()) {
       // A client that does not read its responses gets no more requests served. Only one side of
       // a connection may apply this rule, or both could wait for each other.
-      boolean clientBehind = isFromClient() && !socket.isWritable();
+      boolean clientBehind = isFromClient() && getQueuedBytes() > MAX_UNREAD_RESPONSE_BYTES;
       boolean reading = closing || !(paused || clientBehind || gate.isWaiting());
       if (lane == Lane.STREAM && reading && !socket.config().isAutoRead()) {
         var pipeline = socket.pipeline();
@@ -340,7 +461,7 @@ final class FrameChannel extends ByteToMessageDecoder {
           new Failure(code, Objects.requireNonNullElse(cause.getMessage(), cause.toString()));
       RefusalLog.logRefusal("closing the %s: %s".formatted(connection, failure.message()));
       if (accepted) {
-        writeOutput(new Output(null, List.of(failure), 0, false));
+        writeRefusal(failure);
       } else {
         deliverMessage(failure, 0);
       }

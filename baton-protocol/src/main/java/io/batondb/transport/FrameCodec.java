@@ -119,6 +119,13 @@ final class FrameCodec {
     return buffer.isReadable(HEADER_BYTES) ? buffer.getUnsignedInt(buffer.readerIndex()) : 0;
   }
 
+  /**
+   * Returns how many bytes the first frame of {@code buffer} is known to lack; 0 if it is whole.
+   */
+  static long countMissingBytes(ByteBuf buffer) {
+    return Math.max(0, HEADER_BYTES + peekLength(buffer) - buffer.readableBytes());
+  }
+
   private static int computeChecksum(ByteBuf buffer, int index, int length) {
     var checksum = new CRC32C();
     checksum.update(buffer.nioBuffer(index, length));

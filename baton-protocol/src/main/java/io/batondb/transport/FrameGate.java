@@ -3,9 +3,11 @@ package io.batondb.transport;
 import io.batondb.protocol.BatonException;
 import io.batondb.protocol.ErrorCode;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** One socket's use of the {@link FrameBudget}. Confined to the socket's loop. */
@@ -13,17 +15,23 @@ final class FrameGate {
   /** How long a frame may take to arrive while other sockets wait for its reservation. */
   private static final Duration TIMEOUT = Duration.ofSeconds(5);
 
-  private final FrameBudget budget;
+  private final LongFunction<@Nullable FrameBudget> findBudget;
   private final Loop loop;
   private final Runnable onOpened;
   private final Consumer<BatonException> onTimeout;
+  private @Nullable FrameBudget budget;
   private FrameBudget.@Nullable Reservation reservation;
   private @Nullable Future<?> timer;
   private boolean waiting;
   private long frameNumber;
 
-  FrameGate(FrameBudget budget, Loop loop, Runnable onOpened, Consumer<BatonException> onTimeout) {
-    this.budget = budget;
+  /** {@code findBudget} returns the budget for a frame's length, or null if it needs none. */
+  FrameGate(
+      LongFunction<@Nullable FrameBudget> findBudget,
+      Loop loop,
+      Runnable onOpened,
+      Consumer<BatonException> onTimeout) {
+    this.findBudget = findBudget;
     this.loop = loop;
     this.onOpened = onOpened;
     this.onTimeout = onTimeout;
@@ -40,6 +48,10 @@ final class FrameGate {
    */
   void reserveFrame(long frameBytes) {
     if (frameBytes <= FrameBudget.MAX_UNRESERVED_BYTES || reservation != null) {
+      return;
+    }
+    budget = findBudget.apply(frameBytes);
+    if (budget == null) {
       return;
     }
     long number = frameNumber;
@@ -66,7 +78,7 @@ final class FrameGate {
   }
 
   private void checkTimeout(long frameBytes) {
-    if (budget.hasWaiters()) {
+    if (Objects.requireNonNull(budget).hasWaiters()) {
       onTimeout.accept(
           new BatonException(
               ErrorCode.OVERLOADED,
@@ -80,13 +92,18 @@ final class FrameGate {
   /** Ends the reservation, if there is one. */
   void releaseFrame() {
     if (reservation != null) {
-      budget.release(reservation);
+      Objects.requireNonNull(budget).release(reservation);
       reservation = null;
       waiting = false;
-      frameNumber++;
-      if (timer != null) {
-        timer.cancel(false);
-      }
+      stopTimeout();
+    }
+  }
+
+  /** Records that the frame has arrived. It keeps its reservation until it is decoded. */
+  void stopTimeout() {
+    frameNumber++;
+    if (timer != null) {
+      timer.cancel(false);
     }
   }
 }

@@ -19,8 +19,8 @@ import org.jspecify.annotations.Nullable;
  * partition, one fsync and one packet per peer. Nothing else on the path of a commit waits for a
  * round. See journal/commit-rounds.md.
  *
- * <p>While the inbox is full, a socket that delivers a message stops reading. The inbox therefore
- * holds at most {@link #CAPACITY_BYTES}, the {@link FrameBudget} and one read per socket.
+ * <p>While the inbox is full, no client's frame is decoded, and a STREAM socket that delivers a
+ * message stops reading. The inbox also has the budgets for the bytes before and after it.
  */
 final class Inbox {
   /** What a message costs beyond its size, so that the number of messages is bounded too. */
@@ -38,10 +38,13 @@ final class Inbox {
 
   private static final int HEAP_BYTES_PER_FRAME_BYTE = 16;
 
-  private final FrameBudget frameBudget =
-      new FrameBudget(Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_FRAME_BYTE);
-  private final FrameBudget streamFrameBudget =
-      new FrameBudget(Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_FRAME_BYTE);
+  /** Leaves a margin above the 3/16 of the heap at which pages are refused. */
+  private static final int HEAP_BYTES_PER_RESPONSE_BYTE = 4;
+
+  private final FrameBudget smallFrameBudget;
+  private final FrameBudget frameBudget;
+  private final FrameBudget streamFrameBudget;
+  private final BufferBudget responseBudget;
   private final LoopScheduler owner;
   private final Queue<EventBatch> batches = new ConcurrentLinkedQueue<>();
   private final Queue<Runnable> capacityListeners = new ConcurrentLinkedQueue<>();
@@ -56,7 +59,11 @@ final class Inbox {
   private @Nullable Cancellable roundTimer;
   private long roundStartNanos;
 
-  Inbox(LoopScheduler owner, boolean paced) {
+  Inbox(LoopScheduler owner, boolean paced, long heapBytes) {
+    smallFrameBudget = new FrameBudget(heapBytes / HEAP_BYTES_PER_FRAME_BYTE / 2);
+    frameBudget = new FrameBudget(heapBytes / HEAP_BYTES_PER_FRAME_BYTE);
+    streamFrameBudget = new FrameBudget(heapBytes / HEAP_BYTES_PER_FRAME_BYTE);
+    responseBudget = new BufferBudget(heapBytes / HEAP_BYTES_PER_RESPONSE_BYTE);
     this.owner = owner;
     this.paced = paced;
   }
@@ -66,8 +73,20 @@ final class Inbox {
   }
 
   /** Replication has a budget of its own, so that it never waits for clients. */
-  FrameBudget getFrameBudget(Lane lane) {
+  @Nullable FrameBudget findFrameBudget(Lane lane, long frameBytes) {
+    if (frameBytes <= FrameBudget.MAX_SMALL_BYTES) {
+      return lane == Lane.STREAM ? null : smallFrameBudget;
+    }
     return lane == Lane.STREAM ? streamFrameBudget : frameBudget;
+  }
+
+  /** Returns whether a client waits for the reservation of a frame. */
+  boolean hasWaitingFrame() {
+    return frameBudget.hasWaiters() || smallFrameBudget.hasWaiters();
+  }
+
+  BufferBudget getResponseBudget() {
+    return responseBudget;
   }
 
   long getQueuedBytes() {

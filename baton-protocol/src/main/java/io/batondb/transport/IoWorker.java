@@ -43,8 +43,8 @@ final class IoWorker {
     return owner;
   }
 
-  FrameBudget getFrameBudget(Lane lane) {
-    return inbox.getFrameBudget(lane);
+  Inbox getInbox() {
+    return inbox;
   }
 
   boolean isOwnerLoop() {
@@ -96,6 +96,11 @@ final class IoWorker {
   /** On the loop: returns whether the owner is too far behind to read more. */
   boolean isInboxFull() {
     return !inbox.hasCapacity(eventBytes);
+  }
+
+  /** On the loop: returns whether the bytes of a client's next read might have to wait. */
+  boolean isInputBacklogged() {
+    return isInboxFull() || !pausedChannels.isEmpty() || inbox.hasWaitingFrame();
   }
 
   /** On the loop: resumes {@code channel} once the owner has caught up. */

@@ -21,9 +21,6 @@ final class NettyConnection implements Connection {
   private static final long HIGH_WATERMARK_BYTES = 8 << 20;
   static final long MAX_QUEUED_BYTES = 128 << 20;
 
-  /** The size assumed for a message until its I/O loop has encoded it. */
-  static final int ESTIMATED_MESSAGE_BYTES = 256;
-
   private final String description;
   private final Lane lane;
   private final Caller caller;
@@ -59,7 +56,7 @@ final class NettyConnection implements Connection {
     this.worker = worker;
     this.frames = frames;
     this.listener = listener;
-    encodingDeferred = lane == Lane.CLIENT && !worker.isOwnerLoop();
+    encodingDeferred = lane == Lane.CLIENT && (accepted || !worker.isOwnerLoop());
     channel = new FrameChannel(this, lane, accepted, worker, frames);
   }
 
@@ -91,7 +88,7 @@ final class NettyConnection implements Connection {
         pendingMessages = new ArrayList<>(2);
       }
       pendingMessages.add(message);
-      pendingBytes += ESTIMATED_MESSAGE_BYTES + message.countPageBytes();
+      pendingBytes += ResponseQueue.estimateBytes(message);
     } else {
       if (pendingFrames == null) {
         pendingFrames = ByteBufAllocator.DEFAULT.ioBuffer();

@@ -58,16 +58,18 @@ public final class NettyRuntime implements AutoCloseable {
   private final Dialer dialer;
   private @Nullable LoopStallClock stallClock;
 
-  private NettyRuntime(
+  /** {@code heapBytes} sizes the budgets of frames and responses. */
+  NettyRuntime(
       String threadName,
       MessageCodec codec,
       int ioThreadCount,
       Map<String, String> addressMap,
-      TransportSecurity security) {
+      TransportSecurity security,
+      long heapBytes) {
     this.security = security;
     frames = new FrameCodec(codec);
     scheduler = new LoopScheduler(new Loop(threadName));
-    inbox = new Inbox(scheduler, /* paced= */ ioThreadCount > 0);
+    inbox = new Inbox(scheduler, /* paced= */ ioThreadCount > 0, heapBytes);
     ownerWorker = new IoWorker(scheduler.getLoop(), scheduler, inbox);
     if (ioThreadCount == 0) {
       ioGroup = scheduler.getLoop();
@@ -100,7 +102,8 @@ public final class NettyRuntime implements AutoCloseable {
     if (ioThreadCount < 0) {
       throw BatonException.invalid("ioThreadCount=%d must not be negative", ioThreadCount);
     }
-    return new NettyRuntime(threadName, codec, ioThreadCount, addressMap, security);
+    return new NettyRuntime(
+        threadName, codec, ioThreadCount, addressMap, security, Runtime.getRuntime().maxMemory());
   }
 
   /** Returns the owner's scheduler. It drops tasks once the runtime is closed. */
@@ -190,6 +193,9 @@ public final class NettyRuntime implements AutoCloseable {
     Function<Lane, IoWorker> selectWorker =
         lane -> FrameChannel.isOwnerLane(lane) ? ownerWorker : current;
     String address = String.valueOf(socket.remoteAddress());
+    socket
+        .config()
+        .setRecvByteBufAllocator(new LimitedReadAllocator(() -> FrameBudget.MAX_UNRESERVED_BYTES));
     security.secureAccepted(socket, true);
     socket
         .pipeline()

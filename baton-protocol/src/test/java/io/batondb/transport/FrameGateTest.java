@@ -50,7 +50,7 @@ class FrameGateTest {
   private FrameGate reserveFrame(String name, int frameBytes) {
     var gate =
         new FrameGate(
-            budget,
+            frameLength -> budget,
             loop,
             () -> events.add(name + " opened"),
             failure -> events.add(name + " " + failure.getCode()));

@@ -24,6 +24,11 @@ public enum ColumnType {
     return valueClass;
   }
 
+  /** Returns whether the empty text is a value of this type. */
+  public boolean hasEmptyValue() {
+    return this == TEXT || this == BLOB;
+  }
+
   @JsonValue
   @Override
   public String toString() {

@@ -77,7 +77,8 @@ final class RowLayout {
     if (index == null) {
       throw BatonException.invalid(
           "unknown column %s; the table has %s",
-          Diagnostics.describeValue(name), Arrays.stream(columns).map(Column::name).toList());
+          Diagnostics.describeValue(name),
+          Diagnostics.describeNames(Arrays.asList(columns), Column::name));
     }
     return index;
   }

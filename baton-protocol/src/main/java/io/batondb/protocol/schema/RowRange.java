@@ -1,6 +1,8 @@
 package io.batondb.protocol.schema;
 
 import io.batondb.protocol.BatonException;
+import io.batondb.protocol.ErrorCode;
+import io.batondb.protocol.Limits;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +22,9 @@ public record RowRange(
     byte @Nullable [] upperKey,
     boolean reverse) {
   public static final RowRange ALL = new RowRange(null, null, null, false);
+
+  /** A bound may extend a key: by a hash, the fields of an export, or bytes that make it higher. */
+  public static final int MAX_BOUND_BYTES = 2 * Limits.MAX_KEY_BYTES;
 
   /** Returns the range that holds only {@code key}. */
   public static RowRange forKey(byte[] key) {
@@ -43,6 +48,7 @@ public record RowRange(
    * @throws BatonException if it is malformed
    */
   public void validate() {
+    validateLength("prefix", prefix);
     if (reverse && prefix == null) {
       throw BatonException.invalid("reverse=true needs a partition key");
     }
@@ -55,7 +61,16 @@ public record RowRange(
     validateBound("upperKey", upperKey);
   }
 
+  private static void validateLength(String name, byte @Nullable [] key) {
+    if (key != null && key.length > MAX_BOUND_BYTES) {
+      throw new BatonException(
+          ErrorCode.TOO_LARGE,
+          "%s has %d bytes; the limit is %d".formatted(name, key.length, MAX_BOUND_BYTES));
+    }
+  }
+
   private void validateBound(String name, byte @Nullable [] key) {
+    validateLength(name, key);
     if (key != null
         && (!hasPartitionKey(key)
             || (prefix != null

@@ -78,7 +78,11 @@ public final class MessageCodec {
     }
     requireReadable(buffer, "requestId", Long.BYTES);
     long requestId = buffer.readLong();
-    return new Envelope(requestId, decodeBody(readId(buffer), buffer, maxControlBytes));
+    try {
+      return new Envelope(requestId, decodeBody(readId(buffer), buffer, maxControlBytes));
+    } catch (BatonException e) {
+      throw new MalformedRequestException(requestId, e);
+    }
   }
 
   /**

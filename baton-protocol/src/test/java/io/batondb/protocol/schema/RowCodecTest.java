@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -330,5 +331,18 @@ class RowCodecTest {
     RowBlock.Reader reader = block.createReader();
     assertThat(reader.advance()).isTrue();
     return reader;
+  }
+
+  @Test
+  void errorForAnUnknownColumnIsShortInAWideTable() {
+    List<Column> columns =
+        IntStream.range(0, 1000)
+            .mapToObj(index -> new Column("column" + index, ColumnType.TEXT))
+            .toList();
+    var wide = new RowCodec(new TableSchema(columns, "column0", List.of()));
+    assertThatThrownBy(() -> wide.getColumnIndex("humidity"))
+        .message()
+        .contains("'humidity'", "[column0, column1,", "more")
+        .hasSizeLessThan(1000);
   }
 }

@@ -93,7 +93,7 @@ record Gateway(Router router, ClientCore core, ErrorRenderer errors, Executor pa
             return new Parsed<>(table, parse.apply(table));
           } catch (RuntimeException e) {
             // At once, so that one of the requests that compete for the budget can finish.
-            request.reservation().setBytes(request.body().length);
+            request.reservation().setBytes(request.headBytes() + request.body().length);
             throw e;
           }
         };

@@ -12,6 +12,7 @@ import io.batondb.protocol.cluster.PairView;
 import io.batondb.protocol.cluster.ServerInfo;
 import io.batondb.protocol.wire.MessageCodec;
 import io.batondb.server.config.ServerConfig;
+import io.batondb.transport.BufferBudget;
 import io.batondb.transport.NettyRuntime;
 import io.batondb.transport.TransportSecurity;
 import io.netty.channel.ChannelInitializer;
@@ -40,6 +41,7 @@ import org.slf4j.LoggerFactory;
 public final class HttpApi implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(HttpApi.class);
   private static final int MAX_CONNECTION_COUNT = 10_000;
+  private static final int HEAP_BYTES_PER_INPUT_BYTE = 8;
   private static final int CORES_PER_PARSER_THREAD = 4;
 
   /** The server's health checks and metrics, which run on {@code owner}. */
@@ -82,7 +84,8 @@ public final class HttpApi implements AutoCloseable {
             new OriginPolicy(address.host(), resolved != null && resolved.isLoopbackAddress()),
             new AccessPolicy(
                 security, Objects.requireNonNullElse(config.anonymousMonitoring(), false)),
-            MemoryBudget.forHeap(Runtime.getRuntime().maxMemory()));
+            MemoryBudget.forHeap(Runtime.getRuntime().maxMemory()),
+            new BufferBudget(Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_INPUT_BYTE));
     new MonitoringEndpoints(
             health, security, parserPool, runtime.getScheduler(), this::listResourceUsage)
         .addRoutes(routes);

@@ -2,6 +2,9 @@ package io.batondb.server.http;
 
 import io.batondb.protocol.BatonException;
 import io.batondb.protocol.Diagnostics;
+import io.batondb.transport.BufferBudget;
+import io.batondb.transport.LimitedReadAllocator;
+import io.batondb.transport.security.RefusalLog;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -15,12 +18,10 @@ import io.netty.handler.codec.http.DefaultHttpContent;
 import io.netty.handler.codec.http.DefaultHttpResponse;
 import io.netty.handler.codec.http.DefaultLastHttpContent;
 import io.netty.handler.codec.http.HttpContent;
-import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
-import io.netty.handler.codec.http.HttpRequestDecoder;
 import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpResponseEncoder;
 import io.netty.handler.codec.http.HttpResponseStatus;
@@ -31,10 +32,8 @@ import io.netty.handler.timeout.IdleStateEvent;
 import io.netty.handler.timeout.IdleStateHandler;
 import io.netty.util.ReferenceCountUtil;
 import java.io.IOException;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Deque;
 import java.util.Iterator;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -51,25 +50,28 @@ import org.slf4j.LoggerFactory;
 final class HttpConnection extends ChannelInboundHandlerAdapter {
   private static final Logger LOGGER = LoggerFactory.getLogger(HttpConnection.class);
 
-  /** Has room for a percent-encoded partition key, both bounds and a page token. */
-  private static final int MAX_REQUEST_LINE_BYTES = 16 << 10;
+  /** Outside a body, so that pipelined requests wait in the kernel and in the client. */
+  private static final int MAX_READ_AHEAD_BYTES = 1 << 10;
 
-  private static final int MAX_HEADER_BYTES = 16 << 10;
-  private static final int MAX_CONTENT_PART_BYTES = 64 << 10;
+  /** A connection that holds at most this much, as an idle one does, is never evicted. */
+  private static final int MAX_UNCOUNTED_BYTES = 2 << 10;
+
   private static final int MAX_WRITE_BYTES = 256 << 10;
   private static final long IDLE_TIMEOUT_SECONDS = 120;
   private static final long LINGER_SECONDS = 5;
 
   /**
    * What all connections share. The futures of {@code handler} complete on the connections' event
-   * loop.
+   * loop. {@code inputBudget} bounds the input that is not yet a request with a share of {@code
+   * budget}.
    */
   record Services(
       Function<Request, CompletableFuture<Response>> handler,
       ErrorRenderer errors,
       OriginPolicy originPolicy,
       AccessPolicy accessPolicy,
-      MemoryBudget budget) {}
+      MemoryBudget budget,
+      BufferBudget inputBudget) {}
 
   private enum State {
     /** Reads a request, or discards the body of one that was refused. */
@@ -83,61 +85,79 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   private final Services services;
   private final Channel channel;
   private final MemoryBudget.Reservation reservation;
-
-  /** Holds at most one socket read, because reading stops while it is not empty. */
-  private final Deque<HttpObject> backlog = new ArrayDeque<>();
-
+  private final BufferBudget.Account inputAccount;
+  private final RequestDecoder decoder = new RequestDecoder(this::isInputAccepted);
   private State state = State.READING;
   private @Nullable RequestBuffer buffer;
   private HttpVersion version = HttpVersion.HTTP_1_1;
   private boolean keepAlive;
   private boolean omitBody;
-  private boolean draining;
-  private boolean inputEnded;
+
+  /** The declared length of the current body, or 0, less what has arrived. */
+  private long remainingBodyBytes;
 
   private HttpConnection(Services services, Channel channel) {
     this.services = services;
     this.channel = channel;
     reservation = services.budget().createReservation();
+    inputAccount = services.inputBudget().createAccount(this::evictConnection);
   }
 
   static void addHandlers(ChannelPipeline pipeline, Services services) {
+    var connection = new HttpConnection(services, pipeline.channel());
+    pipeline
+        .channel()
+        .config()
+        .setRecvByteBufAllocator(new LimitedReadAllocator(connection::getMaxReadBytes));
     pipeline.addLast(
         new IdleStateHandler(0, 0, IDLE_TIMEOUT_SECONDS, TimeUnit.SECONDS),
-        new HttpRequestDecoder(
-            new HttpDecoderConfig()
-                .setMaxInitialLineLength(MAX_REQUEST_LINE_BYTES)
-                .setMaxHeaderSize(MAX_HEADER_BYTES)
-                .setMaxChunkSize(MAX_CONTENT_PART_BYTES)),
+        connection.decoder,
         new HttpResponseEncoder(),
-        new HttpConnection(services, pipeline.channel()));
+        connection);
+  }
+
+  private int getMaxReadBytes() {
+    // A chunked body has no declared length, and has reserved a multiple of what has arrived.
+    long bodyBytes = buffer == null ? remainingBodyBytes : Math.abs(remainingBodyBytes);
+    return Math.clamp(bodyBytes, MAX_READ_AHEAD_BYTES, Integer.MAX_VALUE);
+  }
+
+  private boolean isInputAccepted() {
+    return state == State.READING || state == State.CLOSING;
   }
 
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
-    backlog.add((HttpObject) message);
-    drainBacklog();
+    if (state == State.READING) {
+      handleMessage((HttpObject) message);
+    }
+    ReferenceCountUtil.release(message);
+    updateAutoRead();
   }
 
-  private void drainBacklog() {
-    // A response may be written inside handleMessage, and recursion would grow with the backlog.
-    if (draining) {
-      return;
+  @Override
+  public void channelReadComplete(ChannelHandlerContext context) {
+    limitInput();
+  }
+
+  private void limitInput() {
+    updateAutoRead();
+    long heldBytes = channel.isOpen() ? decoder.estimateHeldBytes() : 0;
+    inputAccount.setBytes(heldBytes > MAX_UNCOUNTED_BYTES ? heldBytes : 0, /* progressed= */ true);
+  }
+
+  private void updateAutoRead() {
+    // After the end of the stream, Netty's epoll transport fails a read by closing the socket.
+    if (!decoder.hasInputEnded()) {
+      channel.config().setAutoRead(isInputAccepted() || !decoder.hasUndecodedInput());
     }
-    draining = true;
-    while (!backlog.isEmpty() && (state == State.READING || state == State.CLOSING)) {
-      HttpObject message = backlog.removeFirst();
-      if (state == State.READING) {
-        handleMessage(message);
-      }
-      ReferenceCountUtil.release(message);
-    }
-    draining = false;
-    if (inputEnded && (state == State.READING || state == State.CLOSING)) {
-      channel.close();
-    } else if (channel.config().isAutoRead() != backlog.isEmpty()) {
-      channel.config().setAutoRead(backlog.isEmpty());
-    }
+  }
+
+  private void evictConnection() {
+    RefusalLog.logRefusal(
+        "closing the HTTP connection from %s: incomplete and pipelined requests exceed capacityBytes=%d"
+            .formatted(channel.remoteAddress(), services.inputBudget().getCapacityBytes()));
+    channel.close();
   }
 
   private void handleMessage(HttpObject message) {
@@ -150,6 +170,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
       }
       if (message instanceof HttpRequest head) {
         startRequest(head);
+      }
+      if (message instanceof HttpContent content) {
+        remainingBodyBytes -= content.content().readableBytes();
       }
       if (message instanceof HttpContent content && buffer != null) {
         buffer.appendContent(content.content());
@@ -166,6 +189,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   private void startRequest(HttpRequest head) {
     boolean expectsContinue = HttpUtil.is100ContinueExpected(head);
     version = head.protocolVersion();
+    remainingBodyBytes = HttpUtil.getContentLength(head, 0L);
     omitBody = head.method().equals(HttpMethod.HEAD);
     // If such a request is refused, the client may or may not send the body, so the next request
     // cannot be found.
@@ -258,7 +282,10 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     if (state == State.CLOSING) {
       closeAfterLinger(written);
     }
-    drainBacklog();
+    if (channel.isOpen()) {
+      decoder.resumeDecoding(channel.pipeline().context(decoder));
+      limitInput();
+    }
   }
 
   /**
@@ -278,18 +305,16 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
   @Override
   public void userEventTriggered(ChannelHandlerContext context, Object event) {
-    if (event instanceof ChannelInputShutdownEvent) {
-      inputEnded = true;
-      drainBacklog();
-    } else if (event instanceof IdleStateEvent && state != State.EXECUTING) {
+    // The decoder passes the end of the input on after the last response.
+    if (event instanceof ChannelInputShutdownEvent
+        || (event instanceof IdleStateEvent && state != State.EXECUTING)) {
       channel.close();
     }
   }
 
   @Override
   public void channelInactive(ChannelHandlerContext context) {
-    backlog.forEach(ReferenceCountUtil::release);
-    backlog.clear();
+    inputAccount.setBytes(0, /* progressed= */ false);
     // An executing request keeps its memory until it ends.
     if (state == State.READING) {
       state = State.CLOSING;

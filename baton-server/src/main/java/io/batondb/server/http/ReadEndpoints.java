@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** Reads one row, the rows of a partition key, or a whole table, a page at a time. */
@@ -116,8 +117,10 @@ final class ReadEndpoints {
 
   private static List<Object> parseBound(
       String name, RequestTarget target, List<Column> sortColumns) {
+    IntPredicate isEmptyValid =
+        index -> index < sortColumns.size() && sortColumns.get(index).type().hasEmptyValue();
     try {
-      return ValueText.DEFAULT.parseAll(sortColumns, target.getValues(name));
+      return ValueText.DEFAULT.parseAll(sortColumns, target.getValues(name, isEmptyValid));
     } catch (BatonException e) {
       throw BatonException.invalid("parameter %s bounds the sort key: %s", name, e.getMessage());
     }

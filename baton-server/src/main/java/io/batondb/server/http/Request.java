@@ -14,12 +14,15 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A complete request. {@code reservation} covers its memory until the response has been written.
+ *
+ * @param headBytes the estimated memory of all but the body
  */
 record Request(
     HttpMethod method,
     RequestTarget target,
     HttpHeaders headers,
     byte[] body,
+    long headBytes,
     MemoryBudget.Reservation reservation) {
   static final String EPOCH_HEADER = "Baton-Epoch";
 
@@ -30,7 +33,7 @@ record Request(
 
   /** Reserves {@code decodedBytes} beside the body. It is cheap enough to call for each row. */
   void reserveDecodedBytes(long decodedBytes) {
-    long totalBytes = body.length + decodedBytes;
+    long totalBytes = headBytes + body.length + decodedBytes;
     long stepBytes = totalBytes > MemoryBudget.MAX_SMALL_BYTES ? MemoryBudget.MAX_SMALL_BYTES : 1;
     reservation.ensureBytes(Math.ceilDiv(totalBytes, stepBytes) * stepBytes);
   }

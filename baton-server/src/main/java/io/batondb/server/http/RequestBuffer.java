@@ -9,16 +9,21 @@ import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpUtil;
 import java.util.Arrays;
+import java.util.Map;
 
 /** Collects the body of one request, within the size limit and the memory budget. */
 final class RequestBuffer {
-  private static final int OVERHEAD_BYTES = 4 << 10;
+  private static final int OVERHEAD_BYTES = 2 << 10;
+
+  /** The target exists as sent, as its path, and decoded with up to two bytes a character. */
+  private static final int TARGET_COPY_COUNT = 4;
 
   /** The body, its encoded rows and the frames that carry them may exist at the same time. */
   private static final int BODY_COPY_COUNT = 3;
 
   private final HttpRequest head;
   private final MemoryBudget.Reservation reservation;
+  private final long headBytes;
   private byte[] body = new byte[0];
   private int length;
 
@@ -28,9 +33,23 @@ final class RequestBuffer {
   RequestBuffer(HttpRequest head, MemoryBudget.Reservation reservation) {
     this.head = head;
     this.reservation = reservation;
+    headBytes = estimateHeadBytes(head);
     validateEncoding("Content-Encoding", "identity");
     validateEncoding("Transfer-Encoding", "chunked");
     resizeBody(validateLength(HttpUtil.getContentLength(head, 0L)));
+  }
+
+  /** A path segment or a query parameter costs about as much as a header. */
+  private static long estimateHeadBytes(HttpRequest head) {
+    long fieldCount =
+        head.headers().size()
+            + head.uri().chars().filter(character -> character == '/' || character == '&').count();
+    long textBytes = (long) TARGET_COPY_COUNT * head.uri().length();
+    for (var headers = head.headers().iteratorCharSequence(); headers.hasNext(); ) {
+      Map.Entry<CharSequence, CharSequence> header = headers.next();
+      textBytes += header.getKey().length() + header.getValue().length();
+    }
+    return OVERHEAD_BYTES + textBytes + fieldCount * RequestDecoder.FIELD_OVERHEAD_BYTES;
   }
 
   private void validateEncoding(String header, String supportedEncoding) {
@@ -70,11 +89,12 @@ final class RequestBuffer {
         RequestTarget.parse(head.uri()),
         head.headers(),
         length == body.length ? body : Arrays.copyOf(body, length),
+        headBytes,
         reservation);
   }
 
   private void resizeBody(int capacity) {
-    reservation.ensureBytes(OVERHEAD_BYTES + (long) BODY_COPY_COUNT * capacity);
+    reservation.ensureBytes(headBytes + (long) BODY_COPY_COUNT * capacity);
     body = Arrays.copyOf(body, capacity);
   }
 

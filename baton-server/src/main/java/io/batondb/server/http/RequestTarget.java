@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.IntPredicate;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -19,8 +20,7 @@ import org.jspecify.annotations.Nullable;
  * The decoded path and query of a request. Malformed input throws INVALID_REQUEST, and is never
  * repaired, because that would address another key.
  *
- * @param parameters the values of each query parameter; an empty value counts as absent, unless
- *     another follows it
+ * @param parameters the values of each query parameter, including empty ones
  */
 record RequestTarget(String path, List<String> segments, Map<String, List<String>> parameters) {
   private static final Pattern SCHEME_AND_AUTHORITY = Pattern.compile("^https?://[^/?]*");
@@ -58,12 +58,6 @@ record RequestTarget(String path, List<String> segments, Map<String, List<String
           .computeIfAbsent(decodeComponent(parts[0]), _ -> new ArrayList<>())
           .add(decodeComponent(parts[1]));
     }
-    for (List<String> values : parameters.values()) {
-      // Removing an earlier value would move the later ones to other sort key columns.
-      while (!values.isEmpty() && values.getLast().isEmpty()) {
-        values.removeLast();
-      }
-    }
     return parameters;
   }
 
@@ -95,13 +89,22 @@ record RequestTarget(String path, List<String> segments, Map<String, List<String
     }
   }
 
-  List<String> getValues(String name) {
-    return parameters.getOrDefault(name, List.of());
+  /**
+   * Returns the values of parameter {@code name}. Empty values at the end count as absent, except
+   * at an index for which {@code isEmptyValid}.
+   */
+  List<String> getValues(String name, IntPredicate isEmptyValid) {
+    List<String> values = parameters.getOrDefault(name, List.of());
+    int count = values.size();
+    while (count > 0 && values.get(count - 1).isEmpty() && !isEmptyValid.test(count - 1)) {
+      count--;
+    }
+    return values.subList(0, count);
   }
 
-  /** Returns the only value of parameter {@code name}, or null. */
+  /** Returns the only value of parameter {@code name}, or null if it is absent or empty. */
   @Nullable String findValue(String name) {
-    return Request.findOnlyValue(name, getValues(name));
+    return Request.findOnlyValue(name, getValues(name, _ -> false));
   }
 
   /** Returns the boolean parameter {@code name}, which is false if absent. */

@@ -34,6 +34,9 @@ record RowsBody(
   /** An exception with its stack trace. */
   private static final int ERROR_BYTES = 2 << 10;
 
+  /** A character of an error takes up to two bytes in its exception, and three in the response. */
+  private static final int MESSAGE_EXPANSION = 5;
+
   /** Throws if the body is malformed as a whole, or if its only row is invalid. */
   static RowsBody parse(Request request, TableHandle table, long requiredEpoch) {
     var rowJson = new RowJson(table.codec());
@@ -70,7 +73,7 @@ record RowsBody(
                 + (long) ROW_COPY_COUNT * rows.mutations.getLast().write().rows().length();
       } catch (BatonException e) {
         rows.addError(e);
-        decodedBytes += ERROR_BYTES;
+        decodedBytes += ERROR_BYTES + (long) MESSAGE_EXPANSION * e.getMessage().length();
         skipRestOfRow(parser);
       }
       request.reserveDecodedBytes(decodedBytes);

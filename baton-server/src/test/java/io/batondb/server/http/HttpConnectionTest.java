@@ -2,6 +2,7 @@ package io.batondb.server.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.batondb.transport.BufferBudget;
 import io.batondb.transport.TransportSecurity;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -11,6 +12,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -22,6 +24,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class HttpConnectionTest {
   private static final Pattern STATUS_LINE = Pattern.compile("HTTP/1.1 (\\d+) ");
@@ -37,6 +40,7 @@ class HttpConnectionTest {
 
   private final Deque<Execution> executions = new ArrayDeque<>();
   private final MemoryBudget budget = new MemoryBudget(BUDGET_BYTES);
+  private final BufferBudget inputBudget = new BufferBudget(BUDGET_BYTES);
   private final EmbeddedChannel channel = openChannel(true);
 
   private EmbeddedChannel openChannel(boolean loopback) {
@@ -53,7 +57,8 @@ class HttpConnectionTest {
             new ErrorRenderer(() -> null),
             new OriginPolicy("127.0.0.1", loopback),
             new AccessPolicy(TransportSecurity.LOOPBACK_ONLY, false),
-            budget));
+            budget,
+            inputBudget));
     return opened;
   }
 
@@ -153,6 +158,58 @@ class HttpConnectionTest {
   @Test
   void readingStopsWhileRequestsWait() {
     sendText(channel, formatPost("one") + formatPost("two"));
+    assertThat(channel.config().isAutoRead()).isFalse();
+  }
+
+  @Test
+  void pipelinedRequestsWaitUndecoded() {
+    String pipeline = formatPost("x").repeat(100);
+    sendText(channel, pipeline);
+    assertThat(inputBudget.getUsedBytes())
+        .isBetween((long) pipeline.length(), 2L * pipeline.length());
+    finishExecutions();
+    assertThat(STATUS_LINE.matcher(readOutput(channel)).results()).hasSize(100);
+    assertThat(inputBudget.getUsedBytes()).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "GET /a HTTP/1.1\r\n",
+        "POST /a HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n0\r\n"
+      })
+  void incompleteHeadersAndTrailersBeyondTheBudgetCloseTheOldestConnections(String start) {
+    List<EmbeddedChannel> channels = Stream.generate(() -> openChannel(true)).limit(5).toList();
+    channels.forEach(opened -> sendText(opened, start + "a:b\r\n".repeat(2500)));
+    assertThat(channels)
+        .map(EmbeddedChannel::isOpen)
+        .containsExactly(false, false, false, true, true);
+    assertThat(channel.isOpen()).isTrue();
+    channels.forEach(EmbeddedChannel::close);
+    assertThat(inputBudget.getUsedBytes()).isZero();
+  }
+
+  @Test
+  void lineBufferOfAnIdleConnectionIsCounted() {
+    sendText(channel, formatPost("", "a: " + "b".repeat(16_000)));
+    finishExecutions();
+    assertThat(inputBudget.getUsedBytes()).isGreaterThanOrEqualTo(16_000);
+  }
+
+  @Test
+  void executingRequestReservesItsDecodedHead() {
+    sendText(
+        channel, "GET " + "/a".repeat(2000) + " HTTP/1.1\r\n" + "a:b\r\n".repeat(2000) + "\r\n");
+    assertThat(executions).hasSize(1);
+    assertThat(budget.getUsedBytes()).isGreaterThan(4000 * 100);
+  }
+
+  @Test
+  void readingIsNotResumedAfterTheEndOfTheInput() {
+    sendText(channel, formatPost("one") + formatPost("two"));
+    channel.pipeline().fireUserEventTriggered(ChannelInputShutdownEvent.INSTANCE);
+    executions.removeFirst().finish();
+    assertThat(executions).hasSize(1);
     assertThat(channel.config().isAutoRead()).isFalse();
   }
 

@@ -36,7 +36,7 @@ class RequestTargetTest {
     RequestTarget target = RequestTarget.parse("http://localhost:1/a+b//?from=&to=1&to=2");
     assertThat(target.segments()).containsExactly("a+b", "", "");
     assertThat(target.findValue("from")).isNull();
-    assertThat(target.getValues("to")).containsExactly("1", "2");
+    assertThat(target.getValues("to", _ -> false)).containsExactly("1", "2");
   }
 
   @ParameterizedTest
@@ -45,5 +45,13 @@ class RequestTargetTest {
     assertThatThrownBy(() -> RequestTarget.parse(uri))
         .isInstanceOf(BatonException.class)
         .hasMessageContaining("percent-encoded UTF-8");
+  }
+
+  @Test
+  void emptyValueAtTheEndIsKeptWhereItIsValid() {
+    RequestTarget target = RequestTarget.parse("/a?to=&to=");
+    assertThat(target.getValues("to", _ -> true)).containsExactly("", "");
+    assertThat(target.getValues("to", index -> index == 0)).containsExactly("");
+    assertThat(target.getValues("to", _ -> false)).isEmpty();
   }
 }

@@ -77,6 +77,22 @@ abstract class HttpRowCases {
   }
 
   @Test
+  void emptyTextIsABound() {
+    String path = "/v1/tables/" + table + "_text";
+    String schema =
+        """
+        {"columns": [{"name": "k", "type": "text"}, {"name": "s", "type": "text"}],
+         "partitionKey": "k", "sortKey": ["s"]}
+        """;
+    active.send("PUT", path, schema).requireSuccess();
+    active
+        .send("POST", path + "/rows", "[{\"k\":\"a\",\"s\":\"\"},{\"k\":\"a\",\"s\":\"b\"}]")
+        .requireSuccess();
+    assertThat(active.readColumn(path + "/rows/a?to=", "s")).isEmpty();
+    assertThat(active.readColumn(path + "/rows/a?from=", "s")).containsExactly("", "b");
+  }
+
+  @Test
   void queriesAreBoundedOrderedAndPaged() {
     active
         .send(

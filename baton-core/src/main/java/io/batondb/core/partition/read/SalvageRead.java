@@ -7,24 +7,19 @@ import io.batondb.core.partition.log.AppliedLog;
 import io.batondb.core.partition.stream.StreamHead;
 import io.batondb.core.port.SalvageQuery;
 import io.batondb.protocol.BatonException;
-import io.batondb.protocol.Limits;
 import io.batondb.protocol.cluster.Role;
 import io.batondb.protocol.message.SalvageRequest;
+import io.batondb.protocol.schema.RowRange;
+import org.jspecify.annotations.Nullable;
 
 /** Answers a {@link SalvageRequest} from the applied rows, without a leader. */
 public final class SalvageRead {
-  /** A bound has a hash before its row key, and the search for the end of a gap extends it. */
-  private static final int MAX_BOUND_BYTES = 2 * Limits.MAX_KEY_BYTES;
-
   private SalvageRead() {}
 
   public static void handleRequest(
       ShardContext context, AppliedLog log, SalvageRequest request, Responder responder) {
-    if (request.fromKey().length < Long.BYTES || request.fromKey().length > MAX_BOUND_BYTES) {
-      throw BatonException.invalid(
-          "fromKey has %d bytes, expected %d to %d",
-          request.fromKey().length, Long.BYTES, MAX_BOUND_BYTES);
-    }
+    validateBound("fromKey", request.fromKey());
+    validateBound("toKey", request.toKey());
     StreamHead head = log.getHead();
     Suspension suspension = log.findSuspension();
     if (head.position() == 0
@@ -46,5 +41,14 @@ public final class SalvageRead {
             page ->
                 responder.respond(
                     new SalvageRequest.Response(page, head.position(), head.timeMillis())));
+  }
+
+  /** A bound starts with the hash of a partition key. */
+  private static void validateBound(String name, byte @Nullable [] key) {
+    if (key != null && (key.length < Long.BYTES || key.length > RowRange.MAX_BOUND_BYTES)) {
+      throw BatonException.invalid(
+          "%s has %d bytes, expected %d to %d",
+          name, key.length, Long.BYTES, RowRange.MAX_BOUND_BYTES);
+    }
   }
 }
