@@ -130,6 +130,7 @@ final class ServerInstance implements Disk {
     created.addViewListener(view -> requireSamePair(login.pair(), view.roles().pairName()));
     created.addViewListener(view -> directory.claimForPair(view.topology()));
     created.addViewListener(view -> prepareSwitchovers(view, log));
+    created.setSavedDocuments(RoleStoreCopier.readSavedDocuments(config.dataDirectory()));
     var copier = new RoleStoreCopier(config.dataDirectory(), config.name(), scheduler, created);
     closeActions.addFirst(copier::close);
     scheduler.execute(copier::pollMetadata);

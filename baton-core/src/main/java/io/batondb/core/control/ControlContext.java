@@ -9,6 +9,7 @@ import io.batondb.core.control.disk.DiskRegistration;
 import io.batondb.core.control.lease.GrantorQuorum;
 import io.batondb.core.control.lease.Lease;
 import io.batondb.core.control.metadata.MetadataCache;
+import io.batondb.core.control.metadata.RoleStoreAudit;
 import io.batondb.core.control.peer.PeerNetwork;
 import io.batondb.core.control.port.ControlEnvironment;
 import io.batondb.core.control.port.RoleStore;
@@ -33,6 +34,7 @@ public record ControlContext(
     PeerNetwork peers,
     ControllerElection election,
     GrantorQuorum grantors,
+    RoleStoreAudit storeAudit,
     Lease lease,
     AgreedClock clock,
     long generation)
@@ -47,6 +49,7 @@ public record ControlContext(
     Scheduler scheduler = environment.scheduler();
     RoleStore roleStore = environment.roleStore();
     var grantors = new GrantorQuorum(self, scheduler, environment.waitClock(), metadata, peers);
+    var storeAudit = new RoleStoreAudit(self, scheduler, roleStore, metadata);
     return new ControlContext(
         self,
         settings,
@@ -57,8 +60,15 @@ public record ControlContext(
         peers,
         new ControllerElection(self, roleStore, peers),
         grantors,
+        storeAudit,
         new Lease(
-            self.cluster(), environment, metadata, grantors, peers.getDefinitions(), registration),
+            self.cluster(),
+            environment,
+            metadata,
+            grantors,
+            peers.getDefinitions(),
+            registration,
+            storeAudit),
         new AgreedClock(self, scheduler, roleStore, metadata),
         registration.getIdentity().generation());
   }

@@ -1,6 +1,7 @@
 package io.batondb.core.control;
 
 import io.batondb.core.common.Responder;
+import io.batondb.core.control.metadata.CachedDocument;
 import io.batondb.core.control.metadata.Documents;
 import io.batondb.core.control.port.RoleStore;
 import io.batondb.protocol.BatonException;
@@ -33,6 +34,7 @@ public final class DocumentUpdate {
   private final Map<String, RoleStore.@Nullable Document> documents = new TreeMap<>();
   private final Map<String, Object> changes = new TreeMap<>();
   private @Nullable Catalog cachedCatalog;
+  private List<CachedDocument> heldCopies = List.of();
   private int attemptCount;
 
   private DocumentUpdate(
@@ -93,6 +95,7 @@ public final class DocumentUpdate {
     } else {
       // The server's copy is a stale read that needs no transfer and no decoding.
       cachedCatalog = attemptCount == 1 ? context.metadata().getCatalog() : null;
+      heldCopies = context.metadata().listAuditedDocuments();
       paths.forEach(this::readDocument);
     }
   }
@@ -121,10 +124,21 @@ public final class DocumentUpdate {
 
   private Runnable makeDecision() {
     try {
+      heldCopies.forEach(this::requireNotOlder);
       return decide.apply(this);
     } catch (BatonException exception) {
       changes.clear();
       return () -> responder.fail(exception);
+    }
+  }
+
+  /** A change of a document that the store has rolled back would reuse its versions and ids. */
+  private void requireNotOlder(CachedDocument copy) {
+    if (paths.contains(copy.path()) && getVersion(copy.path()) < copy.version()) {
+      throw new BatonException(
+          ErrorCode.UNAVAILABLE,
+          "the role store has path=%s at version=%d, but this server has version=%d; if it has lost its data, run 'baton recover role-store'"
+              .formatted(copy.path(), getVersion(copy.path()), copy.version()));
     }
   }
 

@@ -28,6 +28,7 @@ public sealed interface PeerMessage extends Message {
   /**
    * Shows that the sender is alive, and which documents it has.
    *
+   * @param roleChecksum the CRC32C of the role record of {@code roleVersion}
    * @param acceptsLeadership whether the sender has caught up, has a lease and is not stopping
    * @param diskFull whether the sender's disk has reached its reserve
    * @param cursorBudgetBytes the sender's heap for cursors, per replica
@@ -39,6 +40,7 @@ public sealed interface PeerMessage extends Message {
    */
   record Heartbeat(
       long roleVersion,
+      int roleChecksum,
       long topologyVersion,
       DefinitionState definitions,
       boolean roleStoreConnected,

@@ -73,7 +73,10 @@ public final class PeerMessages {
   private PeerMessages() {}
 
   private static void writeHeartbeat(Heartbeat heartbeat, ByteBuf output) {
-    output.writeLong(heartbeat.roleVersion()).writeLong(heartbeat.topologyVersion());
+    output
+        .writeLong(heartbeat.roleVersion())
+        .writeInt(heartbeat.roleChecksum())
+        .writeLong(heartbeat.topologyVersion());
     heartbeat.definitions().writeTo(output);
     output.writeBoolean(heartbeat.roleStoreConnected()).writeBoolean(heartbeat.acceptsLeadership());
     output.writeBoolean(heartbeat.diskFull()).writeLong(heartbeat.cursorBudgetBytes());
@@ -95,6 +98,7 @@ public final class PeerMessages {
   private static Heartbeat readHeartbeat(ByteBuf input) {
     return new Heartbeat(
         input.readLong(),
+        input.readInt(),
         input.readLong(),
         DefinitionState.readFrom(input),
         input.readBoolean(),

@@ -7,6 +7,7 @@ import io.batondb.core.control.disk.DiskCheck;
 import io.batondb.core.control.disk.DiskRegistration;
 import io.batondb.core.control.metadata.CachedDocument;
 import io.batondb.core.control.metadata.MetadataCache;
+import io.batondb.core.control.metadata.SavedDocuments;
 import io.batondb.core.control.status.WriteHealth;
 import io.batondb.core.message.DiskObservation;
 import io.batondb.core.message.PeerMessage;
@@ -57,6 +58,7 @@ public final class Node implements ConnectionListener {
   private final Map<Connection, PeerMessage.Hello> peersByConnection = new HashMap<>();
   private final RequestTracker requests;
   private final ResponseBudget responseBudget;
+  private SavedDocuments savedDocuments = SavedDocuments.NONE;
   private @Nullable RunningNode running;
   private @Nullable DiskCheck diskCheck;
   private @Nullable DiskRegistration diskRegistration;
@@ -76,6 +78,11 @@ public final class Node implements ConnectionListener {
    */
   public void addViewListener(Consumer<PairView> listener) {
     metadata.addListener(listener);
+  }
+
+  /** Sets the copies of the previous run, before {@link #start}. */
+  public void setSavedDocuments(SavedDocuments documents) {
+    savedDocuments = documents;
   }
 
   /** Reads the role store, and starts the replicas once it has confirmed the disk. */
@@ -98,7 +105,9 @@ public final class Node implements ConnectionListener {
               self,
               environment.toControlEnvironment(),
               metadata,
-              registration -> startRunning(self, registration));
+              registration ->
+                  savedDocuments.offerTo(
+                      metadata, environment.roleStore(), () -> startRunning(self, registration)));
       diskCheck.start();
     }
   }

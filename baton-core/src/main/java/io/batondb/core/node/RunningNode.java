@@ -144,6 +144,8 @@ final class RunningNode {
     problemSources.add(diskGuard);
     restartGuard = new RestartGuard(context, registration, witness, shard);
     problemSources.add(restartGuard);
+    problemSources.add(context.storeAudit());
+    problemSources.add(peers);
     observer = new ServerObserver(context, shardContext, shard);
     leaderPolicy =
         new LeaderPolicy(context, shardContext, shard, observer::sampleServingPartitions);
@@ -189,6 +191,7 @@ final class RunningNode {
 
   void start() {
     restartGuard.startReplicas();
+    context.storeAudit().start();
     tick();
   }
 
@@ -220,6 +223,7 @@ final class RunningNode {
 
   private void runMaintenance() {
     leaderPolicy.sendHeartbeats();
+    context.storeAudit().advance();
     lossReporter.advance();
     recovery.advance();
     suspensionReporter.advance();

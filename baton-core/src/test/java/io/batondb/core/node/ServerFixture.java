@@ -140,6 +140,7 @@ public final class ServerFixture {
     var heartbeat =
         new PeerMessage.Heartbeat(
             roleVersion,
+            metadata.getRoleChecksum(),
             metadata.getTopology().version(),
             new DefinitionState(versions, roleVersion),
             true,

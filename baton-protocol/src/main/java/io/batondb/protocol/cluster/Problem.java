@@ -56,6 +56,10 @@ public record Problem(
     NO_LEASE(Action.WRITE),
     /** No server has a session with a member of the role store. */
     ROLE_STORE_MEMBER_UNREACHABLE,
+    /** The role store has an older version of a document than a server, or other content. */
+    ROLE_STORE_CONFLICT,
+    /** Two servers have different role records of one version. */
+    ROLE_RECORD_CONFLICT(Action.SWITCHOVER),
     /** A replica's log or rows are damaged. */
     DAMAGED_REPLICA,
     /** A partition has continued without records that may have been acknowledged. */

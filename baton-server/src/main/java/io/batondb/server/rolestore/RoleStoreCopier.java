@@ -3,11 +3,14 @@ package io.batondb.server.rolestore;
 import io.batondb.core.common.ClusterView;
 import io.batondb.core.control.metadata.CachedDocument;
 import io.batondb.core.control.metadata.MetadataCache;
+import io.batondb.core.control.metadata.SavedDocuments;
 import io.batondb.core.control.recovery.RoleStoreCopy;
 import io.batondb.core.node.Node;
+import io.batondb.protocol.BatonException;
 import io.batondb.protocol.cluster.FailoverPolicy;
 import io.batondb.protocol.runtime.Scheduler;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -18,8 +21,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps a server's {@link RoleStoreCopyFile} current. Only the operator reads it, when the role
- * store has lost its data and no server runs. See journal/last-resorts.md.
+ * Keeps a server's {@link RoleStoreCopyFile} current. The next run compares the role store with it,
+ * and the operator restores from it a store that has lost its data. See journal/last-resorts.md.
  */
 public final class RoleStoreCopier implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(RoleStoreCopier.class);
@@ -42,7 +45,8 @@ public final class RoleStoreCopier implements AutoCloseable {
   private long pollCount;
   private List<Long> loadCounters = List.of();
 
-  private record Revision(ClusterView view, FailoverPolicy policy, List<Long> loadCounters) {}
+  private record Revision(
+      ClusterView view, FailoverPolicy policy, long storeGeneration, List<Long> loadCounters) {}
 
   /** {@code scheduler} is that of {@code node}. */
   public RoleStoreCopier(Path directory, String serverName, Scheduler scheduler, Node node) {
@@ -50,6 +54,19 @@ public final class RoleStoreCopier implements AutoCloseable {
     this.serverName = serverName;
     this.scheduler = scheduler;
     this.node = node;
+  }
+
+  /** Returns the copies in {@code directory}, or none if its file is missing or damaged. */
+  public static SavedDocuments readSavedDocuments(Path directory) {
+    Path file = directory.resolve(RoleStoreCopyFile.NAME);
+    try {
+      return Files.exists(file)
+          ? new SavedDocuments(RoleStoreCopyFile.readCopy(file).documents())
+          : SavedDocuments.NONE;
+    } catch (BatonException e) {
+      LOGGER.warn("starting without the last copy of the role store: {}", e.getMessage());
+      return SavedDocuments.NONE;
+    }
   }
 
   /** Runs on the scheduler's thread, and repeats itself until that ends. */
@@ -70,7 +87,11 @@ public final class RoleStoreCopier implements AutoCloseable {
     boolean stable = polledRoleVersion == metadata.getRoles().version();
     polledRoleVersion = metadata.getRoles().version();
     var revision =
-        new Revision(metadata.getClusterView(), metadata.getFailoverPolicy(), loadCounters);
+        new Revision(
+            metadata.getClusterView(),
+            metadata.getFailoverPolicy(),
+            metadata.getStoreGeneration(),
+            loadCounters);
     if (stable && !writing && !revision.equals(written)) {
       writing = true;
       List<CachedDocument> documents = node.listDocuments();

@@ -1,6 +1,5 @@
 package io.batondb.verification.simulation;
 
-import io.batondb.protocol.cluster.Problem;
 import static io.batondb.verification.simulation.Scenario.LONG_TIMEOUT;
 import static io.batondb.verification.simulation.cluster.Deployment.EAST;
 import static io.batondb.verification.simulation.cluster.Deployment.WEST;
@@ -11,6 +10,7 @@ import io.batondb.core.common.NodeSettings;
 import io.batondb.core.partition.stream.Cursor;
 import io.batondb.core.partition.stream.PartitionState;
 import io.batondb.protocol.Receipt;
+import io.batondb.protocol.cluster.Problem;
 import io.batondb.protocol.message.ProducerId;
 import io.batondb.protocol.runtime.Scheduler;
 import io.batondb.verification.simulation.cluster.DeploymentSettings;

@@ -7,6 +7,7 @@ import io.batondb.core.control.metadata.AdminChangeLog;
 import io.batondb.core.control.metadata.Documents;
 import io.batondb.protocol.BatonException;
 import io.batondb.protocol.Message;
+import io.batondb.protocol.cluster.RoleRecord;
 import io.batondb.protocol.message.AdminRequest;
 import io.batondb.protocol.schema.Catalog;
 import io.batondb.protocol.schema.Table;
@@ -19,6 +20,8 @@ import java.util.stream.Stream;
  * its subject.
  */
 final class ChangeGuard {
+  private static final List<String> GUARD_PATHS = List.of(Documents.ADMIN_CHANGES, Documents.ROLES);
+
   private final ControlContext context;
   private final AdminRequest.GuardedChange request;
 
@@ -39,7 +42,7 @@ final class ChangeGuard {
     DocumentUpdate.run(
         context,
         responder,
-        Stream.concat(paths.stream(), Stream.of(Documents.ADMIN_CHANGES)).toList(),
+        Stream.concat(paths.stream(), GUARD_PATHS.stream()).toList(),
         update -> {
           if (!getLog(update).hasApplied(request.changeId())) {
             return decideChange(update, responder, decide, true);
@@ -68,7 +71,7 @@ final class ChangeGuard {
     DocumentUpdate.run(
         context,
         responder,
-        List.of(Documents.ADMIN_CHANGES),
+        GUARD_PATHS,
         update -> decideChange(update, responder, _ -> checkedAction, false));
   }
 
@@ -137,6 +140,8 @@ final class ChangeGuard {
   }
 
   private static AdminChangeLog getLog(DocumentUpdate update) {
+    // A restore writes the role record last, and would overwrite an earlier change.
+    var _ = update.get(Documents.ROLES, RoleRecord.class);
     return update.getVersion(Documents.ADMIN_CHANGES) == 0
         ? AdminChangeLog.EMPTY
         : update.get(Documents.ADMIN_CHANGES, AdminChangeLog.class);

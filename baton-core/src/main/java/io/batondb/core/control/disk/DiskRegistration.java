@@ -183,8 +183,11 @@ public final class DiskRegistration implements IdentityStore {
     if (document.version() > 0) {
       ServerRecord record = Json.decode(document.data(), ServerRecord.class);
       DiskRun run = identity.runs().getLast();
-      // The record that a restore of the role store creates has no disk.
-      if (record.diskId() != 0 && record.runId() != run.id()) {
+      // The record that a restore of the role store creates has no disk, and a store that has lost
+      // transactions may have the record of an earlier run.
+      if (record.diskId() != 0
+          && record.runId() != run.id()
+          && record.startCount() >= run.startCount()) {
         throw DuplicateServerException.forSupersededRun(run, record.startCount());
       }
     }

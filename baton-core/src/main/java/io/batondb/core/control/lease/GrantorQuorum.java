@@ -51,6 +51,11 @@ public final class GrantorQuorum {
     }
   }
 
+  /** Only the role store can decide between two records of one version. */
+  boolean isRoleRecordDisputed() {
+    return !peers.listContradictingServers().isEmpty();
+  }
+
   /** Like {@link #getGrantNanos}, for the definitions as well as the role record. */
   long getDefinitionGrantNanos(RoleRecord.Grantors grantors) {
     return getMajorityValue(

@@ -4,6 +4,7 @@ import io.batondb.core.common.LeaseGrant;
 import io.batondb.core.control.disk.DiskRegistration;
 import io.batondb.core.control.metadata.DocumentRefresh;
 import io.batondb.core.control.metadata.MetadataCache;
+import io.batondb.core.control.metadata.RoleStoreAudit;
 import io.batondb.core.control.peer.DefinitionExchange;
 import io.batondb.core.control.port.ControlEnvironment;
 import io.batondb.protocol.cluster.Role;
@@ -20,8 +21,9 @@ import org.jspecify.annotations.Nullable;
  * before it returns, so a server that is cut off stops by itself first.
  *
  * <p>The proof is either a role store transaction, or heartbeats from a majority of the grantors
- * that show no newer version. It dates from before the request was sent. It is not tied to an
- * epoch, so a newly promoted cluster needs no round trip before its first write.
+ * that show no newer version, and no other record of the same version. It dates from before the
+ * request was sent. It is not tied to an epoch, so a newly promoted cluster needs no round trip
+ * before its first write.
  *
  * <p>The role record needs the other cluster's grantors, which a failover to it reaches. The
  * definitions need those of both clusters, so that either cluster can change them alone.
@@ -42,6 +44,7 @@ public final class Lease {
   private final GrantorQuorum grantors;
   private final DefinitionExchange definitions;
   private final DiskRegistration registration;
+  private final RoleStoreAudit storeAudit;
   private long rolesProvenNanos = -LeaseGrant.DURATION_NANOS;
   private long definitionsProvenNanos = -LeaseGrant.DURATION_NANOS;
   private GrantorSet grantorSet = new GrantorSet(List.of(), null);
@@ -70,7 +73,9 @@ public final class Lease {
       MetadataCache metadata,
       GrantorQuorum grantors,
       DefinitionExchange definitions,
-      DiskRegistration registration) {
+      DiskRegistration registration,
+      RoleStoreAudit storeAudit) {
+    this.storeAudit = storeAudit;
     this.registration = registration;
     this.cluster = cluster;
     this.environment = environment;
@@ -101,7 +106,7 @@ public final class Lease {
   private long updateGrant() {
     long nowNanos = environment.scheduler().getNanoTime();
     long offsetMicros = environment.scheduler().getWallMicros() - nowNanos / 1000;
-    if (grant.mayHaveSuspended(offsetMicros)) {
+    if (grant.mayHaveSuspended(offsetMicros) || storeAudit.contradictsRoles()) {
       resumedAtNanos = nowNanos;
     }
     long startNanos = getStartNanos();
@@ -124,7 +129,9 @@ public final class Lease {
                 && roles.getRole(otherCluster) == Role.OFFLINE
                 && !roles.hasTransition(Transition.Kind.REJOIN));
     String grantorCluster = alone ? cluster : Objects.requireNonNull(otherCluster);
-    rolesProvenNanos = Math.max(rolesProvenNanos, grantors.getGrantNanos(grantorCluster));
+    if (!grantors.isRoleRecordDisputed()) {
+      rolesProvenNanos = Math.max(rolesProvenNanos, grantors.getGrantNanos(grantorCluster));
+    }
     boolean synced =
         renewDefinitions(
             new GrantorSet(
@@ -137,7 +144,10 @@ public final class Lease {
     if ((!synced || startNanos < resumedAtNanos || nowNanos - startNanos >= STORE_RENEWAL_AGE_NANOS)
         && nowNanos - requestedAtNanos >= STORE_RENEWAL_INTERVAL_NANOS
         && registration.tryRecordRenewal(
-            roles.version(), () -> continueStoreRenewal(roles.version(), nowNanos))) {
+            roles.version(),
+            () ->
+                storeAudit.confirmRoles(
+                    roles, () -> continueStoreRenewal(roles.version(), nowNanos)))) {
       requestedAtNanos = nowNanos;
     }
   }

@@ -18,6 +18,7 @@ import java.util.TreeMap;
 public final class Documents {
   public static final String FORMAT = "format";
   public static final String ROLES = "roles";
+  public static final String FORGOTTEN_ROLES = "forgotten-roles";
   public static final String TOPOLOGY = "topology";
   public static final String CATALOG = "catalog";
   public static final String LOADS = "loads";

@@ -28,6 +28,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -39,9 +40,21 @@ import org.slf4j.LoggerFactory;
 public final class MetadataCache {
   private static final Logger LOGGER = LoggerFactory.getLogger(MetadataCache.class);
 
+  private static final List<String> AUDITED_PATHS =
+      List.of(
+          Documents.FAILOVER_POLICY,
+          Documents.LINKS,
+          Documents.RECOVERIES,
+          Documents.LOAD_CHANGES,
+          Documents.TOPOLOGY,
+          Documents.CATALOG,
+          Documents.ROLES);
+
   private final List<Consumer<PairView>> listeners = new ArrayList<>();
 
   private final Map<String, Long> versionsByPath = new HashMap<>();
+  private final Map<String, Consumer<RoleStore.Document>> receiversByPath = new HashMap<>();
+  private final Map<String, RoleStore.Document> watchedDocuments = new HashMap<>();
   private final LoadStates loads = new LoadStates();
   private @Nullable InboundLinks links;
   private final ViewTracker viewTracker = new ViewTracker();
@@ -51,6 +64,8 @@ public final class MetadataCache {
   private FailoverPolicy failoverPolicy = FailoverPolicy.MANUAL;
   private AdminChangeLog adminChanges = AdminChangeLog.EMPTY;
   private int catalogBytes;
+  private int roleChecksum;
+  private long checksumRoleVersion;
   private Recoveries recoveries = Recoveries.NONE;
 
   /** The latest role record that has arrived before its {@link Recoveries}. */
@@ -76,7 +91,7 @@ public final class MetadataCache {
     watchDocuments(store, Documents.TOPOLOGY, Topology.class, (path, document) -> offer(document));
     watchDocuments(
         store, Documents.ADMIN_CHANGES, AdminChangeLog.class, (path, log) -> adminChanges = log);
-    store.watch(Documents.CATALOG, this::updateCatalog);
+    watchPath(store, Documents.CATALOG, this::updateCatalog);
     watchDocuments(store, Documents.LOAD_CHANGES, LoadChangeLog.class, (path, log) -> offer(log));
     store.watch(Documents.LOADS, document -> updateLoad(store, document));
   }
@@ -135,7 +150,8 @@ public final class MetadataCache {
 
   private <T> void watchDocuments(
       RoleStore store, String path, Class<T> type, BiConsumer<String, T> listener) {
-    store.watch(
+    watchPath(
+        store,
         path,
         document -> {
           if (document.data().length > 0
@@ -144,6 +160,48 @@ public final class MetadataCache {
             listener.accept(document.path(), Json.decode(document.data(), type));
           }
         });
+  }
+
+  private void watchPath(RoleStore store, String path, Consumer<RoleStore.Document> receiver) {
+    receiversByPath.put(path, receiver);
+    store.watch(
+        path,
+        document -> {
+          if (AUDITED_PATHS.contains(path)) {
+            watchedDocuments.put(path, document);
+          }
+          receiver.accept(document);
+        });
+  }
+
+  /** Takes {@code document}, which the store once had, if it is newer than this server's copy. */
+  void offerDocument(RoleStore.Document document) {
+    receiversByPath.getOrDefault(document.path().split("/", 2)[0], _ -> {}).accept(document);
+  }
+
+  /** Returns the audited documents that the watches have delivered since the last call. */
+  Map<String, RoleStore.Document> takeWatchedDocuments() {
+    Map<String, RoleStore.Document> documents = Map.copyOf(watchedDocuments);
+    watchedDocuments.clear();
+    return documents;
+  }
+
+  /** Returns the copies of the documents that are never deleted, the role record last. */
+  public List<CachedDocument> listAuditedDocuments() {
+    var documents = new ArrayList<CachedDocument>();
+    documents.add(
+        new CachedDocument(Documents.FAILOVER_POLICY, getFailoverPolicyVersion(), failoverPolicy));
+    BiConsumer<String, PairDocument> addDocument =
+        (path, document) -> documents.add(new CachedDocument(path, document.version(), document));
+    if (links != null) {
+      addDocument.accept(Documents.LINKS, links);
+    }
+    addDocument.accept(Documents.RECOVERIES, recoveries);
+    addDocument.accept(Documents.LOAD_CHANGES, loads.getChangeLog());
+    addDocument.accept(Documents.TOPOLOGY, getTopology());
+    addDocument.accept(Documents.CATALOG, getCatalog());
+    addDocument.accept(Documents.ROLES, getRoles());
+    return documents;
   }
 
   /**
@@ -254,6 +312,17 @@ public final class MetadataCache {
     return getView().roles();
   }
 
+  /** Returns the CRC32C of the role record. */
+  public int getRoleChecksum() {
+    if (checksumRoleVersion != getRoles().version()) {
+      var checksum = new CRC32C();
+      checksum.update(Json.encode(getRoles()));
+      roleChecksum = (int) checksum.getValue();
+      checksumRoleVersion = getRoles().version();
+    }
+    return roleChecksum;
+  }
+
   public Topology getTopology() {
     return getView().topology();
   }
@@ -265,25 +334,20 @@ public final class MetadataCache {
   /** Returns this server's copies with the versions that they had in the role store. */
   public List<CachedDocument> listDocuments() {
     var documents = new ArrayList<>(loads.listDocuments());
-    documents.add(new CachedDocument(Documents.FORMAT, 1, DocumentFormat.CURRENT));
     documents.add(
-        new CachedDocument(Documents.FAILOVER_POLICY, getFailoverPolicyVersion(), failoverPolicy));
+        new CachedDocument(Documents.FORMAT, getStoreGeneration(), DocumentFormat.CURRENT));
     documents.add(
         new CachedDocument(Documents.ADMIN_CHANGES, adminChanges.version(), adminChanges));
     lossReportsByEpoch.forEach((epoch, report) ->
         documents.add(
             new CachedDocument(Documents.getLossPath(epoch), report.isFinal() ? 2 : 1, report)));
-    BiConsumer<String, PairDocument> addDocument =
-        (path, document) -> documents.add(new CachedDocument(path, document.version(), document));
-    if (links != null) {
-      addDocument.accept(Documents.LINKS, links);
-    }
-    addDocument.accept(Documents.RECOVERIES, recoveries);
-    addDocument.accept(Documents.LOAD_CHANGES, loads.getChangeLog());
-    addDocument.accept(Documents.TOPOLOGY, getTopology());
-    addDocument.accept(Documents.CATALOG, getCatalog());
-    addDocument.accept(Documents.ROLES, getRoles());
+    documents.addAll(listAuditedDocuments());
     return documents;
+  }
+
+  /** Returns the version of the format document, which each restore of the store raises. */
+  public long getStoreGeneration() {
+    return versionsByPath.getOrDefault(Documents.FORMAT, 1L);
   }
 
   public long getAdminChangeVersion() {

@@ -33,14 +33,15 @@ public final class DefinitionExchange {
   }
 
   /** {@code echoNanos} is a time before the heartbeat was sent, or {@link Long#MIN_VALUE}. */
-  void recordHeartbeat(int serverId, PeerMessage.Heartbeat heartbeat, long echoNanos) {
+  void recordHeartbeat(
+      int serverId, PeerMessage.Heartbeat heartbeat, long echoNanos, boolean confirmsRoles) {
     DefinitionState state = heartbeat.definitions();
     recordConfirmation(serverId, state.versions());
     if (syncedRoleVersion > 0
         && state.syncedRoleVersion() > 0
         && metadata.getDefinitionVersions().includes(state.versions())) {
       syncedRoleVersion = Math.max(syncedRoleVersion, state.syncedRoleVersion());
-      if (heartbeat.roleVersion() <= metadata.getRoles().version()) {
+      if (confirmsRoles) {
         grantTimesNanos.merge(serverId, echoNanos, Math::max);
       }
     }

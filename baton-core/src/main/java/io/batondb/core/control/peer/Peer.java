@@ -125,15 +125,15 @@ public final class Peer {
     return connection != null && connection.isWritable();
   }
 
-  /** {@code runId} and {@code roleVersion} are this server's. */
-  void recordHeartbeat(PeerMessage.Heartbeat received, long runId, long roleVersion) {
+  /** {@code runId} is this server's, and {@code confirmsRoles} refers to its role record. */
+  void recordHeartbeat(PeerMessage.Heartbeat received, long runId, boolean confirmsRoles) {
     heartbeat = received;
     heardAtMillis = waitClock.getMillis();
     heardAtNanos = scheduler.getNanoTime();
     if (received.echo().runId() != runId) {
       return;
     }
-    if (received.roleVersion() <= roleVersion) {
+    if (confirmsRoles) {
       grantNanos = Math.max(grantNanos, received.echo().nanos());
     }
     // Follows a decrease at once and an increase slowly, so that queueing does not count as

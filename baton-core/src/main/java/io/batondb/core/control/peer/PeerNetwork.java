@@ -2,6 +2,7 @@ package io.batondb.core.control.peer;
 
 import io.batondb.core.common.DiskIdentity;
 import io.batondb.core.common.PeerChannels;
+import io.batondb.core.common.ProblemSource;
 import io.batondb.core.control.clock.ClockWitnesses;
 import io.batondb.core.control.detector.FailureDetector;
 import io.batondb.core.control.detector.SuccessorRanking;
@@ -13,6 +14,7 @@ import io.batondb.core.message.PeerMessage;
 import io.batondb.core.message.Recoveries;
 import io.batondb.protocol.Message;
 import io.batondb.protocol.cluster.PairView;
+import io.batondb.protocol.cluster.Problem;
 import io.batondb.protocol.cluster.RoleRecord;
 import io.batondb.protocol.cluster.ServerInfo;
 import io.batondb.protocol.cluster.Topology;
@@ -35,7 +37,7 @@ import org.jspecify.annotations.Nullable;
  * This server's connections to all other servers of the pair. Delivery is best effort. Heartbeats
  * tell which servers are alive, and bring a server the documents that it has missed.
  */
-public final class PeerNetwork implements PeerChannels {
+public final class PeerNetwork implements PeerChannels, ProblemSource {
   private final ServerInfo self;
   private final ControlEnvironment environment;
   private final MetadataCache metadata;
@@ -195,6 +197,7 @@ public final class PeerNetwork implements PeerChannels {
           Lane.CONTROL,
           new PeerMessage.Heartbeat(
               view.roles().version(),
+              metadata.getRoleChecksum(),
               view.topology().version(),
               definitions.getState(),
               environment.roleStore().isConnected(),
@@ -216,12 +219,15 @@ public final class PeerNetwork implements PeerChannels {
           serverId, heartbeat.clock(), heartbeat.echo().nanos(), heartbeat.echoDelayNanos());
     }
     Peer peer = getPeer(serverId);
-    peer.recordHeartbeat(heartbeat, runId, metadata.getRoles().version());
+    boolean confirmsRoles =
+        heartbeat.roleVersion() <= metadata.getRoles().version() && !contradictsRoles(heartbeat);
+    peer.recordHeartbeat(heartbeat, runId, confirmsRoles);
 
     definitions.recordHeartbeat(
         serverId,
         heartbeat,
-        heartbeat.echo().runId() == runId ? heartbeat.echo().nanos() : Long.MIN_VALUE);
+        heartbeat.echo().runId() == runId ? heartbeat.echo().nanos() : Long.MIN_VALUE,
+        confirmsRoles);
     var missingDocuments = new ArrayList<Message>();
     metadata.forEachNewerDocument(
         heartbeat.roleVersion(),
@@ -236,6 +242,35 @@ public final class PeerNetwork implements PeerChannels {
           }
         });
     peer.sendMissingDocuments(missingDocuments);
+  }
+
+  private boolean contradictsRoles(PeerMessage.@Nullable Heartbeat heartbeat) {
+    return heartbeat != null
+        && heartbeat.roleVersion() == metadata.getRoles().version()
+        && heartbeat.roleChecksum() != metadata.getRoleChecksum();
+  }
+
+  /** Returns the names of the live peers with another role record of the same version. */
+  public List<String> listContradictingServers() {
+    return peers.values().stream()
+        .filter(peer -> contradictsRoles(peer.findRecentHeartbeat()))
+        .map(peer -> peer.getServer().name())
+        .toList();
+  }
+
+  @Override
+  public void collectProblems(List<Problem> problems) {
+    List<String> names = listContradictingServers();
+    if (!names.isEmpty()) {
+      problems.add(
+          new Problem(
+              Problem.Kind.ROLE_RECORD_CONFLICT,
+              self.cluster(),
+              self.name(),
+              null,
+              "servers=%s have another role record of version=%d; repair the role store, and restart the servers that report ROLE_STORE_CONFLICT"
+                  .formatted(names, metadata.getRoles().version())));
+    }
   }
 
   public DefinitionExchange getDefinitions() {

@@ -158,6 +158,12 @@ public final class RecoveryService {
                   if (!unresponsiveServers.isEmpty() && !request.poweredOff()) {
                     blockers.addUnfencedServers(unresponsiveServers);
                   }
+                  boolean isOlder =
+                      stored != null && stored.version() > 0 && context.storeAudit().hasConflict();
+                  if (isOlder) {
+                    blockers.add(
+                        "the role store contradicts the servers' copies; stop its members, give each an empty directory, and restore it with --from");
+                  }
                   if (stored == null) {
                     responder.fail(
                         ErrorCode.UNAVAILABLE,
@@ -167,7 +173,7 @@ public final class RecoveryService {
                       || !blockers.describe().isEmpty()) {
                     responder.respond(
                         new AdminRequest.RoleStorePlan(
-                            stored.version() == 0, blockers.describe(), false));
+                            stored.version() == 0 || isOlder, blockers.describe(), false));
                   } else {
                     LOGGER.warn(
                         "the operator restores the role store at role version={}",

@@ -44,6 +44,11 @@ public final class RoleStoreRestore {
   public static void run(RoleStore store, RoleStoreCopy copy, Consumer<Boolean> onFinished) {
     Topology topology = copy.decodeDocument(Documents.TOPOLOGY, Topology.class);
     var documents = new ArrayList<>(copy.documents());
+    // The copies on the servers' disks no longer count as evidence against the store.
+    documents.replaceAll(document ->
+        document.path().equals(Documents.FORMAT)
+            ? new RoleStore.Document(document.path(), document.version() + 1, document.data())
+            : document);
     // A server without a record would take an empty disk for its first, and vote with it.
     topology
         .servers()

@@ -194,14 +194,16 @@ final class Admission {
       return;
     }
     List<HorizonChange> changes =
-        !context.clock().isConfirmed() ? List.of() : new HorizonPlanner(
-                context.getView(),
-                context.loads(),
-                context.settings().tombstoneGrace(),
-                log.getState(),
-                replicatedPosition,
-                tableId -> TombstoneHold.tryRelease(context, tableId))
-            .planChanges();
+        !context.clock().isConfirmed()
+            ? List.of()
+            : new HorizonPlanner(
+                    context.getView(),
+                    context.loads(),
+                    context.settings().tombstoneGrace(),
+                    log.getState(),
+                    replicatedPosition,
+                    tableId -> TombstoneHold.tryRelease(context, tableId))
+                .planChanges();
     CursorRelease release =
         releasePlanner.planRelease(
             log.getState(), tail::hasPendingBatch, context.loads()::findRecord);

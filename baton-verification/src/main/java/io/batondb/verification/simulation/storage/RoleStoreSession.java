@@ -41,7 +41,7 @@ final class RoleStoreSession implements RoleStore {
     this.network = network;
     this.process = process;
     events = network.getEvents();
-    store.addObserver(document ->
+    store.addSessionObserver(document ->
         watches.stream()
             .filter(watch -> watch.covers(document.path()))
             .forEach(watch ->

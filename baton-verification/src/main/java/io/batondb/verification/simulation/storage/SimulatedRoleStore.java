@@ -27,6 +27,7 @@ public final class SimulatedRoleStore {
   private final Machine machine;
   private final NavigableMap<String, List<Revision>> revisionsByPath = new TreeMap<>();
   private final List<Consumer<RoleStore.Document>> observers = new ArrayList<>();
+  private final List<Consumer<RoleStore.Document>> sessionObservers = new ArrayList<>();
   private final List<ReadLag> readLags = new ArrayList<>();
   private int instabilityCount;
   private int discardCount;
@@ -49,6 +50,17 @@ public final class SimulatedRoleStore {
    */
   public void addObserver(Consumer<RoleStore.Document> observer) {
     observers.add(observer);
+  }
+
+  void addSessionObserver(Consumer<RoleStore.Document> observer) {
+    addObserver(observer);
+    sessionObservers.add(observer);
+  }
+
+  /** Replaces a document without a transaction, as a member with damaged data does. */
+  public void corruptDocument(RoleStore.Document document) {
+    revisionsByPath.put(document.path(), new ArrayList<>(List.of(new Revision(0, document))));
+    sessionObservers.forEach(observer -> observer.accept(document));
   }
 
   /** Makes the watches and reads of {@code machines} trail the commits by {@code lag}. */
