@@ -38,8 +38,17 @@ class CatalogProcessTest extends ProcessTestBase {
     assertThat(east.put(key, 1).response().get()).isInstanceOf(Failure.class);
   }
 
-  private void changeCatalog(ServerProbe server, AdminRequest request) throws Exception {
+  private void changeCatalog(ServerProbe server, AdminRequest.Change request) throws Exception {
     deployment.waitUntil(
-        request + " had returned", () -> server.send(request).join() instanceof Catalog);
+        request + " had returned",
+        () ->
+            server.send(new AdminRequest.GetChangeVersion(false)).join()
+                    instanceof AdminRequest.ChangeVersion base
+                && server
+                        .send(
+                            new AdminRequest.GuardedChange(
+                                request.toString().hashCode(), base.version(), request))
+                        .join()
+                    instanceof Catalog);
   }
 }
