@@ -248,7 +248,7 @@ final class MemberFaultTest {
         leaderId,
         session -> {
           session.exists("/", false);
-          ensemble.isolateMember(leaderId);
+          IntStream.of(leaderId, followerId).forEach(ensemble::isolateMember);
           try {
             return createNode(session);
           } catch (KeeperException _) {
