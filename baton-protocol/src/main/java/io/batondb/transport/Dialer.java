@@ -10,25 +10,26 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import java.net.InetSocketAddress;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 
 /**
- * Opens the outgoing sockets of a {@link NettyRuntime}. It resolves host names on its own threads.
+ * Opens the outgoing sockets of a {@link NettyRuntime}. It resolves host names on its own threads,
+ * one for each address that is being resolved, because the lookups of a dead site can take long.
  */
 final class Dialer {
-  private static final int RESOLVER_THREAD_COUNT = 2;
-
   private final Map<String, String> addressMap;
   private final TransportSecurity security;
   private final ExecutorService resolver;
+  private final Map<Address, CompletableFuture<InetSocketAddress>> lookups =
+      new ConcurrentHashMap<>();
 
   Dialer(String threadName, Map<String, String> addressMap, TransportSecurity security) {
     this.addressMap = Map.copyOf(addressMap);
     this.security = security;
     resolver =
-        Executors.newFixedThreadPool(
-            RESOLVER_THREAD_COUNT, new DefaultThreadFactory(threadName + "-resolver", true));
+        Executors.newCachedThreadPool(new DefaultThreadFactory(threadName + "-resolver", true));
   }
 
   /** Connects {@code channel} to {@code address}. Runs on the thread of {@code loop}. */
@@ -112,10 +113,22 @@ final class Dialer {
           NetUtil.isValidIpV4Address(target.host()) || NetUtil.isValidIpV6Address(target.host());
       return literal
           ? CompletableFuture.completedFuture(target.resolve())
-          : CompletableFuture.supplyAsync(target::resolve, resolver);
+          : lookups.computeIfAbsent(target, this::startLookup);
     } catch (RuntimeException e) {
       return CompletableFuture.failedFuture(e);
     }
+  }
+
+  private CompletableFuture<InetSocketAddress> startLookup(Address target) {
+    return CompletableFuture.supplyAsync(
+        () -> {
+          try {
+            return target.resolve();
+          } finally {
+            lookups.remove(target);
+          }
+        },
+        resolver);
   }
 
   void close() {

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.Function;
 import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
 import org.apache.zookeeper.server.quorum.EarlyCommitFollower;
 import org.apache.zookeeper.server.quorum.EarlyCommitLeader;
@@ -17,6 +18,7 @@ import org.apache.zookeeper.server.quorum.QuorumCnxManager;
 import org.apache.zookeeper.server.quorum.auth.NullQuorumAuthLearner;
 import org.apache.zookeeper.server.quorum.auth.NullQuorumAuthServer;
 import org.apache.zookeeper.server.quorum.flexible.QuorumMaj;
+import org.apache.zookeeper.server.quorum.flexible.QuorumVerifier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -55,9 +57,14 @@ final class MappedQuorumPeer extends ExternalEpochQuorumPeer {
       long id = member.id();
       Map<String, String> addressMap = id == config.id() ? Map.of() : config.addressMap();
       Address electionAddress = Address.translate(member.electionAddress(), addressMap);
-      InetSocketAddress quorumAddress =
-          Address.translate(member.quorumAddress(), addressMap).resolve();
-      servers.put(id, new QuorumServer(id, quorumAddress, electionAddress.resolve()));
+      Address quorumAddress = Address.translate(member.quorumAddress(), addressMap);
+      // A peer's name is resolved only to dial it, because a lookup of a dead site can take long.
+      Function<Address, InetSocketAddress> convert =
+          id == config.id()
+              ? Address::resolve
+              : address -> InetSocketAddress.createUnresolved(address.host(), address.port());
+      servers.put(
+          id, new QuorumServer(id, convert.apply(quorumAddress), convert.apply(electionAddress)));
       electionAddresses.put(id, electionAddress);
     }
     setMyid(config.id());
@@ -96,6 +103,18 @@ final class MappedQuorumPeer extends ExternalEpochQuorumPeer {
             address == null ? announced : new MultipleAddresses(address.resolve()), id);
       }
     };
+  }
+
+  /** ZooKeeper would resolve a peer's name on the one thread that sends all votes. */
+  @Override
+  public void recreateSocketAddresses(long id) {}
+
+  /**
+   * The members never change. ZooKeeper would resolve all their names for each vote it receives.
+   */
+  @Override
+  public QuorumVerifier configFromString(String configuration) {
+    return new QuorumMaj(new HashMap<>(getView()));
   }
 
   @Override
