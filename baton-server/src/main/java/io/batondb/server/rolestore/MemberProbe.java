@@ -31,6 +31,11 @@ final class MemberProbe implements MemberSession.Listener {
 
   /** Runs every 250 ms. */
   void tick() {
+    if (usage.hasExpiredCertificate()) {
+      // An open connection outlives its certificate, but an election needs new handshakes.
+      usage = MemberUsage.UNKNOWN;
+      close();
+    }
     if (session == null) {
       session = openSession.apply(this);
     }

@@ -14,12 +14,14 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * The heap and disk of one member. It has no HTTP port, so the servers read this from {@link
- * #NODE_PATH} and export it.
+ * The heap, disk and certificate age of one member. It has no HTTP port, so the servers read this
+ * from {@link #NODE_PATH} and export it.
  */
 record MemberUsage(List<ResourceUsage> resources) {
   /** Every ZooKeeper has this node, without data and readable by any session. */
   static final String NODE_PATH = "/zookeeper";
+
+  static final String CERTIFICATE_RESOURCE = "role_store_certificate_seconds";
 
   static final MemberUsage UNKNOWN = new MemberUsage(List.of());
 
@@ -32,11 +34,19 @@ record MemberUsage(List<ResourceUsage> resources) {
             .mapToLong(MemoryUsage::getUsed)
             .sum();
     long diskBytes = dataDirectory.getTotalSpace();
-    return new MemberUsage(
-        List.of(
+    Stream<ResourceUsage> capacities =
+        Stream.of(
             new ResourceUsage("role_store_heap_bytes", heapBytes, Runtime.getRuntime().maxMemory()),
             new ResourceUsage(
-                "role_store_disk_bytes", diskBytes - dataDirectory.getUsableSpace(), diskBytes)));
+                "role_store_disk_bytes", diskBytes - dataDirectory.getUsableSpace(), diskBytes));
+    return new MemberUsage(
+        Stream.concat(capacities, RoleStoreTls.measureCertificate().stream()).toList());
+  }
+
+  boolean hasExpiredCertificate() {
+    return resources.stream()
+        .anyMatch(
+            usage -> usage.name().equals(CERTIFICATE_RESOURCE) && usage.used() > usage.limit());
   }
 
   /** Returns each resource of the member that has used the largest share of it. */

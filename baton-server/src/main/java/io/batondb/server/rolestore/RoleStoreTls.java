@@ -1,13 +1,16 @@
 package io.batondb.server.rolestore;
 
+import io.batondb.core.common.ResourceUsage;
 import io.batondb.protocol.BatonException;
 import io.batondb.protocol.Permission;
 import io.batondb.transport.security.Identity;
 import io.batondb.transport.security.TlsDirectory;
 import io.batondb.transport.security.TrustRule;
 import java.security.cert.X509Certificate;
+import java.time.Instant;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Supplier;
 import javax.net.ssl.SSLContext;
 import org.apache.zookeeper.ClientCnxnSocketNetty;
@@ -66,6 +69,19 @@ public final class RoleStoreTls {
     }
     directory = tls;
     MEMBER_PROPERTIES.forEach(System::setProperty);
+  }
+
+  /** Returns how much of its validity period this member's certificate has used, if it has one. */
+  static Optional<ResourceUsage> measureCertificate() {
+    return Optional.ofNullable(directory)
+        .map(TlsDirectory::getCredential)
+        .map(credential -> {
+          Instant start = credential.chain().getFirst().getNotBefore().toInstant();
+          return new ResourceUsage(
+              MemberUsage.CERTIFICATE_RESOURCE,
+              start.until(Instant.now()).toSeconds(),
+              start.until(credential.getExpiry()).toSeconds());
+        });
   }
 
   /** Returns the ZooKeeper identity that the servers and administrators of {@code pair} share. */

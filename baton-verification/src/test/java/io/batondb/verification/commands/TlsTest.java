@@ -30,6 +30,7 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import java.util.zip.CRC32C;
 import javax.net.ssl.SSLContext;
@@ -329,6 +330,31 @@ final class TlsTest {
     }
     deployment.local.kill("east-2");
     deployment.local.start("east-2");
+    commands.waitUntilHealthy();
+  }
+
+  @Test
+  void memberIsReportedWhileItsCertificateIsExpired() throws Exception {
+    Identity identity = Credential.read(deployment.getTlsDirectory("east-store")).getIdentity();
+    TlsProbe probe = TlsProbe.create(server.tlsDirectory());
+    try {
+      var expiry = new AtomicReference<>(Instant.MIN);
+      waitUntil(
+          "status reports the member",
+          () -> {
+            // A member that has missed the validity period ignores the certificate.
+            if (Instant.now().isAfter(expiry.get()) && probe.isAccepted(member.clientAddress())) {
+              expiry.set(Instant.now().plusSeconds(5));
+              deployment.issueCertificate(identity, expiry.get());
+            }
+            return commands
+                .runForJson("status")
+                .toString()
+                .contains("ROLE_STORE_MEMBER_UNREACHABLE");
+          });
+    } finally {
+      deployment.issueCertificate(identity, Instant.now().plusSeconds(3600));
+    }
     commands.waitUntilHealthy();
   }
 

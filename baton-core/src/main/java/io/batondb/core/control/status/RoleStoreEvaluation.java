@@ -69,7 +69,7 @@ final class RoleStoreEvaluation {
                 null,
                 "no responding server has a session with member="
                     + member.address()
-                    + "; start it, or restore its connections to the servers and the other members"))
+                    + "; start it, renew its certificate, or restore its connections to the servers and the other members"))
         .toList();
   }
 
