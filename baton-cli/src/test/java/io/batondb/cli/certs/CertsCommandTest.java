@@ -132,6 +132,53 @@ final class CertsCommandTest {
     assertThat(security.getCertificateExpiry()).isAfter(firstExpiry.plus(Duration.ofDays(3)));
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "db.example, orders:role-store, 'db.example', true",
+    "DB.example, orders:role-store, 'db.example,new.example', true",
+    "::1, orders:role-store, ::1, true",
+    "0.0.0.0, orders:role-store, proxy.example, true",
+    "db.example, orders:role-store, proxy.example, false",
+    "::1, orders:role-store, db.example, false",
+    "0.0.0.0, orders:role-store, other.example, false",
+    "db.example, other:role-store, db.example, false"
+  })
+  void reloadRequiresTheHostAndTheGrantInUse(
+      String ownHost, String grant, String hosts, boolean expectedReload) {
+    runCerts("issue a --grant orders:role-store --host db.example,proxy.example,::1");
+    var tls = TlsDirectory.open(directory.resolve("a"));
+    tls.addOwnHost(ownHost);
+    Credential first = tls.getCredential();
+
+    assertThat(runCerts("issue a --grant %s --host %s".formatted(grant, hosts)))
+        .isEqualTo(ExitStatus.OK);
+    tls.reloadIfChanged();
+
+    assertThat(!tls.getCredential().equals(first)).isEqualTo(expectedReload);
+  }
+
+  @Test
+  void reloadWaitsUntilTheAuthorityOfTheNewCertificateIsTrusted() throws IOException {
+    runCerts("issue a --grant orders:read");
+    Path holder = directory.resolve("a");
+    var tls = TlsDirectory.open(holder);
+    Credential first = tls.getCredential();
+    directory = temporaryDirectory.resolve("other");
+    runCerts("init");
+    runCerts("issue a --grant orders:read");
+
+    for (String name : List.of("tls.key", "tls.crt", "ca.crt")) {
+      assertThat(tls.getCredential()).as("before %s is copied", name).isEqualTo(first);
+      Files.copy(
+          directory.resolve("a").resolve(name),
+          holder.resolve(name),
+          StandardCopyOption.REPLACE_EXISTING);
+      tls.reloadIfChanged();
+    }
+
+    assertThat(tls.getCredential()).isEqualTo(Credential.read(holder));
+  }
+
   /** The wildcard address is not a loopback address, and would still reach only this machine. */
   @Test
   void plaintextIsNotDialedOffLoopback() throws IOException, InterruptedException {

@@ -1,7 +1,6 @@
 package io.batondb.transport.security;
 
 import io.batondb.protocol.BatonException;
-import io.batondb.protocol.Permission;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.lang.ref.WeakReference;
@@ -14,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.CopyOnWriteArraySet;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -42,8 +42,10 @@ public final class TlsDirectory {
 
   private final Path path;
   private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
+  private final Set<String> ownHosts = new CopyOnWriteArraySet<>();
   private volatile Loaded loaded;
   private List<String> fileContents;
+  private List<String> refusedContents = List.of();
 
   private TlsDirectory(Path path) {
     this.path = path;
@@ -68,6 +70,13 @@ public final class TlsDirectory {
 
   public Credential getCredential() {
     return loaded.credential();
+  }
+
+  /**
+   * Keeps a reload from taking a certificate without {@code host}, which this process listens on.
+   */
+  public void addOwnHost(String host) {
+    ownHosts.add(host);
   }
 
   /** Runs {@code listener} on a background thread after each change of the credential. */
@@ -144,22 +153,23 @@ public final class TlsDirectory {
     if (contents.equals(fileContents)) {
       return;
     }
-    fileContents = contents;
     try {
       Loaded next = loadCredential(path);
-      Set<String> servedPairs = getCredential().getIdentity().getPairs(Permission.SERVER);
-      if (!next.credential().getIdentity().getPairs(Permission.SERVER).equals(servedPairs)) {
-        throw BatonException.invalid(
-            "the new certificate must have permission=server in exactly pairs=%s", servedPairs);
-      }
+      RenewalRules.requireReplacement(getCredential(), next.credential(), ownHosts);
       loaded = next;
+      fileContents = contents;
       listeners.forEach(Runnable::run);
       LOGGER.info(
           "reloaded tlsDirectory={}; the certificate expires at {}",
           path,
           next.credential().getExpiry());
     } catch (RuntimeException e) {
-      LOGGER.warn("keeping the previous certificate of tlsDirectory={}: {}", path, e.getMessage());
+      // The same files are tried again, because their validity period may not have begun.
+      if (!contents.equals(refusedContents)) {
+        LOGGER.warn(
+            "keeping the previous certificate of tlsDirectory={}: {}", path, e.getMessage());
+      }
+      refusedContents = contents;
     }
   }
 }

@@ -5,6 +5,7 @@ import io.batondb.protocol.BatonException;
 import io.batondb.transport.TransportSecurity;
 import java.io.IOException;
 import java.net.Socket;
+import java.util.Optional;
 
 /** Guards the addresses that a process binds. */
 public final class ListenAddresses {
@@ -24,7 +25,8 @@ public final class ListenAddresses {
   }
 
   /**
-   * Refuses an unknown host, and an address that {@code security} does not allow.
+   * Refuses an unknown host, and an address that {@code security} does not allow. A renewed
+   * certificate must then keep that host.
    *
    * @throws BatonException naming {@code key}
    */
@@ -34,5 +36,6 @@ public final class ListenAddresses {
       throw BatonException.invalid("%s=%s names an unknown host", key, address);
     }
     security.requireAllowed(key, parsed);
+    Optional.ofNullable(security.getTlsDirectory()).ifPresent(tls -> tls.addOwnHost(parsed.host()));
   }
 }
