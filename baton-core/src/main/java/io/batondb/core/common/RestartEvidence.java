@@ -8,12 +8,14 @@ import java.util.Set;
  * indistinguishable from a copy that lacks the last writes.
  *
  * @param complete whether that run has stopped cleanly on this disk, or the disk's members are new
+ * @param needsStandby whether only the Standby can tell if a majority of the disks are old copies
  * @param ownExclusions those in the server's own record
  * @param peerExclusions those in other servers' records whose sequence this disk has reached
  * @param unstartedServerIds the servers that have never run in this generation
  */
 public record RestartEvidence(
     boolean complete,
+    boolean needsStandby,
     Set<VoterExclusion.Key> ownExclusions,
     Set<VoterExclusion.Key> peerExclusions,
     Set<Integer> unstartedServerIds) {

@@ -83,7 +83,9 @@ public final class LeaderPolicy implements ProblemSource {
         && !detector.isDemoted()
         && shard.getReplicas().stream()
             .filter(replica -> replica.isVoter() && !replica.isDamaged())
-            .allMatch(replica -> replica.getHealth().allowsLeaderships());
+            .allMatch(replica ->
+                replica.getHealth().allowsLeaderships()
+                    && !replica.getRestartCheck().isAwaitingStandby());
   }
 
   /**

@@ -11,6 +11,12 @@ public interface ServerLog extends LogStore {
    */
   int TORN_BATCH_GROUP_ID = Integer.MAX_VALUE - 1;
 
+  /**
+   * A group whose state is not empty from a crash that no server of the Active has outlived, until
+   * the Standby has confirmed the streams.
+   */
+  int UNCONFIRMED_STREAMS_GROUP_ID = Integer.MAX_VALUE - 3;
+
   /** Learns of an entry that a {@link #read} cannot return, just before that read's callback. */
   @FunctionalInterface
   interface DamageListener {
@@ -21,7 +27,11 @@ public interface ServerLog extends LogStore {
 
   /** Returns whether recovery has found the state of {@link #TORN_BATCH_GROUP_ID}. */
   default boolean hasTornBatch() {
-    byte[] state = getRecoveredLog(TORN_BATCH_GROUP_ID).state();
+    return hasRecoveredState(TORN_BATCH_GROUP_ID);
+  }
+
+  default boolean hasRecoveredState(int groupId) {
+    byte[] state = getRecoveredLog(groupId).state();
     return state != null && state.length > 0;
   }
 

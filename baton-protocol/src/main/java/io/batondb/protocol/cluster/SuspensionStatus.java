@@ -14,6 +14,8 @@ public record SuspensionStatus(State state, long roleEpoch, LossReport.Range ran
   public enum State {
     /** The first report of the Standby since the server started, for two seconds at most. */
     AWAITING_STANDBY,
+    /** The same without a timeout, after a crash that no server of the cluster has outlived. */
+    UNCONFIRMED,
     /** The committed records that only the other cluster has. */
     FETCHING,
     /** The loss report and the new epoch that follow a repair. */
@@ -27,6 +29,6 @@ public record SuspensionStatus(State state, long roleEpoch, LossReport.Range ran
    */
   @JsonIgnore
   public boolean isResolvable() {
-    return state == State.FORKED || state == State.FETCHING;
+    return state == State.FORKED || state == State.FETCHING || state == State.UNCONFIRMED;
   }
 }

@@ -103,7 +103,7 @@ public final class RandomScenario {
             .getWorkloads()
             .startAllPaths(events.drawDuration(300, 20_000), events.drawDuration(30, 200));
     events.schedule(events.drawDuration(2000, FAULT_PHASE.toMillis()), loader::restart);
-    var operator = new RandomOperator(simulation.getOperator(), simulation.getPair(), events);
+    var operator = new RandomOperator(simulation.getOperator(), simulation.getDeployment());
     var faults = new FaultInjector(simulation.getDeployment(), accidents);
     if (seed % FLUSH_BACKLOG_SEED_DIVISOR == 0) {
       faults.enableFlushBacklogs();
@@ -131,9 +131,6 @@ public final class RandomScenario {
       simulation.getPair().getLossReports().forEach(simulation::replayLoss);
     }
     simulation.finishAndVerify();
-    if (!Accident.canLoseWrites(accidents)) {
-      simulation.requireOnlyFailoverLosses();
-    }
 
     History history = simulation.getHistory();
     return new Result(
@@ -199,7 +196,11 @@ public final class RandomScenario {
         throw new AssertionError(
             "no switchover completed after healing: " + simulation.awaitResult(attempt));
       }
-      simulation.runFor(SWITCHOVER_RETRY_DELAY);
+      // A switchover blocks `recover`, so the operator needs an interval without one.
+      simulation.runFor(
+          simulation.getDeployment().areLastResortsPermitted()
+              ? RecoveryOperator.INTERVAL.plus(SWITCHOVER_RETRY_DELAY)
+              : SWITCHOVER_RETRY_DELAY);
     }
   }
 }

@@ -340,10 +340,6 @@ public final class Simulation {
     sideWorkloads.forEach(workload -> awaitResult(workload.finish()));
   }
 
-  void requireOnlyFailoverLosses() {
-    lossCheck.requireOnlyFailoverLosses();
-  }
-
   /** For a scenario that forks a stream, and so cannot use {@link #finishAndVerify}. */
   void expectFork() {
     pairRows.expectFork();

@@ -90,7 +90,8 @@ final class ClockStartScenarioTest extends ClockFixture {
   @SeededTest
   void clusterThatStartsAloneReclaimsNothingUntilItsTimeIsConfirmed(long seed) {
     startWithRows(seed);
-    simulation.getPair().getServers().forEach(SimulatedServer::kill);
+    getServers(WEST).forEach(SimulatedServer::kill);
+    Scenario.stopGracefully(simulation, getServers(EAST));
     stepAllClocks(LARGE_STEP);
 
     restartServers(getServers(EAST));

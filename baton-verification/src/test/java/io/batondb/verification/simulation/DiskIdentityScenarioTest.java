@@ -59,7 +59,7 @@ class DiskIdentityScenarioTest {
     Scheduler.Cancellable cut =
         simulation.getNetwork().block(simulation.getDeployment().selectReplicationLink());
     // The restart erases what the own cluster remembers, and both of these have every write.
-    others.forEach(SimulatedServer::kill);
+    Scenario.stopGracefully(simulation, others);
     others.forEach(SimulatedServer::start);
     restartOn(restored, copy);
     Scenario.startLoad(simulation);

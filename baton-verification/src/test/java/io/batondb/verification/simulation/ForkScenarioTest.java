@@ -162,7 +162,7 @@ class ForkScenarioTest {
     simulation.runFor(Duration.ofSeconds(12));
     ClusterBackup secondBackup = createBackup(simulation, EAST);
     List<Write> unreplicated = writeHop(simulation, 1);
-    secondBackup.restoreCopies();
+    secondBackup.restoreCopiesAsStopped();
     simulation.getPair().getServers(EAST).forEach(SimulatedServer::start);
     Scenario.writeToEveryPartition(simulation);
     simulation.runFor(Duration.ofSeconds(12));
@@ -431,7 +431,7 @@ class ForkScenarioTest {
     simulation.expectFork();
     // Either stream may end up as the longer one.
     simulation.runFor(simulation.getDeployment().getEvents().drawDuration(1000, 30_000));
-    backup.restoreCopies();
+    backup.restoreCopiesAsStopped();
     simulation.getPair().getServers(EAST).forEach(SimulatedServer::start);
     return new Fork(westWrites, writeHop(simulation, 2));
   }

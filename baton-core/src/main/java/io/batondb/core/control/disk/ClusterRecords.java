@@ -44,20 +44,30 @@ final class ClusterRecords {
     }
   }
 
-  /** {@code observations} include the last run that has registered on {@code disk}. */
+  /**
+   * {@code observations} include the last run that has registered on {@code disk}.
+   *
+   * @param standbyIsOnlyWitness whether there is a Standby, and no peer has outlived that run
+   */
   RestartEvidence createEvidence(
       DiskIdentity disk,
       List<DiskObservation> observations,
       List<VoterExclusion> ownExclusions,
       ServerLog log,
-      long recoveredSequence) {
+      long recoveredSequence,
+      boolean standbyIsOnlyWitness) {
     DiskObservation lastRun =
         observations.stream()
             .filter(observation -> observation.diskId() == disk.diskId())
             .max(Comparator.comparingLong(DiskObservation::startCount))
             .orElse(null);
+    boolean stoppedCleanly = lastRun != null && StopMarker.isWritten(log, lastRun.runId());
     return new RestartEvidence(
-        lastRun == null || StopMarker.isWritten(log, lastRun.runId()),
+        lastRun == null || stoppedCleanly,
+        log.hasRecoveredState(ServerLog.UNCONFIRMED_STREAMS_GROUP_ID)
+            || (standbyIsOnlyWitness
+                && !stoppedCleanly
+                && hasStarted(disk.serverId(), disk.generation())),
         collectKeys(ownExclusions.stream()),
         collectKeys(
             recordsByServerId.values().stream()

@@ -14,6 +14,7 @@ import io.batondb.core.port.ServerLog;
 import io.batondb.protocol.BatonException;
 import io.batondb.protocol.Json;
 import io.batondb.protocol.cluster.PairView;
+import io.batondb.protocol.cluster.Role;
 import io.batondb.protocol.cluster.ServerInfo;
 import io.batondb.protocol.cluster.Topology;
 import java.time.Duration;
@@ -85,7 +86,7 @@ public final class DiskCheck {
                 records ->
                     witnesses.whenFinished(() -> {
                       if (guard.permitsStart(witnesses, this::start)) {
-                        checkDisk(view.topology(), document, records, witnesses.getObservations());
+                        checkDisk(view.topology(), document, records, witnesses);
                       }
                     })));
   }
@@ -158,7 +159,7 @@ public final class DiskCheck {
       Topology topology,
       RoleStore.Document document,
       ClusterRecords records,
-      List<DiskObservation> witnessed) {
+      WitnessQuery witnesses) {
     String fault = identity == null ? null : findDiscardReason(topology, identity);
     if (identity == null && environment.hasStoredRows().getAsBoolean()) {
       fault = "the disk has rows, but no log";
@@ -171,7 +172,7 @@ public final class DiskCheck {
         document.version() == 0 ? null : Json.decode(document.data(), ServerRecord.class);
     List<DiskObservation> observations =
         Stream.concat(
-                witnessed.stream(),
+                witnesses.getObservations().stream(),
                 record == null ? Stream.of() : record.listObservations().stream())
             .toList();
     DiskIdentity found =
@@ -191,12 +192,22 @@ public final class DiskCheck {
         evidence != null && record != null && record.runId() == runId
             ? evidence
             : records.createEvidence(
-                current, observations, exclusions, environment.logStore(), recoveredSequence);
+                current,
+                observations,
+                exclusions,
+                environment.logStore(),
+                recoveredSequence,
+                hasStandby() && !witnesses.hasLocalWitness());
     evidence = proven;
     // The run is durable before any witness can observe it.
     current.write(
         environment.logStore(),
         () -> register(current, DiskObservation.merge(earlierDisks), exclusions, proven, document));
+  }
+
+  private boolean hasStandby() {
+    String otherCluster = metadata.getRoles().getPeer(self.cluster());
+    return otherCluster != null && metadata.getRoles().getRole(otherCluster) == Role.STANDBY;
   }
 
   private DiskRun createRun(DiskIdentity disk, List<DiskObservation> observations) {

@@ -10,7 +10,7 @@ import java.util.List;
  * The id of the last run that has stopped cleanly, in the write-ahead log. A log with the marker
  * has every entry and vote that the run has acknowledged to a peer.
  */
-final class StopMarker {
+public final class StopMarker {
   private static final int GROUP_ID = Integer.MAX_VALUE - 2;
 
   private StopMarker() {}
@@ -20,7 +20,11 @@ final class StopMarker {
   }
 
   static void writeMarker(LogStore store, long runId, Runnable onDurable) {
-    store.write(new LogWrite(GROUP_ID, null, List.of(), encodeRunId(runId)), onDurable);
+    store.write(createWrite(runId), onDurable);
+  }
+
+  public static LogWrite createWrite(long runId) {
+    return new LogWrite(GROUP_ID, null, List.of(), encodeRunId(runId));
   }
 
   static void clearMarker(LogStore store, Runnable onDurable) {

@@ -11,6 +11,7 @@ import io.batondb.protocol.runtime.ConnectionListener;
 import io.batondb.protocol.runtime.Lane;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -30,6 +31,7 @@ final class WitnessQuery implements ConnectionListener {
   private static final Duration TIMEOUT = Duration.ofSeconds(3);
 
   private final ServerInfo self;
+  private final Set<Connection> localConnections = new HashSet<>();
   private final Map<Connection, Integer> pendingServerIds = new LinkedHashMap<>();
   private final List<DiskObservation> observations = new ArrayList<>();
 
@@ -39,6 +41,7 @@ final class WitnessQuery implements ConnectionListener {
   private boolean waitsForUnresponsiveServers = true;
   private boolean finished;
   private boolean earlierRunAlive;
+  private boolean localWitness;
   private Runnable onFinished = () -> {};
 
   WitnessQuery(
@@ -47,6 +50,9 @@ final class WitnessQuery implements ConnectionListener {
     for (ServerInfo server : servers) {
       Connection connection = environment.transport().connect(server.address(), Lane.CONTROL, this);
       pendingServerIds.put(connection, server.id());
+      if (server.cluster().equals(self.cluster())) {
+        localConnections.add(connection);
+      }
       connection.send(new Envelope(1, query));
     }
     environment.scheduler().schedule(UNRESPONSIVE_SERVER_TIMEOUT, this::skipUnresponsiveServers);
@@ -71,6 +77,11 @@ final class WitnessQuery implements ConnectionListener {
     return earlierRunAlive;
   }
 
+  /** Returns whether a server of the same cluster remembers an earlier run. */
+  boolean hasLocalWitness() {
+    return localWitness;
+  }
+
   List<DiskObservation> getObservations() {
     return observations;
   }
@@ -85,6 +96,7 @@ final class WitnessQuery implements ConnectionListener {
         throw DuplicateServerException.forNewcomer(self);
       }
       earlierRunAlive |= reply.running();
+      localWitness |= localConnections.contains(connection) && !reply.observations().isEmpty();
       observations.addAll(reply.observations());
       List<Integer> reported = reply.unresponsiveServerIds();
       unresponsiveServerIds =

@@ -98,8 +98,7 @@ public final class LossReporter {
       if (recovery != null && recovery.epoch() == report.epoch()) {
         return new LossReport.Tail(null, false, List.of());
       }
-      return new LossReport.Tail(
-          report.partitions().get(partition.partition()).cutPosition(), true, List.of());
+      return partition.tail();
     }
     return partition.epoch() == report.epoch() - 1 ? partition.tail() : null;
   }

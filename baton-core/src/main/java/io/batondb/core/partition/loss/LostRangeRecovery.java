@@ -130,7 +130,7 @@ public final class LostRangeRecovery {
     } else if (forkPosition == null && log.getHead().position() == cutPosition) {
       // The seal itself has reached the Active before the cut. There is no tail, and the Active's
       // stream may continue this one at any moment.
-      emptyTail = new LossReport.Tail(cutPosition, true, List.of());
+      emptyTail = createEmptyTail(cutPosition);
     } else if (log.getFirstPosition() > cutPosition
         && context.getElapsedMillis(offeredAtNanos) < OFFER_TIMEOUT_MILLIS) {
       close();
@@ -189,7 +189,20 @@ public final class LostRangeRecovery {
   }
 
   public LossReport.@Nullable Tail findLostRange() {
+    LossReport report = context.getView().findAbandonmentReport();
+    if (report != null
+        && !report.isFinal()
+        && report.cluster().equals(context.getCluster())
+        && log.getHead().role().epoch() >= report.epoch()) {
+      return createEmptyTail(report.partitions().get(log.getPartition()).cutPosition());
+    }
     return export == null ? emptyTail : export.findResult();
+  }
+
+  /** A stream that was suspended at the cut may once have had a tail. */
+  private LossReport.Tail createEmptyTail(long cutPosition) {
+    boolean complete = log.findSuspensionAt(cutPosition) == null;
+    return new LossReport.Tail(complete ? cutPosition : null, complete, List.of());
   }
 
   /** Returns whether the tail has been reported, and a snapshot must replace it. */

@@ -3,6 +3,7 @@ package io.batondb.core.partition.replication;
 import io.batondb.core.message.PeerMessage;
 import io.batondb.core.message.StreamPoint;
 import io.batondb.core.partition.ShardContext;
+import io.batondb.core.partition.stream.StreamHead;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +17,7 @@ public final class RemoteLeader {
   private final ShardContext context;
   private PeerMessage.@Nullable StreamProgress progress;
   private int serverId;
+  private boolean confirmationRequired;
   private long heardAtNanos;
   private final long startNanos;
   private @Nullable Long firstLeadershipNanos;
@@ -77,8 +79,20 @@ public final class RemoteLeader {
     return context.getElapsedMillis(Objects.requireNonNull(firstLeadershipNanos));
   }
 
-  long getMillisSinceStart() {
-    return context.getElapsedMillis(startNanos);
+  /** See {@link io.batondb.core.common.RestartEvidence#needsStandby}. */
+  public void setConfirmationRequired(boolean required) {
+    confirmationRequired = required;
+  }
+
+  /** Returns whether the stream must not continue without the other cluster. */
+  public boolean isConfirmationMissing() {
+    return confirmationRequired && progress == null;
+  }
+
+  /** A record from after this replica's start shows that an earlier leader has done the waiting. */
+  boolean isUnreported(StreamHead head) {
+    return progress == null
+        && head.timeMillis() < context.getTimeMillis() - context.getElapsedMillis(startNanos);
   }
 
   PeerMessage.@Nullable StreamProgress findProgress() {

@@ -78,8 +78,10 @@ public final class StreamWitness {
       state = findState(suspension);
     } else if (missing != null) {
       state = State.FETCHING;
+    } else if (isAwaitingStandby()) {
+      state = State.AWAITING_STANDBY;
     } else {
-      state = isAwaitingStandby() ? State.AWAITING_STANDBY : null;
+      state = isUnconfirmed() ? State.UNCONFIRMED : null;
     }
     tail.setStopReason(state == null ? null : describeState(state));
   }
@@ -137,6 +139,9 @@ public final class StreamWitness {
     if (owner && isBehindOtherCluster(suspension, reported)) {
       return State.FETCHING;
     }
+    if (isUnconfirmed()) {
+      return State.UNCONFIRMED;
+    }
     return owner && !reported ? State.AWAITING_REPORT : null;
   }
 
@@ -178,13 +183,24 @@ public final class StreamWitness {
         && context.getView().getRoles().getRole(otherCluster) == Role.STANDBY;
   }
 
-  /** A record from after this replica's start shows that an earlier leader has done the waiting. */
   private boolean isAwaitingStandby() {
-    return remote.findProgress() == null
+    return remote.isUnreported(log.getHead())
         && context.getRole().isOwner()
         && hasStandby()
-        && remote.getMillisSinceFirstLeadership() <= STANDBY_TIMEOUT_MILLIS
-        && log.getHead().timeMillis() < context.getTimeMillis() - remote.getMillisSinceStart();
+        && remote.getMillisSinceFirstLeadership() <= STANDBY_TIMEOUT_MILLIS;
+  }
+
+  /** Only the other cluster ends this wait, or an operator who has accepted a loss. */
+  private boolean isUnconfirmed() {
+    if (!remote.isConfirmationMissing() || !context.getRole().isOwner()) {
+      return false;
+    }
+    long epoch = log.getHead().role().epoch();
+    PartitionRecovery recovery =
+        context.getView().findRecovery(context.getCluster(), log.getPartition());
+    return !context.getView().getRoles().hasTransition(Transition.Kind.FAILOVER)
+        && (recovery == null || recovery.epoch() < epoch)
+        && !coverage.isReported(Suspension.forPossibleLoss(epoch));
   }
 
   /**
@@ -344,7 +360,7 @@ public final class StreamWitness {
 
   /** A suspension that is not committed may be the mistake of a deposed leader. */
   public void collectProblems(List<Problem> problems) {
-    if (state != null && log.findSuspension() != null) {
+    if (state != null && (state == State.UNCONFIRMED || log.findSuspension() != null)) {
       problems.add(
           new Problem(
               state == State.FORKED ? Problem.Kind.STREAM_FORK : Problem.Kind.STREAM_ROLLBACK,
@@ -363,6 +379,9 @@ public final class StreamWitness {
       case AWAITING_STANDBY ->
           "%s waits up to timeoutMillis=%d after a restart for the Standby to confirm its stream"
               .formatted(subject, STANDBY_TIMEOUT_MILLIS);
+      case UNCONFIRMED ->
+          "%s has restarted after a crash, and only cluster=%s can confirm that its disks are no old copies. Start that cluster or repair the link. If it is gone, run 'baton recover fork --keep %s --accept-data-loss'"
+              .formatted(subject, otherCluster, context.getCluster());
       case FETCHING ->
           "%s may have lost committed records, as after a restore from a backup: its log ends at position=%d, and position=%d was committed. It fetches what cluster=%s has, and then continues. If that cluster is gone, run 'baton recover fork --keep %s'"
               .formatted(

@@ -78,7 +78,7 @@ public final class Replica implements PendingCheckpoint.Source {
 
     checkpoints = new CheckpointSnapshots(context, log);
     remoteLeader = new RemoteLeader(context);
-    restartCheck = new RestartCheck(context, raft, log);
+    restartCheck = new RestartCheck(context, raft, log, remoteLeader);
     members = new GroupMembers(context, partition, raft);
     damageRepair = new DamageRepair(context, raft, log, members, host);
     health =

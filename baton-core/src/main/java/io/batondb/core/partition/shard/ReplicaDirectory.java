@@ -36,6 +36,7 @@ final class ReplicaDirectory {
   private List<Replica> replicas = List.of();
   private List<Integer> placedPartitions = List.of();
   private long topologyVersion;
+  private boolean awaitingStandby;
 
   ReplicaDirectory(ShardContext context, ReplicaHost host, IdentityStore identities) {
     this.context = context;
@@ -53,8 +54,32 @@ final class ReplicaDirectory {
                 groupId, ReplicaCheckpoint.readCheckpointedKeyspaces(context.rowStore(), groupId)));
     identity.members().keySet().forEach(this::startReplica);
     replicas.forEach(replica -> replica.getRestartCheck().applyEvidence(evidence));
+    if (evidence.needsStandby()) {
+      setAwaitingStandby(true);
+    }
     watchLogDamage();
     reconcile();
+  }
+
+  /** Records that the next start need not wait for the Standby, once no replica does. */
+  void recordConfirmation() {
+    if (!awaitingStandby) {
+      return;
+    }
+    List<RestartCheck> checks = replicas.stream().map(Replica::getRestartCheck).toList();
+    checks.forEach(RestartCheck::checkProgress);
+    if (checks.stream().noneMatch(RestartCheck::isAwaitingStandby)) {
+      setAwaitingStandby(false);
+    }
+  }
+
+  private void setAwaitingStandby(boolean next) {
+    awaitingStandby = next;
+    byte[] state = next ? new byte[] {1} : NO_STATE;
+    context
+        .logStore()
+        .write(
+            new LogWrite(ServerLog.UNCONFIRMED_STREAMS_GROUP_ID, null, List.of(), state), () -> {});
   }
 
   private void watchLogDamage() {

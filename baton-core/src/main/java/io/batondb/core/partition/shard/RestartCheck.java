@@ -5,20 +5,21 @@ import io.batondb.core.common.VoterExclusion;
 import io.batondb.core.message.MemberIds;
 import io.batondb.core.partition.ShardContext;
 import io.batondb.core.partition.log.AppliedLog;
+import io.batondb.core.partition.replication.RemoteLeader;
 import io.batondb.raft.Membership;
 import io.batondb.raft.RaftNode;
 import java.util.List;
 
-/**
- * Decides which voters must confirm a replica's log after a crash. See
- * journal/restored-disk-forks.md.
- */
+/** Decides who must confirm a replica's log after a crash. See journal/restored-disk-forks.md. */
 public final class RestartCheck {
   private final ShardContext context;
   private final RaftNode raft;
   private final AppliedLog log;
+  private final RemoteLeader remote;
+  private long firstCurrentPosition = Long.MAX_VALUE;
 
-  RestartCheck(ShardContext context, RaftNode raft, AppliedLog log) {
+  RestartCheck(ShardContext context, RaftNode raft, AppliedLog log, RemoteLeader remote) {
+    this.remote = remote;
     this.context = context;
     this.raft = raft;
     this.log = log;
@@ -35,6 +36,22 @@ public final class RestartCheck {
     }
     raft.exemptVoters(
         voterId -> evidence.coversVoter(log.getPartition(), selfId, voterId, wasUncertain));
+    remote.setConfirmationRequired(evidence.needsStandby());
+  }
+
+  public boolean isAwaitingStandby() {
+    return remote.isConfirmationMissing();
+  }
+
+  /** Ends the wait for the Standby once a leader has continued the stream. */
+  void checkProgress() {
+    if (isCurrent()) {
+      long position = log.getHead().position();
+      firstCurrentPosition = Math.min(firstCurrentPosition, position);
+      if (position > firstCurrentPosition) {
+        remote.setConfirmationRequired(false);
+      }
+    }
   }
 
   /** See {@link RaftNode#listAwaitedVoters}. */

@@ -141,6 +141,7 @@ public final class Shard implements ReplicaHost {
 
   public void runMaintenance() {
     directory.reconcile();
+    directory.recordConfirmation();
     context
         .memory()
         .getCursors()

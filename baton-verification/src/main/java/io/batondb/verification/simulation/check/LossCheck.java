@@ -96,7 +96,9 @@ public final class LossCheck {
     }
     history.recordFailover(report, promotedAt, lateCutTimes.getOrDefault(promotedAt, promotedAt));
     if (suspensionEpochs.contains(report.epoch())) {
-
+      report.partitions().stream()
+          .filter(LossReport.Range::isAffected)
+          .forEach(range -> requireCause(report, range.partition()));
       optionalRowsByEpoch.put(report.epoch(), _ -> true);
     } else if (!report.isFinal()) {
       report.partitions().forEach(range -> checkCut(report, range));
@@ -106,6 +108,12 @@ public final class LossCheck {
       optionalRowsByEpoch.put(report.epoch(), _ -> true);
     } else if (pair.getRoles().recoveryVersion() > 0) {
       recordLastResortRows(report);
+    }
+    long restoredAtNanos = pair.getRestoredAtNanos();
+    if (report.isFinal() && restoredAtNanos > 0) {
+      // A restore has erased the rows after its copy.
+      optionalRowsByEpoch.merge(
+          report.epoch(), row -> row.appliedAt() <= restoredAtNanos, Predicate::or);
     }
   }
 
@@ -194,11 +202,14 @@ public final class LossCheck {
     return List.of(RowKey.decodeEntry(row), row.version());
   }
 
-  /** Without an accident, no partition has a reason to report a loss or a fork. */
-  public void requireOnlyFailoverLosses() {
-    if (!suspensionEpochs.isEmpty()) {
+  /** P3: without a failover, only a last resort or the loss of every copy justifies a report. */
+  private void requireCause(LossReport report, int partition) {
+    if (pair.getRestoredAtNanos() == 0
+        && pair.getReplicas(report.cluster(), partition).size() > 1
+        && !pair.hasRecovery(recovery -> recovery.partition() == partition)) {
       throw new AssertionError(
-          "P3: the loss reports of epochs=%s follow no failover".formatted(suspensionEpochs));
+          "P3: partition=%d has had no failover, recovery or restore, but is in %s"
+              .formatted(partition, report));
     }
   }
 

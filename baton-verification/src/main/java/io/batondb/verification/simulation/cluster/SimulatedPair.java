@@ -73,6 +73,7 @@ public final class SimulatedPair {
   private final List<Recoveries> recoveries = new ArrayList<>();
   private Topology topology;
   private RoleRecord roles;
+  private long restoredAtNanos;
 
   /** Creates a pair whose first cluster is Active. Its servers are not started. */
   SimulatedPair(
@@ -238,6 +239,16 @@ public final class SimulatedPair {
 
   public boolean isDropped(int tableId) {
     return droppedTableIds.contains(tableId);
+  }
+
+  /** Records that several disks have gone back, so that no replica may have the last writes. */
+  public void recordRestoredMajority(long nowNanos) {
+    restoredAtNanos = nowNanos;
+  }
+
+  /** Returns the time of the last {@link #recordRestoredMajority}, or 0. */
+  public long getRestoredAtNanos() {
+    return restoredAtNanos;
   }
 
   /** Returns whether any stage of any recovery so far meets {@code condition}. */

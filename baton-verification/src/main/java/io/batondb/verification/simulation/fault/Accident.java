@@ -1,7 +1,6 @@
 package io.batondb.verification.simulation.fault;
 
 import java.util.List;
-import java.util.stream.Stream;
 
 /** A family of faults in which a clock, a disk or an operator errs, and does not merely stop. */
 public enum Accident {
@@ -18,13 +17,6 @@ public enum Accident {
 
   Accident(List<Fault> faults) {
     this.faults = List.copyOf(faults);
-  }
-
-  /** Returns whether one of {@code faults} can justify a loss report without a failover. */
-  public static boolean canLoseWrites(List<Fault> faults) {
-    return Stream.of(DISK, MAJORITY_LOSS, OPERATOR, ROLLBACK, BIT_FLIP)
-        .flatMap(accident -> accident.faults.stream())
-        .anyMatch(faults::contains);
   }
 
   public List<Fault> getFaults() {

@@ -7,8 +7,8 @@ import io.batondb.verification.simulation.cluster.Deployment;
 import io.batondb.verification.simulation.cluster.DurableRange;
 import io.batondb.verification.simulation.cluster.SimulatedPair;
 import io.batondb.verification.simulation.cluster.SimulatedServer;
-import io.batondb.verification.simulation.operator.ForkResolver;
 import io.batondb.verification.simulation.operator.RecoveryOperator;
+import io.batondb.verification.simulation.runtime.EventQueue;
 import io.batondb.verification.simulation.runtime.PathFilter;
 import io.batondb.verification.simulation.storage.DiskImage;
 import java.time.Duration;
@@ -38,6 +38,7 @@ public final class ClusterBackup {
   }
 
   private final SimulatedPair pair;
+  private final EventQueue events;
   private List<Copy> copies = List.of();
   private final Scheduler.Cancellable outage;
 
@@ -47,6 +48,7 @@ public final class ClusterBackup {
    */
   public ClusterBackup(Deployment deployment, SimulatedPair pair, List<SimulatedServer> servers) {
     this.pair = pair;
+    events = deployment.getEvents();
     outage =
         deployment.getNetwork().block(PathFilter.around(pair.getRoleStore().getMachine()::equals));
     deployment.getEvents().schedule(COPY_DELAY, () -> copyDisks(servers));
@@ -62,10 +64,22 @@ public final class ClusterBackup {
 
   /** Kills every server of the pair, restores the copies, and ends the role store's outage. */
   public void restoreCopies() {
+    if (copies.size() > 1) {
+      pair.recordRestoredMajority(events.getNanoTime());
+    }
     pair.getServers().forEach(SimulatedServer::cutPower);
     pair.getRoleStore().discardLateTransactions();
     copies.forEach(copy -> copy.server().getDisk().restoreImage(copy.image()));
     outage.cancel();
+  }
+
+  /**
+   * Like {@link #restoreCopies}, as if the copies and the role store's records were those of a
+   * clean stop. The servers then have no reason to wait for a witness.
+   */
+  public void restoreCopiesAsStopped() {
+    copies.forEach(copy -> copy.image().addStopMarker());
+    restoreCopies();
   }
 
   /** Depending on the other faults, the Active fetches its records back, or its streams fork. */
@@ -89,7 +103,7 @@ public final class ClusterBackup {
             deployment.getEvents().logEvent("restore the disks of " + roles.getOwner());
 
             backup.restoreCopies();
-            backup.recoverIfDetected(deployment, blockClientsUntilReported(deployment));
+            backup.recoverIfDetected(deployment, watchReports(deployment));
             pair.getServers().forEach(SimulatedServer::start);
           } else {
             backup.outage.cancel();
@@ -145,25 +159,10 @@ public final class ClusterBackup {
         .anyMatch(log -> log.getHead().position() > endPosition);
   }
 
-  /**
-   * An Active that reaches no witness serves its old rows until it does, which no history check
-   * accepts. ForkScenarioTest covers the clients of that period.
-   *
-   * @return whether every partition has a report by now
-   */
-  private static BooleanSupplier blockClientsUntilReported(Deployment deployment) {
+  /** Returns whether every partition has a report by now. */
+  private static BooleanSupplier watchReports(Deployment deployment) {
     SimulatedPair pair = deployment.getPair();
     long epoch = pair.getRoles().epoch();
-    Scheduler.Cancellable block =
-        deployment
-            .getNetwork()
-            .block(
-                PathFilter.between(
-                    machine -> pair.findServer(machine) != null,
-                    machine ->
-                        pair.findServer(machine) == null
-                            && !machine.equals(pair.getRoleStore().getMachine())
-                            && !machine.getSite().equals(ForkResolver.SITE)));
     deployment.setRollbackUnreported(true);
     var unreported = new BitSet();
     unreported.set(0, pair.getPartitionCount());
@@ -173,7 +172,6 @@ public final class ClusterBackup {
             .filter(range -> range.isAffected())
             .forEach(range -> unreported.clear(range.partition()));
         if (unreported.isEmpty()) {
-          block.cancel();
           deployment.setRollbackUnreported(false);
         }
       }

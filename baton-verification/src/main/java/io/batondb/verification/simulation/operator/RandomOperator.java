@@ -4,6 +4,7 @@ import io.batondb.core.common.LeaseGrant;
 import io.batondb.protocol.cluster.FailoverPolicy;
 import io.batondb.protocol.cluster.LossReport;
 import io.batondb.protocol.cluster.Topology;
+import io.batondb.verification.simulation.cluster.Deployment;
 import io.batondb.verification.simulation.cluster.SimulatedPair;
 import io.batondb.verification.simulation.runtime.EventQueue;
 import java.time.Duration;
@@ -21,6 +22,7 @@ public final class RandomOperator {
   }
 
   private final Operator operator;
+  private final Deployment deployment;
   private final SimulatedPair pair;
   private final EventQueue events;
   private final List<Action> actions = new ArrayList<>();
@@ -28,13 +30,14 @@ public final class RandomOperator {
   private boolean stopped;
 
   /** Each run uses a random subset of the commands. */
-  public RandomOperator(Operator operator, SimulatedPair pair, EventQueue events) {
+  public RandomOperator(Operator operator, Deployment deployment) {
     this.operator = operator;
-    this.pair = pair;
-    this.events = events;
+    this.deployment = deployment;
+    pair = deployment.getPair();
+    events = deployment.getEvents();
     addActions(1, this::switchOver, this::switchOver, operator::getStatus);
     addActions(0.7, this::failOver, this::failOver, this::failOver, this::failOver);
-    addActions(0.3, operator::startOffline);
+    addActions(0.3, this::startOffline);
     addActions(0.5, this::replayLoss);
     addActions(0.2, this::enableAutomaticFailover);
     addActions(0.35, this::addServer, this::drainServer, this::removeServer);
@@ -73,8 +76,14 @@ public final class RandomOperator {
     return abortSometimes(operator.startFailover(events.drawChance(0.7)), 8000);
   }
 
+  /** The Standby is the only witness of a rollback; see journal/restored-majority.md. */
+  private CompletableFuture<?> startOffline() {
+    return deployment.isRollbackUnreported() ? operator.getStatus() : operator.startOffline();
+  }
+
   private CompletableFuture<?> rejoin() {
-    return abortSometimes(operator.startRejoin(events.drawChance(0.15)), 3000);
+    return abortSometimes(
+        operator.startRejoin(events.drawChance(0.15) && !deployment.isRollbackUnreported()), 3000);
   }
 
   private CompletableFuture<?> abortSometimes(CompletableFuture<?> result, long maxDelayMillis) {

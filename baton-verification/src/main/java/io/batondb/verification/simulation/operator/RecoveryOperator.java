@@ -12,9 +12,9 @@ import java.util.List;
 
 /** Follows the runbook's last resorts, for as long as a partition has no quorum. */
 public record RecoveryOperator(Operator operator, SimulatedPair pair, EventQueue events) {
-  private static final Duration INTERVAL = Duration.ofSeconds(2);
+  public static final Duration INTERVAL = Duration.ofSeconds(2);
 
-  /** Returns an operator who reaches the servers even while a rollback blocks their clients. */
+  /** Returns an operator on a new machine. */
   public static RecoveryOperator createAtConsole(Deployment deployment) {
     var operator =
         new Operator(

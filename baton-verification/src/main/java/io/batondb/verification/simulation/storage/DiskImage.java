@@ -1,12 +1,14 @@
 package io.batondb.verification.simulation.storage;
 
 import io.batondb.core.common.DiskIdentity;
+import io.batondb.core.control.disk.StopMarker;
 import io.batondb.core.port.ServerLog;
 import io.batondb.protocol.Json;
 import io.batondb.protocol.Limits;
 import io.batondb.raft.LogWrite;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -117,6 +119,11 @@ public final class DiskImage {
   /** Returns the highest sequence that a witness may have seen without proving this image old. */
   public long getSequenceWithTornBatch() {
     return logSequence + (hasTornBatch() ? 1 : 0);
+  }
+
+  /** Makes the last run look as if it had stopped cleanly. */
+  public void addStopMarker() {
+    applyWrite(StopMarker.createWrite(Objects.requireNonNull(identity).runs().getLast().id()));
   }
 
   /** Leaves the remains of a batch at the end of the log. */

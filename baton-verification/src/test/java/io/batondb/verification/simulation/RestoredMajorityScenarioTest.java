@@ -1,0 +1,121 @@
+package io.batondb.verification.simulation;
+
+import static io.batondb.verification.simulation.ForkScenarioTest.createBackup;
+import static io.batondb.verification.simulation.ForkScenarioTest.isLost;
+import static io.batondb.verification.simulation.ForkScenarioTest.writeHop;
+import static io.batondb.verification.simulation.cluster.Deployment.EAST;
+import static io.batondb.verification.simulation.cluster.Deployment.WEST;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.batondb.protocol.runtime.Scheduler;
+import io.batondb.verification.ExpectedFailure;
+import io.batondb.verification.history.Write;
+import io.batondb.verification.simulation.Scenario.SeededTest;
+import io.batondb.verification.simulation.cluster.SimulatedServer;
+import io.batondb.verification.simulation.fault.ClusterBackup;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Every disk of the Active may be an old copy, and no running server has seen the later disks. */
+class RestoredMajorityScenarioTest {
+  @SeededTest
+  void activeWaitsForTheStandbyAlsoAfterACleanRestart(long seed) {
+    var simulation = new Simulation(seed);
+    List<Write> writes = restoreWithoutStandby(simulation);
+    List<SimulatedServer> east = simulation.getPair().getServers(EAST);
+    Scenario.stopGracefully(simulation, east);
+    east.forEach(SimulatedServer::start);
+
+    Scenario.requireNoAnswers(simulation, Duration.ofSeconds(40));
+    assertThat(Scenario.getStatus(simulation).problems())
+        .anyMatch(problem -> problem.message().contains("fork --keep east --accept-data-loss"));
+
+    simulation.getPair().getServers(WEST).forEach(SimulatedServer::start);
+    simulation.finishAndVerify();
+    assertThat(writes).noneMatch(write -> isLost(simulation, write));
+  }
+
+  @SeededTest
+  void operatorEndsTheWaitWithANewEpochAndAnExactReport(long seed) {
+    var simulation = new Simulation(seed);
+    List<Write> lost = restoreWithoutStandby(simulation);
+
+    simulation.awaitResult(simulation.getOperator().resolveFork(EAST));
+
+    List<Write> kept = writeHop(simulation, 2);
+    assertThat(kept).allMatch(write -> write.getReceipt().epoch() == 2);
+    simulation.getPair().getServers(WEST).forEach(SimulatedServer::start);
+    ForkScenarioTest.requireRejoinWithout(simulation, lost, kept);
+    assertThat(kept).noneMatch(write -> isLost(simulation, write));
+  }
+
+  @SeededTest
+  void cleanRestartAndSingleCrashesNeedNoStandby(long seed) {
+    var simulation = new Simulation(seed);
+    List<SimulatedServer> east = simulation.getPair().getServers(EAST);
+    simulation.getPair().getServers(WEST).forEach(SimulatedServer::cutPower);
+
+    for (SimulatedServer crashed : east) {
+      crashed.cutPower();
+      List<SimulatedServer> others = east.stream().filter(other -> !other.equals(crashed)).toList();
+      Scenario.stopGracefully(simulation, others);
+      others.forEach(SimulatedServer::start);
+      Scenario.writeToEveryPartition(simulation);
+      crashed.start();
+      simulation.runFor(Duration.ofSeconds(10));
+      Scenario.writeToEveryPartition(simulation);
+    }
+
+    simulation.getPair().getServers(WEST).forEach(SimulatedServer::start);
+    simulation.finishAndVerify();
+  }
+
+  /** See journal/restored-majority.md. */
+  @Test
+  @ExpectedFailure("unreplicated writes")
+  void writesOfWhichNoTraceIsLeftAreReported() {
+    var simulation = new Simulation(1);
+    Scheduler.Cancellable lag = Scenario.blockStream(simulation);
+    ClusterBackup backup = createBackup(simulation, EAST);
+    List<Write> lost = writeHop(simulation, 1);
+    simulation.expectFork();
+
+    backup.restoreCopies();
+    simulation.runFor(Duration.ofMinutes(1));
+    lag.cancel();
+    simulation.getPair().getServers().forEach(SimulatedServer::start);
+    writeHop(simulation, 2);
+
+    assertThat(lost).as("unreplicated writes").allMatch(write -> isLost(simulation, write));
+  }
+
+  /** See journal/restored-majority.md. */
+  @Test
+  @ExpectedFailure("surviving writes")
+  void reportOfAForkWithinOneEpochCoversNoSurvivingWrite() {
+    var simulation = new Simulation(1);
+    ForkScenarioTest.Fork fork =
+        ForkScenarioTest.divergeWithoutWest(simulation, createBackup(simulation, EAST));
+    simulation.getPair().getServers(WEST).forEach(SimulatedServer::start);
+    simulation.runFor(Duration.ofSeconds(6));
+
+    simulation.awaitResult(simulation.getOperator().resolveFork(EAST));
+    Scenario.awaitFinalReport(simulation);
+
+    assertThat(fork.eastWrites())
+        .as("surviving writes")
+        .noneMatch(write -> isLost(simulation, write));
+  }
+
+  /** Returns the writes that only west, which is down, has. */
+  private static List<Write> restoreWithoutStandby(Simulation simulation) {
+    ClusterBackup backup = createBackup(simulation, EAST);
+    List<Write> writes = writeHop(simulation, 1);
+    simulation.runFor(Duration.ofSeconds(3));
+    backup.restoreCopies();
+    simulation.getPair().getServers(EAST).forEach(SimulatedServer::start);
+    simulation.runFor(Duration.ofSeconds(10));
+    return writes;
+  }
+}
