@@ -40,9 +40,16 @@ final class TimeRules {
         <= serverCount / 2) {
       return null;
     }
-    return ownClock != null && ownClock.isNear(median.offsetMicros(), OWN_CLOCK_PREFERENCE_MICROS)
-        ? ownClock
-        : median;
+    return ownClock == null ? median : preferOwnClock(ownClock, median);
+  }
+
+  /**
+   * A reading through a slow connection must not move the time away from a clock that it allows.
+   */
+  private static ClockReading preferOwnClock(ClockReading ownClock, ClockReading reading) {
+    long toleranceMicros =
+        Math.min(OWN_CLOCK_PREFERENCE_MICROS + reading.errorMicros(), TOLERANCE_MICROS);
+    return ownClock.isNear(reading.offsetMicros(), toleranceMicros) ? ownClock : reading;
   }
 
   /**
@@ -106,7 +113,9 @@ final class TimeRules {
             readings.isEmpty() ? selectReadings(evidence.remoteEstimates(), best) : readings);
     boolean keepsOffset = current != null && median.isNear(current.reading(), TOLERANCE_MICROS);
     return TimeEstimate.create(
-        keepsOffset ? Objects.requireNonNull(current).getOffsetMicros() : median.offsetMicros(),
+        keepsOffset
+            ? Objects.requireNonNull(current).getOffsetMicros()
+            : preferOwnClock(evidence.localClocks().getFirst(), median).offsetMicros(),
         best.quality(),
         best.acceptanceCount());
   }

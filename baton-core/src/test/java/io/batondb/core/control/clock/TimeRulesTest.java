@@ -13,6 +13,29 @@ class TimeRulesTest {
   private static final ClockReading TRUE_CLOCK = new ClockReading(0, 0);
 
   @Test
+  void startingServerKeepsItsOwnClockWithinTheErrorOfAPeersTime() {
+    var slowReading = new ClockReading(97_000, 100_000);
+    var peerTime = new TimeEstimate(slowReading, TimeQuality.CONFIRMED, 0);
+    for (List<ClockReading> clocks :
+        List.of(List.of(TRUE_CLOCK), List.of(TRUE_CLOCK, slowReading, slowReading))) {
+      var evidence =
+          new ClockEvidence(
+              clocks,
+              TimeRules.findMajorityTime(clocks, 3, TRUE_CLOCK),
+              slowReading,
+              null,
+              List.of(),
+              List.of(peerTime),
+              true,
+              false,
+              false);
+
+      assertThat(TimeRules.decideTime(null, evidence, null))
+          .isEqualTo(TimeEstimate.create(0, TimeQuality.CONFIRMED, 0));
+    }
+  }
+
+  @Test
   void clusterThatStartsAloneNeverOutvotesTheRoleStoreIntoTheFuture() {
     var random = new SplittableRandom(1);
     for (int trial = 0; trial < 2000; trial++) {
