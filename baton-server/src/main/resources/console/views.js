@@ -2,7 +2,8 @@
 import {createBadge, createElement, createTable, formatBytes, formatCount, formatMillis, formatTime} from './dom.js';
 
 const ROLE_TONES = {Active: 'good', Standby: 'info', ActiveToStandby: 'warning', StandbyToActive: 'warning', Offline: 'bad'};
-const OUTCOMES = {completed: ['good', 'completed'], rolledBack: ['warning', 'rolled back'], notStarted: ['neutral', 'not started']};
+const OUTCOMES = {completed: ['good', 'completed'], rolledBack: ['warning', 'rolled back'], notStarted: ['neutral', 'not started'],
+  replaced: ['warning', 'replaced']};
 const VERDICTS = {ready: ['good', 'ready'], atRisk: ['warning', 'at risk'], blocked: ['warning', 'blocked'], unknown: ['neutral', 'unknown']};
 const WRITE_VERDICTS = {...VERDICTS, ready: ['good', 'accepted'], blocked: ['bad', 'interrupted']};
 const HIGH_LAG_MILLIS = 5000;

@@ -131,6 +131,9 @@ abstract class TransitionCommand implements Subcommand {
                     case REJOIN -> result.request().target() + " is Standby; " + roles + ".";
                   };
       case ROLLED_BACK -> "Rolled back: " + result.reason() + ".\n" + pause;
+      case REPLACED ->
+          "Replaced by a failover, which has taken %s Offline; see 'baton history'."
+              .formatted(result.active());
       case NOT_STARTED -> "Not started: " + result.reason();
     };
   }

@@ -219,6 +219,7 @@ public final class TransitionRunner {
    */
   private RoleChange waitUntilWritable(RoleChange result) throws IOException, InterruptedException {
     if (result.outcome() == RoleChange.Outcome.NOT_STARTED
+        || result.outcome() == RoleChange.Outcome.REPLACED
         || getGoalRole(result.request()) != Role.ACTIVE) {
       return result;
     }

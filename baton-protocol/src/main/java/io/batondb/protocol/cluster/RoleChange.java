@@ -49,7 +49,10 @@ public record RoleChange(
     @JsonProperty("rolledBack")
     ROLLED_BACK,
     @JsonProperty("notStarted")
-    NOT_STARTED
+    NOT_STARTED,
+    /** A failover has ended the switchover, and has taken {@code active} Offline. */
+    @JsonProperty("replaced")
+    REPLACED
   }
 
   /** The stream position of the fence in one partition. */

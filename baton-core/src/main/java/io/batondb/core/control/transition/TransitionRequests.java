@@ -168,7 +168,10 @@ public final class TransitionRequests {
           controller.describeResult(
               roles,
               next,
-              RoleChange.Outcome.NOT_STARTED,
+              transition.kind() == Transition.Kind.FAILOVER
+                      && roles.hasTransition(Transition.Kind.SWITCHOVER)
+                  ? RoleChange.Outcome.REPLACED
+                  : RoleChange.Outcome.NOT_STARTED,
               List.of(),
               "replaced by id=" + transition.id()));
     }
