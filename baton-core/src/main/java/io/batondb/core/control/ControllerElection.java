@@ -15,8 +15,8 @@ public record ControllerElection(ServerInfo self, RoleStore roleStore, PeerNetwo
 
   /**
    * Returns whether this is the cluster's lowest live server that reaches the role store. Two
-   * servers may both believe so, which is harmless: every step of a controller is a
-   * compare-and-set.
+   * servers may both believe so, so every step of a controller is a compare-and-set, and one that
+   * rests on the silence of other servers needs the {@link ControllerMandate}.
    */
   public boolean isController() {
     return isAmongFirst(1);
@@ -32,7 +32,7 @@ public record ControllerElection(ServerInfo self, RoleStore roleStore, PeerNetwo
         && peers
                 .getPeers(self.cluster())
                 .filter(peer -> peer.getServer().id() < self.id() && mayBeController(peer))
-                .filter(peer -> !isImpaired(peer))
+                .filter(peer -> !isSkipped(peer))
                 .count()
             < serverCount;
   }
@@ -43,15 +43,35 @@ public record ControllerElection(ServerInfo self, RoleStore roleStore, PeerNetwo
         .getPeers(self.cluster())
         .filter(ControllerElection::mayBeController)
         .sorted(
-            Comparator.comparing(this::isImpaired).thenComparingInt(peer -> peer.getServer().id()))
+            Comparator.comparing(this::isSkipped).thenComparingInt(peer -> peer.getServer().id()))
         .limit(
             isCandidate() && !peers.isImpaired(self.id()) ? CANDIDATE_COUNT - 1 : CANDIDATE_COUNT)
         .forEach(peer -> peer.send(Lane.CONTROL, message));
   }
 
-  /** The other servers skip an impaired one. It still acts, so there is always a controller. */
-  private boolean isImpaired(Peer peer) {
-    return peers.isImpaired(peer.getServer().id());
+  public PeerMessage.ControllerVote createVote() {
+    int controllerId =
+        isController()
+            ? self.id()
+            : peers
+                .getPeers(self.cluster())
+                .filter(peer -> mayBeController(peer) && !isSkipped(peer))
+                .mapToInt(peer -> peer.getServer().id())
+                .min()
+                .orElse(0);
+    return new PeerMessage.ControllerVote(controllerId, peers.hearsOtherCluster());
+  }
+
+  /**
+   * The other servers skip one that is impaired, or that alone is cut from the other cluster. It
+   * still acts, so there is always a controller.
+   */
+  private boolean isSkipped(Peer peer) {
+    PeerMessage.Heartbeat heartbeat = peer.findRecentHeartbeat();
+    return peers.isImpaired(peer.getServer().id())
+        || (heartbeat != null
+            && !heartbeat.controllerVote().hearsOtherCluster()
+            && peers.hearsOtherCluster());
   }
 
   private static boolean mayBeController(Peer peer) {

@@ -44,6 +44,7 @@ public sealed interface PeerMessage extends Message {
       long topologyVersion,
       DefinitionState definitions,
       boolean roleStoreConnected,
+      ControllerVote controllerVote,
       boolean acceptsLeadership,
       boolean diskFull,
       long cursorBudgetBytes,
@@ -54,6 +55,12 @@ public sealed interface PeerMessage extends Message {
       long echoDelayNanos,
       ClockStamp clock)
       implements PeerMessage {}
+
+  /**
+   * The server that the sender takes for its cluster's controller, or 0, and whether the sender
+   * hears the other cluster.
+   */
+  record ControllerVote(int controllerId, boolean hearsOtherCluster) {}
 
   /** A time on the monotonic clock of one run of a server. */
   record Stamp(long runId, long nanos) {

@@ -78,7 +78,11 @@ public final class PeerMessages {
         .writeInt(heartbeat.roleChecksum())
         .writeLong(heartbeat.topologyVersion());
     heartbeat.definitions().writeTo(output);
-    output.writeBoolean(heartbeat.roleStoreConnected()).writeBoolean(heartbeat.acceptsLeadership());
+    output
+        .writeBoolean(heartbeat.roleStoreConnected())
+        .writeInt(heartbeat.controllerVote().controllerId())
+        .writeBoolean(heartbeat.controllerVote().hearsOtherCluster())
+        .writeBoolean(heartbeat.acceptsLeadership());
     output.writeBoolean(heartbeat.diskFull()).writeLong(heartbeat.cursorBudgetBytes());
     WireFields.writeBytes(heartbeat.servingPartitions().toByteArray(), output);
     output.writeLong(heartbeat.durableSequence());
@@ -102,6 +106,7 @@ public final class PeerMessages {
         input.readLong(),
         DefinitionState.readFrom(input),
         input.readBoolean(),
+        new PeerMessage.ControllerVote(input.readInt(), input.readBoolean()),
         input.readBoolean(),
         input.readBoolean(),
         input.readLong(),

@@ -70,6 +70,7 @@ public final class LeaderPolicy implements ProblemSource {
     context
         .peers()
         .sendHeartbeats(
+            context.election().createVote(),
             acceptsLeadership(),
             shardContext.isDiskFull(),
             shardContext.memory().getCursors().getReplicaBudgetBytes(),

@@ -144,6 +144,7 @@ public final class ServerFixture {
             metadata.getTopology().version(),
             new DefinitionState(versions, roleVersion),
             true,
+            new PeerMessage.ControllerVote(1, true),
             true,
             false,
             Long.MAX_VALUE,

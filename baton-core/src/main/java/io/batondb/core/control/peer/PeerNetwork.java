@@ -182,6 +182,7 @@ public final class PeerNetwork implements PeerChannels, ProblemSource {
   }
 
   public void sendHeartbeats(
+      PeerMessage.ControllerVote controllerVote,
       boolean acceptsLeadership,
       boolean diskFull,
       long cursorBudgetBytes,
@@ -201,6 +202,7 @@ public final class PeerNetwork implements PeerChannels, ProblemSource {
               view.topology().version(),
               definitions.getState(),
               environment.roleStore().isConnected(),
+              controllerVote,
               acceptsLeadership,
               diskFull,
               cursorBudgetBytes,
@@ -301,6 +303,11 @@ public final class PeerNetwork implements PeerChannels, ProblemSource {
     // A server whose data has been discarded adds no peers until its restart.
     Peer peer = peers.get(serverId);
     return peer == null ? 0 : peer.getMinHeartbeatAgeMillis();
+  }
+
+  public boolean hearsOtherCluster() {
+    String other = metadata.getRoles().getPeer(self.cluster());
+    return other != null && isAnyAlive(other);
   }
 
   public boolean isAnyAlive(String cluster) {

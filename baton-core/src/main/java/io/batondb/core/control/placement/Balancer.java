@@ -1,6 +1,7 @@
 package io.batondb.core.control.placement;
 
 import io.batondb.core.control.ControlContext;
+import io.batondb.core.control.ControllerMandate;
 import io.batondb.core.control.metadata.Documents;
 import io.batondb.core.control.port.RoleStore;
 import io.batondb.core.control.status.StatusCollector;
@@ -32,6 +33,7 @@ public final class Balancer {
 
   private final ControlContext context;
   private final StatusCollector statusCollector;
+  private final ControllerMandate mandate;
   private final HotPartitionDetector detector = new HotPartitionDetector();
   private List<Object> settledInputs = List.of();
   private boolean running;
@@ -39,12 +41,16 @@ public final class Balancer {
   public Balancer(ControlContext context, StatusCollector statusCollector) {
     this.context = context;
     this.statusCollector = statusCollector;
+    mandate = new ControllerMandate(context);
   }
 
   /** Runs every second. */
   public void advance() {
     RoleRecord roles = context.metadata().getRoles();
-    if (running || roles.transition() != null || !context.election().isController()) {
+    if (running
+        || roles.transition() != null
+        || !context.election().isController()
+        || !mandate.checkMandate()) {
       return;
     }
     Topology topology = context.metadata().getTopology();

@@ -1,6 +1,7 @@
 package io.batondb.core.control.transition;
 
 import io.batondb.core.control.ControlContext;
+import io.batondb.core.control.ControllerMandate;
 import io.batondb.protocol.cluster.PairStatus;
 import io.batondb.protocol.cluster.Role;
 import io.batondb.protocol.cluster.RoleChange;
@@ -30,6 +31,7 @@ final class SwitchoverSteps implements TransitionSteps {
   private final Controller controller;
   private final Transition request;
   private final DrainTracker drainTracker;
+  private final ControllerMandate mandate;
   private final long startMillis;
   private long maxUnhealthyMillis;
   private long unhealthySinceMillis = -1;
@@ -53,6 +55,7 @@ final class SwitchoverSteps implements TransitionSteps {
     this.controller = controller;
     this.request = request;
     this.drainTracker = drainTracker;
+    mandate = new ControllerMandate(context);
     startMillis = context.getMonotonicMillis();
     maxUnhealthyMillis = isFirstController ? HEALTH_CHECK_MILLIS : MAX_OUTAGE_MILLIS;
   }
@@ -80,7 +83,7 @@ final class SwitchoverSteps implements TransitionSteps {
     } else if (unhealthySinceMillis < 0) {
       unhealthySinceMillis = nowMillis;
       fenceCriterion = null;
-    } else if (nowMillis - unhealthySinceMillis > maxUnhealthyMillis) {
+    } else if (mandate.checkMandate() && nowMillis - unhealthySinceMillis > maxUnhealthyMillis) {
       controller.abort(roles, String.join("; ", status.switchoverBlockers()));
     }
   }
