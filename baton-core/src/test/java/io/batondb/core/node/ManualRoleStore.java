@@ -14,7 +14,7 @@ public final class ManualRoleStore implements RoleStore {
   private boolean connected = true;
   private int transactionCount;
 
-  ManualRoleStore(ManualScheduler scheduler) {
+  public ManualRoleStore(ManualScheduler scheduler) {
     this.scheduler = scheduler;
   }
 
@@ -43,14 +43,20 @@ public final class ManualRoleStore implements RoleStore {
   @Override
   public void commit(List<Operation> operations, Consumer<Outcome> onOutcome) {
     transactionCount++;
-    boolean matches = operations.stream().allMatch(this::hasExpectedVersion);
+    var previous = Map.copyOf(documentsByPath);
     for (Operation operation : operations) {
-      if (matches && operation instanceof Put put) {
+      if (!hasExpectedVersion(operation)) {
+        documentsByPath.clear();
+        documentsByPath.putAll(previous);
+        scheduler.execute(() -> onOutcome.accept(Outcome.CONFLICT));
+        return;
+      }
+      if (operation instanceof Put put) {
         documentsByPath.put(
             put.path(), new Document(put.path(), put.expectedVersion() + 1, put.data()));
       }
     }
-    scheduler.execute(() -> onOutcome.accept(matches ? Outcome.COMMITTED : Outcome.CONFLICT));
+    scheduler.execute(() -> onOutcome.accept(Outcome.COMMITTED));
   }
 
   private boolean hasExpectedVersion(Operation operation) {

@@ -124,7 +124,7 @@ public final class RoleStoreAdmin implements AutoCloseable {
 
   public boolean hasRoleRecord() {
     RoleStore.Document document = awaitResult(result -> attemptRead(Documents.ROLES, result));
-    return document.version() > 0;
+    return RoleStoreRestore.isComplete(document);
   }
 
   /**

@@ -158,8 +158,8 @@ public final class RecoveryService {
                   if (!unresponsiveServers.isEmpty() && !request.poweredOff()) {
                     blockers.addUnfencedServers(unresponsiveServers);
                   }
-                  boolean isOlder =
-                      stored != null && stored.version() > 0 && context.storeAudit().hasConflict();
+                  boolean isComplete = stored != null && RoleStoreRestore.isComplete(stored);
+                  boolean isOlder = isComplete && context.storeAudit().hasConflict();
                   if (isOlder) {
                     blockers.add(
                         "the role store contradicts the servers' copies; stop its members, give each an empty directory, and restore it with --from");
@@ -168,12 +168,10 @@ public final class RecoveryService {
                     responder.fail(
                         ErrorCode.UNAVAILABLE,
                         "the role store has no quorum; start its members, on empty directories if their data is lost");
-                  } else if (stored.version() > 0
-                      || !request.confirmed()
-                      || !blockers.describe().isEmpty()) {
+                  } else if (isComplete || !request.confirmed() || !blockers.describe().isEmpty()) {
                     responder.respond(
                         new AdminRequest.RoleStorePlan(
-                            stored.version() == 0 || isOlder, blockers.describe(), false));
+                            !isComplete || isOlder, blockers.describe(), false));
                   } else {
                     LOGGER.warn(
                         "the operator restores the role store at role version={}",

@@ -4,6 +4,8 @@ import io.batondb.core.control.disk.ServerRecord;
 import io.batondb.core.control.metadata.CachedDocument;
 import io.batondb.core.control.metadata.Documents;
 import io.batondb.core.control.port.RoleStore;
+import io.batondb.protocol.Json;
+import io.batondb.protocol.cluster.RoleRecord;
 import io.batondb.protocol.cluster.Topology;
 import io.batondb.protocol.cluster.Transition;
 import java.util.ArrayDeque;
@@ -68,6 +70,15 @@ public final class RoleStoreRestore {
     }
     documents.sort(Comparator.comparing(document -> document.path().equals(Documents.ROLES)));
     new RoleStoreRestore(store, documents, onFinished).startBatch();
+  }
+
+  /**
+   * Returns false if {@code storedRoles} is missing, or if an interrupted restore has left it below
+   * its version.
+   */
+  public static boolean isComplete(RoleStore.Document storedRoles) {
+    return storedRoles.version() > 0
+        && storedRoles.version() >= Json.decode(storedRoles.data(), RoleRecord.class).version();
   }
 
   private void startBatch() {
