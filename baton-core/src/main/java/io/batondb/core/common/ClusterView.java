@@ -24,13 +24,15 @@ import org.jspecify.annotations.Nullable;
  * be stale.
  *
  * @param links null until the document has arrived
+ * @param rolesSaved false while the role record is being written to the copy on this server's disk
  */
 public record ClusterView(
     PairView pair,
     Map<Integer, RowCodec> codecsByTable,
     @Nullable InboundLinks links,
     Map<Long, LossReport> lossReportsByEpoch,
-    Recoveries recoveries) {
+    Recoveries recoveries,
+    boolean rolesSaved) {
   public RoleRecord getRoles() {
     return pair.roles();
   }

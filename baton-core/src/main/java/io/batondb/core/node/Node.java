@@ -85,6 +85,14 @@ public final class Node implements ConnectionListener {
     savedDocuments = documents;
   }
 
+  /** See {@link MetadataCache#setSavedRoleVersion}. */
+  public void setSavedRoleVersion(long version) {
+    metadata.setSavedRoleVersion(version);
+    if (running != null) {
+      running.onViewChanged(metadata.getView());
+    }
+  }
+
   /** Reads the role store, and starts the replicas once it has confirmed the disk. */
   public void start() {
     metadata.addListener(this::onViewChanged);

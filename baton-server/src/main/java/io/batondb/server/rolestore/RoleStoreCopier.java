@@ -38,22 +38,24 @@ public final class RoleStoreCopier implements AutoCloseable {
   private final ExecutorService writer =
       Executors.newSingleThreadExecutor(
           Thread.ofPlatform().name("baton-role-store-copy").daemon().factory());
-  private volatile boolean writing;
+  private boolean writing;
   private volatile @Nullable Revision written;
   private boolean failureLogged;
-  private long polledRoleVersion;
+  private long savedRoleVersion;
   private long pollCount;
   private List<Long> loadCounters = List.of();
 
   private record Revision(
       ClusterView view, FailoverPolicy policy, long storeGeneration, List<Long> loadCounters) {}
 
-  /** {@code scheduler} is that of {@code node}. */
+  /** {@code scheduler} is that of {@code node}, which must not have started. */
   public RoleStoreCopier(Path directory, String serverName, Scheduler scheduler, Node node) {
     this.directory = directory;
     this.serverName = serverName;
     this.scheduler = scheduler;
     this.node = node;
+    node.setSavedRoleVersion(savedRoleVersion);
+    node.addViewListener(_ -> scheduler.execute(this::copyNewRoles));
   }
 
   /** Returns the copies in {@code directory}, or none if its file is missing or damaged. */
@@ -83,16 +85,35 @@ public final class RoleStoreCopier implements AutoCloseable {
               (long) metadata.getLoadStates().countOpenLoads(),
               (long) metadata.getLoadStates().countEndedLoads());
     }
-    // A new role record waits for the next poll, which keeps the fsync out of a switchover's pause.
-    boolean stable = polledRoleVersion == metadata.getRoles().version();
-    polledRoleVersion = metadata.getRoles().version();
+    startCopy(metadata);
+  }
+
+  /** A role change waits for the copy, so a new role record does not wait for the next poll. */
+  private void copyNewRoles() {
+    MetadataCache metadata = node.findMetadata();
+    if (metadata != null && metadata.getRoles().version() > savedRoleVersion) {
+      startCopy(metadata);
+    }
+  }
+
+  /** Also follows a failed write, which must not prevent a failover. */
+  private void finishCopy(long roleVersion) {
+    writing = false;
+    if (roleVersion > savedRoleVersion) {
+      savedRoleVersion = roleVersion;
+      node.setSavedRoleVersion(roleVersion);
+    }
+    copyNewRoles();
+  }
+
+  private void startCopy(MetadataCache metadata) {
     var revision =
         new Revision(
             metadata.getClusterView(),
             metadata.getFailoverPolicy(),
             metadata.getStoreGeneration(),
             loadCounters);
-    if (stable && !writing && !revision.equals(written)) {
+    if (!writing && !revision.equals(written)) {
       writing = true;
       List<CachedDocument> documents = node.listDocuments();
       writer.execute(() -> writeCopy(revision, documents));
@@ -110,7 +131,7 @@ public final class RoleStoreCopier implements AutoCloseable {
       }
       failureLogged = true;
     } finally {
-      writing = false;
+      scheduler.execute(() -> finishCopy(revision.view().getRoles().version()));
     }
   }
 

@@ -64,6 +64,7 @@ public final class MetadataCache {
   private FailoverPolicy failoverPolicy = FailoverPolicy.MANUAL;
   private AdminChangeLog adminChanges = AdminChangeLog.EMPTY;
   private int catalogBytes;
+  private long savedRoleVersion = Long.MAX_VALUE;
   private int roleChecksum;
   private long checksumRoleVersion;
   private Recoveries recoveries = Recoveries.NONE;
@@ -299,11 +300,25 @@ public final class MetadataCache {
     return Objects.requireNonNull(findView(), "the role store has not been read yet");
   }
 
+  /**
+   * Sets the version of the role record on this server's disk. Without a call, no copy is awaited.
+   */
+  public void setSavedRoleVersion(long version) {
+    savedRoleVersion = version;
+    clusterView = null;
+  }
+
   /** Returns the same instance until a document changes. */
   public ClusterView getClusterView() {
     if (clusterView == null) {
       clusterView =
-          new ClusterView(getView(), codecsByTable, links, lossReportsByEpoch, recoveries);
+          new ClusterView(
+              getView(),
+              codecsByTable,
+              links,
+              lossReportsByEpoch,
+              recoveries,
+              savedRoleVersion >= getRoles().version());
     }
     return clusterView;
   }
