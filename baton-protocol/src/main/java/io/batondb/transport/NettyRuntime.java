@@ -181,6 +181,7 @@ public final class NettyRuntime implements AutoCloseable {
           "cannot listen on address=%s: %s".formatted(address, binding.cause().getMessage()),
           new IOException(binding.cause()));
     }
+    binding.channel().pipeline().addFirst(DescriptorBudget.PROCESS);
     return binding.channel();
   }
 
@@ -240,6 +241,10 @@ public final class NettyRuntime implements AutoCloseable {
   }
 
   private void admitClient(SocketChannel socket) {
+    String refusal = DescriptorBudget.PROCESS.findClientRefusal();
+    if (refusal != null) {
+      throw new BatonException(ErrorCode.OVERLOADED, refusal);
+    }
     int count = clientConnectionCount.incrementAndGet();
     socket.closeFuture().addListener(future -> clientConnectionCount.decrementAndGet());
     if (count > MAX_CLIENT_CONNECTION_COUNT) {

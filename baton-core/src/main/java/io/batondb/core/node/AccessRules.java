@@ -17,6 +17,7 @@ import io.batondb.protocol.message.ReplayCheckRequest;
 import io.batondb.protocol.message.ReplayRequest;
 import io.batondb.protocol.message.RestoreRowsRequest;
 import io.batondb.protocol.message.SalvageRequest;
+import io.batondb.protocol.message.SkipRequest;
 import io.batondb.protocol.message.Subscribe;
 import io.batondb.protocol.message.TimeRepairRequest;
 import io.batondb.protocol.message.WriteRequest;
@@ -52,7 +53,8 @@ final class AccessRules {
           AdminRequest.AwaitTransition _,
           AdminRequest.GetLossReport _ ->
           Permission.MONITOR;
-      case AdminRequest.OpenLoad _,
+      case SkipRequest _,
+          AdminRequest.OpenLoad _,
           AdminRequest.GetLoad _,
           AdminRequest.CompleteLoad _,
           AdminRequest.CancelLoad _ ->

@@ -2,6 +2,7 @@ package io.batondb.core.partition;
 
 import io.batondb.core.common.NodeSettings;
 import io.batondb.core.common.ResourceUsage;
+import io.batondb.core.partition.read.ReadBudget;
 import io.batondb.core.partition.stream.CursorMemory;
 import io.batondb.protocol.message.Batch;
 import io.batondb.raft.LogStore;
@@ -28,6 +29,7 @@ public final class MemoryLimits {
 
   private final LogStore logStore;
   private final CursorMemory cursors;
+  private final ReadBudget reads;
   private final long writeLimitBytes;
   private long pendingBytes;
   private long heldBytes;
@@ -37,6 +39,11 @@ public final class MemoryLimits {
     this.logStore = logStore;
     writeLimitBytes = Math.max(MIN_WRITE_BYTES, settings.cacheBytes() / 2);
     cursors = new CursorMemory(settings.cursors());
+    reads = new ReadBudget(settings.cacheBytes() / 2);
+  }
+
+  public ReadBudget getReads() {
+    return reads;
   }
 
   public CursorMemory getCursors() {

@@ -126,7 +126,7 @@ final class LossReader {
     registerLoad(row);
     LostLoad owner = loads.get(row.producer());
     if (owner != null && row.chunk() != null) {
-      owner.addChunk(row.sequence(), row.chunk());
+      owner.addChunk(row);
     }
     if (row.isMutation()) {
       addMutation(row);

@@ -2,13 +2,12 @@ package io.batondb.producer.loss;
 
 import io.batondb.producer.Destination;
 import io.batondb.protocol.Message;
-import io.batondb.protocol.message.Batch;
 import io.batondb.protocol.message.Consistency;
 import io.batondb.protocol.message.CursorRequest;
 import io.batondb.protocol.message.CursorResponse;
 import io.batondb.protocol.message.LostChunk;
 import io.batondb.protocol.message.LostRow;
-import io.batondb.protocol.message.WriteRequest;
+import io.batondb.protocol.message.SkipRequest;
 import io.batondb.protocol.message.WriteResponse;
 import java.util.HashMap;
 import java.util.Map;
@@ -27,13 +26,14 @@ import org.jspecify.annotations.Nullable;
 final class LostLoad {
   private final ActivePartition partition;
   private final CursorRequest cursorRequest;
-  private final int tableId;
   private final long version;
   private final long epoch;
-  private final NavigableMap<Long, LostChunk> chunksBySequence = new TreeMap<>();
+  private final NavigableMap<Long, ExportedChunk> chunksBySequence = new TreeMap<>();
   private final Map<Long, Integer> decidedCountsBySequence = new HashMap<>();
   private boolean hasOutrankedRow;
   private long cursor;
+
+  private record ExportedChunk(long sequence, LostChunk chunk, byte[] exportKey) {}
 
   /** Creates the load that has written {@code row}. */
   LostLoad(ActivePartition partition, LostRow row) {
@@ -43,7 +43,6 @@ final class LostLoad {
             partition.range().partition(),
             Objects.requireNonNull(row.producer()),
             Consistency.STRONG);
-    tableId = row.tableId();
     version = row.version();
     epoch = Objects.requireNonNull(partition.router().getView()).roles().epoch();
   }
@@ -64,8 +63,11 @@ final class LostLoad {
     hasOutrankedRow = true;
   }
 
-  void addChunk(long sequence, LostChunk chunk) {
-    chunksBySequence.put(sequence, chunk);
+  /** Adds the chunk that {@code row} starts. */
+  void addChunk(LostRow row) {
+    chunksBySequence.put(
+        row.sequence(),
+        new ExportedChunk(row.sequence(), Objects.requireNonNull(row.chunk()), row.getExportKey()));
   }
 
   /** Adds a row of the load, which has been replayed if it was missing. */
@@ -81,13 +83,20 @@ final class LostLoad {
    * have undone a replayed row.
    */
   void skipChunks(Consumer<Boolean> onResult) {
-    Batch skip = findNextSkip();
+    ExportedChunk skip = findNextSkip();
     if (skip == null) {
       onResult.accept(true);
       return;
     }
     var request =
-        new WriteRequest(partition.range().partition(), epoch, partition.catalog().version(), skip);
+        new SkipRequest(
+            partition.range().partition(),
+            epoch,
+            partition.catalog().version(),
+            LostRow.getExportTableId(partition.epoch()),
+            skip.exportKey(),
+            version,
+            cursor);
     partition
         .router()
         .callWithView(
@@ -114,20 +123,17 @@ final class LostLoad {
             });
   }
 
-  private @Nullable Batch findNextSkip() {
-    Map.Entry<Long, LostChunk> next = chunksBySequence.higherEntry(cursor);
+  private @Nullable ExportedChunk findNextSkip() {
+    Map.Entry<Long, ExportedChunk> next = chunksBySequence.higherEntry(cursor);
     if (next == null) {
       return null;
     }
-    LostChunk chunk = next.getValue();
+    LostChunk chunk = next.getValue().chunk();
     if (chunk.previous() > cursor
         || decidedCountsBySequence.getOrDefault(next.getKey(), 0) != chunk.rowCount()) {
       return null;
     }
     // A partition always gets its hashes back, so that it refuses other content.
-    return hasOutrankedRow || chunk.contentHash() != 0
-        ? Batch.forSkip(
-            cursorRequest.producer(), cursor, next.getKey(), chunk.contentHash(), tableId, version)
-        : null;
+    return hasOutrankedRow || chunk.contentHash() != 0 ? next.getValue() : null;
   }
 }

@@ -91,6 +91,10 @@ public record LostRow(
         RowRange.forKey(key).prefix(), encodeExportKey(0), encodeExportKey(Long.MAX_VALUE), false);
   }
 
+  public byte[] getExportKey() {
+    return encodeExportKey(position);
+  }
+
   private byte[] encodeExportKey(long mutationPosition) {
     int prefixLength = RowKeys.getPrefixLength(key, 0);
     return ByteBuffer.allocate(key.length + KEY_FIELD_BYTES)
@@ -123,7 +127,7 @@ public record LostRow(
       chunk.writeTo(exportValue);
     }
     rows.add(
-        encodeExportKey(position),
+        getExportKey(),
         (value == null ? exportValue : exportValue.put(value)).array(),
         EXPORT_VERSION);
   }

@@ -9,6 +9,7 @@ public sealed interface PartitionRequest extends DataRequest
         SalvageRequest,
         ReplayCheckRequest,
         ReplayRequest,
+        SkipRequest,
         CutStateRequest,
         TimeRepairRequest,
         RestoreRowsRequest {

@@ -26,6 +26,7 @@ import io.batondb.protocol.message.ReplayCheckRequest;
 import io.batondb.protocol.message.ReplayRequest;
 import io.batondb.protocol.message.RestoreRowsRequest;
 import io.batondb.protocol.message.SalvageRequest;
+import io.batondb.protocol.message.SkipRequest;
 import io.batondb.protocol.message.Subscribe;
 import io.batondb.protocol.message.TimeRepairRequest;
 import io.batondb.protocol.message.TopologyNotice;
@@ -136,6 +137,7 @@ final class ClientFormats {
             ReplayRequest.class,
             PartitionFormats::writeReplayRequest,
             PartitionFormats::readReplayRequest)
+        .addJson(12, SkipRequest.class)
         .addJson(36, TimeRepairRequest.class)
         .addJson(37, TimeRepairRequest.Response.class)
         .addJson(38, RestoreRowsRequest.class)

@@ -1,5 +1,6 @@
 package io.batondb.server.codec;
 
+import io.batondb.core.partition.stream.RecordCompression;
 import io.batondb.core.port.CodecPool;
 import io.batondb.protocol.Batcher;
 import java.util.concurrent.Executor;
@@ -29,6 +30,7 @@ public final class ThreadedCodecPool implements CodecPool, AutoCloseable {
 
   /** An exception of the work is thrown in a task of {@code owner}. */
   public ThreadedCodecPool(Executor owner) {
+    RecordCompression.loadLibrary();
     this.owner = owner;
     batcher =
         new Batcher<>(

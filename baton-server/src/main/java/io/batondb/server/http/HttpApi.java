@@ -13,8 +13,10 @@ import io.batondb.protocol.cluster.ServerInfo;
 import io.batondb.protocol.wire.MessageCodec;
 import io.batondb.server.config.ServerConfig;
 import io.batondb.transport.BufferBudget;
+import io.batondb.transport.DescriptorBudget;
 import io.batondb.transport.NettyRuntime;
 import io.batondb.transport.TransportSecurity;
+import io.batondb.transport.security.RefusalLog;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
@@ -178,7 +180,11 @@ public final class HttpApi implements AutoCloseable {
   }
 
   private void acceptSocket(SocketChannel socket) {
-    if (connectionCount >= MAX_CONNECTION_COUNT) {
+    String refusal = DescriptorBudget.PROCESS.findClientRefusal();
+    if (refusal != null) {
+      RefusalLog.logRefusal("closing a new HTTP connection: " + refusal);
+    }
+    if (refusal != null || connectionCount >= MAX_CONNECTION_COUNT) {
       socket.close();
       return;
     }

@@ -3,6 +3,7 @@ package io.batondb.server.codec;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.github.luben.zstd.util.Native;
 import java.util.ArrayList;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -39,5 +40,11 @@ class ThreadedCodecPoolTest {
     pool.submit(LARGE_BYTES, () -> Integer.parseInt("text"), _ -> {});
     ownerTasks.take().run();
     assertThatThrownBy(ownerTasks.take()::run).isInstanceOf(NumberFormatException.class);
+  }
+
+  @Test
+  void nativeLibraryIsLoadedBeforeTheFirstRecord() {
+    new ThreadedCodecPool(Runnable::run).close();
+    assertThat(Native.isLoaded()).isTrue();
   }
 }

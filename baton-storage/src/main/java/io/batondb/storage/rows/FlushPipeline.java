@@ -62,6 +62,12 @@ final class FlushPipeline {
   private long firstOpenNumber = 1;
   private long openBytes;
   private long pendingBytes;
+
+  /**
+   * The size of the buffers that are in the heap: pending ones, and flushed ones that reads retain.
+   */
+  private long retainedBytes;
+
   private long uncheckpointedBytes;
   private long checkpointDueBytes;
   private Shared<FileView> view;
@@ -125,7 +131,7 @@ final class FlushPipeline {
    */
   void appendBatch(WriteBuffer buffer, RowBatch batch, boolean removal) {
     RowArena arena = buffer.getArena();
-    long previousBytes = arena.getRowCount() == 0 ? 0 : arena.getMemoryBytes();
+    long previousBytes = countBytes(arena);
     int rowIndex = 0;
     for (RowBlock.Reader reader = batch.rows().createReader(); reader.advance(); rowIndex++) {
       byte kind = reader.isDelete() ? RowFormat.KIND_TOMBSTONE : RowFormat.KIND_PUT;
@@ -141,6 +147,7 @@ final class FlushPipeline {
     getFlush(buffer.getFlushNumber()).memoryBytes += addedBytes;
     openBytes += addedBytes;
     pendingBytes += addedBytes;
+    retainedBytes += countBytes(arena) - previousBytes;
     uncheckpointedBytes += addedBytes;
     pacer.setBacklog((double) pendingBytes / bufferBytes);
     // The margin lets the checkpoint that is due near bufferBytes share its flush with the rows.
@@ -148,6 +155,15 @@ final class FlushPipeline {
         || getEndNumber() - firstOpenNumber > MAX_OPEN_FLUSHES) {
       startOpenFlushes();
     }
+  }
+
+  private static long countBytes(RowArena arena) {
+    return arena.getRowCount() == 0 ? 0 : arena.getMemoryBytes();
+  }
+
+  private void releaseBuffer(WriteBuffer buffer) {
+    retainedBytes -= countBytes(buffer.getArena());
+    buffer.getArena().releaseChunks();
   }
 
   /** Must precede the first row of {@code segment} in {@code buffer}. */
@@ -168,9 +184,7 @@ final class FlushPipeline {
       flushNumber++;
     }
     Shared<WriteBuffer> buffer =
-        new Shared<>(
-            new WriteBuffer(flushNumber, chunkPool),
-            released -> released.getArena().releaseChunks());
+        new Shared<>(new WriteBuffer(flushNumber, chunkPool), this::releaseBuffer);
     getFlush(flushNumber).buffersByKeyspace.put(keyspace, buffer);
     writableBuffers.put(keyspace, buffer);
     return buffer;
@@ -326,7 +340,7 @@ final class FlushPipeline {
   }
 
   boolean isOverloaded() {
-    return pendingBytes >= OVERLOAD_BUFFER_COUNT * bufferBytes
+    return retainedBytes >= OVERLOAD_BUFFER_COUNT * bufferBytes
         || pendingFlushes.size() >= MAX_PENDING_FLUSHES;
   }
 }

@@ -4,6 +4,7 @@ import io.batondb.core.port.RowQuery;
 import io.batondb.core.port.SalvageQuery;
 import io.batondb.protocol.Batcher;
 import io.batondb.protocol.Limits;
+import io.batondb.protocol.schema.RowBlock;
 import io.batondb.protocol.schema.RowPage;
 import io.batondb.protocol.schema.SalvagePage;
 import java.io.IOException;
@@ -13,16 +14,21 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.rocksdb.RocksDBException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Hands reads to a pool of threads, and their pages back, in batches: waking a thread costs as much
  * as a look-up.
  */
 final class ReadQueue {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ReadQueue.class);
+
   /** The size of the pages that the owner has not taken, at which the readers wait. */
   private static final int MAX_UNDELIVERED_BYTES = 8 << 20;
 
   private static final long STOP_POLL_MILLIS = 100;
+  private static final PageReader.Result FAILED_READ = new PageReader.Result(null, null);
 
   private final Semaphore deliverableBytes = new Semaphore(MAX_UNDELIVERED_BYTES);
   private final Workers workers;
@@ -94,7 +100,7 @@ final class ReadQueue {
     retainSources(read);
     Runnable task =
         workers.guardTask(() -> {
-          SalvagePage page = new SalvageReader(read, salvage.toKey()).readPage(salvage.fromKey());
+          SalvagePage page = salvagePage(read, salvage);
           workers.runOnOwner(() -> {
             read.buffers().forEach(Shared::release);
             read.files().release();
@@ -131,8 +137,25 @@ final class ReadQueue {
         throw failure;
       }
       damagedSegments.addSegment(segmentId, failure);
-      return new PageReader.Result(null, null);
+    } catch (RuntimeException failure) {
+      logFailure(read, failure);
     }
+    return FAILED_READ;
+  }
+
+  /** After a failure, the rest of the range is a gap. */
+  private static SalvagePage salvagePage(Read read, SalvageQuery salvage) throws RocksDBException {
+    try {
+      return new SalvageReader(read, salvage.toKey()).readPage(salvage.fromKey());
+    } catch (RuntimeException failure) {
+      logFailure(read, failure);
+      return new SalvagePage(RowBlock.EMPTY, salvage.fromKey(), null);
+    }
+  }
+
+  /** A read changes nothing, so an unexpected exception fails only that read. */
+  private static void logFailure(Read read, RuntimeException failure) {
+    LOGGER.error("a read of tableId={} has failed", read.query().tableId(), failure);
   }
 
   private void deliverPages(List<Read> reads, List<PageReader.Result> pages, int byteCount)
@@ -149,7 +172,7 @@ final class ReadQueue {
         boolean damaged = damagedSegments.contains(read.segment().get().getId());
         read.buffers().forEach(Shared::release);
         read.files().release();
-        if (damaged) {
+        if (damaged || pages.get(index).equals(FAILED_READ)) {
           read.onDamaged().run();
         } else {
           read.onRead().accept(pages.get(index));

@@ -28,6 +28,7 @@ import io.batondb.protocol.message.ReadRequest;
 import io.batondb.protocol.message.ReplayCheckRequest;
 import io.batondb.protocol.message.ReplayRequest;
 import io.batondb.protocol.message.SalvageRequest;
+import io.batondb.protocol.message.SkipRequest;
 import io.batondb.protocol.message.WriteRequest;
 import io.batondb.protocol.runtime.Connection;
 import io.batondb.protocol.runtime.ConnectionListener;
@@ -75,6 +76,7 @@ abstract class TlsPermissionCases {
         new CheckpointRead(0, 0, missingTable, RowRange.ALL, 1, true, false), Permission.READ);
     requests.put(createWrite(ProducerId.Kind.CLIENT, missingTable), Permission.WRITE);
     requests.put(createWrite(ProducerId.Kind.NAMED, missingTable), Permission.WRITE);
+    requests.put(new SkipRequest(0, 1, 0, missingTable, new byte[0], 1, 0), Permission.LOAD);
     requests.put(createWrite(ProducerId.Kind.LOAD, missingTable), Permission.LOAD);
     requests.put(createWrite(ProducerId.Kind.INBOUND, missingTable), Permission.LOAD);
     requests.put(new ReplayCheckRequest(0, missingTable, 0, List.of()), Permission.READ);

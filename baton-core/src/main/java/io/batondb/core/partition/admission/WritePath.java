@@ -20,10 +20,12 @@ import io.batondb.protocol.cluster.Problem;
 import io.batondb.protocol.cluster.Role;
 import io.batondb.protocol.message.Batch;
 import io.batondb.protocol.message.CheckpointRequest;
+import io.batondb.protocol.message.LookupResponse;
 import io.batondb.protocol.message.ProducerId;
 import io.batondb.protocol.message.ReplayCheckRequest;
 import io.batondb.protocol.message.ReplayRequest;
 import io.batondb.protocol.message.ServerTimes;
+import io.batondb.protocol.message.SkipRequest;
 import io.batondb.protocol.message.WriteRequest;
 import io.batondb.protocol.message.WriteResponse;
 import io.batondb.raft.RaftNode;
@@ -122,7 +124,7 @@ public final class WritePath {
    * Checks the condition of {@code request} in the step that appends its rows, so it is never held.
    */
   public void handleReplay(ReplayRequest request, Responder responder) {
-    Admission.Verdict verdict = checkWrite(request.write());
+    Admission.Verdict verdict = checkWrite(ChunkSkips.requireNoSkip(request.write()));
     if (verdict != Admission.Verdict.OPEN) {
       refuseWrite(verdict, request.write().epoch(), responder);
       return;
@@ -136,6 +138,24 @@ public final class WritePath {
     } else {
       responder.respond(overtakenBatches);
     }
+  }
+
+  /** Returns the responder for the look-up of {@code request}, which continues with its write. */
+  public Responder createSkipResponder(SkipRequest request, Responder responder) {
+    return new Responder(
+        response -> {
+          if (!(response instanceof LookupResponse export)) {
+            responder.respond(response);
+            return;
+          }
+          try {
+            handleWrite(ChunkSkips.createWrite(request, export), responder, context.getNanoTime());
+            requestFlush.run();
+          } catch (BatonException exception) {
+            responder.fail(exception);
+          }
+        },
+        responder.views());
   }
 
   private Admission.Verdict checkWrite(WriteRequest request) {

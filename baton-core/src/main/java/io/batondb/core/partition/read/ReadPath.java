@@ -31,6 +31,7 @@ import io.batondb.raft.RaftNode;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
 import java.util.function.BooleanSupplier;
@@ -41,6 +42,10 @@ import org.jspecify.annotations.Nullable;
 /** Answers one partition's reads of rows and cursors, strong or stale. */
 public final class ReadPath {
   private static final int MAX_PENDING_READS = 8192;
+
+  /** The memory of a key or a lost batch in a request, besides its bytes. */
+  private static final long ELEMENT_OVERHEAD_BYTES = 64;
+
   private static final Duration MAX_HOLD_TIME = Duration.ofMillis(700);
 
   private final ShardContext context;
@@ -95,11 +100,13 @@ public final class ReadPath {
           ErrorCode.UNAVAILABLE,
           "this server does not have catalogVersion=" + request.catalogVersion() + " yet");
     }
+    RowRange range = request.range();
     RowQuery query =
-        createQuery(context.getView(), request.tableId(), request.range(), request.limit(), false);
+        createQuery(context.getView(), request.tableId(), range, request.limit(), false);
     ExpiryRule rule = context.getView().findExpiryRule(request.tableId());
     startRead(
         request.consistency(),
+        countKeyBytes(Arrays.asList(range.prefix(), range.lowerKey(), range.upperKey())),
         responder,
         counted -> {
           long stalenessMillis =
@@ -119,12 +126,15 @@ public final class ReadPath {
    */
   private void readRows(RowQuery query, long stalenessMillis, Responder responder) {
     int keyspace = log.getKeyspaces().getLive();
+    ReadBudget.StoreQueue queue = context.memory().getReads().getQueue(query.range());
+    long readId = queue.addRead(context.getNanoTime());
     context
         .rowStore()
         .read(
             keyspace,
             query,
             page -> {
+              queue.removeRead(readId);
               if (context.getView().isDropped(query.tableId())) {
                 responder.fail(ClusterView.createDroppedError(query.tableId()));
               } else if (closed || keyspace != log.getKeyspaces().getLive() || log.isMerging()) {
@@ -133,7 +143,10 @@ public final class ReadPath {
                 responder.respond(new ReadResponse(page, stalenessMillis));
               }
             },
-            () -> responder.fail(log.createDamageException()));
+            () -> {
+              queue.removeRead(readId);
+              responder.fail(log.createDamageException());
+            });
   }
 
   private BatonException createReplacedException() {
@@ -146,6 +159,7 @@ public final class ReadPath {
     KeyLookup.validate(request);
     startRead(
         Consistency.STRONG,
+        countKeyBytes(request.keys()) + Limits.MAX_PAGE_BYTES,
         responder,
         counted ->
             new KeyLookup(
@@ -165,6 +179,7 @@ public final class ReadPath {
   public void handleReplayCheck(ReplayCheckRequest request, Responder responder) {
     startRead(
         Consistency.STRONG,
+        ELEMENT_OVERHEAD_BYTES * request.batches().size(),
         responder,
         counted -> counted.respond(OvertakenBatches.findInState(request, log.getState())));
   }
@@ -229,8 +244,22 @@ public final class ReadPath {
     return new RowQuery(tableId, range, limit, includeTombstones);
   }
 
+  private static long countKeyBytes(List<? extends byte @Nullable []> keys) {
+    long byteCount = 0;
+    for (byte[] key : keys) {
+      byteCount += key == null ? 0 : ELEMENT_OVERHEAD_BYTES + key.length;
+    }
+    return byteCount;
+  }
+
   private void startRead(
       Consistency consistency, Responder responder, Consumer<Responder> respond) {
+    startRead(consistency, 0, responder, respond);
+  }
+
+  /** The read holds {@code heldBytes} of keys or rows while it waits. */
+  private void startRead(
+      Consistency consistency, long heldBytes, Responder responder, Consumer<Responder> respond) {
     if (pendingReadCount >= MAX_PENDING_READS) {
       responder.fail(
           ErrorCode.OVERLOADED,
@@ -241,7 +270,9 @@ public final class ReadPath {
       responder.fail(log.createDamageException());
       return;
     }
-    var read = new Read(countPending(responder), respond);
+    var read =
+        new Read(
+            countPending(context.memory().getReads().reserveRead(heldBytes, responder)), respond);
     if (consistency == Consistency.STALE) {
       startStaleRead(read);
     } else if (!context.getRole().isOwner() && !isSwitchoverTarget()) {

@@ -7,6 +7,7 @@ import io.batondb.core.partition.log.AppliedLog;
 import io.batondb.core.partition.stream.StreamHead;
 import io.batondb.core.port.SalvageQuery;
 import io.batondb.protocol.BatonException;
+import io.batondb.protocol.Limits;
 import io.batondb.protocol.cluster.Role;
 import io.batondb.protocol.message.SalvageRequest;
 import io.batondb.protocol.schema.RowRange;
@@ -29,6 +30,7 @@ public final class SalvageRead {
           "the replica of partition=%d is empty, is merging a snapshot, or has forked from the Active",
           log.getPartition());
     }
+    Responder counted = context.memory().getReads().reserveRead(Limits.MAX_PAGE_BYTES, responder);
     context
         .rowStore()
         .salvagePage(
@@ -39,7 +41,7 @@ public final class SalvageRead {
                 request.toKey(),
                 log.getState().copyHorizons().getVisible(request.tableId(), context.getView())),
             page ->
-                responder.respond(
+                counted.respond(
                     new SalvageRequest.Response(page, head.position(), head.timeMillis())));
   }
 

@@ -2,6 +2,7 @@ package io.batondb.core.partition.shard;
 
 import io.batondb.core.common.Responder;
 import io.batondb.core.partition.ShardContext;
+import io.batondb.core.partition.admission.ChunkSkips;
 import io.batondb.core.partition.admission.WritePath;
 import io.batondb.core.partition.log.AppliedLog;
 import io.batondb.core.partition.read.CheckpointSnapshots;
@@ -18,6 +19,7 @@ import io.batondb.protocol.message.ReplayCheckRequest;
 import io.batondb.protocol.message.ReplayRequest;
 import io.batondb.protocol.message.RestoreRowsRequest;
 import io.batondb.protocol.message.SalvageRequest;
+import io.batondb.protocol.message.SkipRequest;
 import io.batondb.protocol.message.TimeRepairRequest;
 import io.batondb.protocol.message.WriteRequest;
 
@@ -30,7 +32,8 @@ record RequestDispatcher(
     CheckpointSnapshots checkpoints) {
   void dispatchRequest(PartitionRequest request, Responder responder) {
     switch (request) {
-      case WriteRequest write -> writePath.handleWrite(write, responder, context.getNanoTime());
+      case WriteRequest write ->
+          writePath.handleWrite(ChunkSkips.requireNoSkip(write), responder, context.getNanoTime());
       case CheckpointRequest checkpoint -> writePath.handleCheckpoint(checkpoint, responder);
       case TimeRepairRequest _ ->
           writePath.handleRepair(responder, repair -> repair.handleStart(responder));
@@ -40,6 +43,9 @@ record RequestDispatcher(
       case CursorRequest cursor -> readPath.handleCursorRead(cursor, responder);
       case CheckpointRead read -> checkpoints.handleRead(read, responder);
       case ReplayRequest replay -> writePath.handleReplay(replay, responder);
+      case SkipRequest skip ->
+          readPath.handleLookup(
+              ChunkSkips.createLookup(skip), writePath.createSkipResponder(skip, responder));
       case ReplayCheckRequest check -> readPath.handleReplayCheck(check, responder);
       case LookupRequest lookup -> readPath.handleLookup(lookup, responder);
       case SalvageRequest salvage -> SalvageRead.handleRequest(context, log, salvage, responder);

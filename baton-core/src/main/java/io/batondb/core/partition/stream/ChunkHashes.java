@@ -39,8 +39,9 @@ final class ChunkHashes {
 
   /** Adds {@code hash}, and returns {@code hashes} or a new array. */
   static long[] addHash(long[] hashes, int sequence, long hash) {
-    if (isWindow(hashes) || (hashes.length == 0 && sequence > OPENING_SEQUENCE)) {
-      return advanceWindow(hashes.length == 0 ? EMPTY_WINDOW : hashes, sequence, hash);
+    // A gap starts a window, so that the array grows only with the number of saved batches.
+    if (isWindow(hashes) || sequence > Math.max(hashes.length, OPENING_SEQUENCE)) {
+      return advanceWindow(isWindow(hashes) ? hashes : EMPTY_WINDOW, sequence, hash);
     }
     long[] result =
         sequence < hashes.length ? hashes : Arrays.copyOf(hashes, sequence + sequence / 4 + 1);

@@ -3,6 +3,7 @@ package io.batondb.core.partition.stream;
 import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdCompressCtx;
 import com.github.luben.zstd.ZstdDecompressCtx;
+import com.github.luben.zstd.util.Native;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -11,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * Compresses the body of a record with zstd. The leader does that once, and all six logs and every
  * link between them carry the result. See journal/disk-bandwidth.md.
  */
-final class RecordCompression {
+public final class RecordCompression {
   /** A smaller body gains too little for the fixed cost of a zstd frame. */
   private static final int MIN_BODY_BYTES = 4 << 10;
 
@@ -31,6 +32,11 @@ final class RecordCompression {
       ThreadLocal.withInitial(ZstdDecompressCtx::new);
 
   private RecordCompression() {}
+
+  /** Extracts zstd's native library now, because the temporary directory may be unusable later. */
+  public static void loadLibrary() {
+    Native.load();
+  }
 
   /**
    * Returns a copy of {@code data} that is compressed from {@code bodyOffset} on, or null if that

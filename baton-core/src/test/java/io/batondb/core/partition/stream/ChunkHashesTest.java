@@ -50,4 +50,11 @@ class ChunkHashesTest {
     assertThat(ChunkHashes.findHash(window, 4)).isEqualTo(ContentHashes.UNKNOWN);
     assertThat(ChunkHashes.findHash(window, 5)).isEqualTo(hashesBySequence[5]);
   }
+
+  @Test
+  void storedSkipOverAMillionChunksTakesNoMemoryForThem() {
+    long[] hashes = ChunkHashes.addHash(addHashes(1, 1), Limits.MAX_CHUNK_COUNT, 7);
+    assertThat(hashes.length).isLessThan(Limits.CHUNK_HASH_WINDOW);
+    assertThat(ChunkHashes.findHash(hashes, Limits.MAX_CHUNK_COUNT)).isEqualTo(7);
+  }
 }

@@ -3,7 +3,7 @@ package io.batondb.verification.simulation.check;
 import io.batondb.protocol.Receipt;
 import io.batondb.protocol.message.Envelope;
 import io.batondb.protocol.message.ProducerId;
-import io.batondb.protocol.message.WriteRequest;
+import io.batondb.protocol.message.SkipRequest;
 import io.batondb.verification.history.History;
 import io.batondb.verification.history.Write;
 import io.batondb.verification.history.WritePath;
@@ -37,8 +37,8 @@ public final class StreamCheck {
   /** Starts to observe {@code network}. */
   public StreamCheck(Network network) {
     network.addObserver((_, _, message) -> {
-      if (message instanceof Envelope(_, WriteRequest write) && write.batch().isSkip()) {
-        skippedLoads.add(new SkippedLoad(write.partition(), write.batch().version()));
+      if (message instanceof Envelope(_, SkipRequest skip)) {
+        skippedLoads.add(new SkippedLoad(skip.partition(), skip.version()));
       }
     });
   }

@@ -244,7 +244,7 @@ public final class ChangeProbe implements SideWorkload {
             chunkNumber,
             chunkNumber + 1,
             0,
-            0,
+            /* contentHash= */ chunkNumber,
             tableId,
             rowVersion,
             RowBlock.EMPTY));

@@ -1,0 +1,87 @@
+package io.batondb.core.partition.read;
+
+import io.batondb.core.common.Responder;
+import io.batondb.protocol.BatonException;
+import io.batondb.protocol.ErrorCode;
+import io.batondb.protocol.schema.RowRange;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
+
+/**
+ * Bounds the reads that all partitions of a server have accepted, by their memory and their delay.
+ */
+public final class ReadBudget {
+  /** What a read costs beyond its keys. */
+  private static final long READ_OVERHEAD_BYTES = 512;
+
+  private static final long MIN_CAPACITY_BYTES = 16 << 20;
+
+  /** Larger reads leave a quarter of the capacity to the others. */
+  private static final long MAX_SMALL_BYTES = 64 << 10;
+
+  private static final long MAX_DELAY_NANOS = Duration.ofSeconds(1).toNanos();
+
+  /** A few slow reads are no backlog. */
+  static final int MAX_DELAYED_COUNT = 64;
+
+  private final long capacityBytes;
+  private final StoreQueue lookups = new StoreQueue();
+  private final StoreQueue scans = new StoreQueue();
+  private long usedBytes;
+
+  public ReadBudget(long capacityBytes) {
+    this.capacityBytes = Math.max(MIN_CAPACITY_BYTES, capacityBytes);
+  }
+
+  /**
+   * Counts a read that holds {@code heldBytes} until the returned responder has sent its response.
+   *
+   * @throws BatonException OVERLOADED if it does not fit
+   */
+  Responder reserveRead(long heldBytes, Responder responder) {
+    if (usedBytes >= (heldBytes > MAX_SMALL_BYTES ? capacityBytes / 4 * 3 : capacityBytes)) {
+      throw new BatonException(
+          ErrorCode.OVERLOADED,
+          "the server's reads in progress take usedBytes=%d of capacityBytes=%d"
+              .formatted(usedBytes, capacityBytes));
+    }
+    usedBytes += READ_OVERHEAD_BYTES + heldBytes;
+    return responder.mapResponse(response -> {
+      usedBytes -= READ_OVERHEAD_BYTES + heldBytes;
+      return response;
+    });
+  }
+
+  /** Returns the queue in which the row store serves {@code range}. */
+  StoreQueue getQueue(RowRange range) {
+    return range.prefix() == null ? scans : lookups;
+  }
+
+  /** The reads that one thread pool of the row store has not answered. */
+  static final class StoreQueue {
+    private final SequencedMap<Long, Long> startNanosById = new LinkedHashMap<>();
+    private long nextId;
+
+    /** Returns the id for {@link #removeRead}, or throws OVERLOADED during a backlog. */
+    long addRead(long nowNanos) {
+      int delayedCount = 0;
+      for (long startNanos : startNanosById.values()) {
+        if (nowNanos - startNanos <= MAX_DELAY_NANOS) {
+          break;
+        }
+        if (++delayedCount == MAX_DELAYED_COUNT) {
+          throw new BatonException(
+              ErrorCode.OVERLOADED,
+              "the server's disk is over a second behind, with readCount=" + startNanosById.size());
+        }
+      }
+      startNanosById.put(nextId, nowNanos);
+      return nextId++;
+    }
+
+    void removeRead(long readId) {
+      startNanosById.remove(readId);
+    }
+  }
+}
