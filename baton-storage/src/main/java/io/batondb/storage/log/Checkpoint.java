@@ -19,7 +19,7 @@ record Checkpoint(long segmentNumber, Map<Integer, RecoveredLog> logs) {
 
   /** Returns the header of the first frame of {@code file}, which defines the segment's salt. */
   static Frame readHeader(LogFile file) throws IOException {
-    Frame frame = Frame.findHeader(file, 0);
+    Frame frame = Frame.findFirstHeader(file);
     if (frame == null || frame.kind() != Frame.Kind.CHECKPOINT) {
       throw new CorruptLogException(file.getPath(), 0, "no valid frame of kind=CHECKPOINT");
     }

@@ -6,6 +6,7 @@ import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.LongPredicate;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -36,10 +37,17 @@ record Frame(Kind kind, long offset, long salt, long sequence, int bodyBytes, in
     FOOTER
   }
 
+  /** Returns the header at the start of {@code file}, where no row value is ever stored. */
+  static @Nullable Frame findFirstHeader(LogFile file) throws IOException {
+    return findHeader(file, 0, _ -> true);
+  }
+
   /**
    * Returns the header at {@code offset}, with one flipped bit corrected, or null if there is none.
+   * A row value can imitate every field but the salt, so no other field counts before that matches.
    */
-  static @Nullable Frame findHeader(LogFile file, long offset) throws IOException {
+  private static @Nullable Frame findHeader(LogFile file, long offset, LongPredicate isExpectedSalt)
+      throws IOException {
     ByteBuffer header = ByteBuffer.allocate(HEADER_BYTES);
     file.read(header, offset);
     if (header.hasRemaining()) {
@@ -47,7 +55,9 @@ record Frame(Kind kind, long offset, long salt, long sequence, int bodyBytes, in
     }
     ByteBuffer fields = header.flip().slice(0, HEADER_CHECKSUM_OFFSET);
     int syndrome = header.getInt(HEADER_CHECKSUM_OFFSET) ^ computeChecksum(fields.duplicate());
-    if (!ChecksumSyndrome.correctBit(fields, syndrome) || header.getInt() != MAGIC) {
+    if (!ChecksumSyndrome.correctBit(fields, syndrome)
+        || header.getInt() != MAGIC
+        || !isExpectedSalt.test(header.getLong(SALT_OFFSET))) {
       return null;
     }
     short version = header.getShort();
@@ -70,8 +80,8 @@ record Frame(Kind kind, long offset, long salt, long sequence, int bodyBytes, in
   /** Returns the header at {@code offset} if it is intact and has {@code kind} and {@code salt}. */
   static @Nullable Frame findHeader(LogFile file, long offset, Kind kind, long salt)
       throws IOException {
-    Frame frame = offset < 0 ? null : findHeader(file, offset);
-    return frame != null && frame.kind == kind && frame.salt == salt ? frame : null;
+    Frame frame = offset < 0 ? null : findHeader(file, offset, found -> found == salt);
+    return frame != null && frame.kind == kind ? frame : null;
   }
 
   /**

@@ -167,6 +167,25 @@ class LogCorruptionTest {
     assertRecovers(ENTRY_COUNT, List.of(1L));
   }
 
+  /** A recycled segment keeps old row values, which can have any bytes. */
+  @Test
+  void staleBytesThatResembleAHeaderOfAnotherVersionAreIgnored() throws IOException {
+    directory.editFile(
+        segments.getLast(),
+        bytes -> {
+          var extended =
+              ByteBuffer.wrap(Arrays.copyOf(bytes, bytes.length + 3 * Frame.BLOCK_BYTES));
+          for (int offset = bytes.length; offset < extended.limit(); offset += Frame.BLOCK_BYTES) {
+            ByteBuffer header = extended.slice(offset, Frame.HEADER_BYTES);
+            new Frame(Frame.Kind.BATCH, offset, 7, 1, 0, 0).writeHeader(header);
+            header.putShort(4, (short) 99).putInt(32, Frame.computeChecksum(header.slice(0, 32)));
+          }
+          return extended.array();
+        });
+
+    assertRecovers(ENTRY_COUNT, List.of());
+  }
+
   @Test
   void unknownFormatVersionIsNotReportedAsCorruption() {
     directory.editFile(
