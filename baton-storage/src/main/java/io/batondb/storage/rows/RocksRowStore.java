@@ -109,6 +109,12 @@ public final class RocksRowStore implements RowStore, AutoCloseable {
     RocksRowStore store = null;
     try {
       files = new RowFiles(storeDirectory, settings);
+      if (IngestionRecovery.restoreFiles(storeDirectory, files)) {
+        // A compaction may already have failed on a file that was missing.
+        files.close();
+        files = null;
+        files = new RowFiles(storeDirectory, settings);
+      }
       storeDirectory.deleteStagingFiles();
       StoreMetadata recovered = files.recoverMetadata();
       List<Long> orphanIds = files.findOrphanSegments(recovered);

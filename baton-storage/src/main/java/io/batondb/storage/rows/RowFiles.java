@@ -307,7 +307,10 @@ final class RowFiles implements AutoCloseable {
     try {
       ingestFile(family.getHandle(), path);
     } catch (RocksDBException failure) {
-      Files.deleteIfExists(path);
+      // Any other failure ends the store, and its next open may need the file.
+      if (StoreDirectory.isDamage(failure)) {
+        Files.deleteIfExists(path);
+      }
       throw failure;
     } finally {
       family.getChangeLock().readLock().unlock();

@@ -5,7 +5,9 @@ import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.stream.Stream;
+import java.util.stream.StreamSupport;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.Status;
 
@@ -40,10 +42,14 @@ record StoreDirectory(Path path) {
    * belong to a running store.
    */
   void deleteStagingFiles() throws IOException {
+    for (Path file : listStagingFiles()) {
+      Files.delete(file);
+    }
+  }
+
+  List<Path> listStagingFiles() throws IOException {
     try (DirectoryStream<Path> stagingFiles = Files.newDirectoryStream(path, "flush-*.tmp")) {
-      for (Path file : stagingFiles) {
-        Files.delete(file);
-      }
+      return StreamSupport.stream(stagingFiles.spliterator(), false).toList();
     }
   }
 

@@ -1,8 +1,11 @@
 package io.batondb.storage.rows;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.batondb.storage.rows.table.TableWriter;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -50,6 +53,25 @@ final class RowFilesTest {
 
       assertThat(compaction).succeedsWithin(Duration.ZERO);
       assertThat(files.listFamilies()).isEmpty();
+    }
+  }
+
+  @Test
+  void ingestionThatFailsWithoutDamageKeepsItsStagingFile() throws Exception {
+    RocksLibrary.loadLibrary();
+    var storeDirectory = new StoreDirectory(directory);
+    try (var files = new RowFiles(storeDirectory, new RowStoreSettings(1 << 20, 8 << 20, 2, 2));
+        var file = files.createFile()) {
+      Family family = files.getOrCreateFamily(FamilyName.forPermanentRows(0));
+      // RocksDB cannot link the file to any of the next file numbers.
+      for (int fileNumber = 1; fileNumber < 100; fileNumber++) {
+        Files.createFile(directory.resolve("%06d.sst".formatted(fileNumber)));
+      }
+      file.addDelete(new byte[TableWriter.PREFIX_BYTES]);
+
+      assertThatThrownBy(() -> files.ingestFile(family, file)).isInstanceOf(RocksDBException.class);
+
+      assertThat(storeDirectory.getStagingFile(0)).exists();
     }
   }
 

@@ -104,6 +104,10 @@ final class RowStoreRecoveryTest {
   }
 
   private Path createStoreWithRows() throws IOException {
+    return createStoreWithRows(directory);
+  }
+
+  private static Path createStoreWithRows(Path directory) throws IOException {
     try (var driver = new StoreDriver(directory, 4 << 20)) {
       driver.getStore().write(0, createRows(1, 0, 1000, 500));
       driver.checkpointStates(Map.of(0, new byte[1]));
@@ -195,6 +199,40 @@ final class RowStoreRecoveryTest {
       assertThat(directory).isDirectoryNotContaining("glob:**.tmp");
       assertThat(driver.readPage(0, createLookup(1, 1000, false)).rows().rowCount())
           .isEqualTo(1000);
+    }
+  }
+
+  /** A failed sync of the MANIFEST leaves the file's record, and only its staging link. */
+  @Test
+  void openRestoresEachFileThatAFailedIngestionHasDeleted() throws IOException {
+    createStoreWithRows();
+    Path stagingFile = new StoreDirectory(directory).getStagingFile(5);
+    String[] names = directory.toFile().list((_, name) -> name.endsWith(".sst"));
+    assertThat(names).as("files of rows and of metadata").hasSizeGreaterThan(1);
+
+    for (String name : names) {
+      Files.move(directory.resolve(name), stagingFile);
+      Files.write(
+          new StoreDirectory(directory).getStagingFile(4), new byte[(int) Files.size(stagingFile)]);
+      try (var driver = new StoreDriver(directory, BUFFER_BYTES)) {
+        assertThat(driver.getStore().getRecoveredState(0)).hasSize(1);
+        assertThat(driver.readPage(0, createLookup(1, 1000, false)).rows().rowCount())
+            .isEqualTo(1000);
+        assertThat(directory).isDirectoryNotContaining("glob:**.tmp");
+      }
+    }
+  }
+
+  @Test
+  void similarStagingFileDoesNotHideALostFile(@TempDir Path otherDirectory) throws IOException {
+    Path table = createStoreWithRows();
+    Path similarTable = createStoreWithRows(otherDirectory);
+    assertThat(similarTable).hasSize(Files.size(table));
+    Files.delete(table);
+    Files.move(similarTable, new StoreDirectory(directory).getStagingFile(5));
+
+    try (var driver = new StoreDriver(directory, BUFFER_BYTES)) {
+      assertThat(driver.findPage(0, SCAN)).isEmpty();
     }
   }
 
