@@ -52,7 +52,7 @@ public final class StreamTail {
   private final long installCount;
 
   /** The last sequence of each producer that has batches which are appended and not yet applied. */
-  private final Map<ProducerId, Long> pendingSequences = new HashMap<>();
+  private final Map<ProducerId, PendingSequence> pendingSequences = new HashMap<>();
 
   private final Deque<ClosedRecord> closedRecords = new ArrayDeque<>();
   private List<Batch> openBatches = new ArrayList<>();
@@ -77,6 +77,9 @@ public final class StreamTail {
   private long repairPosition;
 
   private @Nullable Consumer<Batch> batchObserver;
+
+  /** A producer's last batch, which ends at {@code position} and has {@code timeMillis}. */
+  private record PendingSequence(long sequence, long position, long timeMillis) {}
 
   private static final class ClosedRecord {
     final Supplier<StreamRecord> encoder;
@@ -179,9 +182,10 @@ public final class StreamTail {
    * Returns the last appended sequence of {@code producer}, as of the last {@link #advanceTime}.
    */
   public long getSequence(ProducerId producer) {
-    Long pending = pendingSequences.get(producer);
-    if (pending != null) {
-      return pending;
+    PendingSequence pending = pendingSequences.get(producer);
+    // The answer must equal that of the cursors when the next batch is applied.
+    if (pending != null && pending.position() > log.getHead().position()) {
+      return Cursor.isExpired(producer, pending.timeMillis(), timeMillis) ? 0 : pending.sequence();
     }
     CursorTable cursors = log.getState().getCursors();
     Cursor cursor =
@@ -215,7 +219,8 @@ public final class StreamTail {
     openBytes += batch.getEncodedSize();
     position += batch.getPositionCount();
     clock = Math.max(clock, batch.version());
-    pendingSequences.put(batch.producer(), batch.sequence());
+    pendingSequences.put(
+        batch.producer(), new PendingSequence(batch.sequence(), position, timeMillis));
     if (batchObserver != null) {
       batchObserver.accept(batch);
     }
@@ -236,7 +241,8 @@ public final class StreamTail {
 
   /** Frees the memory of {@code batch}, which has been applied. */
   public void forgetBatch(Batch batch) {
-    pendingSequences.remove(batch.producer(), batch.sequence());
+    pendingSequences.computeIfPresent(
+        batch.producer(), (_, pending) -> pending.sequence() == batch.sequence() ? null : pending);
   }
 
   /**
@@ -349,11 +355,8 @@ public final class StreamTail {
   public void appendHorizon(List<HorizonChange> changes, CursorRelease release) {
     seal();
     proposeRecords(List.of(StreamRecord.encodeHorizon(head, advanceTime(), changes, release)));
-    // A batch that is applied but not acknowledged yet must not outlive its released cursor.
-    CursorTable cursors = log.getState().getCursors();
-    pendingSequences
-        .entrySet()
-        .removeIf(entry -> cursors.getSequence(entry.getKey(), timeMillis) == entry.getValue());
+    // A batch that is applied but never acknowledged must not keep its cursor from a release.
+    pendingSequences.values().removeIf(pending -> pending.position() <= log.getHead().position());
     cursorRelease = release;
     horizonChanges = changes;
     horizonPosition = position;

@@ -40,6 +40,14 @@ public record Cursor(
         : history.contentHashes()[0];
   }
 
+  /**
+   * Returns whether a cursor that was used at {@code usedAtMillis} is gone at {@code timeMillis}.
+   */
+  public static boolean isExpired(ProducerId producer, long usedAtMillis, long timeMillis) {
+    return timeMillis - computeIdleSinceMillis(producer.kind(), producer.high(), usedAtMillis)
+        > producer.kind().getRetentionMillis();
+  }
+
   long getIdleSinceMillis() {
     return computeIdleSinceMillis(producer.kind(), producer.high(), usedAtMillis);
   }

@@ -239,7 +239,8 @@ public final class CursorTable {
     ProducerId producer = batch.producer();
     int slot = unpackCursor(producer);
     long cursor = getSequence(slot, timeMillis);
-    if (!isNextBatch(batch, cursor)) {
+    // The streams of earlier releases can have a batch that continues an expired cursor.
+    if (cursor != 0 && !isNextBatch(batch, cursor)) {
       throw new IllegalStateException(
           "previous=%d, sequence=%d at position=%d does not continue cursor=%d of %s"
               .formatted(batch.previous(), batch.sequence(), position, cursor, producer));
@@ -321,7 +322,7 @@ public final class CursorTable {
   }
 
   private static boolean isExpired(Cursor cursor, long timeMillis) {
-    return timeMillis - cursor.getIdleSinceMillis() > cursor.producer().kind().getRetentionMillis();
+    return Cursor.isExpired(cursor.producer(), cursor.usedAtMillis(), timeMillis);
   }
 
   /** Adds the blocks to {@code parts}, and writes what belongs to them. */

@@ -1,6 +1,7 @@
 package io.batondb.core.partition.stream;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.batondb.protocol.Limits;
 import io.batondb.protocol.Receipt;
@@ -59,6 +60,20 @@ class CursorTableTest {
             .isEqualTo(receipts.get(sequence));
       }
     }
+  }
+
+  @Test
+  void storedBatchMayContinueAnExpiredCursorButNotSkipALiveOne() {
+    ProducerId producer = ProducerId.forClient(TIME_MILLIS, new SplittableRandom(1));
+    long laterMillis = TIME_MILLIS + 2 * producer.kind().getRetentionMillis();
+    var table = new CursorTable();
+    table.advance(createBatch(producer, 0, 1, 0), 1, 1, TIME_MILLIS);
+
+    table.advance(createBatch(producer, 1, 2, 0), 1, 2, laterMillis);
+
+    assertThat(table.getSequence(producer, laterMillis)).isEqualTo(2);
+    assertThatThrownBy(() -> table.advance(createBatch(producer, 3, 4, 0), 1, 3, laterMillis))
+        .hasMessageContaining("does not continue cursor=2");
   }
 
   @Test
