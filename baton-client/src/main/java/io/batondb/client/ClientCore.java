@@ -97,7 +97,9 @@ public final class ClientCore {
 
   public CompletableFuture<List<WriteResult>> putAll(
       String table, List<? extends Map<String, ?>> rows) {
-    return Futures.collectResults(writeRows(table, rows, TableHandle::encodePut));
+    long deadlineNanos = router.computeDeadline(timeout);
+    return Futures.collectResults(writeRows(table, rows, TableHandle::encodePut))
+        .thenCompose(results -> losses.rejectLostReceipts(results, deadlineNanos));
   }
 
   /** Writes mutations that the caller has encoded, and returns a future for each. */

@@ -3,12 +3,12 @@ package io.batondb.client;
 import io.batondb.producer.Destination;
 import io.batondb.producer.Router;
 import io.batondb.protocol.BatonException;
+import io.batondb.protocol.OutcomeUnknownException;
 import io.batondb.protocol.Receipt;
 import io.batondb.protocol.cluster.LossReport;
 import io.batondb.protocol.cluster.LossStatus;
 import io.batondb.protocol.cluster.PairView;
 import io.batondb.protocol.cluster.RoleRecord;
-import io.batondb.protocol.cluster.Transition;
 import io.batondb.protocol.message.AdminRequest;
 import io.batondb.protocol.message.Consistency;
 import io.batondb.protocol.message.CursorRequest;
@@ -56,6 +56,45 @@ final class LossTracker {
     return result;
   }
 
+  /**
+   * Replaces each receipt of {@code results} that a report covers with an error. The listeners may
+   * have had that report already, before the application could keep the receipt. Sending the row
+   * again could overwrite a later write of the caller.
+   */
+  CompletableFuture<List<WriteResult>> rejectLostReceipts(
+      List<WriteResult> results, long deadlineNanos) {
+    long lossEpoch = router.getView() == null ? 0 : getRoles().getLastLossEpoch();
+    if (results.stream().noneMatch(result -> precedesEpoch(result, lossEpoch))) {
+      return CompletableFuture.completedFuture(results);
+    }
+    var rejection =
+        new WriteResult(
+            null,
+            new OutcomeUnknownException(
+                "the row was acknowledged before the loss at epoch=%d, and may be lost; write it again"
+                    .formatted(lossEpoch)));
+    return fetchReports(deadlineNanos)
+        .handle((reports, failure) ->
+            results.stream()
+                .map(result ->
+                    precedesEpoch(result, lossEpoch)
+                            && (failure != null
+                                || getLossStatus(reports, result.getReceiptOrThrow())
+                                    != LossStatus.NOT_LOST)
+                        ? rejection
+                        : result)
+                .toList())
+        .thenCompose(checked ->
+            getRoles().getLastLossEpoch() == lossEpoch
+                ? CompletableFuture.completedFuture(checked)
+                : rejectLostReceipts(checked, deadlineNanos));
+  }
+
+  private static boolean precedesEpoch(WriteResult result, long epoch) {
+    Receipt receipt = result.receipt();
+    return receipt != null && receipt.epoch() < epoch;
+  }
+
   /** Throws NOT_FOUND if only a retired report could tell. */
   static boolean isLost(List<LossReport> reports, Receipt receipt) {
     return reports.stream()
@@ -80,8 +119,8 @@ final class LossTracker {
    */
   private static List<Long> listLossEpochs(RoleRecord roles) {
     List<Long> epochs = listStoredEpochs(roles);
-    if (roles.hasTransition(Transition.Kind.FAILOVER) && roles.getActive() != null) {
-      epochs.add(roles.epoch());
+    if (roles.getLastLossEpoch() > 0 && !epochs.contains(roles.getLastLossEpoch())) {
+      epochs.add(roles.getLastLossEpoch());
     }
     return epochs;
   }

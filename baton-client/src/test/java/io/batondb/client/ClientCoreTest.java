@@ -3,17 +3,23 @@ package io.batondb.client;
 import static io.batondb.client.ClientFixture.createRow;
 import static io.batondb.client.FakePair.TABLE;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.batondb.protocol.ErrorCode;
+import io.batondb.protocol.Json;
 import io.batondb.protocol.Limits;
 import io.batondb.protocol.Receipt;
+import io.batondb.protocol.cluster.LossReport;
+import io.batondb.protocol.cluster.RoleRecord;
 import io.batondb.protocol.message.AdminRequest;
 import io.batondb.protocol.message.WriteRequest;
+import io.batondb.protocol.schema.Catalog;
 import io.batondb.protocol.schema.Column;
 import io.batondb.protocol.schema.ColumnType;
 import io.batondb.protocol.schema.Table;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -190,5 +196,33 @@ class ClientCoreTest {
     fixture.awaitResult(core.createTable("other", FakePair.SCHEMA));
     fixture.scheduler.runFor(Duration.ofSeconds(1));
     assertThat(changes).containsExactly("1 east", "1 null", "2 west");
+  }
+
+  @Test
+  void decodedDocumentsThatApplicationsReceiveAreUnmodifiable() {
+    FakePair pair = ClientFixture.createConnected(1, null).pair;
+    pair.failOver();
+    Catalog catalog = Json.decode(Json.encode(pair.catalog), Catalog.class);
+    RoleRecord roles =
+        Json.decode(
+            Json.encode(
+                pair.roles.withGrantors(List.of(new RoleRecord.Grantors("east", List.of(1))))),
+            RoleRecord.class);
+    LossReport report = Json.decode(Json.encode(pair.lossReport), LossReport.class);
+
+    for (Collection<?> collection :
+        List.of(
+            catalog.tables(),
+            catalog.getTable(FakePair.TABLE).schema().columns(),
+            catalog.getTable(FakePair.TABLE).schema().sortKey(),
+            roles.roles().keySet(),
+            roles.lossEpochs(),
+            roles.grantors().get(0).serverIds(),
+            roles.grantors(),
+            report.partitions(),
+            report.counts(),
+            report.openLoads())) {
+      assertThatThrownBy(collection::clear).isInstanceOf(UnsupportedOperationException.class);
+    }
   }
 }

@@ -42,6 +42,7 @@ final class FakeConnection implements Connection {
     long nowNanos = scheduler.getNanoTime();
     upstreamIdleNanos =
         Math.max(upstreamIdleNanos, nowNanos) + byteCount * 1_000_000_000L / server.bytesPerSecond;
+    server.maxQueuedBytes = Math.max(server.maxQueuedBytes, getQueuedBytes());
     deliverLater(
         upstream,
         server.oneWayDelay.plusNanos(upstreamIdleNanos - nowNanos),
@@ -71,7 +72,8 @@ final class FakeConnection implements Connection {
 
   @Override
   public long getQueuedBytes() {
-    return 0;
+    long queuedNanos = Math.max(0, upstreamIdleNanos - scheduler.getNanoTime());
+    return (long) (queuedNanos / 1e9 * server.bytesPerSecond);
   }
 
   @Override

@@ -1,6 +1,8 @@
 package io.batondb.client;
 
 import io.batondb.protocol.ErrorCode;
+import io.batondb.protocol.Json;
+import io.batondb.protocol.cluster.LossReport;
 import io.batondb.protocol.cluster.Role;
 import io.batondb.protocol.cluster.RoleRecord;
 import io.batondb.protocol.cluster.ServerInfo;
@@ -57,6 +59,7 @@ final class FakePair implements Transport {
   Topology topology;
   RoleRecord roles;
   Catalog catalog;
+  LossReport lossReport;
   Duration clockOffset = Duration.ZERO;
 
   /** The probability of a random retryable error. If positive, responses are reordered too. */
@@ -134,6 +137,33 @@ final class FakePair implements Transport {
 
   void activateCluster(String cluster) {
     changeRoles(roles.epoch() + 1, createRoles(cluster, Role.ACTIVE));
+  }
+
+  /** Promotes west without the rows of {@code lostPartitions}. East does not learn of it. */
+  void failOver(Integer... lostPartitions) {
+    Stream.of(lostPartitions).map(partitions::get).forEach(FakePartition::clear);
+    long epoch = roles.epoch() + 1;
+    List<LossReport.Range> cuts =
+        partitions.stream()
+            .map(partition -> Map.of("cutPosition", partition.stream.size()))
+            .map(fields -> Json.MAPPER.convertValue(fields, LossReport.Range.class))
+            .toList();
+    lossReport = new LossReport(epoch, "east", false, null, null, cuts, List.of(), List.of());
+    roles =
+        new RoleRecord(
+            roles.pairId(),
+            roles.pairName(),
+            roles.version() + 1,
+            epoch,
+            createRoles("west", Role.ACTIVE),
+            null,
+            null,
+            null,
+            List.of(epoch),
+            List.of(),
+            0,
+            0);
+    servers.subList(3, 6).forEach(server -> server.learnRoles(roles));
   }
 
   private void changeRoles(long epoch, SortedMap<String, Role> next) {

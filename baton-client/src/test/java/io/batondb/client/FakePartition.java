@@ -52,6 +52,13 @@ final class FakePartition {
     cursors.values().forEach(cursor -> cursor.sequence = sequence);
   }
 
+  void clear() {
+    stream.clear();
+    batches.clear();
+    cursors.clear();
+    tables.clear();
+  }
+
   Message applyBatch(Batch batch, long epoch, long nowMillis) {
     long expiryMillis = nowMillis - CURSOR_LIFETIME.toMillis();
     boolean isClient = batch.producer().kind() == ProducerId.Kind.CLIENT;

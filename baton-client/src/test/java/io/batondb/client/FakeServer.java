@@ -1,6 +1,7 @@
 package io.batondb.client;
 
 import io.batondb.protocol.ErrorCode;
+import io.batondb.protocol.Json;
 import io.batondb.protocol.Message;
 import io.batondb.protocol.cluster.FailoverPolicy;
 import io.batondb.protocol.cluster.PairStatus;
@@ -9,6 +10,8 @@ import io.batondb.protocol.cluster.RoleRecord;
 import io.batondb.protocol.cluster.ServerInfo;
 import io.batondb.protocol.message.AdminRequest;
 import io.batondb.protocol.message.Consistency;
+import io.batondb.protocol.message.CursorRequest;
+import io.batondb.protocol.message.CursorResponse;
 import io.batondb.protocol.message.Envelope;
 import io.batondb.protocol.message.Failure;
 import io.batondb.protocol.message.Ping;
@@ -20,6 +23,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Map;
 import java.util.TreeMap;
 
 /** A server that follows the protocol's rules, with switches for faults. */
@@ -39,6 +43,10 @@ final class FakeServer {
   long bytesPerSecond = Long.MAX_VALUE;
   int connectCount;
   int messageCount;
+  long maxQueuedBytes;
+
+  /** How many of the next responses are not sent. */
+  int droppedResponseCount;
 
   /** If set, the server keeps its old role record. */
   boolean ignoresRoleChanges;
@@ -126,6 +134,10 @@ final class FakeServer {
   }
 
   private void sendResponse(FakeConnection connection, long requestId, Message body) {
+    if (droppedResponseCount > 0) {
+      droppedResponseCount--;
+      return;
+    }
     pair.scheduler.schedule(
         pair.drawResponseDelay(), () -> connection.sendToClient(new Envelope(requestId, body)));
   }
@@ -165,6 +177,10 @@ final class FakeServer {
       response = respondToWrite(write);
     } else if (request instanceof ReadRequest read) {
       response = respondToRead(read);
+    } else if (request instanceof CursorRequest) {
+      response = Json.MAPPER.convertValue(Map.of(), CursorResponse.class);
+    } else if (request instanceof AdminRequest.GetLossReport) {
+      response = pair.lossReport;
     } else if (request instanceof AdminRequest.GetStatus) {
       response =
           new AdminRequest.StatusResponse(

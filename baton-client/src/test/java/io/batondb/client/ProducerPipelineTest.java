@@ -15,6 +15,7 @@ import io.batondb.protocol.schema.RowBlock;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -193,5 +194,53 @@ class ProducerPipelineTest {
     assertThat(fixture.awaitFailure(futureEpoch).getCode()).isEqualTo(ErrorCode.UNAVAILABLE);
     assertThat(fixture.awaitResult(anyEpoch).epoch()).isEqualTo(2);
     assertThat(fixture.getStoredValues(0)).containsExactly(3L);
+  }
+
+  @Test
+  void firstWriteAfterAnIdleHourSurvivesALostResponse() {
+    fixture.awaitResult(fixture.putValue(1));
+    fixture.scheduler.runFor(FakePartition.CURSOR_LIFETIME.plusMinutes(1));
+
+    CompletableFuture<Receipt> write = fixture.putValue(2);
+    fixture.pair.getServer(1).closeConnections();
+
+    fixture.awaitResult(write);
+    assertThat(fixture.getStoredValues(0)).containsExactly(1L, 2L);
+  }
+
+  @Test
+  void expiredBatchesBehindAFullWindowFailAtTheirDeadline() {
+    fixture.awaitResult(fixture.core.createTable("latest", FakePair.SCHEMA));
+    fixture.pair.servers.forEach(server -> server.setPaused(true));
+    // Rows of alternating tables share no batch.
+    List<CompletableFuture<Receipt>> writes =
+        IntStream.range(0, 10_000)
+            .mapToObj(index ->
+                fixture.core.put(
+                    index % 2 == 0 ? FakePair.TABLE : "latest",
+                    ClientFixture.createRow("a", 1, index)))
+            .toList();
+
+    assertThat(fixture.scheduler.runUntil(writes.get(writes.size() - 1)::isDone))
+        .isLessThan(ClientFixture.TIMEOUT.plusMillis(100));
+  }
+
+  @Test
+  void windowsOfManyPartitionsDoNotOverfillOneConnection() {
+    fixture = ClientFixture.createConnected(64, null);
+    FakeServer leader = fixture.pair.getServer(1);
+    IntStream.range(0, 64).forEach(partition -> fixture.pair.electLeader(leader, partition));
+    fixture.scheduler.runFor(Duration.ofSeconds(1));
+    leader.bytesPerSecond = 100 << 20;
+    var image = new byte[512 << 10];
+    List<Map<String, Object>> rows =
+        IntStream.range(0, 128)
+            .mapToObj(
+                index -> Map.<String, Object>of("parcel", "p" + index, "step", 1, "image", image))
+            .toList();
+
+    assertThat(fixture.awaitResult(fixture.core.putAll(FakePair.TABLE, rows)))
+        .allMatch(result -> result.receipt() != null);
+    assertThat(leader.maxQueuedBytes).isLessThan(40 << 20);
   }
 }

@@ -33,6 +33,9 @@ final class InFlightWrite extends HedgedRequest {
   /** The acknowledgement, kept until all earlier writes have left the window. */
   @Nullable WriteResponse response;
 
+  /** The epoch of the attempt that {@link #response} answers. */
+  long responseEpoch;
+
   // The state of the WriteTracer is inline, so that a fast write needs no further object.
   List<StageTime> endedWaits = List.of();
   @Nullable WriteStage waitStage;

@@ -49,6 +49,14 @@ public final class ProducerPipeline {
   private long knownCursor;
   private long obsoleteSequence;
   private long attemptCount;
+  private long lastExpiryNanos = Long.MIN_VALUE;
+  private boolean expiryScheduled;
+
+  /** The wall time at which the window of a client last ceased to be empty. */
+  private long lastUsedMillis;
+
+  /** The difference between the ids that the partition issues and the wall time. */
+  private long idOffsetMillis;
 
   /**
    * Whether a role change can make a write fail. Otherwise no role needs to be checked per write.
@@ -76,6 +84,7 @@ public final class ProducerPipeline {
     this.producer = producer;
     this.maxBytes = maxBytes;
     this.onGap = onGap;
+    lastUsedMillis = router.getScheduler().getWallMillis();
     backoff = Backoff.forRequests(router.getScheduler());
   }
 
@@ -144,6 +153,9 @@ public final class ProducerPipeline {
     if (onGap != null) {
       throw new IllegalStateException("producer=%s must supply its sequences".formatted(producer));
     }
+    if (window.isEmpty()) {
+      replaceIdleProducer();
+    }
     addWrite(new InFlightWrite(0, lastSequence + 1, write, deadlineNanos, onResponse, onFailure));
   }
 
@@ -191,6 +203,8 @@ public final class ProducerPipeline {
     router.getOperations().add(operation, pending.deadlineNanos);
     if (findRefusal(pending) != null) {
       router.getScheduler().execute(this::advanceWindow);
+    } else if (pending.deadlineNanos <= lastExpiryNanos) {
+      scheduleExpiry();
     } else {
       sendWrites();
     }
@@ -243,10 +257,31 @@ public final class ProducerPipeline {
 
   private void deliverAcknowledgements() {
     while (!window.isEmpty() && window.get(0).response != null) {
+      if (isAcknowledgedBeforeLoss(window.get(0))) {
+        window.stream().filter(this::isAcknowledgedBeforeLoss).forEach(this::discardResponse);
+        return;
+      }
       InFlightWrite head = removeWrite(0);
       knownCursor = head.sequence;
       runCallback(head, head.onResponse, Objects.requireNonNull(head.response));
     }
+  }
+
+  private boolean isAcknowledgedBeforeLoss(InFlightWrite pending) {
+    return pending.response != null
+        && pending.responseEpoch
+            < Objects.requireNonNull(router.getView()).roles().getLastLossEpoch();
+  }
+
+  /**
+   * Lets the current Active answer {@code pending} again. If it has lost the write, that write
+   * would otherwise precede those that are resent before it, and follow the report of its own loss.
+   */
+  private void discardResponse(InFlightWrite pending) {
+    pending.response = null;
+    pending.indeterminate = true;
+    pending.currentAttemptId = 0;
+    router.getOperations().add(operation, pending.deadlineNanos);
   }
 
   private <T> void runCallback(InFlightWrite pending, Consumer<? super T> callback, T result) {
@@ -293,10 +328,17 @@ public final class ProducerPipeline {
       InFlightWrite pending = window.get(index);
       if (pending.currentAttemptId == 0 && pending.response == null) {
         long nowNanos = router.getScheduler().getNanoTime();
-        if (findRefusal(pending) != null
-            || !pending.write.allowsEpoch(next.writeEpoch())
-            || pending.deadlineNanos <= nowNanos) {
-          return; // It is about to fail, and the writes behind it must not be linked to it.
+        // The writes behind one that is about to fail must not be linked to it.
+        if (pending.deadlineNanos <= nowNanos) {
+          scheduleExpiry();
+          return;
+        }
+        if (findRefusal(pending) != null || !pending.write.allowsEpoch(next.writeEpoch())) {
+          return;
+        }
+        if (next.connection().isCongested()) {
+          backoff.scheduleRetry(this::advanceWindow);
+          return;
         }
         if (tracer != null) {
           tracer.recordAttempt(pending, next, nowNanos);
@@ -320,6 +362,19 @@ public final class ProducerPipeline {
         && current.connection().isResponsive()
         && window.stream()
             .anyMatch(pending -> pending.currentAttemptId != 0 && pending.response == null);
+  }
+
+  /** The periodic scan would fail a backlog of expired writes more slowly than new ones arrive. */
+  private void scheduleExpiry() {
+    if (!expiryScheduled) {
+      expiryScheduled = true;
+      router
+          .getScheduler()
+          .execute(() -> {
+            expiryScheduled = false;
+            operation.expire(router.getScheduler().getNanoTime());
+          });
+    }
   }
 
   private @Nullable Route findRoute() {
@@ -373,6 +428,7 @@ public final class ProducerPipeline {
       }
     } else {
       pending.response = (WriteResponse) response;
+      pending.responseEpoch = attempt.route().writeEpoch();
       if (pending.currentAttemptId == attempt.id()) {
         pending.recordLatency(router);
       } else {
@@ -419,9 +475,19 @@ public final class ProducerPipeline {
     }
   }
 
+  /** Under an expired id, one unanswered attempt would leave the outcome of a write unknown. */
+  private void replaceIdleProducer() {
+    long nowMillis = router.getScheduler().getWallMillis();
+    if (nowMillis - lastUsedMillis > producer.kind().getRetentionMillis() / 2) {
+      replaceProducer(nowMillis + idOffsetMillis);
+    }
+    lastUsedMillis = nowMillis;
+  }
+
   /** The head is certainly not stored under the old id, so neither is any write linked to it. */
   private void replaceProducer(long partitionMillis) {
     producer = ProducerId.forClient(partitionMillis, router.getScheduler().getRandom());
+    idOffsetMillis = partitionMillis - router.getScheduler().getWallMillis();
     knownCursor = 0;
     window.replaceAll(InFlightWrite::copyWithoutAttempts);
   }
@@ -479,6 +545,7 @@ public final class ProducerPipeline {
 
     @Override
     public void expire(long nowNanos) {
+      lastExpiryNanos = nowNanos;
       failWrites(pending ->
           pending.deadlineNanos <= nowNanos ? router.createTimeoutException(lastFailure) : null);
       sendWrites();

@@ -46,6 +46,7 @@ final class ServerConnection implements ConnectionListener {
   private static final long MIN_DIAL_INTERVAL_NANOS = Duration.ofMillis(200).toNanos();
   private static final long OVERLOAD_RETRY_INTERVAL_NANOS = Duration.ofMillis(50).toNanos();
   private static final long MAX_OVERLOAD_DELAY_NANOS = Duration.ofSeconds(1).toNanos();
+  private static final long MAX_QUEUED_WRITE_BYTES = 32 << 20;
   private static final Ping PING = new Ping();
 
   /** The owner of the connection. */
@@ -113,6 +114,11 @@ final class ServerConnection implements ConnectionListener {
   /** Returns whether a hedge has overtaken this connection, which has been silent ever since. */
   boolean isBypassed() {
     return bypassed;
+  }
+
+  /** Returns whether writes must wait, so that the transport does not close the connection. */
+  boolean isCongested() {
+    return connection != null && connection.getQueuedBytes() > MAX_QUEUED_WRITE_BYTES;
   }
 
   long getMessageCount() {

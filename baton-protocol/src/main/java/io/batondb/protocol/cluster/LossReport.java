@@ -7,6 +7,7 @@ import io.batondb.protocol.ErrorCode;
 import io.batondb.protocol.Limits;
 import io.batondb.protocol.Message;
 import io.batondb.protocol.Receipt;
+import io.batondb.protocol.Unmodifiable;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -36,6 +37,12 @@ public record LossReport(
     List<Count> counts,
     List<String> openLoads)
     implements Message {
+  public LossReport {
+    partitions = Unmodifiable.copyList(partitions);
+    counts = Unmodifiable.copyList(counts);
+    openLoads = Unmodifiable.copyList(openLoads);
+  }
+
   /** Keeps a report within the role store's limit, however many loads were abandoned. */
   public static final int MAX_OPEN_LOAD_COUNT = 10_000;
 

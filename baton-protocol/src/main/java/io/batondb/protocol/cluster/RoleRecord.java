@@ -1,6 +1,8 @@
 package io.batondb.protocol.cluster;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import io.batondb.protocol.PairDocument;
+import io.batondb.protocol.Unmodifiable;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -38,6 +40,11 @@ public record RoleRecord(
     long recoveryVersion,
     long retiredLossEpoch)
     implements PairDocument {
+  public RoleRecord {
+    roles = Unmodifiable.copyMap(roles);
+    lossEpochs = Unmodifiable.copyList(lossEpochs);
+    grantors = Unmodifiable.copyList(grantors);
+  }
 
   /** Creates a record with no history and no grantors. */
   public RoleRecord(
@@ -73,7 +80,11 @@ public record RoleRecord(
    * A few servers of {@code cluster}, a majority of which can, instead of the role store, renew a
    * lease.
    */
-  public record Grantors(String cluster, List<Integer> serverIds) {}
+  public record Grantors(String cluster, List<Integer> serverIds) {
+    public Grantors {
+      serverIds = Unmodifiable.copyList(serverIds);
+    }
+  }
 
   public Role getRole(String cluster) {
     return Objects.requireNonNull(roles.get(cluster), cluster);
@@ -115,6 +126,15 @@ public record RoleRecord(
     return abandonment != null
         && streamEpoch <= abandonment.epoch()
         && abandonment.cluster().equals(cluster);
+  }
+
+  /** Returns the latest epoch that began with a loss, also before its report is stored, or 0. */
+  @JsonIgnore
+  public long getLastLossEpoch() {
+    if (hasTransition(Transition.Kind.FAILOVER) && getActive() != null) {
+      return epoch;
+    }
+    return lossEpochs.isEmpty() ? retiredLossEpoch : lossEpochs.get(lossEpochs.size() - 1);
   }
 
   /** Returns the epoch of the loss report of {@link #abandonment}, or null if there is none yet. */

@@ -4,6 +4,7 @@ import io.batondb.protocol.BatonException;
 import io.batondb.protocol.Diagnostics;
 import io.batondb.protocol.ErrorCode;
 import io.batondb.protocol.PairDocument;
+import io.batondb.protocol.Unmodifiable;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +16,10 @@ import org.jspecify.annotations.Nullable;
  */
 public record Catalog(String pairId, long version, int nextTableId, List<Table> tables)
     implements PairDocument {
+  public Catalog {
+    tables = Unmodifiable.copyList(tables);
+  }
+
   public @Nullable Table findTable(String name) {
     return tables.stream().filter(table -> table.name().equals(name)).findFirst().orElse(null);
   }

@@ -2,6 +2,7 @@ package io.batondb.protocol.schema;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.batondb.protocol.DurationFormat;
+import io.batondb.protocol.Unmodifiable;
 import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +26,11 @@ public record TableSchema(
         @JsonDeserialize(converter = DurationFormat.FromText.class)
         @Nullable Duration ttl,
     @Nullable String ttlColumn) {
+  public TableSchema {
+    columns = Unmodifiable.copyList(columns);
+    sortKey = Unmodifiable.copyList(sortKey);
+  }
+
   /** Creates a schema whose rows never expire. */
   public TableSchema(List<Column> columns, String partitionKey, List<String> sortKey) {
     this(columns, partitionKey, sortKey, null, null);
