@@ -9,6 +9,8 @@
 **Fix.** `DescriptorBudget` keeps an eighth of the process's descriptors, and at least 256, from clients of both ports. Other sockets, which may be a
 server's, can use half of that.
 
+**What failed.** The first version read the limit once. The tester lowers it on a running server, which still halted.
+
 **Cost.** A server with a low limit serves up to an eighth fewer connections.
 
 **Test.** `DescriptorBudgetTest`.

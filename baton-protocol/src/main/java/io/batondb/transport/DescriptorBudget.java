@@ -26,31 +26,33 @@ public final class DescriptorBudget extends ChannelInboundHandlerAdapter {
   /** Counting the open descriptors takes time in proportion to their number. */
   private static final long SAMPLE_INTERVAL_NANOS = 1_000_000_000;
 
-  private final long maxCount;
-  private final long reservedCount;
+  private final LongSupplier getMaxCount;
   private final LongSupplier countOpenDescriptors;
   private long socketCount;
   private long otherCount;
   private long nextSampleNanos = System.nanoTime();
 
-  DescriptorBudget(long maxCount, LongSupplier countOpenDescriptors) {
-    this.maxCount = maxCount;
+  /** {@code getMaxCount} is called for each socket, because the limit can change at run time. */
+  DescriptorBudget(LongSupplier getMaxCount, LongSupplier countOpenDescriptors) {
+    this.getMaxCount = getMaxCount;
     this.countOpenDescriptors = countOpenDescriptors;
-    reservedCount =
-        Math.max(Math.min(MIN_RESERVED_COUNT, maxCount / 4), maxCount / RESERVE_DIVISOR);
   }
 
   private static DescriptorBudget forProcess(UnixOperatingSystemMXBean system) {
     return new DescriptorBudget(
-        system.getMaxFileDescriptorCount(), system::getOpenFileDescriptorCount);
+        system::getMaxFileDescriptorCount, system::getOpenFileDescriptorCount);
   }
 
   /** Returns why an accepted socket must not serve a client, or null. */
   public @Nullable String findClientRefusal() {
-    return findRefusal(reservedCount);
+    return findRefusal(/* client= */ true);
   }
 
-  private synchronized @Nullable String findRefusal(long minFreeCount) {
+  private synchronized @Nullable String findRefusal(boolean client) {
+    long maxCount = getMaxCount.getAsLong();
+    long reservedCount =
+        Math.max(Math.min(MIN_RESERVED_COUNT, maxCount / 4), maxCount / RESERVE_DIVISOR);
+    long minFreeCount = client ? reservedCount : reservedCount / 2;
     long nowNanos = System.nanoTime();
     if (nowNanos - nextSampleNanos >= 0) {
       nextSampleNanos = nowNanos + SAMPLE_INTERVAL_NANOS;
@@ -71,7 +73,7 @@ public final class DescriptorBudget extends ChannelInboundHandlerAdapter {
   public void channelRead(ChannelHandlerContext context, Object message) {
     var socket = (Channel) message;
     addSockets(1);
-    String refusal = findRefusal(reservedCount / 2);
+    String refusal = findRefusal(/* client= */ false);
     if (refusal == null) {
       socket.closeFuture().addListener(future -> addSockets(-1));
       context.fireChannelRead(socket);

@@ -12,10 +12,11 @@ class DescriptorBudgetTest {
   private static final int MAX_COUNT = 1024;
   private static final int FILE_COUNT = 700;
 
+  private long maxCount = MAX_COUNT;
   private final List<Channel> sockets = new ArrayList<>();
   private final DescriptorBudget budget =
       new DescriptorBudget(
-          MAX_COUNT, () -> FILE_COUNT + sockets.stream().filter(Channel::isOpen).count());
+          () -> maxCount, () -> FILE_COUNT + sockets.stream().filter(Channel::isOpen).count());
   private final EmbeddedChannel listener = new EmbeddedChannel(budget);
 
   private boolean acceptSocket() {
@@ -37,5 +38,12 @@ class DescriptorBudgetTest {
     sockets.forEach(Channel::close);
     assertThat(acceptSocket()).isTrue();
     assertThat(budget.findClientRefusal()).isNull();
+  }
+
+  @Test
+  void loweredLimitAppliesAtOnce() {
+    assertThat(acceptSocket()).isTrue();
+    maxCount = FILE_COUNT + 10;
+    assertThat(acceptSocket()).isFalse();
   }
 }

@@ -23,11 +23,11 @@ import io.batondb.protocol.cluster.PairView;
 import io.batondb.protocol.cluster.ServerInfo;
 import io.batondb.protocol.message.Envelope;
 import io.batondb.protocol.message.Failure;
-import io.batondb.protocol.message.LookupRequest;
+import io.batondb.protocol.message.PartitionRequest;
 import io.batondb.protocol.message.Ping;
-import io.batondb.protocol.message.ReadRequest;
 import io.batondb.protocol.message.RelayRequest;
 import io.batondb.protocol.message.Subscribe;
+import io.batondb.protocol.message.WriteRequest;
 import io.batondb.protocol.runtime.Connection;
 import io.batondb.protocol.runtime.ConnectionListener;
 import java.util.ArrayList;
@@ -276,7 +276,7 @@ public final class Node implements ConnectionListener {
               subscriptions.sendRouteChanges(connection);
             },
             views);
-    return body instanceof ReadRequest || body instanceof LookupRequest
+    return body instanceof PartitionRequest && !(body instanceof WriteRequest)
         ? responseBudget.limitResponder(connection, responder)
         : responder;
   }
