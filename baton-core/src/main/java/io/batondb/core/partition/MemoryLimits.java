@@ -2,7 +2,6 @@ package io.batondb.core.partition;
 
 import io.batondb.core.common.NodeSettings;
 import io.batondb.core.common.ResourceUsage;
-import io.batondb.core.partition.read.ReadBudget;
 import io.batondb.core.partition.stream.CursorMemory;
 import io.batondb.protocol.message.Batch;
 import io.batondb.raft.LogStore;

@@ -1,6 +1,6 @@
 package io.batondb.verification.simulation;
-import static io.batondb.verification.simulation.cluster.Deployment.EAST;
 
+import static io.batondb.verification.simulation.cluster.Deployment.EAST;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.batondb.protocol.Receipt;

@@ -4,6 +4,7 @@ import io.batondb.core.common.ClusterView;
 import io.batondb.core.common.Responder;
 import io.batondb.core.message.RoleEntry;
 import io.batondb.core.message.Suspension;
+import io.batondb.core.partition.ReadBudget;
 import io.batondb.core.partition.ShardContext;
 import io.batondb.core.partition.log.AppliedLog;
 import io.batondb.core.partition.stream.Cursor;

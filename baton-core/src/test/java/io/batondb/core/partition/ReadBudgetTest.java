@@ -1,4 +1,4 @@
-package io.batondb.core.partition.read;
+package io.batondb.core.partition;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;

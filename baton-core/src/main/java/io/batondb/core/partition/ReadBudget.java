@@ -1,4 +1,4 @@
-package io.batondb.core.partition.read;
+package io.batondb.core.partition;
 
 import io.batondb.core.common.Responder;
 import io.batondb.protocol.BatonException;
@@ -39,7 +39,7 @@ public final class ReadBudget {
    *
    * @throws BatonException OVERLOADED if it does not fit
    */
-  Responder reserveRead(long heldBytes, Responder responder) {
+  public Responder reserveRead(long heldBytes, Responder responder) {
     if (usedBytes >= (heldBytes > MAX_SMALL_BYTES ? capacityBytes / 4 * 3 : capacityBytes)) {
       throw new BatonException(
           ErrorCode.OVERLOADED,
@@ -54,17 +54,17 @@ public final class ReadBudget {
   }
 
   /** Returns the queue in which the row store serves {@code range}. */
-  StoreQueue getQueue(RowRange range) {
+  public StoreQueue getQueue(RowRange range) {
     return range.prefix() == null ? scans : lookups;
   }
 
   /** The reads that one thread pool of the row store has not answered. */
-  static final class StoreQueue {
+  public static final class StoreQueue {
     private final SequencedMap<Long, Long> startNanosById = new LinkedHashMap<>();
     private long nextId;
 
     /** Returns the id for {@link #removeRead}, or throws OVERLOADED during a backlog. */
-    long addRead(long nowNanos) {
+    public long addRead(long nowNanos) {
       int delayedCount = 0;
       for (long startNanos : startNanosById.values()) {
         if (nowNanos - startNanos <= MAX_DELAY_NANOS) {
@@ -80,7 +80,7 @@ public final class ReadBudget {
       return nextId++;
     }
 
-    void removeRead(long readId) {
+    public void removeRead(long readId) {
       startNanosById.remove(readId);
     }
   }
