@@ -9,6 +9,7 @@ import io.batondb.verification.simulation.cluster.SideWorkload;
 import io.batondb.verification.simulation.cluster.SimulatedPair;
 import io.batondb.verification.simulation.workload.SideTableClient.Mutation;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -63,7 +64,12 @@ public final class LinkPauseProbe implements SideWorkload {
         lastStep
             .thenCompose(_ -> updateLink(destination, true))
             .thenCompose(links -> {
-              pausedVersion = links.version();
+              // The response to a retry has the current links, which another probe may have
+              // resumed.
+              pausedVersion =
+                  Objects.requireNonNull(links.findLink(Deployment.LINK)).paused()
+                      ? links.version()
+                      : 0;
               return writeRows();
             })
             .thenCompose(_ -> updateLink(Destination.ANY_SERVER, false));
