@@ -19,6 +19,9 @@ public record RoleStoreCopy(List<String> serverNames, List<RoleStore.Document> d
   /** More tables than can be created between a change and its copy on disk. */
   private static final int SKIPPED_TABLE_ID_COUNT = 1000;
 
+  /** A running client ignores a catalog whose version is not above that of a lost one. */
+  private static final int SKIPPED_VERSION_COUNT = 1000;
+
   public static RoleStoreCopy create(String serverName, List<CachedDocument> documents) {
     return new RoleStoreCopy(
         List.of(serverName), documents.stream().map(CachedDocument::encode).toList());
@@ -56,7 +59,7 @@ public record RoleStoreCopy(List<String> serverNames, List<RoleStore.Document> d
     var next =
         new Catalog(
             catalog.pairId(),
-            catalog.version() + 1,
+            catalog.version() + SKIPPED_VERSION_COUNT,
             catalog.nextTableId() + SKIPPED_TABLE_ID_COUNT,
             catalog.tables());
     return new CachedDocument(document.path(), next.version(), next).encode();
