@@ -128,7 +128,7 @@ public final class FailoverCommand extends TransitionCommand {
       return abort ? abortTransition(runner, Transition.Kind.FAILOVER) : setPolicy(session);
     }
     if (!acceptsDataLoss) {
-      return printEstimate(session, target);
+      return printEstimate(session, runner, target);
     }
     RoleChange result =
         runner.run(
@@ -146,12 +146,14 @@ public final class FailoverCommand extends TransitionCommand {
     return ExitStatus.OK;
   }
 
-  private int printEstimate(PairSession session, String cluster) throws InterruptedException {
+  private int printEstimate(PairSession session, TransitionRunner runner, String cluster)
+      throws InterruptedException {
     PairStatus status =
         PairSession.await(
             session.requestStatus(new Destination.AnyServer(cluster), session.getTimeout()));
     PairView view = session.getView();
-    if (status.getCluster(cluster).role() == Role.ACTIVE) {
+    if (status.getCluster(cluster).role() == Role.ACTIVE
+        && cluster.equals(runner.confirmRoles(new Destination.AnyServer(cluster)).getActive())) {
       String reason = cluster + " is already Active";
       output.printResult(
           new Unchanged(view.roles(), reason, status.lagMillis(), List.of()),

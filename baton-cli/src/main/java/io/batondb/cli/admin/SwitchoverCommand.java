@@ -3,6 +3,7 @@ package io.batondb.cli.admin;
 import io.batondb.cli.Durations;
 import io.batondb.cli.ExitStatus;
 import io.batondb.cli.PairSession;
+import io.batondb.producer.Destination;
 import io.batondb.protocol.cluster.PairStatus;
 import io.batondb.protocol.cluster.RoleRecord;
 import io.batondb.protocol.cluster.Transition;
@@ -71,6 +72,9 @@ public final class SwitchoverCommand extends TransitionCommand {
       throws InterruptedException {
     PairStatus status = session.getStatus();
     RoleRecord roles = session.getView().roles();
+    if (cluster.equals(roles.getActive())) {
+      roles = runner.confirmRoles(Destination.ANY_SERVER);
+    }
     boolean active = cluster.equals(roles.getActive());
     var blockers = new ArrayList<>(active ? List.<String>of() : status.switchoverBlockers());
     if (roles.transition() != null) {

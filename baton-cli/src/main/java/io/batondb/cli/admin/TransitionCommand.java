@@ -5,6 +5,7 @@ import io.batondb.cli.ExitStatus;
 import io.batondb.cli.OutputOptions;
 import io.batondb.cli.PairSession;
 import io.batondb.cli.Subcommand;
+import io.batondb.producer.Destination;
 import io.batondb.protocol.Diagnostics;
 import io.batondb.protocol.cluster.RoleChange;
 import io.batondb.protocol.cluster.RoleRecord;
@@ -84,7 +85,7 @@ abstract class TransitionCommand implements Subcommand {
    */
   int abortTransition(TransitionRunner runner, Transition.Kind kind)
       throws IOException, InterruptedException {
-    RoleRecord roles = runner.fetchRoles();
+    RoleRecord roles = runner.confirmRoles(Destination.ANY_SERVER);
     Transition current = roles.transition();
     if (current != null && current.kind() == kind) {
       return printResult(runner.abort(current)) == ExitStatus.OK

@@ -12,6 +12,7 @@ import io.batondb.protocol.cluster.RoleRecord;
 import io.batondb.protocol.cluster.Transition;
 import io.batondb.protocol.message.AdminRequest;
 import io.batondb.protocol.message.Ping;
+import io.batondb.protocol.schema.Catalog;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -69,6 +70,18 @@ public final class TransitionRunner {
     return session.getView().roles();
   }
 
+  /**
+   * Returns the role record that the role store or a lease confirms. Only that can show that
+   * nothing is to be done.
+   *
+   * @throws BatonException if no server of {@code destination} can confirm one
+   */
+  RoleRecord confirmRoles(Destination destination) throws InterruptedException {
+    // A server confirms all its documents for this request, and pushes its role record.
+    session.call(destination, new AdminRequest.GetCatalog(), Catalog.class);
+    return session.getView().roles();
+  }
+
   /** Like {@link #run(Transition, Long)}, at whatever the epoch is. */
   public RoleChange run(Transition request) throws IOException, InterruptedException {
     return run(request, null);
@@ -85,10 +98,16 @@ public final class TransitionRunner {
     RoleRecord roles;
     try {
       roles = request.kind() == Transition.Kind.FAILOVER ? fetchTargetRoles(request) : fetchRoles();
-      Role role = roles.getRole(request.target());
-      if (roles.transition() == null && role == getGoalRole(request) && !isDiscard(request)) {
+      if (isFulfilled(request, roles)) {
+        roles = confirmRoles(getDestination(request));
+      }
+      // An earlier expectedEpoch is that of a repeated command.
+      if (isFulfilled(request, roles)
+          && (expectedEpoch == null || expectedEpoch <= roles.epoch())) {
         return createResult(
-            request, RoleChange.Outcome.COMPLETED, request.target() + " is already " + role);
+            request,
+            RoleChange.Outcome.COMPLETED,
+            request.target() + " is already " + getGoalRole(request));
       }
     } catch (BatonException exception) {
       return createResult(request, RoleChange.Outcome.NOT_STARTED, exception.getMessage());
@@ -117,6 +136,12 @@ public final class TransitionRunner {
     return transition.kind() == Transition.Kind.FAILOVER
         ? new Destination.AnyServer(transition.target())
         : Destination.ANY_SERVER;
+  }
+
+  private static boolean isFulfilled(Transition request, RoleRecord roles) {
+    return roles.transition() == null
+        && roles.getRole(request.target()) == getGoalRole(request)
+        && !isDiscard(request);
   }
 
   private static Role getGoalRole(Transition request) {

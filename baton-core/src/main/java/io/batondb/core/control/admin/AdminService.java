@@ -119,7 +119,7 @@ public final class AdminService {
 
   private void getCatalog(Responder responder) {
     RoleStore roleStore = context.roleStore();
-    if (!roleStore.isConnected()) {
+    if (!roleStore.isConnected() || context.storeAudit().hasConflict()) {
       respondWithCopy(responder, context.metadata().getCatalog());
       return;
     }
