@@ -164,7 +164,7 @@ public final class NodeCommand {
       PairSession session, String name, boolean waits, OutputOptions output)
       throws InterruptedException {
     session.call(new AdminRequest.DrainServer(name), Topology.class);
-    long reportedCount = -1;
+    String reportedProgress = "";
     while (true) {
       ServerInventory inventory = readInventory(session);
       ServerInfo server = inventory.view().topology().getServer(name);
@@ -172,11 +172,10 @@ public final class NodeCommand {
       if (!waits || inventory.isDrained(server)) {
         return entry;
       }
-      if (entry.replicaCount() != reportedCount) {
-        reportedCount = entry.replicaCount();
-        output.printProgress(
-            "%s has %d replicas left. The drain continues if this command ends."
-                .formatted(name, reportedCount));
+      String progress = inventory.describeDrain(server);
+      if (!progress.equals(reportedProgress)) {
+        reportedProgress = progress;
+        output.printProgress(progress + " The drain continues if this command ends.");
       }
       Thread.sleep(POLL_INTERVAL);
     }

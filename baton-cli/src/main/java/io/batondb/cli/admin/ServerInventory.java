@@ -1,5 +1,8 @@
 package io.batondb.cli.admin;
 
+import java.util.SortedSet;
+import java.util.stream.IntStream;
+import io.batondb.protocol.cluster.Topology;
 import io.batondb.protocol.cluster.PairStatus;
 import io.batondb.protocol.cluster.PairView;
 import io.batondb.protocol.cluster.RoleRecord;
@@ -12,7 +15,7 @@ import java.util.TreeSet;
 /** What a topology and a status together say about each server. */
 record ServerInventory(PairView view, PairStatus status) {
   /**
-   * One server. {@code replicaCount} counts the partitions in which it votes, and {@code
+   * One server. {@code replicaCount} counts the partitions in which it votes or may vote, and {@code
    * plannedReplicaCount} those placed on it.
    */
   record Entry(
@@ -43,9 +46,41 @@ record ServerInventory(PairView view, PairStatus status) {
         view.roles().getGrantors(server.cluster()).getLast().serverIds().contains(server.id()),
         getPartitions(server).stream()
             .filter(partition -> partition.voterIds().contains(server.id()))
-            .count(),
+            .count() + countUnreportedReplicas(server),
         view.topology().getPartitions(server).size(),
         report.map(PairStatus.ServerStatus::leaderCount).orElse(0));
+  }
+
+  /** A draining server leaves a partition's placement before it loses its vote. */
+  private long countUnreportedReplicas(ServerInfo server) {
+    Topology topology = view.topology();
+    return listLeaderlessPartitions(server).stream()
+        .filter(partition ->
+            topology.drainingServerIds().contains(server.id())
+                || topology.getReplicas(server.cluster(), partition).contains(server.id()))
+        .count();
+  }
+
+  /** Returns the partitions in the cluster of {@code server} whose voters no leader has reported. */
+  private SortedSet<Integer> listLeaderlessPartitions(ServerInfo server) {
+    var partitions = new TreeSet<Integer>();
+    IntStream.range(0, view.topology().partitionCount()).forEach(partitions::add);
+    getPartitions(server).forEach(partition -> partitions.remove(partition.partition()));
+    return partitions;
+  }
+
+  /** Returns what the drain of {@code server} waits for. */
+  String describeDrain(ServerInfo server) {
+    long replicaCount = describeServer(server).replicaCount();
+    SortedSet<Integer> leaderless = listLeaderlessPartitions(server);
+    if (!leaderless.isEmpty()) {
+      return "%s has up to %d replicas left, so keep its disk: %d partitions, such as partition=%d, cannot move without a leader; see 'baton status'."
+          .formatted(server.name(), replicaCount, leaderless.size(), leaderless.first());
+    }
+    return "%s has %d replicas left.".formatted(server.name(), replicaCount)
+        + (status.links().isEmpty()
+            ? ""
+            : " A replica stays while only it has log that an inbound link has yet to deliver.");
   }
 
   /** Returns whether nothing depends on {@code server} any more. */
@@ -54,21 +89,20 @@ record ServerInventory(PairView view, PairStatus status) {
     return entry.replicaCount() == 0
         && entry.plannedReplicaCount() == 0
         && !entry.grantor()
-        && getPartitions(server).size() == view.topology().partitionCount();
+        && listLeaderlessPartitions(server).isEmpty();
   }
 
   /** Returns why stopping {@code server} now would cost availability; empty if it would not. */
   List<String> findStopBlockers(ServerInfo server) {
     var blockers = new ArrayList<String>();
-    var unsafePartitions = new TreeSet<>(view.topology().getPartitions(server));
+    // Any server may still vote in a partition whose replica is moving away from it.
+    SortedSet<Integer> unsafePartitions = listLeaderlessPartitions(server);
     for (PairStatus.PartitionStatus partition : getPartitions(server)) {
       long remainingCount =
           partition.caughtUpIds().stream().filter(id -> id != server.id()).count();
       if (partition.voterIds().contains(server.id())
           && remainingCount <= partition.voterIds().size() / 2) {
         unsafePartitions.add(partition.partition());
-      } else {
-        unsafePartitions.remove(partition.partition());
       }
     }
     if (!unsafePartitions.isEmpty()) {

@@ -1,5 +1,10 @@
 package io.batondb.cli.admin;
 
+import io.batondb.protocol.cluster.ServerInfo;
+import io.batondb.protocol.cluster.Topology;
+import io.batondb.protocol.cluster.RoleRecord;
+import io.batondb.protocol.cluster.PairView;
+import io.batondb.protocol.schema.Catalog;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.batondb.protocol.cluster.FailoverPolicy;
@@ -88,5 +93,23 @@ final class StatusRenderingTest {
     assertThat(StatusText.formatStatus(createStatus(readiness)))
         .contains("epoch 1, writes unknown\n  blocker\n", "Failover: unknown\n  warning\n")
         .doesNotContain("can run", "writable");
+  }
+
+  @Test
+  void drainingServerMayStillVoteInAPartitionWithoutALeader() {
+    var server = new ServerInfo(4, "server", "east", "zone", "", "");
+    Topology topology =
+        new Topology("id", 1, 1, List.of(), new TreeMap<>(Map.of("east", List.of(List.of(1, 2, 3)))))
+            .withServers(List.of(server), List.of(server.id()));
+    var roles =
+        new RoleRecord("id", "orders", 1, 1, new TreeMap<>(Map.of("east", Role.ACTIVE)), null, null, null, List.of(),
+            List.of(new RoleRecord.Grantors("east", List.of(1, 2, 3))), 0, 0);
+    var inventory =
+        new ServerInventory(
+            new PairView(roles, topology, new Catalog("id", 1, 1, List.of())), createStatus(Readiness.READY));
+
+    assertThat(inventory.findStopBlockers(server)).anyMatch(text -> text.contains("partition=0"));
+    assertThat(inventory.describeServer(server).replicaCount()).isEqualTo(1);
+    assertThat(inventory.describeDrain(server)).contains("up to 1 replicas left", "partition=0");
   }
 }
