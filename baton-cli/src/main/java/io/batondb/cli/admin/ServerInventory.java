@@ -1,22 +1,22 @@
 package io.batondb.cli.admin;
 
-import java.util.SortedSet;
-import java.util.stream.IntStream;
-import io.batondb.protocol.cluster.Topology;
 import io.batondb.protocol.cluster.PairStatus;
 import io.batondb.protocol.cluster.PairView;
 import io.batondb.protocol.cluster.RoleRecord;
 import io.batondb.protocol.cluster.ServerInfo;
+import io.batondb.protocol.cluster.Topology;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.stream.IntStream;
 
 /** What a topology and a status together say about each server. */
 record ServerInventory(PairView view, PairStatus status) {
   /**
-   * One server. {@code replicaCount} counts the partitions in which it votes or may vote, and {@code
-   * plannedReplicaCount} those placed on it.
+   * One server. {@code replicaCount} counts the partitions in which it votes or may vote, and
+   * {@code plannedReplicaCount} those placed on it.
    */
   record Entry(
       String name,
@@ -45,8 +45,9 @@ record ServerInventory(PairView view, PairStatus status) {
         view.topology().drainingServerIds().contains(server.id()),
         view.roles().getGrantors(server.cluster()).getLast().serverIds().contains(server.id()),
         getPartitions(server).stream()
-            .filter(partition -> partition.voterIds().contains(server.id()))
-            .count() + countUnreportedReplicas(server),
+                .filter(partition -> partition.voterIds().contains(server.id()))
+                .count()
+            + countUnreportedReplicas(server),
         view.topology().getPartitions(server).size(),
         report.map(PairStatus.ServerStatus::leaderCount).orElse(0));
   }
@@ -61,7 +62,9 @@ record ServerInventory(PairView view, PairStatus status) {
         .count();
   }
 
-  /** Returns the partitions in the cluster of {@code server} whose voters no leader has reported. */
+  /**
+   * Returns the partitions in the cluster of {@code server} whose voters no leader has reported.
+   */
   private SortedSet<Integer> listLeaderlessPartitions(ServerInfo server) {
     var partitions = new TreeSet<Integer>();
     IntStream.range(0, view.topology().partitionCount()).forEach(partitions::add);

@@ -1,19 +1,19 @@
 package io.batondb.cli.admin;
 
-import io.batondb.protocol.cluster.ServerInfo;
-import io.batondb.protocol.cluster.Topology;
-import io.batondb.protocol.cluster.RoleRecord;
-import io.batondb.protocol.cluster.PairView;
-import io.batondb.protocol.schema.Catalog;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.batondb.protocol.cluster.FailoverPolicy;
 import io.batondb.protocol.cluster.PairStatus;
+import io.batondb.protocol.cluster.PairView;
 import io.batondb.protocol.cluster.Problem;
 import io.batondb.protocol.cluster.Readiness;
 import io.batondb.protocol.cluster.Readiness.Verdict;
 import io.batondb.protocol.cluster.Role;
+import io.batondb.protocol.cluster.RoleRecord;
+import io.batondb.protocol.cluster.ServerInfo;
+import io.batondb.protocol.cluster.Topology;
 import io.batondb.protocol.cluster.Transition;
+import io.batondb.protocol.schema.Catalog;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -99,14 +99,27 @@ final class StatusRenderingTest {
   void drainingServerMayStillVoteInAPartitionWithoutALeader() {
     var server = new ServerInfo(4, "server", "east", "zone", "", "");
     Topology topology =
-        new Topology("id", 1, 1, List.of(), new TreeMap<>(Map.of("east", List.of(List.of(1, 2, 3)))))
+        new Topology(
+                "id", 1, 1, List.of(), new TreeMap<>(Map.of("east", List.of(List.of(1, 2, 3)))))
             .withServers(List.of(server), List.of(server.id()));
     var roles =
-        new RoleRecord("id", "orders", 1, 1, new TreeMap<>(Map.of("east", Role.ACTIVE)), null, null, null, List.of(),
-            List.of(new RoleRecord.Grantors("east", List.of(1, 2, 3))), 0, 0);
+        new RoleRecord(
+            "id",
+            "orders",
+            1,
+            1,
+            new TreeMap<>(Map.of("east", Role.ACTIVE)),
+            null,
+            null,
+            null,
+            List.of(),
+            List.of(new RoleRecord.Grantors("east", List.of(1, 2, 3))),
+            0,
+            0);
     var inventory =
         new ServerInventory(
-            new PairView(roles, topology, new Catalog("id", 1, 1, List.of())), createStatus(Readiness.READY));
+            new PairView(roles, topology, new Catalog("id", 1, 1, List.of())),
+            createStatus(Readiness.READY));
 
     assertThat(inventory.findStopBlockers(server)).anyMatch(text -> text.contains("partition=0"));
     assertThat(inventory.describeServer(server).replicaCount()).isEqualTo(1);

@@ -85,6 +85,13 @@ public sealed interface PeerMessage extends Message {
   record LostRangeOffer(int partition, long memberId) implements ForPartition {}
 
   /**
+   * Tells the leader of {@code term} that {@code memberId} has every record after {@code
+   * firstPosition}.
+   */
+  record LogStart(int partition, long memberId, long term, long firstPosition)
+      implements ForPartition {}
+
+  /**
    * Tells the group that {@code memberId} is damaged, and needs a snapshot at {@code minIndex} or
    * later.
    */

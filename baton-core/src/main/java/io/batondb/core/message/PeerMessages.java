@@ -52,6 +52,7 @@ public final class PeerMessages {
           .addJson(107, Report.class)
           .addJson(114, PeerMessage.MemberRemoval.class)
           .addJson(120, PeerMessage.LostRangeOffer.class)
+          .addJson(121, PeerMessage.LogStart.class)
           .addJson(140, PeerMessage.DamageNotice.class)
           .addJson(108, JoinRequest.class)
           .addJson(160, LoadChangeLog.class)

@@ -8,6 +8,7 @@ import io.batondb.protocol.message.Batch;
 import io.batondb.protocol.message.CheckpointRead;
 import io.batondb.protocol.message.CheckpointRequest;
 import io.batondb.protocol.message.CursorRequest;
+import io.batondb.protocol.message.InboundProducersRequest;
 import io.batondb.protocol.message.LookupRequest;
 import io.batondb.protocol.message.LostRow;
 import io.batondb.protocol.message.Ping;
@@ -54,6 +55,7 @@ final class AccessRules {
           AdminRequest.GetLossReport _ ->
           Permission.MONITOR;
       case SkipRequest _,
+          InboundProducersRequest _,
           AdminRequest.OpenLoad _,
           AdminRequest.GetLoad _,
           AdminRequest.CompleteLoad _,

@@ -210,6 +210,7 @@ public final class LeaderPolicy implements ProblemSource {
         && successors
             .findResponsiveSuccessor(replica.getPartition(), preferredId)
             .filter(this::isReadyToLead)
+            .filter(replica.getHealth()::canContinueLinksOn)
             .isPresent();
   }
 

@@ -11,6 +11,7 @@ public sealed interface PartitionRequest extends DataRequest
         ReplayRequest,
         SkipRequest,
         CutStateRequest,
+        InboundProducersRequest,
         TimeRepairRequest,
         RestoreRowsRequest {
   int partition();

@@ -15,6 +15,7 @@ import io.batondb.protocol.message.CursorRequest;
 import io.batondb.protocol.message.CursorResponse;
 import io.batondb.protocol.message.CutStateRequest;
 import io.batondb.protocol.message.Failure;
+import io.batondb.protocol.message.InboundProducersRequest;
 import io.batondb.protocol.message.LeaderUpdate;
 import io.batondb.protocol.message.LookupRequest;
 import io.batondb.protocol.message.LookupResponse;
@@ -128,6 +129,8 @@ final class ClientFormats {
             SalvageRequest.Response.class,
             PartitionFormats::writeSalvageResponse,
             PartitionFormats::readSalvageResponse)
+        .addJson(15, InboundProducersRequest.class)
+        .addJson(16, InboundProducersRequest.Response.class)
         .addJson(31, CutStateRequest.class)
         .addJson(32, CutStateRequest.Response.class)
         .addJson(33, ReplayCheckRequest.class)

@@ -21,6 +21,7 @@ import io.batondb.protocol.message.Consistency;
 import io.batondb.protocol.message.CutStateRequest;
 import io.batondb.protocol.message.Envelope;
 import io.batondb.protocol.message.Failure;
+import io.batondb.protocol.message.InboundProducersRequest;
 import io.batondb.protocol.message.LookupRequest;
 import io.batondb.protocol.message.LostRow;
 import io.batondb.protocol.message.ProducerId;
@@ -89,6 +90,7 @@ abstract class TlsPermissionCases {
     requests.put(new AdminRequest.RemoveServer("missing", false), Permission.ADMIN);
     requests.put(
         createWrite(ProducerId.Kind.INBOUND, LostRow.getExportTableId(1)), Permission.SERVER);
+    requests.put(new InboundProducersRequest(0, 0), Permission.LOAD);
     requests.put(new CutStateRequest(0, 0), Permission.SERVER);
     requests.put(new PeerMessage.DiskQuery("any", ANY_SERVER, 1), Permission.SERVER);
     return requests;

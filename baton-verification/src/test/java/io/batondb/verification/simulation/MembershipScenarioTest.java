@@ -118,11 +118,7 @@ class MembershipScenarioTest {
 
   @SeededTest
   void learnerWithAConstantLagIsPromotedUnderSteadyWrites(long seed) {
-    var simulation =
-        new Simulation(
-            new EventQueue(seed),
-            new DeploymentSettings(
-                4, 1, 1, 2, Duration.ofMillis(35), 4 << 20, NodeSettings.DEFAULT));
+    Simulation simulation = createPairWithASpareServer(seed, 1, NodeSettings.DEFAULT);
     Scenario.startLoad(simulation);
     List<SimulatedServer> replicas = simulation.getPair().getReplicas(EAST, 0);
     var remaining = new ArrayList<>(simulation.getPair().getServers(EAST));
@@ -136,6 +132,57 @@ class MembershipScenarioTest {
     awaitVotersOn(simulation, EAST, remaining);
     simulation.finishAndVerify();
     Scenario.assertNoApplicationErrors(simulation);
+  }
+
+  @SeededTest
+  void removedReplicaIsDeletedAlthoughItsFailedElectionHasRaisedItsTerm(long seed) {
+    Simulation simulation = createPairWithASpareServer(seed, 1, NodeSettings.DEFAULT);
+    SimulatedServer preferred = simulation.getPair().getReplicas(EAST, 0).getFirst();
+    preferred.kill();
+    Scenario.writeToEveryPartition(simulation);
+    long term = Scenario.getStatus(simulation).getCluster(EAST).partitions().getFirst().term();
+    var droppedMessages = new ArrayList<RaftMessage>();
+    simulation
+        .getNetwork()
+        .dropMessages((_, message) ->
+            message instanceof PeerMessage.RaftEnvelope envelope
+                && MemberIds.getServerId(envelope.fromMemberId()) == preferred.getInfo().id()
+                && envelope.message().term() > term
+                && droppedMessages.add(envelope.message()));
+    preferred.start();
+    simulation.runUntil("the preferred leader had campaigned", () -> !droppedMessages.isEmpty());
+
+    simulation.awaitResult(simulation.getOperator().drainServer(preferred.toString()));
+
+    simulation.runUntil("the replica was deleted", () -> preferred.findRows(0) == null);
+  }
+
+  @SeededTest
+  void serverThatTakesNoSnapshotPageIsDrained(long seed) {
+    Simulation simulation =
+        createPairWithASpareServer(
+            seed,
+            16,
+            Scenario.checkpointEvery(Duration.ofSeconds(1)).withDiskLimits(16 << 10, 1 << 20));
+    List<SimulatedServer> servers = simulation.getPair().getServers(EAST);
+    SimulatedServer stalled = servers.getLast();
+    stalled.kill();
+    simulation.runFor(Duration.ofSeconds(45));
+    stalled.getDisk().addFlushBacklog();
+    stalled.start();
+    simulation.runFor(Duration.ofSeconds(5));
+    assertThat(stalled.isReady()).isFalse();
+
+    simulation.awaitResult(simulation.getOperator().drainServer(stalled.toString()));
+
+    awaitVotersOn(simulation, EAST, servers.subList(0, 3));
+  }
+
+  private static Simulation createPairWithASpareServer(
+      long seed, int partitionCount, NodeSettings settings) {
+    return new Simulation(
+        new EventQueue(seed),
+        new DeploymentSettings(4, partitionCount, 1, 2, Duration.ofMillis(35), 4 << 20, settings));
   }
 
   /** Returns a pair with rows, and with one or two servers in each cluster. */

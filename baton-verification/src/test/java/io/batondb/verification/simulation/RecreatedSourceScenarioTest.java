@@ -5,11 +5,16 @@ import static io.batondb.verification.simulation.LinkFixture.TABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.batondb.core.control.metadata.Documents;
+import io.batondb.protocol.Json;
+import io.batondb.protocol.cluster.InboundLinks;
 import io.batondb.protocol.message.AdminRequest;
 import io.batondb.protocol.runtime.Scheduler;
 import io.batondb.verification.simulation.Scenario.SeededTest;
+import io.batondb.verification.simulation.cluster.SimulatedPair;
 import io.batondb.verification.simulation.cluster.SimulatedServer;
 import io.batondb.verification.simulation.runtime.PathFilter;
+import io.batondb.verification.simulation.storage.SimulatedRoleStore;
 import io.batondb.verification.simulation.workload.RowKey;
 import java.time.Duration;
 import java.util.List;
@@ -99,6 +104,59 @@ final class RecreatedSourceScenarioTest {
     fixture.waitForError("role store");
     assertThat(fixture.readTargetValues()).isEmpty();
     outage.cancel();
+    fixture.verifyTarget();
+  }
+
+  @SeededTest
+  void restoredSourceDoesNotSendATableThatItHadDropped(long seed) {
+    LinkFixture fixture = createDeliveredRows(seed);
+    SimulatedPair source = fixture.source.pair();
+    Map<String, String> backupValues = Map.copyOf(fixture.expectedValues);
+    source.getServers().forEach(SimulatedServer::kill);
+    source.getServers().forEach(server -> server.getDisk().createBackup());
+    fixture.events.runFor(Duration.ofSeconds(1));
+    long backupNanos = fixture.events.getNanoTime();
+    source.getServers().forEach(SimulatedServer::start);
+    recreateTable(fixture, fixture.source);
+    recreateTable(fixture, fixture.target);
+    fixture.expectedValues.clear();
+    fixture.putRows(1, 10);
+    fixture.verifyTarget();
+
+    source.getServers().forEach(SimulatedServer::kill);
+    fixture.events.runFor(Duration.ofSeconds(1));
+    source
+        .getServers()
+        .forEach(server -> server.getDisk().restoreImage(server.getDisk().findBackup()));
+    source.getRoleStore().discardRevisionsAfter(backupNanos);
+    source.getServers().forEach(SimulatedServer::start);
+    fixture.events.runFor(Duration.ofSeconds(20));
+
+    assertThat(fixture.readTargetValues()).isEqualTo(fixture.expectedValues);
+    fixture.waitForError("as after a restore");
+    fixture.expectedValues.putAll(backupValues);
+    recreateTable(fixture, fixture.target);
+    fixture.verifyTarget();
+  }
+
+  /** Release 0.1.0 stored no bindings. */
+  @SeededTest
+  void pausedLinkWithoutABindingKnowsTheDroppedTable(long seed) {
+    LinkFixture fixture = createDeliveredRows(seed);
+    fixture.setPaused(true);
+    SimulatedRoleStore store = fixture.source.pair().getRoleStore();
+    InboundLinks links = Json.decode(store.getDocument(Documents.LINKS).data(), InboundLinks.class);
+    Scheduler.Cancellable cut = fixture.deployment.getNetwork().block(fixture.selectLinkTraffic());
+    fixture.source.pair().getServers().forEach(SimulatedServer::kill);
+    store.applyTransaction(
+        List.of(Documents.put(Documents.LINKS, links.version(), links.withBindings(List.of()))));
+    fixture.source.pair().getServers().forEach(SimulatedServer::start);
+    recreateTable(fixture, fixture.source);
+    cut.cancel();
+    fixture.setPaused(false);
+
+    verifyStall(fixture);
+    fixture.changeLinks(new AdminRequest.UpdateLink(LINK, false, null, List.of(TABLE)));
     fixture.verifyTarget();
   }
 }

@@ -7,6 +7,8 @@ import java.util.Objects;
 
 /** One server's connection to the target of one link. All partitions share it. */
 public final class LinkTarget {
+  static final long RESPONSE_TIMEOUT_MILLIS = 5000;
+
   /**
    * A backfill is of use only if the log still reaches back to it when it ends, so few run at a
    * time.
@@ -16,12 +18,14 @@ public final class LinkTarget {
   private final InboundLink link;
   private final Router router;
   private final TableBinder binder;
+  private final ActiveProbe probe;
   private int backfillCount;
 
   LinkTarget(ShardContext context, InboundLink link) {
     this.link = link;
     router = new Router(link.targetSeeds(), context.scheduler(), context.transport());
     binder = new TableBinder(context, () -> Objects.requireNonNull(router.getView()).catalog());
+    probe = new ActiveProbe(context, router);
     router.requirePair(link.targetPairId());
     router.start();
   }
@@ -37,8 +41,20 @@ public final class LinkTarget {
     return binder;
   }
 
+  ActiveProbe getProbe() {
+    return probe;
+  }
+
   public Router getRouter() {
     return router;
+  }
+
+  String describeTimeout() {
+    return "the target has confirmed nothing for at least %d ms; roles=%s, connections=%s"
+        .formatted(
+            RESPONSE_TIMEOUT_MILLIS,
+            Objects.requireNonNull(router.getView()).roles().roles(),
+            router.describeProblems());
   }
 
   boolean tryAcquireBackfill() {

@@ -14,6 +14,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.ToLongFunction;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One link of one source partition: a {@link TableLink} for each of its tables that both sides
@@ -22,10 +24,12 @@ import java.util.function.ToLongFunction;
 final class PartitionLink {
   private final ShardContext context;
   private final AppliedLog log;
+  private final LogStarts logStarts;
   private final LinkTarget target;
   private final List<String> missingTableErrors = new ArrayList<>();
   private final RollbackDetector rollbackDetector;
   private Map<TableBinding, TableLink> tables = new LinkedHashMap<>();
+  private final long startNanos;
   private InboundLink link;
   private long linksVersion;
   private long sourceEpoch;
@@ -34,15 +38,23 @@ final class PartitionLink {
   /** 0 until the target has answered. */
   private long targetCatalogVersion;
 
+  /** The end of the log when the view of the target was last current; null if it never was. */
+  private @Nullable Long currentViewPosition;
+
+  private boolean targetLacksListedTable;
+
   PartitionLink(
       ShardContext context,
       AppliedLog log,
+      LogStarts logStarts,
       RollbackDetector rollbackDetector,
       LinkTarget target,
       InboundLink link) {
     this.rollbackDetector = rollbackDetector;
     this.context = context;
     this.log = log;
+    this.logStarts = logStarts;
+    startNanos = context.getNanoTime();
     this.target = target;
     this.link = link;
   }
@@ -83,16 +95,20 @@ final class PartitionLink {
         TableLink table =
             Objects.requireNonNullElseGet(
                 previous.remove(binding),
-                () -> new TableLink(context, log, rollbackDetector, target, source, binding));
+                () ->
+                    new TableLink(
+                        context, log, logStarts, rollbackDetector, target, source, binding));
         table.configure(link, source, targetTable);
         tables.put(binding, table);
       }
     }
     previous.values().forEach(TableLink::close);
     missingTableErrors.clear();
+    targetLacksListedTable = false;
     for (String name : link.tables()) {
       boolean inSource = sourceCatalog.findTable(name) != null;
       if (!inSource || targetCatalog.findTable(name) == null) {
+        targetLacksListedTable |= inSource;
         missingTableErrors.add(
             "table=%s does not exist in the %s".formatted(name, inSource ? "target" : "source"));
       }
@@ -100,7 +116,15 @@ final class PartitionLink {
   }
 
   void tick() {
+    target.getProbe().sendProbeIfDue();
+    if (target.getProbe().isViewCurrent()) {
+      currentViewPosition = log.getHead().position();
+    }
     tables.values().forEach(TableLink::tick);
+  }
+
+  LongStream streamAwaitedPositions() {
+    return tables.values().stream().flatMapToLong(table -> table.findAwaitedPosition().stream());
   }
 
   /** Returns the lowest {@code getPosition} of any table, or 0 while the tables are unknown. */
@@ -115,14 +139,35 @@ final class PartitionLink {
       String error =
           "no server of targetPairId=%s has answered: %s"
               .formatted(link.targetPairId(), target.getRouter().describeProblems());
-      return new PairStatus.LinkStatus(link.name(), link.paused(), null, 0, 0, List.of(error));
+      return createStatus(null, List.of(error));
     }
-    return tables.values().stream()
-        .map(table -> table.getStatus(link.name()))
-        .reduce(
-            new PairStatus.LinkStatus(
-                link.name(), link.paused(), 0L, 0, 0, List.copyOf(missingTableErrors)),
-            PairStatus.LinkStatus::merge);
+    PairStatus.LinkStatus status =
+        tables.values().stream()
+            .map(table -> table.getStatus(link.name()))
+            .reduce(
+                createStatus(targetLacksListedTable ? null : 0L, missingTableErrors),
+                PairStatus.LinkStatus::merge);
+    return target.getProbe().isViewCurrent() ? status : addUnconfirmedPositions(status);
+  }
+
+  /** By an old view of the target, a link without a backlog may still have rows to send. */
+  private PairStatus.LinkStatus addUnconfirmedPositions(PairStatus.LinkStatus status) {
+    long unconfirmedCount =
+        currentViewPosition == null ? 0 : log.getHead().position() - currentViewPosition;
+    Long addedCount = unconfirmedCount == 0 ? null : unconfirmedCount;
+    if (!Long.valueOf(0).equals(status.pendingPositions())) {
+      addedCount = 0L;
+    }
+    boolean timedOut =
+        Math.min(context.getElapsedMillis(startNanos), target.getProbe().getUnconfirmedMillis())
+            >= LinkTarget.RESPONSE_TIMEOUT_MILLIS;
+    return status.merge(
+        createStatus(addedCount, timedOut ? List.of(target.describeTimeout()) : List.of()));
+  }
+
+  private PairStatus.LinkStatus createStatus(@Nullable Long pendingPositions, List<String> errors) {
+    return new PairStatus.LinkStatus(
+        link.name(), link.paused(), pendingPositions, 0, 0, List.copyOf(errors));
   }
 
   void close() {

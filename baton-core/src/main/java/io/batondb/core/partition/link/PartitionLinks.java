@@ -10,16 +10,24 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.ToLongFunction;
+import java.util.stream.LongStream;
 
 /** The inbound links of one source partition, while this replica leads it. */
 public final class PartitionLinks {
   private final ShardContext context;
   private final AppliedLog log;
   private final RouterPool routers;
+  private final LogStarts logStarts;
   private final RollbackDetector rollbackDetector;
   private Map<String, PartitionLink> linksByName = new TreeMap<>();
 
-  public PartitionLinks(ShardContext context, RaftNode raft, AppliedLog log, RouterPool routers) {
+  public PartitionLinks(
+      ShardContext context,
+      RaftNode raft,
+      AppliedLog log,
+      RouterPool routers,
+      LogStarts logStarts) {
+    this.logStarts = logStarts;
     rollbackDetector = new RollbackDetector(raft, log);
     this.context = context;
     this.log = log;
@@ -50,7 +58,7 @@ public final class PartitionLinks {
       if (current != null && current.hasTarget(target)) {
         previous.remove(link.name());
       } else {
-        current = new PartitionLink(context, log, rollbackDetector, target, link);
+        current = new PartitionLink(context, log, logStarts, rollbackDetector, target, link);
       }
       current.update(link);
       linksByName.put(link.name(), current);
@@ -67,6 +75,13 @@ public final class PartitionLinks {
   /** Returns the position up to which no link needs tombstones for a backfill any more. */
   public long getDeliveredPosition() {
     return getMinimumPosition(TableLink::getDeliveredPosition);
+  }
+
+  /** Returns, lowest first, the positions after which links need another replica's log. */
+  public LongStream streamAwaitedPositions() {
+    return linksByName.values().stream()
+        .flatMapToLong(PartitionLink::streamAwaitedPositions)
+        .sorted();
   }
 
   /** Nothing is released while a link may exist that this server does not know. */

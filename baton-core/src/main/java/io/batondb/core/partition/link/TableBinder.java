@@ -26,6 +26,9 @@ final class TableBinder {
   /** The watch needs a moment to deliver the result of a commit, or the cause of its conflict. */
   private static final Duration RETRY_DELAY = Duration.ofMillis(100);
 
+  /** No further {@link FirstBindingCheck} starts while this many reads are unanswered. */
+  private static final int MAX_PENDING_READ_COUNT = 256;
+
   private final ShardContext context;
   private final Supplier<Catalog> getTargetCatalog;
 
@@ -34,6 +37,9 @@ final class TableBinder {
 
   /** By table name. */
   private final Map<String, ReportedLossCheck> lossChecks = new LinkedHashMap<>();
+
+  /** By table name. */
+  private final Map<String, FirstBindingCheck> firstChecks = new LinkedHashMap<>();
 
   private boolean committing;
 
@@ -121,10 +127,14 @@ final class TableBinder {
     }
   }
 
-  /** Like {@link #requestBinding}, after a check of the losses that the source has reported. */
-  void requestCheckedBinding(TableBinding binding, Router router) {
+  /** Like {@link #requestBinding}, after a check of what the target has received. */
+  void requestCheckedBinding(TableBinding binding, Router router, boolean paused) {
     TableBinding stored = findBinding(context.getView().getLinksDocument().bindings(), binding);
-    if (stored == null || !stored.precedesLossEpochOf(binding)) {
+    if (stored == null || stored.targetTableId() != binding.targetTableId()) {
+      requestFirstBinding(binding, router, paused);
+      return;
+    }
+    if (!stored.precedesLossEpochOf(binding)) {
       requestBinding(binding);
       return;
     }
@@ -138,6 +148,23 @@ final class TableBinder {
     }
   }
 
+  private void requestFirstBinding(TableBinding binding, Router router, boolean paused) {
+    FirstBindingCheck check = firstChecks.get(binding.table());
+    if (check == null || !check.coversBinding(binding)) {
+      if (firstChecks.values().stream().mapToInt(FirstBindingCheck::getPendingCount).sum()
+          >= MAX_PENDING_READ_COUNT) {
+        return;
+      }
+      firstChecks.keySet().removeIf(name -> context.getView().getCatalog().findTable(name) == null);
+      check = new FirstBindingCheck(context, router, binding);
+      firstChecks.put(binding.table(), check);
+    }
+    TableBinding result = check.findResult(paused);
+    if (result != null) {
+      requestBinding(result);
+    }
+  }
+
   private void commitBindings(String targetPairId) {
     InboundLinks stored = context.getView().getLinksDocument();
     Catalog targetCatalog = getTargetCatalog.get();
@@ -145,7 +172,7 @@ final class TableBinder {
     bindings.removeIf(binding ->
         binding.targetPairId().equals(targetPairId) && isDropped(binding, targetCatalog));
     for (TableBinding binding : requested.values()) {
-      if (binding.rolledBack()) {
+      if (binding.rolledBack() && findBinding(bindings, binding) != null) {
         bindings.replaceAll(other -> other.markRolledBack().equals(binding) ? binding : other);
       } else if (findBinding(bindings, binding) == null
           && !isDropped(binding, targetCatalog)

@@ -18,6 +18,7 @@ import io.batondb.protocol.message.ProducerId;
 import io.batondb.protocol.schema.Table;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
@@ -35,13 +36,13 @@ final class TableLink implements RowSender.Listener {
   private static final long SCAN_INTERVAL_MILLIS = 10_000;
   private static final long MIN_RETRY_MILLIS = 1000;
   private static final long MAX_BACKFILL_RETRY_MILLIS = 60_000;
-  private static final long RESPONSE_TIMEOUT_MILLIS = 5000;
 
   /** After this long without a response, a backfill releases its snapshot. */
   private static final long BACKFILL_TIMEOUT_MILLIS = 120_000;
 
   private final ShardContext context;
   private final AppliedLog log;
+  private final LogStarts logStarts;
   private final LinkTarget target;
   private final Table source;
   private final TableBinding binding;
@@ -60,6 +61,7 @@ final class TableLink implements RowSender.Listener {
   private @Nullable TableBinding missingBinding;
 
   private @Nullable Transfer transfer;
+  private @Nullable LogWait logWait;
 
   /**
    * What the Active had at the last scan or transfer; null if unknown or if it needs a backfill.
@@ -81,6 +83,7 @@ final class TableLink implements RowSender.Listener {
   TableLink(
       ShardContext context,
       AppliedLog log,
+      LogStarts logStarts,
       RollbackDetector rollbackDetector,
       LinkTarget target,
       Table source,
@@ -89,6 +92,7 @@ final class TableLink implements RowSender.Listener {
     this.rollbackDetector = rollbackDetector;
     this.context = context;
     this.log = log;
+    this.logStarts = logStarts;
     this.target = target;
     this.source = source;
     range =
@@ -142,8 +146,8 @@ final class TableLink implements RowSender.Listener {
 
   void tick() {
     followRoles();
-    if (missingBinding != null && mapping != null && !paused) {
-      target.getBinder().requestCheckedBinding(missingBinding, target.getRouter());
+    if (missingBinding != null && mapping != null) {
+      target.getBinder().requestCheckedBinding(missingBinding, target.getRouter(), paused);
     }
     if (transfer != null
         && (transfer.isFinished()
@@ -178,6 +182,8 @@ final class TableLink implements RowSender.Listener {
     long targetEpoch = getTargetView().roles().epoch();
     if (targetEpoch != epoch) {
       epoch = targetEpoch;
+      confirmedPosition = null;
+      activeScanDueNanos = context.getNanoTime();
       activeScan.cancel();
       if (transfer instanceof LogTransfer) {
         stopTransfer();
@@ -211,6 +217,8 @@ final class TableLink implements RowSender.Listener {
 
   private void resumeAt(long[] cursors) {
     respondedAtNanos = context.getNanoTime();
+    long waitStartNanos = logWait == null ? respondedAtNanos : logWait.startNanos();
+    logWait = null;
     long highestCursor = Arrays.stream(cursors).max().orElseThrow();
     long sentPosition = rollbackDetector.getMaxSentPosition(producer);
     if (highestCursor > LinkSequence.forAnnouncement(LinkSequence.forPosition(sentPosition))) {
@@ -237,15 +245,22 @@ final class TableLink implements RowSender.Listener {
       replicatedPosition = 0;
       return;
     }
-    needsBackfill = reader == null;
+    if (reader == null && CursorScan.isComplete(cursors)) {
+      // Whatever has truncated this log applies to the voters that are down too.
+      List<Integer> serverIds =
+          logStarts.listServersWithLogAfter(position, highestCursor > 0 && !log.isTruncated());
+      logWait = serverIds.isEmpty() ? null : new LogWait(position, serverIds, waitStartNanos);
+    }
+    needsBackfill = reader == null && logWait == null;
     if (needsBackfill) {
       confirmedPosition = null;
       snapshotPosition = 0;
     } else {
       confirmPosition(position);
     }
-    if (paused || mapping == null || missingBinding != null) {
-      activeScanDueNanos = computeDueNanos(SCAN_INTERVAL_MILLIS);
+    if (paused || mapping == null || missingBinding != null || logWait != null) {
+      activeScanDueNanos =
+          computeDueNanos(logWait == null ? SCAN_INTERVAL_MILLIS : MIN_RETRY_MILLIS);
       return;
     }
     rollbackDetector.recordTransfer(producer);
@@ -350,7 +365,13 @@ final class TableLink implements RowSender.Listener {
         : Math.max(snapshotPosition, getDeliveredPosition());
   }
 
+  /** Returns the position after which the table needs the log of another replica. */
+  OptionalLong findAwaitedPosition() {
+    return logWait == null ? OptionalLong.empty() : OptionalLong.of(logWait.position());
+  }
+
   PairStatus.LinkStatus getStatus(String linkName) {
+    followRoles();
     var errors = new ArrayList<String>();
     if (error != null) {
       errors.add("table=%s: %s".formatted(source.name(), error));
@@ -359,13 +380,14 @@ final class TableLink implements RowSender.Listener {
     if (obstacle != null) {
       errors.add("table=%s: %s".formatted(source.name(), obstacle));
     }
-    if (context.getElapsedMillis(respondedAtNanos) >= RESPONSE_TIMEOUT_MILLIS) {
+    if (context.getElapsedMillis(respondedAtNanos) >= LinkTarget.RESPONSE_TIMEOUT_MILLIS) {
+      errors.add(target.describeTimeout());
+    }
+    if (logWait != null
+        && context.getElapsedMillis(logWait.startNanos()) >= LinkTarget.RESPONSE_TIMEOUT_MILLIS) {
       errors.add(
-          "the target has confirmed nothing for at least %d ms; roles=%s, connections=%s"
-              .formatted(
-                  RESPONSE_TIMEOUT_MILLIS,
-                  getTargetView().roles().roles(),
-                  target.getRouter().describeProblems()));
+          "table=%s: %s"
+              .formatted(source.name(), logWait.describeCause(context.getView().getTopology())));
     }
 
     return new PairStatus.LinkStatus(

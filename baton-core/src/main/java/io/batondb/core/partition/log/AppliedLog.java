@@ -162,6 +162,11 @@ public final class AppliedLog {
     return positionIndex.getFirst().position();
   }
 
+  /** Returns whether the log has been truncated since the last snapshot and the last restart. */
+  public boolean isTruncated() {
+    return positionIndex.isTruncated();
+  }
+
   public PartitionState getState() {
     return state;
   }

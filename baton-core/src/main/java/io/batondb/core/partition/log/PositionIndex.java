@@ -26,11 +26,17 @@ final class PositionIndex {
   private final List<Sample> samples = new ArrayList<>(List.of(new Sample(0, 0)));
 
   private long bytesSinceSample;
+  private boolean truncated;
 
   /** Starts again after the entry at {@code index}, which has replaced the stream. */
   void reset(long index, long position) {
+    truncated = false;
     samples.clear();
     samples.add(new Sample(index, position));
+  }
+
+  boolean isTruncated() {
+    return truncated;
   }
 
   Sample getFirst() {
@@ -98,6 +104,7 @@ final class PositionIndex {
     while (count + 1 < samples.size() && samples.get(count + 1).index() <= index) {
       count++;
     }
+    truncated |= count > 0;
     samples.subList(0, count).clear();
     return samples.getFirst().index();
   }

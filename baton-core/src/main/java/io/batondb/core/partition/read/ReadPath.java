@@ -21,8 +21,10 @@ import io.batondb.protocol.message.Consistency;
 import io.batondb.protocol.message.CursorRequest;
 import io.batondb.protocol.message.CursorResponse;
 import io.batondb.protocol.message.CutStateRequest;
+import io.batondb.protocol.message.InboundProducersRequest;
 import io.batondb.protocol.message.LookupRequest;
 import io.batondb.protocol.message.LostRow;
+import io.batondb.protocol.message.ProducerId;
 import io.batondb.protocol.message.ReadRequest;
 import io.batondb.protocol.message.ReadResponse;
 import io.batondb.protocol.message.ReplayCheckRequest;
@@ -187,6 +189,22 @@ public final class ReadPath {
 
   public void handleCutStateRead(int pageIndex, Responder responder) {
     startRead(Consistency.STRONG, responder, counted -> counted.respond(readCutPage(pageIndex)));
+  }
+
+  public void handleInboundProducersRead(int tableId, Responder responder) {
+    startRead(
+        Consistency.STRONG, responder, counted -> counted.respond(readInboundProducers(tableId)));
+  }
+
+  private InboundProducersRequest.Response readInboundProducers(int tableId) {
+    return new InboundProducersRequest.Response(
+        log.getState()
+            .getCursors()
+            .streamCursors(ProducerId.Kind.INBOUND)
+            .filter(cursor -> cursor.tableId() == tableId)
+            .map(Cursor::producer)
+            .toList(),
+        context.getView().getCatalog().version());
   }
 
   private CutStateRequest.Response readCutPage(int pageIndex) {

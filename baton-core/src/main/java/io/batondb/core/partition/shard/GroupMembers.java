@@ -3,6 +3,7 @@ package io.batondb.core.partition.shard;
 import io.batondb.core.message.MemberIds;
 import io.batondb.core.message.PeerMessage;
 import io.batondb.core.partition.ShardContext;
+import io.batondb.core.partition.link.LogStarts;
 import io.batondb.core.partition.log.AppliedLog;
 import io.batondb.core.partition.loss.LostRangeRecovery;
 import io.batondb.core.partition.snapshot.DamagedMembers;
@@ -13,6 +14,7 @@ import io.batondb.raft.RaftNode;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -28,6 +30,7 @@ final class GroupMembers {
   private final int partition;
   private final RaftNode raft;
   private final DamagedMembers damaged;
+  private final LogStarts logStarts;
   private boolean removed;
 
   /** How many of this replica's new member ids are not durable yet. */
@@ -35,16 +38,21 @@ final class GroupMembers {
 
   private boolean retired;
 
-  GroupMembers(ShardContext context, int partition, RaftNode raft) {
+  GroupMembers(ShardContext context, RaftNode raft, AppliedLog log) {
     this.context = context;
-    this.partition = partition;
+    partition = log.getPartition();
     this.raft = raft;
     damaged = new DamagedMembers(context);
+    logStarts = new LogStarts(context, raft, log);
   }
 
   /** Returns the servers that should have a replica, preferred leader first. */
   List<Integer> getPlacement() {
     return context.getView().getTopology().getReplicas(context.getCluster(), partition);
+  }
+
+  LogStarts getLogStarts() {
+    return logStarts;
   }
 
   DamagedMembers getDamaged() {
@@ -104,10 +112,11 @@ final class GroupMembers {
     return (removed || retired) && !raft.isLeader();
   }
 
+  /** Only a later leader's entries outdate a removal: a failed election raises the term too. */
   void handleRemoval(PeerMessage.MemberRemoval removal) {
     removed |=
         removal.memberId() == raft.getSelfId()
-            && removal.term() >= raft.getTerm()
+            && removal.term() >= raft.getLogPoint(raft.getLastIndex()).term()
             && !raft.hasLeftGroup()
             && !isPlaced();
   }
@@ -192,7 +201,7 @@ final class GroupMembers {
 
   /**
    * A voter outside the placement leaves once every placed server votes, and a majority of those
-   * has caught up.
+   * has caught up. It stays while it runs, and only it has log that an inbound link needs.
    */
   private boolean isSurplus(long memberId) {
     List<Integer> placement = getPlacement();
@@ -202,7 +211,11 @@ final class GroupMembers {
         && placement.stream()
                 .filter(serverId -> getVoters(serverId).anyMatch(this::isCaughtUp))
                 .count()
-            > placement.size() / 2;
+            > placement.size() / 2
+        && (!context.peers().isAlive(MemberIds.getServerId(memberId))
+            || placement.stream()
+                .flatMap(this::getVoters)
+                .anyMatch(placedId -> logStarts.canReplace(placedId, memberId)));
   }
 
   /** Returns the server of each voter, or with {@code caughtUp}, of each one that has caught up. */
@@ -275,12 +288,22 @@ final class GroupMembers {
 
   /** Returns the best caught-up voter on one of {@code serverIds} that accepts the leadership. */
   Optional<Long> findSuccessor(List<Integer> serverIds) {
+    return findSuccessor(serverIds, _ -> true);
+  }
+
+  Optional<Long> findSuccessor(List<Integer> serverIds, Predicate<Long> condition) {
     return context.peers().rankSuccessors(partition, serverIds).stream()
         .sorted(Comparator.comparing(serverId -> !context.clock().isHealthy(serverId)))
         .filter(serverId -> isEligibleSuccessor(serverId) || isFallbackSuccessor(serverId))
         .flatMap(this::getVoters)
         .filter(this::isCaughtUp)
+        .filter(condition)
         .findFirst();
+  }
+
+  /** Returns whether {@code memberId} has all of this leader's log that inbound links need. */
+  boolean canContinueLinks(long memberId) {
+    return logStarts.canReplace(memberId, raft.getSelfId());
   }
 
   /** Returns another caught-up voter, whether its server accepts leaderships or not. */

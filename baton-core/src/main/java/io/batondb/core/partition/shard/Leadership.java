@@ -26,6 +26,7 @@ import io.batondb.protocol.cluster.Transition;
 import io.batondb.protocol.message.ProducerId;
 import io.batondb.raft.RaftNode;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -74,7 +75,7 @@ final class Leadership {
     recovery = new LostRangeRecovery(context, log, tail, comparison, host.getRouterPool());
     receiver = new StreamReceiver(context, log, tail, remote, witness, this::needsSnapshot);
     snapshotFetcher = SnapshotFetcher.forStandby(context, log, tail, this::needsSnapshot);
-    links = new PartitionLinks(context, raft, log, host.getRouterPool());
+    links = new PartitionLinks(context, raft, log, host.getRouterPool(), members.getLogStarts());
     witness.updateState();
   }
 
@@ -236,22 +237,43 @@ final class Leadership {
     receiver.announceProgress();
     sender.probeIfIdle();
     witness.checkForFork(sender.isUnconfirmed());
-    long releasedPosition = Math.min(getReplicatedPosition(), links.getReleasedPosition());
+    long linkPosition = links.getReleasedPosition();
+    members.getLogStarts().setReleasedPosition(linkPosition);
+    long releasedPosition = Math.min(getReplicatedPosition(), linkPosition);
     log.releaseUpTo(
         Math.min(
             releasedPosition,
             Math.min(witness.getRetainedPosition(), recentRecords.advanceStart())));
     reportDrain();
+    transferToLinkLog();
+  }
+
+  /** Passes the leadership to a voter that has log which a link needs, and this replica lacks. */
+  private void transferToLinkLog() {
+    if (tail.canAppend()) {
+      links
+          .streamAwaitedPositions()
+          .mapToObj(position ->
+              members.findSuccessor(
+                  members.listPeerServerIds(),
+                  memberId -> members.getLogStarts().hasLogAfter(memberId, position)))
+          .flatMap(Optional::stream)
+          .findFirst()
+          .ifPresent(this::transferTo);
+    }
   }
 
   /**
    * Passes the leadership to the preferred replica, or to any other one if {@code resigning}. A
-   * leader that has a lost tail stays unless it resigns.
+   * leader that has a lost tail, or log for a link that its successor lacks, stays unless it
+   * resigns.
    */
   void transferIfDue(boolean resigning) {
     if (tail.canAppend() && (resigning || !LostRangeRecovery.hasLostRange(context, log))) {
+      List<Integer> serverIds = listSuccessors(resigning || !members.isPlaced());
       members
-          .findSuccessor(listSuccessors(resigning || !members.isPlaced()))
+          .findSuccessor(serverIds, members::canContinueLinks)
+          .or(() -> resigning ? members.findSuccessor(serverIds) : Optional.empty())
           .ifPresent(this::transferTo);
     }
   }

@@ -79,7 +79,7 @@ public final class Replica implements PendingCheckpoint.Source {
     checkpoints = new CheckpointSnapshots(context, log);
     remoteLeader = new RemoteLeader(context);
     restartCheck = new RestartCheck(context, raft, log, remoteLeader);
-    members = new GroupMembers(context, partition, raft);
+    members = new GroupMembers(context, raft, log);
     damageRepair = new DamageRepair(context, raft, log, members, host);
     health =
         new ReplicaHealth(
@@ -133,6 +133,7 @@ public final class Replica implements PendingCheckpoint.Source {
       }
       case PeerMessage.JoinRequest join -> members.handleJoin(join.memberId());
       case PeerMessage.DamageNotice notice -> members.getDamaged().recordNotice(notice);
+      case PeerMessage.LogStart report -> members.getLogStarts().recordReport(report);
       case PeerMessage.MemberRemoval removal -> members.handleRemoval(removal);
       case PeerMessage.SnapshotOffer offer -> receiveOffer(serverId, offer);
       case PeerMessage.SnapshotRequest request -> snapshotSender.handleRequest(request);
@@ -289,6 +290,7 @@ public final class Replica implements PendingCheckpoint.Source {
     } else {
       snapshotSender.close();
       members.offerLostRange(log);
+      members.getLogStarts().sendReportIfDue(isDamaged());
     }
     trimmer.releaseMemory(cacheBytes);
     if (trimmer.releaseDisk(budgetIndex)) {

@@ -96,6 +96,11 @@ public final class ReplicaHealth {
         .forEach(raft::nominateSuccessor);
   }
 
+  /** Returns whether the voter on {@code serverId} has this leader's log for inbound links. */
+  public boolean canContinueLinksOn(int serverId) {
+    return members.getVoters(serverId).anyMatch(members::canContinueLinks);
+  }
+
   /** Returns whether every voter of the group is damaged. */
   public boolean isBeyondRepair() {
     return damageRepair.needsSnapshot() && !damageRepair.hasIntactPeer();

@@ -12,6 +12,7 @@ import io.batondb.protocol.message.CheckpointRead;
 import io.batondb.protocol.message.CheckpointRequest;
 import io.batondb.protocol.message.CursorRequest;
 import io.batondb.protocol.message.CutStateRequest;
+import io.batondb.protocol.message.InboundProducersRequest;
 import io.batondb.protocol.message.LookupRequest;
 import io.batondb.protocol.message.PartitionRequest;
 import io.batondb.protocol.message.ReadRequest;
@@ -49,6 +50,8 @@ record RequestDispatcher(
       case ReplayCheckRequest check -> readPath.handleReplayCheck(check, responder);
       case LookupRequest lookup -> readPath.handleLookup(lookup, responder);
       case SalvageRequest salvage -> SalvageRead.handleRequest(context, log, salvage, responder);
+      case InboundProducersRequest inbound ->
+          readPath.handleInboundProducersRead(inbound.tableId(), responder);
       case CutStateRequest cut -> readPath.handleCutStateRead(cut.pageIndex(), responder);
     }
   }

@@ -80,21 +80,22 @@ public final class SnapshotSender {
       if (!sessions.containsKey(receiver)
           && !log.isMerging()
           && (receiver.isRemote() || isResponding(receiver))
-          && slots.tryAcquire(receiver.isRemote())) {
+          && slots.hasFreeSlot(receiver.isRemote(), receiver.serverId())) {
         LOGGER.info(
             "sending a snapshot of partition={} at position={} to serverId={}",
             log.getPartition(),
             log.getHead().position(),
             receiver.serverId());
-        sessions.put(
-            receiver,
+        var session =
             new SnapshotSession(
                 context,
                 log,
                 createHeader(receiver),
                 receiver.serverId(),
                 receiver.isRemote(),
-                slots));
+                slots);
+        slots.acquire(session);
+        sessions.put(receiver, session);
         respondedAtNanos.put(receiver, context.getNanoTime());
       }
     }

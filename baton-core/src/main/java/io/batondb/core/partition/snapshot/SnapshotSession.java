@@ -41,7 +41,6 @@ final class SnapshotSession {
   private final RowStore.Snapshot stagedRows;
   private @Nullable Attempt attempt;
   private long usedAtNanos;
-  private boolean holdsSlot = true;
   private boolean received;
   private boolean damaged;
 
@@ -63,7 +62,7 @@ final class SnapshotSession {
     }
   }
 
-  /** Takes over a slot that the caller has acquired. */
+  /** The caller acquires a slot for the session, which releases it. */
   SnapshotSession(
       ShardContext context,
       AppliedLog log,
@@ -87,6 +86,14 @@ final class SnapshotSession {
 
   long getId() {
     return id;
+  }
+
+  int getServerId() {
+    return serverId;
+  }
+
+  boolean isRemote() {
+    return remote;
   }
 
   long getIndex() {
@@ -224,23 +231,16 @@ final class SnapshotSession {
             current.rowCount,
             serverId);
         // The next snapshot starts while the link still carries the last pages of this one.
-        releaseSlot();
+        slots.release(this);
       }
     }
     resumeSending();
-  }
-
-  private void releaseSlot() {
-    if (holdsSlot) {
-      holdsSlot = false;
-      slots.release(remote);
-    }
   }
 
   void close() {
     attempt = null;
     liveRows.release();
     stagedRows.release();
-    releaseSlot();
+    slots.release(this);
   }
 }

@@ -1,6 +1,8 @@
 package io.batondb.core.partition.snapshot;
 
 import java.time.Duration;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -10,27 +12,34 @@ import java.util.concurrent.TimeUnit;
 public final class SnapshotSlots {
   private static final int SLOTS_PER_KIND = 2;
 
-  /**
-   * Indexed by whether the receiver is in the other cluster, so that a slow link delays no repair
-   * inside the cluster.
-   */
-  private final int[] usedCounts = new int[2];
+  private static final long STALL_TIMEOUT_MILLIS = 10_000;
+
+  /** The sessions that have yet to send their last page. */
+  private final Set<SnapshotSession> sessions = new HashSet<>();
 
   /**
-   * When the pages that have been reserved so far fit the rate. Indexed like {@link #usedCounts}.
+   * When the pages that have been reserved so far fit the rate. Indexed by whether the receiver is
+   * in the other cluster, so that a slow link delays no repair inside the cluster.
    */
   private final long[] availableAtNanos = {Long.MIN_VALUE, Long.MIN_VALUE};
 
-  boolean tryAcquire(boolean remote) {
-    if (usedCounts[remote ? 1 : 0] == SLOTS_PER_KIND) {
-      return false;
-    }
-    usedCounts[remote ? 1 : 0]++;
-    return true;
+  /** A stalled session counts only against its own receiver, so that it delays no other one. */
+  boolean hasFreeSlot(boolean remote, int serverId) {
+    return sessions.stream()
+            .filter(session ->
+                session.getServerId() == serverId
+                    || (session.isRemote() == remote
+                        && session.getIdleMillis() < STALL_TIMEOUT_MILLIS))
+            .count()
+        < SLOTS_PER_KIND;
   }
 
-  void release(boolean remote) {
-    usedCounts[remote ? 1 : 0]--;
+  void acquire(SnapshotSession session) {
+    sessions.add(session);
+  }
+
+  void release(SnapshotSession session) {
+    sessions.remove(session);
   }
 
   /**

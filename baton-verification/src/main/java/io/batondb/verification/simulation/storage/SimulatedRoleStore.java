@@ -105,6 +105,14 @@ public final class SimulatedRoleStore {
     discardCount++;
   }
 
+  /** Restores the documents of {@code timeNanos}, and notifies no observer. */
+  public void discardRevisionsAfter(long timeNanos) {
+    revisionsByPath
+        .values()
+        .forEach(
+            revisions -> revisions.removeIf(revision -> revision.committedAtNanos() > timeNanos));
+  }
+
   /** Applies a transaction at once. */
   public RoleStore.Outcome applyTransaction(List<RoleStore.Operation> operations) {
     if (!operations.stream().allMatch(this::hasExpectedVersion)) {
