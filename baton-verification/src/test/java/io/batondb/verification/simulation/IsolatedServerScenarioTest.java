@@ -8,7 +8,6 @@ import io.batondb.core.common.NodeSettings;
 import io.batondb.protocol.cluster.RoleChange;
 import io.batondb.protocol.runtime.Lane;
 import io.batondb.protocol.runtime.Scheduler;
-import io.batondb.verification.ExpectedFailure;
 import io.batondb.verification.simulation.Scenario.SeededTest;
 import io.batondb.verification.simulation.cluster.Deployment;
 import io.batondb.verification.simulation.cluster.DeploymentSettings;

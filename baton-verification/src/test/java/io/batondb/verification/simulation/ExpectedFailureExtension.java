@@ -1,4 +1,4 @@
-package io.batondb.verification;
+package io.batondb.verification.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;

@@ -1,4 +1,4 @@
-package io.batondb.verification;
+package io.batondb.verification.simulation;
 
 import static io.batondb.verification.ExpectedFailureExtension.requireFailure;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;

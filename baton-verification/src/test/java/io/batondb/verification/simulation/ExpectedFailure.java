@@ -1,4 +1,4 @@
-package io.batondb.verification;
+package io.batondb.verification.simulation;
 
 import java.lang.annotation.ElementType;
 import java.lang.annotation.Retention;
