@@ -1,6 +1,6 @@
 package io.batondb.verification.simulation;
 
-import static io.batondb.verification.ExpectedFailureExtension.requireFailure;
+import static io.batondb.verification.simulation.ExpectedFailureExtension.requireFailure;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.fail;
 
