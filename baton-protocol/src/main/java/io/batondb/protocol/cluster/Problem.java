@@ -62,6 +62,8 @@ public record Problem(
     ROLE_RECORD_CONFLICT(Action.SWITCHOVER),
     /** A replica's log or rows are damaged. */
     DAMAGED_REPLICA,
+    /** A partition of the Standby has a damaged leader, so it would be unreadable once promoted. */
+    DAMAGED_STANDBY(Action.SWITCHOVER),
     /** A partition has continued without records that may have been acknowledged. */
     POSSIBLE_LOSS,
     /** The two clusters have different records at one position of a partition's stream. */

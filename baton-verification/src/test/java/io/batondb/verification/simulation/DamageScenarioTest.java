@@ -2,6 +2,7 @@ package io.batondb.verification.simulation;
 
 import static io.batondb.verification.simulation.Scenario.LONG_TIMEOUT;
 import static io.batondb.verification.simulation.cluster.Deployment.EAST;
+import static io.batondb.verification.simulation.cluster.Deployment.WEST;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.batondb.core.common.DiskIdentity;
@@ -107,6 +108,36 @@ class DamageScenarioTest {
     simulation.finishAndVerify();
     Scenario.assertNoApplicationErrors(simulation);
     assertThat(getMembers(servers.get(1))).isEqualTo(members);
+  }
+
+  @SeededTest
+  void standbyWithoutAnIntactReplicaBlocksOnlyASwitchover(long seed) {
+    Simulation simulation = createDamagedStandby(seed);
+
+    PairStatus status = Scenario.getStatus(simulation);
+
+    assertThat(status.switchoverBlockers())
+        .anyMatch(blocker -> blocker.contains("DAMAGED_STANDBY"));
+    assertThat(status.failoverBlockers()).isEmpty();
+  }
+
+  @SeededTest
+  void switchoverWithoutAHealthCheckRollsBackFromADamagedStandby(long seed) {
+    Simulation simulation = createDamagedStandby(seed);
+
+    Scenario.runSwitchover(simulation, true, Duration.ofSeconds(2));
+
+    assertThat(simulation.getPair().getRoles().getActive()).isEqualTo(EAST);
+    Scenario.writeToEveryPartition(simulation);
+  }
+
+  private static Simulation createDamagedStandby(long seed) {
+    Simulation simulation = createSimulation(seed);
+    Scenario.writeToEveryPartition(simulation);
+    simulation.runFor(Duration.ofSeconds(2));
+    simulation.getPair().getServers(WEST).forEach(server -> server.damageRows(0));
+    simulation.runFor(Duration.ofSeconds(20));
+    return simulation;
   }
 
   @SeededTest

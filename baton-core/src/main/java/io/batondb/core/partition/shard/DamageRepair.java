@@ -146,5 +146,15 @@ final class DamageRepair implements ProblemSource {
             context.self().name(),
             log.getPartition(),
             cause + "; " + remedy));
+    if (raft.isLeader() && !context.getRole().isOwner()) {
+      problems.add(
+          new Problem(
+              Problem.Kind.DAMAGED_STANDBY,
+              context.getCluster(),
+              null,
+              log.getPartition(),
+              "no intact replica leads the partition, so a promotion would make its rows unreadable; "
+                  + (hasIntactPeer() ? "start the servers of its other replicas" : remedy)));
+    }
   }
 }

@@ -176,11 +176,15 @@ final class Leadership {
     return appended;
   }
 
-  /** The drain criterion: this cluster has committed and applied the other cluster's fence. */
+  /**
+   * The drain criterion: this cluster has committed and applied the other cluster's fence, and the
+   * leader's rows are readable.
+   */
   private void reportDrain() {
     RoleEntry role = log.getHead().role();
     if (role.fence()
         && !witness.isForked()
+        && !log.isDamaged()
         && role.epoch() >= context.getView().getRoles().epoch()
         && !role.cluster().equals(context.getCluster())) {
       drainedEpoch = role.epoch();
