@@ -169,7 +169,7 @@ export function createLossReports({reports}) {
     report.cluster,
     !report.final ? createBadge('warning', 'not final')
       : report.exportComplete ? createBadge('neutral', 'final') : createBadge('bad', 'final, export incomplete'),
-    formatTime(Math.min(...report.partitions.map(range => range.cutTimeMillis))),
+    formatTime(Math.min(...report.partitions.filter(range => range.cutPosition <= Number.MAX_SAFE_INTEGER).map(range => range.cutTimeMillis))),
     describeLostRows(report),
   ]));
 }

@@ -9,6 +9,7 @@ import io.batondb.protocol.message.AdminRequest;
 import io.batondb.protocol.schema.Catalog;
 import io.batondb.protocol.schema.Table;
 import java.time.Instant;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.ObjectNode;
@@ -16,13 +17,18 @@ import tools.jackson.databind.node.ObjectNode;
 /**
  * A {@link LossReport} for a terminal or a script, with the names that {@code catalog} has for its
  * tables.
+ *
+ * @param otherReportEpochs the other retained reports; one recovery can create several
  */
-record LossReportView(LossReport report, Catalog catalog) {
+record LossReportView(LossReport report, Catalog catalog, List<Long> otherReportEpochs) {
   static LossReportView fetch(PairSession session, Destination destination, long epoch)
       throws InterruptedException {
     LossReport report =
         session.call(destination, new AdminRequest.GetLossReport(epoch, true), LossReport.class);
-    return new LossReportView(report, session.getView().catalog());
+    return new LossReportView(
+        report,
+        session.getView().catalog(),
+        session.getView().roles().lossEpochs().stream().filter(other -> other != epoch).toList());
   }
 
   ObjectNode toJson() {
@@ -30,6 +36,7 @@ record LossReportView(LossReport report, Catalog catalog) {
     json.get("counts")
         .forEach(count ->
             ((ObjectNode) count).put("table", findTableName(count.get("tableId").asInt())));
+    json.set("otherReportEpochs", Json.MAPPER.valueToTree(otherReportEpochs));
     return json;
   }
 
@@ -65,7 +72,11 @@ record LossReportView(LossReport report, Catalog catalog) {
                 range.knownPosition(),
                 range.lastPosition()));
     text.append(ranges);
-    if (!report.partitions().stream().allMatch(LossReport.Range::isAffected)) {
+    if (!otherReportEpochs.isEmpty()) {
+      text.append(
+          "The reports of epochs %s name further lost writes, in any partition; see 'baton loss-report --epoch EPOCH'.\n"
+              .formatted(otherReportEpochs));
+    } else if (!report.partitions().stream().allMatch(LossReport.Range::isAffected)) {
       text.append("The other partitions have lost nothing.\n");
     }
     if (!report.counts().isEmpty()) {

@@ -111,15 +111,6 @@ public record ClusterView(
         : tableId < getCatalog().nextTableId() && !codecsByTable.containsKey(tableId);
   }
 
-  /**
-   * Returns the latest loss report that the role record lists, or null if there is none or it has
-   * not arrived.
-   */
-  public @Nullable LossReport findLossReport() {
-    List<Long> epochs = getRoles().lossEpochs();
-    return epochs.isEmpty() ? null : findLossReport(epochs.getLast());
-  }
-
   public @Nullable LossReport findLossReport(long epoch) {
     return lossReportsByEpoch.get(epoch);
   }

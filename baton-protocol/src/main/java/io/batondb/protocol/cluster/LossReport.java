@@ -111,6 +111,12 @@ public record LossReport(
       return cutPosition != Long.MAX_VALUE;
     }
 
+    /** Returns whether the partition has continued with whatever it could fetch above the cut. */
+    @JsonIgnore
+    public boolean isRepair() {
+      return lastKeptPosition != null && lastKeptPosition == Long.MAX_VALUE;
+    }
+
     /**
      * Lowers the cut of a failover to {@code forkPosition}. Up to the old cut, both streams have
      * issued receipts, and only their versions tell them apart.
@@ -148,9 +154,10 @@ public record LossReport(
         return LossStatus.NOT_LOST;
       }
       boolean mayBeKept =
-          lastKeptPosition != null
-              && (lastKeptPosition == Long.MAX_VALUE
-                  || (receipt.position() <= lastKeptPosition && !aboveCutVersion));
+          isRepair()
+              || (lastKeptPosition != null
+                  && receipt.position() <= lastKeptPosition
+                  && !aboveCutVersion);
       return mayBeKept ? LossStatus.MAY_BE_LOST : LossStatus.LOST;
     }
 

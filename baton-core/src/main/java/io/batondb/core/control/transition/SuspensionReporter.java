@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
 
 /**
  * Commits the loss report that lets repaired partitions continue. Each server that leads such a
@@ -89,25 +90,42 @@ public final class SuspensionReporter implements ProblemSource {
 
   @Override
   public void collectProblems(List<Problem> problems) {
-    LossReport report = context.getView().findLossReport();
-    if (report == null
-        || !report.cluster().equals(context.getCluster())
-        || report.equals(context.getView().findAbandonmentReport())
-        || !context.election().isController()) {
+    List<LossReport> reports =
+        context.getView().getRoles().lossEpochs().stream()
+            .map(context.getView()::findLossReport)
+            .filter(Objects::nonNull)
+            .filter(this::isRecentRepair)
+            .toList();
+    if (reports.isEmpty() || !context.election().isController()) {
       return;
     }
-    List<LossReport.Range> ranges =
-        report.partitions().stream().filter(LossReport.Range::isAffected).toList();
-    if (ranges.stream()
-        .anyMatch(range -> context.getTimeMicros() - range.activationVersion() < PROBLEM_MICROS)) {
-      problems.add(
-          new Problem(
-              Problem.Kind.POSSIBLE_LOSS,
-              report.cluster(),
-              null,
-              null,
-              "%d partitions have continued without writes that may have been acknowledged; see 'baton loss-report --epoch %d'"
-                  .formatted(ranges.size(), report.epoch())));
-    }
+    long partitionCount =
+        reports.stream()
+            .flatMap(report -> report.partitions().stream())
+            .filter(LossReport.Range::isAffected)
+            .map(LossReport.Range::partition)
+            .distinct()
+            .count();
+    problems.add(
+        new Problem(
+            Problem.Kind.POSSIBLE_LOSS,
+            context.getCluster(),
+            null,
+            null,
+            "%d partitions have continued without writes that may have been acknowledged; see %s"
+                .formatted(
+                    partitionCount,
+                    reports.stream()
+                        .map(report -> "'baton loss-report --epoch " + report.epoch() + "'")
+                        .collect(Collectors.joining(" and ")))));
+  }
+
+  private boolean isRecentRepair(LossReport report) {
+    return report.cluster().equals(context.getCluster())
+        && !report.equals(context.getView().findAbandonmentReport())
+        && report.partitions().stream()
+            .anyMatch(range ->
+                range.isRepair()
+                    && context.getTimeMicros() - range.activationVersion() < PROBLEM_MICROS);
   }
 }
