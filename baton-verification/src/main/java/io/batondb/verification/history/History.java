@@ -119,7 +119,12 @@ public final class History {
    * @param latestAt one from after it
    */
   public void recordFailover(LossReport report, long earliestAt, long latestAt) {
-    failovers.put(report.epoch(), new Timeline.Failover(report, earliestAt, latestAt));
+    failovers.put(report.epoch(), new Timeline.Failover(report, earliestAt, latestAt, true));
+  }
+
+  /** Like {@link #recordFailover}, for a {@code report} that may also cover surviving writes. */
+  public void recordRecovery(LossReport report, long earliestAt, long latestAt) {
+    failovers.put(report.epoch(), new Timeline.Failover(report, earliestAt, latestAt, false));
   }
 
   /** Records that a replay of a loss report is about to begin. */

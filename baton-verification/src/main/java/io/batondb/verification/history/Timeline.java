@@ -21,8 +21,12 @@ import org.jspecify.annotations.Nullable;
  * @param replayedAt when the first replay of a loss report began, or {@link Write#NEVER}
  */
 record Timeline(List<Failover> previous, @Nullable Failover next, long replayedAt) {
-  /** A forced failover, whose promotion took place from {@code earliestAt} to {@code latestAt}. */
-  record Failover(LossReport report, long earliestAt, long latestAt) {}
+  /**
+   * A forced failover, whose promotion took place from {@code earliestAt} to {@code latestAt}.
+   *
+   * @param exact whether {@code report} covers no surviving write
+   */
+  record Failover(LossReport report, long earliestAt, long latestAt, boolean exact) {}
 
   private long getEndTime() {
     return next == null ? Write.NEVER : next.latestAt();
@@ -50,6 +54,7 @@ record Timeline(List<Failover> previous, @Nullable Failover next, long replayedA
         && write.getWriter().getPath() == WritePath.CLIENT
         && replayedAt >= getEndTime()
         && previous.stream()
+            .filter(Failover::exact)
             .anyMatch(failover ->
                 write.getReturnedAt() < failover.earliestAt() && failover.report().isLost(receipt));
   }

@@ -4,7 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.batondb.cli.ExitStatus;
 import io.batondb.cli.local.Site;
+import io.batondb.client.BatonClient;
+import io.batondb.protocol.Receipt;
+import io.batondb.protocol.cluster.LossReport;
 import io.batondb.protocol.cluster.Problem;
+import io.batondb.verification.history.History;
 import io.batondb.verification.process.workload.RecordingClient;
 import io.batondb.verification.simulation.workload.RowKey;
 import java.io.IOException;
@@ -41,7 +45,10 @@ class DamageProcessTest extends ProcessTestBase {
     assertThat(readLog("east-2")).contains("dropping the last batch");
 
     faults.kill("east-3");
+    List<Receipt> replicated = writeToEveryPartition();
+    waitUntilReplicated(replicated);
     workloads.waitForProgress();
+    long crashedAt = deployment.getHistory().getTime();
     faults.kill("east-1", "east-2");
     new Disk(deployment, "east-2").flipBitInLastBatch();
     faults.start("east-2", "east-3");
@@ -54,9 +61,26 @@ class DamageProcessTest extends ProcessTestBase {
             status.problems().stream()
                 .anyMatch(problem -> problem.kind() == Problem.Kind.POSSIBLE_LOSS));
     workloads.waitForProgress();
+    assertThat(recordRecovery(crashedAt))
+        .isNotEmpty()
+        .allSatisfy(report -> assertThat(replicated).noneMatch(report::isLost));
 
     faults.start("east-1");
     finishAndAudit();
+  }
+
+  /** The damaged batch may have had writes that the Standby lacks. Returns the reports. */
+  private List<LossReport> recordRecovery(long crashedAt) throws Exception {
+    // A partition accepts writes only once a report covers it.
+    writeToEveryPartition();
+    long recoveredAt = deployment.getHistory().getTime();
+    try (BatonClient client = deployment.createClient(deployment.getDirectClientConfig())) {
+      List<LossReport> reports = client.getLossReports();
+      for (History history : deployment.getTables().getHistories()) {
+        reports.forEach(report -> history.recordRecovery(report, crashedAt, recoveredAt));
+      }
+      return reports;
+    }
   }
 
   private void flipRowBitsOnTwoServersAndVerify() throws Exception {

@@ -6,6 +6,7 @@ import io.batondb.cli.ExitStatus;
 import io.batondb.cli.local.LocalSettings;
 import io.batondb.cli.local.Site;
 import io.batondb.protocol.Message;
+import io.batondb.protocol.Receipt;
 import io.batondb.protocol.cluster.PairStatus;
 import io.batondb.protocol.cluster.Role;
 import io.batondb.protocol.cluster.RoleChange;
@@ -18,6 +19,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
@@ -53,6 +55,8 @@ abstract class ProcessTestBase {
 
   /** Runs commands in the site east. */
   Commands commands;
+
+  private int writerCount;
 
   LocalSettings getSettings() {
     return ProcessDeployment.DEFAULT_SETTINGS;
@@ -132,6 +136,26 @@ abstract class ProcessTestBase {
         status ->
             status.problems().stream()
                 .anyMatch(problem -> problem.message().contains("servers=[" + server + "]")));
+  }
+
+  List<Receipt> writeToEveryPartition() throws Exception {
+    var client = RecordingClient.create(deployment, Site.EAST, "writer-" + ++writerCount);
+    return RowKey.listKeysByPartition(deployment.getTable().partitionCount()).stream()
+        .map(key -> client.put(key).getReceipt())
+        .toList();
+  }
+
+  /** Waits until west, the Standby, has the writes of {@code receipts}. */
+  void waitUntilReplicated(List<Receipt> receipts) throws Exception {
+    for (Receipt receipt : receipts) {
+      deployment.waitForStatus(
+          "the Standby had " + receipt,
+          status ->
+              status.getCluster(WEST).partitions().stream()
+                  .anyMatch(partition ->
+                      partition.partition() == receipt.partition()
+                          && partition.position() >= receipt.position()));
+    }
   }
 
   /** Waits until a switchover is in the role record, and writes still flow. */

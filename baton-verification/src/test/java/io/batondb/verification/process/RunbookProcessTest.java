@@ -10,8 +10,6 @@ import io.batondb.protocol.cluster.PairStatus;
 import io.batondb.protocol.cluster.Problem;
 import io.batondb.protocol.message.AdminRequest;
 import io.batondb.server.rolestore.RoleStoreCopyFile;
-import io.batondb.verification.process.workload.RecordingClient;
-import io.batondb.verification.simulation.workload.RowKey;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -28,8 +26,6 @@ import org.junit.jupiter.api.io.TempDir;
 /** Runs the commands of the runbook's last resorts, as they are printed there. */
 class RunbookProcessTest extends ProcessTestBase {
   private static final Path RUNBOOK = Path.of("..", "docs", "runbook.md");
-
-  private int writerCount;
 
   @Test
   void lastResortsKeepTheReplicatedWritesAndReportTheOthers() throws Exception {
@@ -188,26 +184,6 @@ class RunbookProcessTest extends ProcessTestBase {
         .run("table create later --columns a:text --partition-key a")
         .requireStatus(ExitStatus.OK);
     commands.run("verify").requireStatus(ExitStatus.OK);
-  }
-
-  private List<Receipt> writeToEveryPartition() throws Exception {
-    var client = RecordingClient.create(deployment, Site.EAST, "writer-" + ++writerCount);
-    return RowKey.listKeysByPartition(deployment.getTable().partitionCount()).stream()
-        .map(key -> client.put(key).getReceipt())
-        .toList();
-  }
-
-  /** A write that only the erased disks have is lost, and is rightly reported. */
-  private void waitUntilReplicated(List<Receipt> receipts) throws Exception {
-    for (Receipt receipt : receipts) {
-      deployment.waitForStatus(
-          "the Standby had " + receipt,
-          status ->
-              status.getCluster(WEST).partitions().stream()
-                  .anyMatch(partition ->
-                      partition.partition() == receipt.partition()
-                          && partition.position() >= receipt.position()));
-    }
   }
 
   /** Returns the members, which are stopped. */

@@ -106,6 +106,8 @@ class RecoveryScenarioTest {
             .block(
                 PathFilter.between(majority::contains, pair.getRoleStore().getMachine()::equals));
     simulation.runFor(Duration.ofMillis(500));
+    // A late commit of a server's record would rightly block the recovery.
+    pair.getRoleStore().discardLateTransactions();
     recoverCluster(simulation, EAST);
     serverCut.cancel();
     storeCut.cancel();
