@@ -60,12 +60,15 @@ public final class PairSession implements AutoCloseable {
 
   /** Returns the newest view, once a server has sent one. */
   public PairView getView() throws InterruptedException {
+    return getView(Collections.min(List.of(timeout, CONNECT_TIMEOUT)));
+  }
+
+  /** Like {@link #getView()}, but waits for {@code connectTimeout} until a server answers. */
+  public PairView getView(Duration connectTimeout) throws InterruptedException {
     return callClient(_ -> {
       var view = new CompletableFuture<PairView>();
       router.awaitView(
-          router.computeDeadline(Collections.min(List.of(timeout, CONNECT_TIMEOUT))),
-          view::complete,
-          view::completeExceptionally);
+          router.computeDeadline(connectTimeout), view::complete, view::completeExceptionally);
       return view;
     });
   }

@@ -11,18 +11,44 @@ import java.util.stream.IntStream;
  * The fields of one CSV record. FastCSV's own record does not say which fields were quoted, which
  * is what tells empty text from null.
  *
+ * <p>The loader holds several chunks of records, so they share one string: a string for each field
+ * would take 25 times the size of a record of one-digit values.
+ *
  * @param lineNumber counted from the line at which FastCSV started
- * @param length the number of characters in the fields and delimiters
+ * @param characters the texts of all fields, without delimiters
+ * @param ends where each field ends in {@code characters}, complemented if the field is quoted
  */
-record CsvFields(long lineNumber, String[] texts, boolean[] quoted, int length) {
+record CsvFields(long lineNumber, String characters, int[] ends) {
+  int getCount() {
+    return ends.length;
+  }
+
+  /** Returns the number of characters in the fields and delimiters. */
+  int getLength() {
+    return characters.length() + ends.length;
+  }
+
+  boolean isQuoted(int index) {
+    return ends[index] < 0;
+  }
+
+  String getText(int index) {
+    return characters.substring(index == 0 ? 0 : getEnd(index - 1), getEnd(index));
+  }
+
+  private int getEnd(int index) {
+    return isQuoted(index) ? ~ends[index] : ends[index];
+  }
+
+  String[] getTexts() {
+    var texts = new String[ends.length];
+    Arrays.setAll(texts, this::getText);
+    return texts;
+  }
+
   /** Returns whether no field is quoted or has more than whitespace. */
   boolean isBlank() {
-    for (int index = 0; index < texts.length; index++) {
-      if (quoted[index] || !texts[index].isBlank()) {
-        return false;
-      }
-    }
-    return true;
+    return characters.isBlank() && IntStream.range(0, ends.length).noneMatch(this::isQuoted);
   }
 
   /**
@@ -30,25 +56,25 @@ record CsvFields(long lineNumber, String[] texts, boolean[] quoted, int length) 
    * order mark of an appended file is ignored.
    */
   boolean repeatsHeader(CsvFields header) {
-    int last = texts.length - 1;
+    int last = ends.length - 1;
     for (int index = last; index > 0; index--) {
-      if (!texts[index].equals(header.texts[index])) {
+      if (!getText(index).equals(header.getText(index))) {
         return false;
       }
     }
-    return quoted[last] == header.quoted[last]
-        && (texts[0].equals(header.texts[0]) || (last > 0 && texts[0].startsWith("\ufeff")));
+    return isQuoted(last) == header.isQuoted(last)
+        && (getText(0).equals(header.getText(0)) || (last > 0 && getText(0).startsWith("\ufeff")));
   }
 
   boolean isFullyQuoted() {
-    return IntStream.range(0, quoted.length).allMatch(index -> quoted[index]);
+    return IntStream.range(0, ends.length).allMatch(this::isQuoted);
   }
 
   /** Returns the record as it was written. */
   String formatLine(char delimiter) {
-    return IntStream.range(0, texts.length)
-        .mapToObj(
-            index -> quoted[index] ? '"' + texts[index].replace("\"", "\"\"") + '"' : texts[index])
+    return IntStream.range(0, ends.length)
+        .mapToObj(index ->
+            isQuoted(index) ? '"' + getText(index).replace("\"", "\"\"") + '"' : getText(index))
         .collect(Collectors.joining(String.valueOf(delimiter)));
   }
 
@@ -56,9 +82,8 @@ record CsvFields(long lineNumber, String[] texts, boolean[] quoted, int length) 
   static final class Handler extends AbstractBaseCsvCallbackHandler<CsvFields> {
     private static final int MAX_FIELD_COUNT = 1 << 14;
 
-    private final String[] texts = new String[MAX_FIELD_COUNT];
-    private final boolean[] quoted = new boolean[MAX_FIELD_COUNT];
-    private int length;
+    private final StringBuilder characters = new StringBuilder();
+    private final int[] ends = new int[MAX_FIELD_COUNT];
 
     /** Returns the line on which the latest record starts, also if it is malformed. */
     long getLineNumber() {
@@ -67,34 +92,32 @@ record CsvFields(long lineNumber, String[] texts, boolean[] quoted, int length) 
 
     @Override
     protected void handleBegin(long lineNumber) {
-      length = 0;
+      characters.setLength(0);
     }
 
     @Override
     protected void handleField(
         int index, char[] buffer, int offset, int fieldLength, boolean isQuoted) {
-      length += fieldLength + 1;
-      if (index == MAX_FIELD_COUNT || length > LineReader.MAX_RECORD_LENGTH) {
+      int end = characters.length() + fieldLength;
+      if (index == MAX_FIELD_COUNT || end + index + 1 > LineReader.MAX_RECORD_LENGTH) {
         throw new BatonException(
             ErrorCode.TOO_LARGE,
             "the record exceeds the limit of %d fields or %d characters"
                 .formatted(MAX_FIELD_COUNT, LineReader.MAX_RECORD_LENGTH));
       }
-      texts[index] = new String(buffer, offset, fieldLength);
-      quoted[index] = isQuoted;
+      characters.append(buffer, offset, fieldLength);
+      ends[index] = isQuoted ? ~end : end;
     }
 
     @Override
     protected void handleEmpty() {
-      texts[0] = "";
-      quoted[0] = false;
+      ends[0] = 0;
     }
 
     @Override
     protected CsvFields buildRecord() {
-      int count = getFieldCount();
       return new CsvFields(
-          getLineNumber(), Arrays.copyOf(texts, count), Arrays.copyOf(quoted, count), length);
+          getLineNumber(), characters.toString(), Arrays.copyOf(ends, getFieldCount()));
     }
   }
 }

@@ -29,7 +29,7 @@ final class CsvHeader {
   private final boolean padded;
 
   CsvHeader(CsvFields headerFields, RowCodec codec, ReadOptions options, ValueText valueText) {
-    String[] names = headerFields.texts();
+    String[] names = headerFields.getTexts();
     this.headerFields = headerFields;
     this.columns = codec.getSchema().columns();
     this.options = options;
@@ -72,11 +72,11 @@ final class CsvHeader {
 
   /** Returns a column for which {@code fields} have an empty value that is not null, or null. */
   @Nullable Column findEmptyValue(CsvFields fields) {
-    for (int field = 0; field < Math.min(fields.texts().length, columnIndexes.length); field++) {
+    for (int field = 0; field < Math.min(fields.getCount(), columnIndexes.length); field++) {
       int index = columnIndexes[field];
       if (index >= 0
-          && fields.quoted()[field]
-          && fields.texts()[field].isEmpty()
+          && fields.isQuoted(field)
+          && fields.getText(field).isEmpty()
           && columns.get(index).type().hasEmptyValue()) {
         return columns.get(index);
       }
@@ -90,7 +90,7 @@ final class CsvHeader {
 
   /** Returns the values of a record by column index. */
   @Nullable Object[] parseValues(CsvFields fields) {
-    String[] texts = fields.texts();
+    String[] texts = fields.getTexts();
     if (texts.length != columnIndexes.length) {
       throw BatonException.invalid(
           "the record has %d fields, but the header has %d", texts.length, columnIndexes.length);
@@ -103,7 +103,7 @@ final class CsvHeader {
     for (int field = 0; field < texts.length; field++) {
       int index = columnIndexes[field];
       if (index >= 0) {
-        values[index] = parseField(columns.get(index), texts[field], fields.quoted()[field]);
+        values[index] = parseField(columns.get(index), texts[field], fields.isQuoted(field));
       } else if (index == UNNAMED && !texts[field].isBlank()) {
         throw BatonException.invalid(
             "field %d has value %s but no name in the header",
@@ -120,6 +120,14 @@ final class CsvHeader {
       return isNull ? null : valueText.parse(column, text);
     }
     String value = column.type() != ColumnType.TEXT || options.trimText() ? text.strip() : text;
+    if (text.stripLeading().startsWith("\"")) {
+      throw ValueText.createError(
+          column,
+          text,
+          options.trimText()
+              ? "has whitespace other than spaces and tabs before its opening quote; remove it"
+              : "has spaces before its opening quote; load with --trim to ignore them, or quote the whole value");
+    }
     if (padded && hasPadding(value)) {
       throw ValueText.createError(
           column,

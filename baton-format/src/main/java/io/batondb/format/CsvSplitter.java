@@ -49,6 +49,7 @@ final class CsvSplitter implements RecordSplitter {
             .fieldSeparator(delimiter)
             .commentCharacter(delimiter == '#' ? '!' : '#') // Unused, but it must differ.
             .allowUnclosedQuote(false)
+            .trimWhitespacesAroundQuotes(options.trimText())
             .extraFieldStrategy(FieldMismatchStrategy.IGNORE)
             .missingFieldStrategy(FieldMismatchStrategy.IGNORE)
             .maxBufferSize(LineReader.MAX_RECORD_LENGTH)
@@ -130,7 +131,7 @@ final class CsvSplitter implements RecordSplitter {
 
     @Override
     public int getLength() {
-      return fields.length();
+      return fields.getLength();
     }
 
     @Override

@@ -31,6 +31,7 @@ import org.jspecify.annotations.Nullable;
 final class TimestampParser {
 
   private static final Pattern NUMBER = Pattern.compile("-?[0-9]{1,19}(\\.[0-9]{1,9})?");
+  private static final Pattern NON_LETTERS = Pattern.compile("\\P{L}+");
   private static final String UTC_TEMPLATE = "0000-00-00T00:00:00";
   private static final DateTimeFormatter ISO_8601 =
       new DateTimeFormatterBuilder()
@@ -89,7 +90,9 @@ final class TimestampParser {
             ? parseEpoch(text, EpochDigits.inferUnit(text))
             : parseIso(text);
       }
-      return epochUnit >= 0 ? parseEpoch(text, epochUnit) : resolveInstant(formatter.parse(text));
+      return epochUnit >= 0
+          ? parseEpoch(text, epochUnit)
+          : resolveInstant(formatter.parse(text), text);
     } catch (DateTimeParseException error) {
       throw error.getCause() instanceof DateTimeException cause
           ? createRangeError(cause)
@@ -102,7 +105,7 @@ final class TimestampParser {
   private Instant parseIso(String text) {
     String normalized = text.replace(',', '.');
     return resolveInstant(
-        ISO_8601.parse(normalized.endsWith("UTC") ? normalized + "Z" : normalized));
+        ISO_8601.parse(normalized.endsWith("UTC") ? normalized + "Z" : normalized), text);
   }
 
   /**
@@ -160,7 +163,7 @@ final class TimestampParser {
     return instant.plusNanos(Math.min(nanos, 999));
   }
 
-  private Instant resolveInstant(TemporalAccessor parsed) {
+  private Instant resolveInstant(TemporalAccessor parsed, String text) {
     LocalDate date = parsed.query(TemporalQueries.localDate());
     LocalTime time = parsed.query(TemporalQueries.localTime());
     if (date == null || (time == null && hasPartialTime(parsed))) {
@@ -170,6 +173,9 @@ final class TimestampParser {
     LocalDateTime local = time == null ? date.atStartOfDay() : date.atTime(time);
     ZoneId zone = parsed.query(TemporalQueries.offset());
     zone = zone != null ? zone : parsed.query(TemporalQueries.zone());
+    if (zone != null && isNamedAmbiguously(zone, text)) {
+      return resolveZoneName(local, text);
+    }
     zone = zone != null ? zone : options.timeZone();
     if (zone == null) {
       throw new IllegalArgumentException(
@@ -182,6 +188,45 @@ final class TimestampParser {
               .formatted(offsets.size(), zone));
     }
     return local.toInstant(offsets.getFirst());
+  }
+
+  /**
+   * For a name such as {@code BST}, the JDK picks one of the regions that use it, and forgets
+   * whether the name meant standard or summer time. {@code CET} is also the id of a region.
+   */
+  private static boolean isNamedAmbiguously(ZoneId zone, String text) {
+    if (zone instanceof ZoneOffset) {
+      return false;
+    }
+    String id = zone.getId().toUpperCase(Locale.ROOT);
+    return !text.toUpperCase(Locale.ROOT).contains(id)
+        || !(id.contains("/") || zone.getRules().isFixedOffset());
+  }
+
+  /** Returns the instant at which the time zone of the options has the name in {@code text}. */
+  private Instant resolveZoneName(LocalDateTime local, String text) {
+    ZoneId zone = options.timeZone();
+    if (zone == null) {
+      throw new IllegalArgumentException(
+          "has a time zone name, which several regions may use; write an offset or a region such as Europe/London, or load with the region as --time-zone");
+    }
+    List<Instant> instants =
+        zone.getRules().getValidOffsets(local).stream()
+            .map(local::toInstant)
+            .filter(instant ->
+                extractLetters(formatter.format(instant.atZone(zone)))
+                    .equalsIgnoreCase(extractLetters(text)))
+            .toList();
+    if (instants.size() != 1) {
+      throw new IllegalArgumentException(
+          "has a time zone name that does not identify one offset of time zone %s at that time; write an offset"
+              .formatted(zone));
+    }
+    return instants.getFirst();
+  }
+
+  private static String extractLetters(String text) {
+    return NON_LETTERS.matcher(text).replaceAll("");
   }
 
   /**

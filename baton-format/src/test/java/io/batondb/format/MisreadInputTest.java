@@ -14,6 +14,7 @@ import java.io.IOException;
 import java.io.StringWriter;
 import java.math.BigDecimal;
 import java.time.Instant;
+import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.util.Arrays;
@@ -21,8 +22,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.zip.GZIPOutputStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Input that has a plausible reading other than the intended one. */
@@ -94,6 +97,75 @@ class MisreadInputTest {
             new ValueText(new ValueOptions(null, "epoch-seconds", false, false))
                 .parse(TIME, "2027010809"))
         .isEqualTo(Instant.ofEpochSecond(2027010809));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "z, 2026-07-01 12:00 BST, Europe/London, 2026-07-01T11:00:00Z",
+    "z, 2026-07-01 12:00 IST, Asia/Kolkata, 2026-07-01T06:30:00Z",
+    "z, 2026-07-01 12:00 ist, Europe/Dublin, 2026-07-01T11:00:00Z",
+    "z, 2026-07-01 12:00 CST, Asia/Shanghai, 2026-07-01T04:00:00Z",
+    "z, 2026-07-01 12:00 MST, America/Phoenix, 2026-07-01T19:00:00Z",
+    "z, 2026-07-01 12:00 CET, Africa/Algiers, 2026-07-01T11:00:00Z",
+    "z, 2026-10-25 02:30 CEST, Europe/Paris, 2026-10-25T00:30:00Z",
+    "z, 2026-10-25 02:30 CET, Europe/Paris, 2026-10-25T01:30:00Z",
+    "zzzz, 2026-07-01 12:00 Mountain Standard Time, America/Phoenix, 2026-07-01T19:00:00Z"
+  })
+  void zoneNameIsReadOnlyInARegionThatUsesIt(
+      String letters, String text, ZoneId region, Instant expected) {
+    assertThat(parseZonedTime(letters, text, region)).isEqualTo(expected);
+    assertThatThrownBy(() -> parseZonedTime(letters, text, null))
+        .hasMessageContainingAll(text, "--time-zone");
+    assertThatThrownBy(() -> parseZonedTime(letters, text, ZoneId.of("America/Denver")))
+        .hasMessageContainingAll(text, "America/Denver");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "z, UTC, 12",
+    "z, GMT, 12",
+    "z, Z, 12",
+    "z, +02:00, 10",
+    "z, GMT+02:00, 10",
+    "z, Europe/London, 11",
+    "VV, Europe/London, 11",
+    "XXX z, +01:00 BST, 11"
+  })
+  void zoneThatHasOneMeaningNeedsNoOption(String letters, String zone, int expectedHour) {
+    assertThat(parseZonedTime(letters, "2026-07-01 12:00 " + zone, null))
+        .isEqualTo(Instant.parse("2026-07-01T" + expectedHour + ":00:00Z"));
+  }
+
+  private static Object parseZonedTime(String letters, String text, @Nullable ZoneId region) {
+    return new ValueText(new ValueOptions(region, "yyyy-MM-dd HH:mm " + letters, false, false))
+        .parse(TIME, text);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"id, note\n", "id,note\n"})
+  void quoteAfterASpaceNeverBecomesText(String header) {
+    var trimming =
+        new ReadOptions(
+            null,
+            UTF_8,
+            0,
+            null,
+            "",
+            true,
+            false,
+            false,
+            MissingColumns.REFUSE,
+            ValueOptions.DEFAULT);
+    assertThat(readRows(NOTES, header + "a, \" x, \"\"y\"\"\" \nb, \"\"\nc, 5\" \nd, \n", trimming))
+        .containsExactly(
+            "{\"id\":\"a\",\"note\":\" x, \\\"y\\\"\"}",
+            "{\"id\":\"b\",\"note\":\"\"}",
+            "{\"id\":\"c\",\"note\":\"5\\\"\"}",
+            "{\"id\":\"d\",\"note\":null}");
+    assertThatThrownBy(() -> readRows(NOTES, header + "a, \"Leeds\"\n", DEFAULT))
+        .hasMessageContainingAll("input:2: column note", "--trim");
+    assertThatThrownBy(() -> readRows(NOTES, header + "a,\u2003\"Leeds\"\n", trimming))
+        .hasMessageContainingAll("input:2: column note", "opening quote");
   }
 
   private Instant drawTime(String firstYear, String endYear) {

@@ -8,6 +8,11 @@ interface ChunkInspector {
   /** Gets each chunk once, in order. */
   void inspectChunk(ParsedChunk chunk);
 
+  /** Returns whether the chunks so far must not be sent before later input has been inspected. */
+  default boolean needsMoreInput() {
+    return false;
+  }
+
   /** Runs at the end of the input, before the load is completed. It may run more than once. */
   default void inspectEnd() {}
 }

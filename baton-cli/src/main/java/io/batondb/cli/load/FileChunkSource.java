@@ -6,6 +6,8 @@ import io.batondb.protocol.BatonException;
 import io.batondb.protocol.ErrorCode;
 import io.batondb.protocol.schema.RowCodec;
 import io.batondb.server.command.Failures;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
@@ -21,8 +23,12 @@ public final class FileChunkSource implements ChunkSource, AutoCloseable {
   private final ExecutorService executor =
       Executors.newSingleThreadExecutor(Thread.ofPlatform().name("load-source").daemon().factory());
 
-  private @Nullable ParsedChunk latestChunk;
-  private long latestChunkNumber;
+  /** The latest chunk that was asked for, and the later ones that the inspector has needed. */
+  private final NavigableMap<Long, ParsedChunk> parsedChunks = new TreeMap<>();
+
+  /** The number after the last chunk, if the latest read found the end of the input. */
+  private long endChunkNumber;
+
   private long highestChunkNumber;
   private volatile long readByteCount;
 
@@ -63,20 +69,35 @@ public final class FileChunkSource implements ChunkSource, AutoCloseable {
 
   /** Like {@link #readChunk}, but blocks. Repeating the latest call reads nothing. */
   synchronized @Nullable LoadChunk awaitChunk(long chunkNumber) throws InterruptedException {
-    if (chunkNumber != latestChunkNumber) {
-      latestChunk = parser.readChunk(chunkNumber);
-      latestChunkNumber = chunkNumber;
+    parsedChunks.headMap(chunkNumber).clear();
+    ParsedChunk chunk = parsedChunks.get(chunkNumber);
+    if (chunk == null) {
+      parsedChunks.clear();
+      chunk = parseChunk(chunkNumber);
     }
-    if (latestChunk == null) {
+    for (ParsedChunk last = chunk; last != null && inspector.needsMoreInput(); ) {
+      last = parseChunk(last.number() + 1);
+    }
+    if (chunk == null) {
+      return null;
+    }
+    readByteCount = chunk.inputByteCount();
+    return chunk.chunk();
+  }
+
+  private @Nullable ParsedChunk parseChunk(long chunkNumber) throws InterruptedException {
+    ParsedChunk chunk = chunkNumber == endChunkNumber ? null : parser.readChunk(chunkNumber);
+    endChunkNumber = chunk == null ? chunkNumber : 0;
+    if (chunk == null) {
       inspector.inspectEnd();
       return null;
     }
     if (chunkNumber > highestChunkNumber) {
-      inspector.inspectChunk(latestChunk);
+      inspector.inspectChunk(chunk);
       highestChunkNumber = chunkNumber;
     }
-    readByteCount = latestChunk.inputByteCount();
-    return latestChunk.chunk();
+    parsedChunks.put(chunkNumber, chunk);
+    return chunk;
   }
 
   /**

@@ -26,6 +26,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -43,6 +44,7 @@ import picocli.CommandLine.Parameters;
         "Loads CSV or JSON Lines files, optionally gzip, into a table. Not atomic. It follows switchovers, and ends when the Standby has every row too, or says that it has not.")
 public final class LoadCommand implements Subcommand {
   private static final Duration PROGRESS_INTERVAL = Duration.ofSeconds(1);
+  private static final Duration CATALOG_PROGRESS_INTERVAL = Duration.ofSeconds(5);
   private static final DateTimeFormatter LOAD_ID_TIME =
       DateTimeFormatter.ofPattern("uuuuMMdd-HHmmss").withZone(ZoneOffset.UTC);
 
@@ -100,8 +102,9 @@ public final class LoadCommand implements Subcommand {
   @Option(
       names = "--timeout",
       paramLabel = "DURATION",
-      description = "Fails if the Active saves nothing for this long. Default: 15m.")
-  Duration timeout = LoadSettings.DEFAULT.timeout();
+      description =
+          "Fails if the Active saves nothing for this long. Default: 15m, and 10s for the first connection.")
+  @Nullable Duration timeout;
 
   @Option(
       names = "--standby-timeout",
@@ -127,8 +130,8 @@ public final class LoadCommand implements Subcommand {
             formatOptions.createReadOptions(),
             warning -> output.printProgress("warning: " + warning));
 
-    try (var loader = new Loader(configOptions.readConfig())) {
-      LoadTable table = loader.getTable(tableName);
+    try (var loader = new Loader(configOptions.readConfig(), getTimeout())) {
+      LoadTable table = awaitTable(loader);
       try (var rejects = new RejectLog(rejectsPath, output::printProgress)) {
         RowTally tally = createTally(table, rejects);
         try (var source = new FileChunkSource(files, table, tally)) {
@@ -137,6 +140,29 @@ public final class LoadCommand implements Subcommand {
               : loadFiles(loader, table, source, tally);
         }
       }
+    }
+  }
+
+  private Duration getTimeout() {
+    return Objects.requireNonNullElse(timeout, LoadSettings.DEFAULT.timeout());
+  }
+
+  private LoadTable awaitTable(Loader loader) throws InterruptedException {
+    try (var scheduler = Executors.newSingleThreadScheduledExecutor()) {
+      long intervalNanos = CATALOG_PROGRESS_INTERVAL.toNanos();
+      var _ =
+          scheduler.scheduleWithFixedDelay(
+              () ->
+                  output.printProgress(
+                      "waiting: no server has returned the schema of " + tableName),
+              intervalNanos,
+              intervalNanos,
+              TimeUnit.NANOSECONDS);
+      // Without the option, a wrong address is reported as soon as by other commands.
+      if (timeout != null) {
+        loader.awaitServer();
+      }
+      return loader.getTable(tableName);
     }
   }
 
@@ -162,7 +188,7 @@ public final class LoadCommand implements Subcommand {
   private void validateUsage() throws IOException {
     output.requireUsage(
         rowsPerSecond >= 1, "--rate=%s must be at least 1".formatted(rowsPerSecond));
-    output.requireUsage(!timeout.isZero(), "--timeout must be above 0");
+    output.requireUsage(!getTimeout().isZero(), "--timeout must be above 0");
     output.requireUsage(
         maxRejectCount == null || (maxRejectCount >= 0 && rejectsPath != null),
         "--max-rejects=%d must not be negative, and needs --rejects FILE"
@@ -230,7 +256,8 @@ public final class LoadCommand implements Subcommand {
     // An error in the header or the first rows then leaves no open load behind.
     var _ = source.awaitChunk(1);
     output.printProgress("loading into %s with --load-id %s".formatted(tableName, loadId));
-    var settings = new LoadSettings(LoadSettings.DEFAULT.maxWindowBytes(), timeout, standbyTimeout);
+    var settings =
+        new LoadSettings(LoadSettings.DEFAULT.maxWindowBytes(), getTimeout(), standbyTimeout);
     RunningLoad load =
         loader.startLoad(
             table.createTarget(loadId, parseAsOfMicros()), settings, source, rowsPerSecond);

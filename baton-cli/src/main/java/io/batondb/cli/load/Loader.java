@@ -8,6 +8,7 @@ import io.batondb.producer.load.LoadTarget;
 import io.batondb.protocol.BatonException;
 import io.batondb.protocol.message.AdminRequest;
 import io.batondb.protocol.schema.Catalog;
+import java.time.Duration;
 
 /**
  * A connection to both clusters of a pair that runs bulk loads. Their rows go straight to the
@@ -28,7 +29,17 @@ public final class Loader implements AutoCloseable {
 
   /** Starts to connect. */
   public Loader(ClientConfig config) {
-    session = new PairSession(config, PairSession.DEFAULT_TIMEOUT);
+    this(config, PairSession.DEFAULT_TIMEOUT);
+  }
+
+  /** Starts to connect. The request for the catalog is retried for {@code timeout}. */
+  Loader(ClientConfig config, Duration timeout) {
+    session = new PairSession(config, timeout);
+  }
+
+  /** Waits for the loader's whole timeout until a server answers. */
+  void awaitServer() throws InterruptedException {
+    session.getView(session.getTimeout());
   }
 
   /**

@@ -44,7 +44,7 @@ final class RowTally implements ChunkInspector {
     rejectedRowCount += chunk.rejectedRows().size();
     validRowCount += chunk.chunk().rowCount();
     if (limit != null) {
-      limit.validateCounts(rejectedRowCount, validRowCount);
+      limit.validateCounts(rejectedRowCount, validRowCount, false);
     }
     if (expiryRule != null) {
       long timeMicros = Timestamps.toMicros(Instant.now());
@@ -55,7 +55,15 @@ final class RowTally implements ChunkInspector {
   }
 
   @Override
+  public synchronized boolean needsMoreInput() {
+    return limit != null && limit.lacksValidMajority(rejectedRowCount, validRowCount);
+  }
+
+  @Override
   public synchronized void inspectEnd() {
+    if (limit != null) {
+      limit.validateCounts(rejectedRowCount, validRowCount, true);
+    }
     if (limit != null && validRowCount == 0 && rejectedRowCount > 0) {
       throw BatonException.invalid(
           "all %d rows are bad; correct the rows in the --rejects file or the options",

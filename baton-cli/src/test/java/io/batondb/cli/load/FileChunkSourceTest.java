@@ -3,6 +3,7 @@ package io.batondb.cli.load;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.sun.management.ThreadMXBean;
 import io.batondb.format.ReadOptions;
 import io.batondb.producer.load.LoadChunk;
 import io.batondb.protocol.BatonException;
@@ -15,6 +16,7 @@ import io.batondb.protocol.schema.Table;
 import io.batondb.protocol.schema.TableSchema;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -30,6 +32,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.zip.GZIPOutputStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -94,6 +97,28 @@ class FileChunkSourceTest {
     assertThat(chunks).extracting(LoadChunk::rowCount).containsExactly(2, 2, 1);
   }
 
+  /** Several chunks of records wait for their encoders, and all must fit in a heap of 128 MiB. */
+  @Test
+  void splitsAChunkOfShortFieldsInLittleMemory() throws Exception {
+    Path path =
+        writeFile(
+            "a.csv",
+            "id,note" + ",".repeat(5000) + "\n" + ("1" + ",2".repeat(5001) + "\n").repeat(300));
+    var files =
+        new InputFiles(List.of(path), ReadOptions.forFormat(null, StandardCharsets.UTF_8), _ -> {});
+    var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    try (var splitter =
+        new ChunkSplitter(files, new RowCodec(SCHEMA), ChunkSplitter.Position.START)) {
+      assertThat(splitter.readChunk()).isNotNull();
+      long initialBytes = threads.getCurrentThreadAllocatedBytes();
+      ChunkSplitter.RecordChunk chunk = Objects.requireNonNull(splitter.readChunk());
+      long allocatedBytes = threads.getCurrentThreadAllocatedBytes() - initialBytes;
+
+      assertThat(chunk.records()).hasSize(105);
+      assertThat(allocatedBytes).isLessThan(5 << 20);
+    }
+  }
+
   @Test
   void givesEqualChunksInAnyOrderAndReportsABadRowOnce() throws Exception {
     Path[] paths = {
@@ -133,6 +158,25 @@ class FileChunkSourceTest {
   }
 
   @Test
+  void countsTheBadRowsAgainstTheWholeInputBeforeItGivesAChunk() throws Exception {
+    Path mostlyBad = writeFile("a.csv", formatCsv(0, 1) + "x,bad\ny,bad\nz,bad\n");
+    Path oneRow = writeFile("b.csv", formatCsv(1, 2));
+    Path twoRows = writeFile("c.csv", formatCsv(2, 4));
+    try (var source =
+        createSource(rejectedRows::add, RejectLimit.DEFAULT, mostlyBad, oneRow, twoRows)) {
+      assertThat(source.awaitChunk(1)).returns(1, LoadChunk::rowCount);
+      assertThat(source.awaitChunk(2)).returns(1, LoadChunk::rowCount);
+      assertThat(source.awaitChunk(3)).returns(2, LoadChunk::rowCount);
+      assertThat(source.awaitChunk(4)).isNull();
+    }
+    assertThat(rejectedRows).hasSize(3);
+    try (var source = createSource(_ -> {}, RejectLimit.DEFAULT, mostlyBad, oneRow)) {
+      assertThatThrownBy(() -> source.awaitChunk(1))
+          .hasMessageContaining("3 of the first 5 rows are bad, which is more than half");
+    }
+  }
+
+  @Test
   void failsAtATruncatedGzipFile() throws Exception {
     var bytes = new ByteArrayOutputStream();
     try (var output = new GZIPOutputStream(bytes)) {
@@ -164,11 +208,16 @@ class FileChunkSourceTest {
   }
 
   private static FileChunkSource createSource(Consumer<RejectedRow> onRejectedRow, Path... paths) {
+    return createSource(onRejectedRow, null, paths);
+  }
+
+  private static FileChunkSource createSource(
+      Consumer<RejectedRow> onRejectedRow, @Nullable RejectLimit limit, Path... paths) {
     return new FileChunkSource(
         new InputFiles(
             List.of(paths), ReadOptions.forFormat(null, StandardCharsets.UTF_8), _ -> {}),
         TABLE,
-        new RowTally(onRejectedRow, null, null));
+        new RowTally(onRejectedRow, limit, null));
   }
 
   private List<LoadChunk> readAllChunks(Path... paths) throws InterruptedException {
