@@ -38,4 +38,6 @@ The block had also kept the simulated operator from running any command. Without
 - A failover before the repair reported `exportComplete` with no rows, although the restore had erased acknowledged ones. An old Active that has
   had to fetch its own records now reports an incomplete export.
 - The first version ended the wait by comparing the stream's time with the clock, and two seeds had stale reads. It now needs a new record.
-- `offline` before the servers have restarted, and `rejoin --discard`, remove the only witness. The simulated operator still omits these two until the report exists.
+- Three further bugs failed 12 of 1,200 seeds: [a Standby that goes Offline first](standby-offline-skips-wait.md),
+  [a new member](new-member-skips-standby-wait.md), and [the seal](seal-takes-erased-position.md).
+- `rejoin --discard` removes the only witness. The simulated operator still omits it, and `offline`, until the report exists.

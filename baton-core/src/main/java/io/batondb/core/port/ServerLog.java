@@ -17,6 +17,9 @@ public interface ServerLog extends LogStore {
    */
   int UNCONFIRMED_STREAMS_GROUP_ID = Integer.MAX_VALUE - 3;
 
+  /** A group whose state is not empty while the server's cluster replicates to a Standby. */
+  int STANDBY_GROUP_ID = Integer.MAX_VALUE - 4;
+
   /** Learns of an entry that a {@link #read} cannot return, just before that read's callback. */
   @FunctionalInterface
   interface DamageListener {

@@ -114,6 +114,12 @@ public record RoleRecord(
     return roles.keySet().stream().filter(name -> !name.equals(cluster)).findFirst().orElse(null);
   }
 
+  /** Returns whether {@code cluster} owns the epoch, and has a peer that is not Offline. */
+  public boolean hasStandby(String cluster) {
+    String peer = getPeer(cluster);
+    return peer != null && getOwner().equals(cluster) && getRole(peer) != Role.OFFLINE;
+  }
+
   public boolean hasTransition(Transition.Kind kind) {
     return transition != null && transition.kind() == kind;
   }

@@ -7,11 +7,13 @@ import static io.batondb.verification.simulation.cluster.Deployment.EAST;
 import static io.batondb.verification.simulation.cluster.Deployment.WEST;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.batondb.protocol.cluster.LossReport;
 import io.batondb.protocol.runtime.Scheduler;
 import io.batondb.verification.history.Write;
 import io.batondb.verification.simulation.Scenario.SeededTest;
 import io.batondb.verification.simulation.cluster.SimulatedServer;
 import io.batondb.verification.simulation.fault.ClusterBackup;
+import io.batondb.verification.simulation.operator.Operator;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -33,6 +35,91 @@ class RestoredMajorityScenarioTest {
     simulation.getPair().getServers(WEST).forEach(SimulatedServer::start);
     simulation.finishAndVerify();
     assertThat(writes).noneMatch(write -> isLost(simulation, write));
+  }
+
+  @SeededTest
+  void activeWaitsForAStandbyThatWasTakenOfflineAfterTheCrash(long seed) {
+    var simulation = new Simulation(seed);
+    ClusterBackup backup = createBackup(simulation, EAST);
+    List<Write> writes = writeHop(simulation, 1);
+    simulation.runFor(Duration.ofSeconds(3));
+    backup.restoreCopies();
+    List<SimulatedServer> west = simulation.getPair().getServers(WEST);
+    west.forEach(SimulatedServer::start);
+    var _ = simulation.getOperator().startOffline();
+    simulation.runUntil(
+        "west was Offline", () -> WEST.equals(simulation.getPair().findOfflineCluster()));
+    west.forEach(SimulatedServer::cutPower);
+
+    simulation.getPair().getServers(EAST).forEach(SimulatedServer::start);
+
+    Scenario.requireNoAnswers(simulation, Duration.ofSeconds(20));
+    west.forEach(SimulatedServer::start);
+    simulation.runFor(Duration.ofSeconds(10));
+    Scenario.completeRejoin(simulation, false);
+    simulation.finishAndVerify();
+    assertThat(writes).noneMatch(write -> isLost(simulation, write));
+  }
+
+  @SeededTest
+  void newServerDoesNotEndTheWait(long seed) {
+    var simulation = new Simulation(seed);
+    List<Write> writes = restoreWithoutStandby(simulation);
+
+    simulation.awaitResult(simulation.getOperator().addServer(EAST));
+
+    Scenario.requireNoAnswers(simulation, Duration.ofSeconds(40));
+    simulation.getPair().getServers(WEST).forEach(SimulatedServer::start);
+    simulation.finishAndVerify();
+    assertThat(writes).noneMatch(write -> isLost(simulation, write));
+  }
+
+  @SeededTest
+  void abortedFailoverHidesNoErasedWrite(long seed) {
+    var simulation = new Simulation(seed);
+    ClusterBackup backup = createBackup(simulation, EAST);
+    writeHop(simulation, 1);
+    simulation.runFor(Duration.ofSeconds(1));
+    Scheduler.Cancellable lag = Scenario.blockStream(simulation);
+    List<Write> erased = writeHop(simulation, 2);
+    backup.restoreCopies();
+    simulation.getPair().getServers().forEach(SimulatedServer::start);
+    simulation.runFor(Duration.ofSeconds(5));
+
+    var failover = simulation.getOperator().startFailover(true);
+    simulation.runUntil(
+        "the failover had begun", () -> simulation.getPair().getRoles().getActive() == null);
+    lag.cancel();
+    simulation.runFor(Duration.ofSeconds(2));
+    Operator operator = simulation.getOperator();
+    simulation.awaitResult(operator.abortTransition(operator.getLastTransitionId()));
+    simulation.awaitResult(failover);
+    simulation.runFor(Duration.ofSeconds(10));
+
+    assertThat(erased).allMatch(write -> isLost(simulation, write));
+    simulation.finishAndVerify();
+  }
+
+  @SeededTest
+  void oldActiveBehindTheCutReportsAnIncompleteExport(long seed) {
+    var simulation = new Simulation(seed);
+    ClusterBackup backup = createBackup(simulation, EAST);
+    writeHop(simulation, 1);
+    simulation.runFor(Duration.ofSeconds(1));
+    Scheduler.Cancellable lag = Scenario.blockStream(simulation);
+    List<Write> erased = writeHop(simulation, 2);
+    backup.restoreCopies();
+    simulation.getPair().getServers(WEST).forEach(SimulatedServer::start);
+    Scenario.requireCompleted(simulation.awaitResult(simulation.getOperator().startFailover(true)));
+
+    simulation.getPair().getServers(EAST).forEach(SimulatedServer::start);
+    simulation.runFor(Duration.ofSeconds(5));
+    lag.cancel();
+
+    LossReport report = Scenario.awaitFinalReport(simulation);
+    assertThat(erased).allMatch(write -> isLost(simulation, write));
+    assertThat(report.exportComplete()).isFalse();
+    assertThat(report.partitions()).allMatch(range -> range.lastPosition() == null);
   }
 
   @SeededTest

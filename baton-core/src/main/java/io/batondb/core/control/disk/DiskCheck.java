@@ -14,7 +14,7 @@ import io.batondb.core.port.ServerLog;
 import io.batondb.protocol.BatonException;
 import io.batondb.protocol.Json;
 import io.batondb.protocol.cluster.PairView;
-import io.batondb.protocol.cluster.Role;
+import io.batondb.protocol.cluster.RoleRecord;
 import io.batondb.protocol.cluster.ServerInfo;
 import io.batondb.protocol.cluster.Topology;
 import java.time.Duration;
@@ -197,7 +197,7 @@ public final class DiskCheck {
                 exclusions,
                 environment.logStore(),
                 recoveredSequence,
-                hasStandby() && !witnesses.hasLocalWitness());
+                hadStandby() && !witnesses.hasLocalWitness());
     evidence = proven;
     // The run is durable before any witness can observe it.
     current.write(
@@ -205,9 +205,12 @@ public final class DiskCheck {
         () -> register(current, DiskObservation.merge(earlierDisks), exclusions, proven, document));
   }
 
-  private boolean hasStandby() {
-    String otherCluster = metadata.getRoles().getPeer(self.cluster());
-    return otherCluster != null && metadata.getRoles().getRole(otherCluster) == Role.STANDBY;
+  /** A Standby that was taken Offline after the previous run may still have that run's writes. */
+  private boolean hadStandby() {
+    RoleRecord roles = metadata.getRoles();
+    return roles.hasStandby(self.cluster())
+        || (roles.getOwner().equals(self.cluster())
+            && environment.logStore().hasRecoveredState(ServerLog.STANDBY_GROUP_ID));
   }
 
   private DiskRun createRun(DiskIdentity disk, List<DiskObservation> observations) {

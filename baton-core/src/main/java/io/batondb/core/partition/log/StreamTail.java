@@ -382,6 +382,21 @@ public final class StreamTail {
     raft.propose(command.encode());
   }
 
+  /**
+   * Takes note that the other cluster has further records of this stream's epoch. An old Active
+   * that lacks its own records has gone back, so its export may be incomplete.
+   */
+  public void recordRollback() {
+    RoleEntry role = getRole();
+    if (canAppend()
+        && context.getRole() == Role.OFFLINE
+        && role.cluster().equals(context.getCluster())
+        && !role.fence()
+        && findSuspension() == null) {
+      appendLocal(new LocalCommand.Suspend(Suspension.forPossibleLoss(role.epoch())));
+    }
+  }
+
   /** Appends the later pages of {@code state}, and then the command that has the first one. */
   public void appendState(EncodedState state, Function<byte[], LocalCommand> createInstall) {
     List<EncodedState> pages = state.splitPages(context.settings().getStatePageBytes());

@@ -111,6 +111,14 @@ public final class LostRangeRecovery {
       checkCatchUp(roles, report);
       return;
     }
+    if (report == null && comparison.mayBeRolledBack()) {
+      // The seal could take the position of a lost write, and be counted as that write in the cut.
+      return;
+    }
+    if (report != null
+        && report.partitions().get(log.getPartition()).cutPosition() > tail.getPosition()) {
+      tail.recordRollback();
+    }
     // The seal is a fence, after which no leader can append to the epoch, whatever role record it
     // has.
     tail.appendControl(StreamRecord.Type.FENCE, abandonment.epoch());

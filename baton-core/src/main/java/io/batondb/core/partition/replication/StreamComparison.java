@@ -63,6 +63,13 @@ public final class StreamComparison {
             new PeerMessage.StreamQuery(log.getPartition(), id));
   }
 
+  /** Returns whether this stream may lack records that its own cluster has committed. */
+  public boolean mayBeRolledBack() {
+    return tail.findSuspension() != null
+        || remote.isConfirmationMissing()
+        || remote.getKnownPosition() > tail.getPosition();
+  }
+
   /** Responds once a quorum has confirmed that this replica still leads. */
   public void respondToQuery(int serverId, PeerMessage.StreamQuery request) {
     raft.requestReadIndex(index -> {

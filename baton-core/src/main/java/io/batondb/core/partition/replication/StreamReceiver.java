@@ -1,15 +1,11 @@
 package io.batondb.core.partition.replication;
 
 import io.batondb.core.message.PeerMessage;
-import io.batondb.core.message.RoleEntry;
-import io.batondb.core.message.Suspension;
 import io.batondb.core.partition.ShardContext;
 import io.batondb.core.partition.log.AppliedLog;
-import io.batondb.core.partition.log.LocalCommand;
 import io.batondb.core.partition.log.StreamTail;
 import io.batondb.core.partition.stream.StreamHead;
 import io.batondb.core.partition.stream.StreamRecord;
-import io.batondb.protocol.cluster.Role;
 import io.batondb.protocol.cluster.RoleRecord;
 import io.batondb.protocol.runtime.Lane;
 import java.util.List;
@@ -81,7 +77,9 @@ public final class StreamReceiver {
         || context.memory().isLogFull()) {
       return;
     }
-    recordRollback(records.getFirst());
+    if (records.getFirst().getEpoch() == tail.getRole().epoch()) {
+      tail.recordRollback();
+    }
     if (tail.appendReceived(records)) {
       error = null;
     } else if (findError() == null && !isAfterFailover(records.getFirst())) {
@@ -90,18 +88,6 @@ public final class StreamReceiver {
           "the other cluster's record after position=%d does not continue this stream at position=%d"
               .formatted(records.getFirst().getPreviousPosition(), tail.getPosition());
       LOGGER.error("replication of partition={} has stopped: {}", log.getPartition(), error);
-    }
-  }
-
-  /** An old Active that lacks its own record has gone back, so its export may be incomplete. */
-  private void recordRollback(StreamRecord missing) {
-    RoleEntry role = tail.getRole();
-    if (context.getRole() == Role.OFFLINE
-        && missing.getEpoch() == role.epoch()
-        && role.cluster().equals(context.getCluster())
-        && !role.fence()
-        && tail.findSuspension() == null) {
-      tail.appendLocal(new LocalCommand.Suspend(Suspension.forPossibleLoss(role.epoch())));
     }
   }
 

@@ -121,7 +121,11 @@ final class GroupMembers {
             && !isPlaced();
   }
 
-  void reconcile() {
+  /**
+   * A new member does not know that the group awaits the Standby, and as a leader it would continue
+   * the stream. So none is promoted while {@code awaitingStandby}.
+   */
+  void reconcile(boolean awaitingStandby) {
     if (!isParticipating()) {
       return;
     }
@@ -136,7 +140,7 @@ final class GroupMembers {
                       Lane.CONTROL,
                       new PeerMessage.JoinRequest(partition, raft.getSelfId())));
     } else if (raft.canPropose() && !raft.hasPendingMembershipChange()) {
-      findNextMembership().ifPresent(this::changeMembership);
+      findNextMembership(!awaitingStandby).ifPresent(this::changeMembership);
     }
   }
 
@@ -162,7 +166,7 @@ final class GroupMembers {
   }
 
   /** A predecessor leaves before its successor is promoted, so that no server gets two votes. */
-  private Optional<Membership> findNextMembership() {
+  private Optional<Membership> findNextMembership(boolean promotionAllowed) {
     Membership members = raft.getMembership();
     Optional<Membership> withoutObsoleteMember =
         members.getMembers().stream()
@@ -174,7 +178,7 @@ final class GroupMembers {
       return withoutObsoleteMember;
     }
     return members.learners().stream()
-        .filter(this::isPromotable)
+        .filter(learnerId -> promotionAllowed && isPromotable(learnerId))
         .findFirst()
         .map(members::withVoter)
         .or(() ->

@@ -280,7 +280,7 @@ public final class Replica implements PendingCheckpoint.Source {
     if (leadership != null) {
       leadership.runMaintenance();
     }
-    members.reconcile();
+    members.reconcile(restartCheck.isAwaitingStandby());
     damageRepair.advance(budgetIndex);
     if (raft.canPropose() && (isDamaged() || (applyMonitor.isTransferDue() && hasSuccessor()))) {
       transferToIntactReplica();

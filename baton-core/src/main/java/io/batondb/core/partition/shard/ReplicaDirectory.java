@@ -37,6 +37,7 @@ final class ReplicaDirectory {
   private List<Integer> placedPartitions = List.of();
   private long topologyVersion;
   private boolean awaitingStandby;
+  private boolean standbyRecorded;
 
   ReplicaDirectory(ShardContext context, ReplicaHost host, IdentityStore identities) {
     this.context = context;
@@ -57,6 +58,8 @@ final class ReplicaDirectory {
     if (evidence.needsStandby()) {
       setAwaitingStandby(true);
     }
+    standbyRecorded = context.logStore().hasRecoveredState(ServerLog.STANDBY_GROUP_ID);
+    recordStandby();
     watchLogDamage();
     reconcile();
   }
@@ -75,17 +78,27 @@ final class ReplicaDirectory {
 
   private void setAwaitingStandby(boolean next) {
     awaitingStandby = next;
-    byte[] state = next ? new byte[] {1} : NO_STATE;
-    context
-        .logStore()
-        .write(
-            new LogWrite(ServerLog.UNCONFIRMED_STREAMS_GROUP_ID, null, List.of(), state), () -> {});
+    writeFlag(ServerLog.UNCONFIRMED_STREAMS_GROUP_ID, next);
+  }
+
+  /** Tells the next start whether the other cluster may have records that this disk lacks. */
+  void recordStandby() {
+    boolean hasStandby = context.getView().getRoles().hasStandby(context.getCluster());
+    if (hasStandby != standbyRecorded) {
+      standbyRecorded = hasStandby;
+      writeFlag(ServerLog.STANDBY_GROUP_ID, hasStandby);
+    }
+  }
+
+  private void writeFlag(int groupId, boolean value) {
+    byte[] state = value ? new byte[] {1} : NO_STATE;
+    context.logStore().write(new LogWrite(groupId, null, List.of(), state), () -> {});
   }
 
   private void watchLogDamage() {
     ServerLog log = context.logStore();
     if (log.hasTornBatch()) {
-      log.write(new LogWrite(ServerLog.TORN_BATCH_GROUP_ID, null, List.of(), NO_STATE), () -> {});
+      writeFlag(ServerLog.TORN_BATCH_GROUP_ID, false);
     }
     log.setDamageListener((groupId, index) ->
         replicas.stream()

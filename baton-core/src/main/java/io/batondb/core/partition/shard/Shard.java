@@ -142,6 +142,7 @@ public final class Shard implements ReplicaHost {
   public void runMaintenance() {
     directory.reconcile();
     directory.recordConfirmation();
+    directory.recordStandby();
     context
         .memory()
         .getCursors()

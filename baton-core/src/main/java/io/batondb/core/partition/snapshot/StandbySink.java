@@ -50,6 +50,9 @@ final class StandbySink implements SnapshotFetcher.Sink {
                 || (isLostRangeDiscardable.getAsBoolean()
                     && state.getHead().role().epoch() > log.getHead().role().epoch()));
     if (accepted) {
+      if (state.getSharedLimit(tail.getRole().epoch()) > startPosition) {
+        tail.recordRollback();
+      }
       minPosition =
           isLostRangeDiscardable.getAsBoolean()
               ? 0

@@ -13,7 +13,6 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
@@ -123,7 +122,8 @@ public final class CommittedRows {
         .filter(row ->
             row.epoch() < endEpoch
                 && reports.stream()
-                    .noneMatch(report -> report.epoch() <= epoch && isLost(report, row)))
+                    .noneMatch(
+                        report -> report.epoch() <= epoch && report.isLost(row.getReceipt())))
         .toList();
   }
 
@@ -135,24 +135,9 @@ public final class CommittedRows {
   }
 
   List<StreamRow> getLostRows(LossReport report) {
-    return getTimeline(report.epoch() - 1).stream().filter(row -> isLost(report, row)).toList();
-  }
-
-  /**
-   * The seal of a restored Active can take the position of a row that the restore has erased, and
-   * become the cut. That row is lost. Only a client's row has a receipt, which its version decides.
-   */
-  private boolean isLost(LossReport report, StreamRow row) {
-    if (report.isLost(row.getReceipt())) {
-      return true;
-    }
-    LossReport.Range range = report.partitions().get(row.partition());
-    return row.appliedAt() <= pair.getRestoredAtNanos()
-        && row.kind().isBulk()
-        && row.epoch() == report.epoch() - 1
-        && range.lastKeptPosition() == null
-        && row.row().position() == range.cutPosition()
-        && !hasApplied(Objects.requireNonNull(pair.getRoles().getPeer(report.cluster())), row);
+    return getTimeline(report.epoch() - 1).stream()
+        .filter(row -> report.isLost(row.getReceipt()))
+        .toList();
   }
 
   boolean hasApplied(String cluster, StreamRow row) {

@@ -109,11 +109,11 @@ public final class LossCheck {
     } else if (pair.getRoles().recoveryVersion() > 0) {
       recordLastResortRows(report);
     }
-    long restoredAtNanos = pair.getRestoredAtNanos();
-    if (report.isFinal() && restoredAtNanos > 0) {
-      // A restore has erased the rows after its copy.
-      optionalRowsByEpoch.merge(
-          report.epoch(), row -> row.appliedAt() <= restoredAtNanos, Predicate::or);
+    if (report.isFinal()) {
+      pair.streamRestores(report.cluster())
+          .forEach(restore ->
+              optionalRowsByEpoch.merge(
+                  report.epoch(), row -> restore.hasErased(row.appliedAt()), Predicate::or));
     }
   }
 
@@ -204,7 +204,7 @@ public final class LossCheck {
 
   /** P3: without a failover, only a last resort or the loss of every copy justifies a report. */
   private void requireCause(LossReport report, int partition) {
-    if (pair.getRestoredAtNanos() == 0
+    if (pair.getClusters().stream().flatMap(pair::streamRestores).findAny().isEmpty()
         && pair.getReplicas(report.cluster(), partition).size() > 1
         && !pair.hasRecovery(recovery -> recovery.partition() == partition)) {
       throw new AssertionError(

@@ -73,7 +73,14 @@ public final class SimulatedPair {
   private final List<Recoveries> recoveries = new ArrayList<>();
   private Topology topology;
   private RoleRecord roles;
-  private long restoredAtNanos;
+  private final List<Restore> restores = new ArrayList<>();
+
+  /** The disks of {@code cluster} have gone back from one time to an earlier one. */
+  public record Restore(String cluster, long copiedAtNanos, long restoredAtNanos) {
+    public boolean hasErased(long appliedAtNanos) {
+      return appliedAtNanos >= copiedAtNanos && appliedAtNanos <= restoredAtNanos;
+    }
+  }
 
   /** Creates a pair whose first cluster is Active. Its servers are not started. */
   SimulatedPair(
@@ -242,13 +249,13 @@ public final class SimulatedPair {
   }
 
   /** Records that several disks have gone back, so that no replica may have the last writes. */
-  public void recordRestoredMajority(long nowNanos) {
-    restoredAtNanos = nowNanos;
+  public void recordRestoredMajority(Restore restore) {
+    restores.add(restore);
   }
 
-  /** Returns the time of the last {@link #recordRestoredMajority}, or 0. */
-  public long getRestoredAtNanos() {
-    return restoredAtNanos;
+  /** Returns the arguments of {@link #recordRestoredMajority} for {@code cluster}. */
+  public Stream<Restore> streamRestores(String cluster) {
+    return restores.stream().filter(restore -> restore.cluster().equals(cluster));
   }
 
   /** Returns whether any stage of any recovery so far meets {@code condition}. */

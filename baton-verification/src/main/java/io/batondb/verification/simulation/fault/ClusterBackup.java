@@ -40,6 +40,7 @@ public final class ClusterBackup {
   private final SimulatedPair pair;
   private final EventQueue events;
   private List<Copy> copies = List.of();
+  private long copiedAtNanos;
   private final Scheduler.Cancellable outage;
 
   /**
@@ -55,6 +56,7 @@ public final class ClusterBackup {
   }
 
   private void copyDisks(List<SimulatedServer> servers) {
+    copiedAtNanos = events.getNanoTime();
     copies =
         servers.stream()
             .map(server ->
@@ -65,7 +67,9 @@ public final class ClusterBackup {
   /** Kills every server of the pair, restores the copies, and ends the role store's outage. */
   public void restoreCopies() {
     if (copies.size() > 1) {
-      pair.recordRestoredMajority(events.getNanoTime());
+      pair.recordRestoredMajority(
+          new SimulatedPair.Restore(
+              copies.getFirst().server().getInfo().cluster(), copiedAtNanos, events.getNanoTime()));
     }
     pair.getServers().forEach(SimulatedServer::cutPower);
     pair.getRoleStore().discardLateTransactions();
