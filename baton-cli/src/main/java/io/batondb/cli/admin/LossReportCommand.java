@@ -133,7 +133,7 @@ public final class LossReportCommand implements Subcommand {
     if (totals.undecidedRowCount() > 0) {
       text =
           text.stripTrailing()
-              + "\nA replay does not write the undecided rows: the Active has other rows of their version, in an unknown order. List them with --rows, and write those that are still valid.";
+              + "\nA replay does not write the undecided rows: their order relative to the Active's rows is unknown, or they are below their table's horizon and could undo a delete. List them with --rows, and write those that are still valid.";
     }
     output.printResult(json, text);
   }

@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -24,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The rule: a lost row is missing unless the stored row is newer. A client write that followed
  * the failover is newer. Otherwise the higher version is, and of equal versions the row that came
- * later. If that order is unknown, the lost row is undecided.
+ * later. If that order is unknown, the lost row is undecided. So is one below the horizon.
  */
 final class LossMarker {
   /** Far more than the version of an activation can be ahead of its time. */
@@ -39,6 +40,10 @@ final class LossMarker {
   private final List<MarkedRow> markedRows = new ArrayList<>();
   private int pendingCount;
   private long lookupPosition = Long.MAX_VALUE;
+  private long horizon;
+
+  /** The version to which a time repair has lowered the clock since the cut, or null. */
+  private @Nullable Long repairVersion;
 
   /** Marked {@code rows}, which reflect every write up to {@code lookupPosition}. */
   record Marks(List<MarkedRow> rows, long lookupPosition) {}
@@ -58,7 +63,8 @@ final class LossMarker {
   }
 
   /**
-   * Passes the marked winner of each of {@code keys}, which are of one table, to {@code onMarks}.
+   * Passes the marked winner of each of {@code keys} to {@code onMarks}. They are of one table, and
+   * at most {@link LookupRequest#MAX_KEYS}.
    */
   static void markKeys(ActivePartition partition, List<LostKey> keys, Consumer<Marks> onMarks) {
     new LossMarker(partition, keys, onMarks).lookUpNextKeys();
@@ -69,8 +75,7 @@ final class LossMarker {
       onMarks.accept(new Marks(markedRows, lookupPosition));
       return;
     }
-    List<LostKey> nextKeys =
-        keys.stream().skip(markedRows.size()).limit(LookupRequest.MAX_KEYS).toList();
+    List<LostKey> nextKeys = keys.subList(markedRows.size(), keys.size());
     partition.callLeader(
         new LookupRequest(
             partition.range().partition(),
@@ -82,6 +87,11 @@ final class LossMarker {
 
   private void compareRows(List<LostKey> returnedKeys, LookupResponse response) {
     lookupPosition = Math.min(lookupPosition, response.headPosition());
+    horizon = response.horizon();
+    repairVersion =
+        response.repairPosition() > partition.range().cutPosition()
+            ? response.repairVersion()
+            : null;
     Iterator<Long> positions = response.rowPositions().iterator();
     var ties = new ArrayList<Comparison>();
     RowBlock.Reader reader = response.rows().createReader();
@@ -110,7 +120,9 @@ final class LossMarker {
     LostRow row = key.getWinner();
     StoredRow stored = comparison.stored();
     boolean sameVersion = stored.version() == row.version();
-    if (stored.version() < key.getSafeVersion()) {
+    if (repairVersion != null && stored.version() <= key.getSafeVersion() && !precedesCut(stored)) {
+      markRow(row, orderAcrossRepair(row, stored, repairVersion), 0);
+    } else if (stored.version() < key.getSafeVersion()) {
       markMissing(key, stored);
     } else if (Arrays.equals(stored.value(), row.value())) {
       markRow(row, MarkedRow.State.RECOVERED, 0);
@@ -124,6 +136,25 @@ final class LossMarker {
       markMissing(key, stored);
     }
     return true;
+  }
+
+  /**
+   * A repair lowers the clock, so a lower version than that of {@code row} can follow the failover.
+   * Rows from before and after the failover can both have {@code repairVersion}, and a lower one if
+   * there was an earlier repair.
+   */
+  private static MarkedRow.State orderAcrossRepair(
+      LostRow row, StoredRow stored, long repairVersion) {
+    if (Arrays.equals(stored.value(), row.value())) {
+      return MarkedRow.State.RECOVERED;
+    }
+    return stored.version() > repairVersion
+        ? MarkedRow.State.SUPERSEDED
+        : MarkedRow.State.UNDECIDED;
+  }
+
+  private boolean precedesCut(StoredRow stored) {
+    return stored.position() > 0 && stored.position() <= partition.range().cutPosition();
   }
 
   /** Returns whether the partition's cursors still show what has followed {@code row}. */
@@ -195,8 +226,7 @@ final class LossMarker {
     if (resent) {
       return MarkedRow.State.SUPERSEDED;
     }
-    long position = tie.stored().position();
-    if (position > 0 && position <= partition.range().cutPosition()) {
+    if (precedesCut(tie.stored())) {
       return MarkedRow.State.MISSING;
     }
     return contested || !hasCursor(tie.key().getWinner())
@@ -226,16 +256,28 @@ final class LossMarker {
    */
   private void markMissing(LostKey key, @Nullable StoredRow stored) {
     LostRow row = key.getWinner();
-    long version = Math.max(key.getSafeVersion(), stored == null ? 1 : stored.version());
+    long safeVersion =
+        Math.min(key.getSafeVersion(), Objects.requireNonNullElse(repairVersion, Long.MAX_VALUE));
+    long version = Math.max(safeVersion, stored == null ? 1 : stored.version());
     // An expired row still acts as a delete, so it is missing while an older row is visible.
     boolean hidesRow =
         stored != null
             && stored.value() != null
             && !hasExpired(stored.version(), row.key(), stored.value());
     if (!hidesRow && hasExpired(version, row.key(), row.value())) {
-      markRow(row, MarkedRow.State.EXPIRED, 0);
-    } else {
+      // With a ttlColumn outside the key, a lower version can arrive later and outlive this row.
+      boolean needsVersion =
+          !Objects.requireNonNull(expiryRule).isMonotonic()
+              && version >= horizon
+              && (stored == null || stored.version() < version);
+      markRow(row, MarkedRow.State.EXPIRED, needsVersion ? version : 0);
+    } else if (version >= horizon) {
       markRow(row, MarkedRow.State.MISSING, version);
+    } else if (Arrays.equals(row.value(), stored == null ? null : stored.value())) {
+      markRow(row, MarkedRow.State.RECOVERED, 0);
+    } else {
+      // The tombstone of a later delete may have been collected.
+      markRow(row, MarkedRow.State.UNDECIDED, 0);
     }
   }
 

@@ -2,6 +2,7 @@ package io.batondb.producer.loss;
 
 import io.batondb.protocol.BatonException;
 import io.batondb.protocol.ErrorCode;
+import io.batondb.protocol.message.LookupRequest;
 import io.batondb.protocol.message.LostRow;
 import io.batondb.protocol.message.ProducerId;
 import io.batondb.protocol.schema.RowRange;
@@ -18,6 +19,7 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,6 +34,10 @@ final class LossReader {
   private final ActivePartition partition;
   private final @Nullable LossReplayer replayer;
   private final NavigableMap<Integer, List<LostKey>> keysByTable = new TreeMap<>();
+
+  /** The keys to mark, in groups of one table that fit in one request. */
+  private final Deque<List<LostKey>> keyGroups = new ArrayDeque<>();
+
   private final List<MarkedRow> markedRows = new ArrayList<>();
   private final Map<ProducerId, LostLoad> loads = new LinkedHashMap<>();
   private final Deque<LostLoad> loadsWithoutCursor = new ArrayDeque<>();
@@ -59,7 +65,8 @@ final class LossReader {
           if (nextRange == null) {
             closeKey();
           }
-          readCursors(() -> markNextTable(marked -> finishPage(marked, onRows)));
+          groupKeys();
+          readCursors(() -> markNextGroup(marked -> finishPage(marked, onRows)));
         });
   }
 
@@ -161,8 +168,15 @@ final class LossReader {
     }
   }
 
-  private void markNextTable(Consumer<List<MarkedRow>> onRows) {
-    Map.Entry<Integer, List<LostKey>> keys = keysByTable.pollFirstEntry();
+  private void groupKeys() {
+    keysByTable.values().stream()
+        .flatMap(keys -> keys.stream().gather(Gatherers.windowFixed(LookupRequest.MAX_KEYS)))
+        .forEach(keyGroups::add);
+    keysByTable.clear();
+  }
+
+  private void markNextGroup(Consumer<List<MarkedRow>> onRows) {
+    List<LostKey> keys = keyGroups.poll();
     if (keys == null) {
       onRows.accept(
           markedRows.stream()
@@ -171,11 +185,11 @@ final class LossReader {
       return;
     }
     markKeys(
-        keys.getValue(),
+        keys,
         partition.router().computeDeadline(partition.timeout()),
         rows -> {
           markedRows.addAll(rows);
-          markNextTable(onRows);
+          markNextGroup(onRows);
         });
   }
 
@@ -200,7 +214,7 @@ final class LossReader {
         });
   }
 
-  /** A load or link has sent a lost batch again since {@code keys} were marked. */
+  /** A resent batch, a time repair or a higher horizon has outdated the marks of {@code keys}. */
   private void scheduleMarking(
       List<LostKey> keys, long deadlineNanos, Consumer<List<MarkedRow>> onRows) {
     if (partition.router().getScheduler().getNanoTime() < deadlineNanos) {
@@ -214,7 +228,7 @@ final class LossReader {
           .accept(
               new BatonException(
                   ErrorCode.UNAVAILABLE,
-                  "a load or link kept resending lost rows of partition=%d for timeout=%s; run the replay again"
+                  "a load, a link or a time repair kept changing the lost keys of partition=%d for timeout=%s; run the replay again"
                       .formatted(partition.range().partition(), partition.timeout())));
     }
   }

@@ -1,8 +1,6 @@
 package io.batondb.producer.loss;
 
 import io.batondb.producer.Destination;
-import io.batondb.producer.PartitionWrite;
-import io.batondb.producer.ProducerPipeline;
 import io.batondb.protocol.BatonException;
 import io.batondb.protocol.ErrorCode;
 import io.batondb.protocol.Message;
@@ -23,25 +21,12 @@ import java.util.random.RandomGenerator;
  */
 final class LossReplayer {
   private final ActivePartition partition;
-  private final ProducerPipeline pipeline;
+  private ProducerId producer;
   private long sequence;
 
   LossReplayer(ActivePartition partition) {
     this.partition = partition;
-    pipeline =
-        ProducerPipeline.forProducer(
-            partition.router(),
-            partition.range().partition(),
-            createProducer(),
-            Long.MAX_VALUE,
-            _ ->
-                partition
-                    .onFailure()
-                    .accept(
-                        new BatonException(
-                            ErrorCode.SEQUENCE_GAP,
-                            "another failover has lost replayed rows of partition=%d; run the replay again"
-                                .formatted(partition.range().partition()))));
+    producer = createProducer();
   }
 
   private ProducerId createProducer() {
@@ -50,8 +35,8 @@ final class LossReplayer {
   }
 
   /**
-   * Writes the rows of {@code marks}, which are of one table, that are replayable. Reports false,
-   * and has written nothing, if the marks are outdated.
+   * Writes the rows of {@code marks}, which are of one table, that are replayable. Reports false if
+   * the marks are outdated.
    */
   void replayRows(LossMarker.Marks marks, Consumer<Boolean> onResult) {
     List<MarkedRow> missingRows = marks.rows().stream().filter(MarkedRow::isReplayable).toList();
@@ -62,38 +47,22 @@ final class LossReplayer {
     var block = new RowBlock.Builder();
     missingRows.forEach(
         marked -> block.add(marked.row().key(), marked.row().value(), marked.replayVersion()));
-    var write =
-        new PartitionWrite(
-            missingRows.getFirst().row().tableId(), partition.catalog().version(), block.build());
+    var batch =
+        new Batch(
+            producer,
+            sequence,
+            sequence + 1,
+            sequence,
+            0,
+            missingRows.getFirst().row().tableId(),
+            0,
+            block.build());
     List<LostBatch> tiedBatches =
         missingRows.stream()
             .filter(marked -> marked.replayVersion() == marked.row().version())
             .map(marked -> marked.row().getBatch())
             .distinct()
             .toList();
-    long deadlineNanos = partition.router().computeDeadline(partition.timeout());
-    if (tiedBatches.isEmpty()) {
-      sequence++;
-      pipeline.submit(
-          sequence - 1,
-          sequence,
-          write,
-          deadlineNanos,
-          _ -> onResult.accept(true),
-          partition.onFailure());
-    } else {
-      writeUnlessOvertaken(write, tiedBatches, marks.lookupPosition(), deadlineNanos, onResult);
-    }
-  }
-
-  /** A row at its own version would also replace a later row of that version. */
-  private void writeUnlessOvertaken(
-      PartitionWrite write,
-      List<LostBatch> batches,
-      long lookupPosition,
-      long deadlineNanos,
-      Consumer<Boolean> onResult) {
-    var batch = new Batch(createProducer(), 0, 1, 0, 0, write.tableId(), 0, write.rows());
     partition
         .router()
         .callWithView(
@@ -103,13 +72,36 @@ final class LossReplayer {
                     new WriteRequest(
                         partition.range().partition(),
                         view.roles().epoch(),
-                        write.catalogVersion(),
+                        partition.catalog().version(),
                         batch),
-                    lookupPosition,
-                    batches),
+                    marks.lookupPosition(),
+                    tiedBatches),
             Message.class,
-            deadlineNanos,
-            response -> onResult.accept(!(response instanceof ReplayCheckRequest.Response)),
-            partition.onFailure());
+            partition.router().computeDeadline(partition.timeout()),
+            response -> finishWrite(!(response instanceof ReplayCheckRequest.Response), onResult),
+            failure -> handleFailure(failure, onResult));
+  }
+
+  private void handleFailure(BatonException failure, Consumer<Boolean> onResult) {
+    switch (failure.getCode()) {
+      // The horizon has passed a row since the look-up.
+      case CONFLICT -> finishWrite(false, onResult);
+      case SEQUENCE_GAP ->
+          partition
+              .onFailure()
+              .accept(
+                  new BatonException(
+                      ErrorCode.SEQUENCE_GAP,
+                      "another failover has lost replayed rows of partition=%d; run the replay again"
+                          .formatted(partition.range().partition())));
+      default -> partition.onFailure().accept(failure);
+    }
+  }
+
+  /** An earlier attempt of a refused batch may have been saved, so its sequence is not reused. */
+  private void finishWrite(boolean committed, Consumer<Boolean> onResult) {
+    producer = committed ? producer : createProducer();
+    sequence = committed ? sequence + 1 : 0;
+    onResult.accept(committed);
   }
 }

@@ -33,6 +33,9 @@ final class LostLoad {
   private boolean hasOutrankedRow;
   private long cursor;
 
+  /** Whether a time repair has left {@link #version} in the future. It has cancelled the load. */
+  private boolean inFuture;
+
   private record ExportedChunk(long sequence, LostChunk chunk, byte[] exportKey) {}
 
   /** Creates the load that has written {@code row}. */
@@ -54,6 +57,7 @@ final class LostLoad {
         CursorResponse.class,
         response -> {
           cursor = response.sequence();
+          inFuture = version > response.clock();
           onRead.run();
         });
   }
@@ -84,7 +88,7 @@ final class LostLoad {
    */
   void skipChunks(Consumer<Boolean> onResult) {
     ExportedChunk skip = findNextSkip();
-    if (skip == null) {
+    if (skip == null || inFuture) {
       onResult.accept(true);
       return;
     }

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param table null if the table has been dropped
  * @param state as it was before any replay by the same {@link LossScan}
- * @param replayVersion the version with which a missing row is written, else 0
+ * @param replayVersion the version with which a replay writes the row, or 0 if it does not
  */
 public record MarkedRow(
     int partition, @Nullable Table table, LostRow row, State state, long replayVersion) {
@@ -24,7 +24,10 @@ public record MarkedRow(
     RECOVERED,
     /** Another lost mutation or the Active's current row outranks the mutation. */
     SUPERSEDED,
-    /** The Active has another row of the same version, and their order is unknown. */
+    /**
+     * The order of the mutation and the Active's row is unknown, or the mutation is below the
+     * horizon and could undo a delete.
+     */
     UNDECIDED,
     /** The mutation is past its time to live, and the Active has no row that it would hide. */
     EXPIRED
@@ -32,6 +35,6 @@ public record MarkedRow(
 
   /** Returns whether a replay writes this row. */
   public boolean isReplayable() {
-    return table != null && state == State.MISSING;
+    return table != null && replayVersion > 0;
   }
 }

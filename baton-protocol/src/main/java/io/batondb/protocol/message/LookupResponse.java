@@ -12,9 +12,19 @@ import java.util.List;
  *     written
  * @param rowPositions the stored position of each of {@code rows}
  * @param headPosition the rows reflect every write up to this stream position
+ * @param horizon the table refuses rows below this version
+ * @param repairVersion the version that the last time repair gave to rows from the future, or 0
+ * @param repairPosition the position of that repair's last record, or 0
  */
 public record LookupResponse(
-    int keyCount, RowBlock rows, List<Long> rowPositions, long headPosition) implements Message {
+    int keyCount,
+    RowBlock rows,
+    List<Long> rowPositions,
+    long headPosition,
+    long horizon,
+    long repairVersion,
+    long repairPosition)
+    implements Message {
   @Override
   public int countPageBytes() {
     return rows.length();

@@ -115,13 +115,17 @@ final class ClientFormats {
                   response.rowPositions(),
                   buffer,
                   (position, output) -> output.writeLong(position));
-              buffer.writeLong(response.headPosition());
+              buffer.writeLong(response.headPosition()).writeLong(response.horizon());
+              buffer.writeLong(response.repairVersion()).writeLong(response.repairPosition());
             },
             buffer ->
                 new LookupResponse(
                     buffer.readInt(),
                     WireFields.readRows(buffer),
                     WireFields.readList(buffer, ByteBuf::readLong),
+                    buffer.readLong(),
+                    buffer.readLong(),
+                    buffer.readLong(),
                     buffer.readLong()))
         .addJson(18, SalvageRequest.class)
         .addBinary(

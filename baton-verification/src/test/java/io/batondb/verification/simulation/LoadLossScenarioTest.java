@@ -10,7 +10,6 @@ import io.batondb.protocol.ErrorCode;
 import io.batondb.protocol.Receipt;
 import io.batondb.protocol.cluster.LossReport;
 import io.batondb.protocol.message.AdminRequest;
-import io.batondb.protocol.message.Envelope;
 import io.batondb.protocol.message.ReplayCheckRequest;
 import io.batondb.protocol.message.WriteResponse;
 import io.batondb.protocol.runtime.Lane;
@@ -20,66 +19,15 @@ import io.batondb.verification.simulation.cluster.Deployment;
 import io.batondb.verification.simulation.cluster.DeploymentSettings;
 import io.batondb.verification.simulation.runtime.EventQueue;
 import io.batondb.verification.simulation.runtime.PathFilter;
-import io.batondb.verification.simulation.workload.SideTableClient;
 import io.batondb.verification.simulation.workload.SideTableClient.Mutation;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 
 /** The order of loads, client writes and replays after a failover that has lost some of them. */
-final class LoadLossScenarioTest {
-  private static final String LOAD_ID = "load";
-  private static final String CLIENT_SITE = "depot";
-  private static final int KEY_COUNT = 8;
-
-  private Simulation simulation;
-  private SideTableClient client;
-  private long loadVersion;
-
-  private void startSimulation(long seed) {
-    createTable(new Simulation(seed));
-  }
-
-  private void createTable(Simulation started) {
-    simulation = started;
-    client = new SideTableClient(simulation.getDeployment(), simulation.getPair(), CLIENT_SITE);
-    simulation.awaitResult(client.createTable(Destination.ANY_SERVER));
-  }
-
-  private void openLoad(Duration clockOffset) {
-    loadVersion = client.getTimeMicros() + clockOffset.toNanos() / 1000;
-    simulation.awaitResult(client.openLoad(LOAD_ID, loadVersion));
-  }
-
-  private void putChunk(int chunkNumber, String value) {
-    simulation.awaitResult(client.putChunk(LOAD_ID, chunkNumber, createRows(value)));
-  }
-
-  private void writeRows(String value) {
-    createRows(value).forEach(row -> simulation.awaitResult(client.writeRow(row)));
-  }
-
-  private static List<Mutation> createRows(String value) {
-    return IntStream.range(0, KEY_COUNT).mapToObj(key -> new Mutation(key, value)).toList();
-  }
-
-  private LossReport loseWrites(Runnable writes) {
-    simulation.runFor(Duration.ofSeconds(1));
-    return loseUnreplicatedWrites(writes);
-  }
-
-  private LossReport loseUnreplicatedWrites(Runnable writes) {
-    Scheduler.Cancellable cut = Scenario.blockStream(simulation);
-    writes.run();
-    Scenario.completeFailover(simulation);
-    cut.cancel();
-    return Scenario.awaitFinalReport(simulation);
-  }
-
+final class LoadLossScenarioTest extends ReplayFixture {
   private LossReport loseSecondChunk() {
     openLoad(Duration.ZERO);
     putChunk(1, "first");
@@ -106,36 +54,6 @@ final class LoadLossScenarioTest {
     simulation.awaitResult(client.openLoad("other", loadVersion));
     simulation.awaitResult(
         client.putChunk("other", 1, keys.stream().map(key -> new Mutation(key, "other")).toList()));
-  }
-
-  /** Isolates a replay at the first message of {@code responseType}, while {@code writes} run. */
-  private List<MarkedRow> interruptReplay(
-      LossReport report, Class<?> responseType, Runnable writes) {
-    var responded = new AtomicBoolean();
-    simulation
-        .getNetwork()
-        .addObserver((_, _, message) -> {
-          if (message instanceof Envelope envelope && responseType.isInstance(envelope.body())) {
-            responded.set(true);
-          }
-        });
-    CompletableFuture<List<MarkedRow>> replay = simulation.getOperator().scanLoss(report, true);
-    simulation.runUntil("a partition had sent a " + responseType.getName(), responded::get);
-    Scheduler.Cancellable cut =
-        simulation.getNetwork().block(PathFilter.around(Deployment.selectSite("office")));
-    writes.run();
-    cut.cancel();
-    return simulation.awaitResult(replay);
-  }
-
-  private void assertValues(String expected) {
-    assertThat(IntStream.range(0, KEY_COUNT))
-        .map(key -> simulation.awaitResult(client.readValue(key)))
-        .containsOnly(Optional.of(expected));
-  }
-
-  private static void assertStates(List<MarkedRow> rows, State expected) {
-    assertThat(rows).hasSize(KEY_COUNT).extracting(MarkedRow::state).containsOnly(expected);
   }
 
   @SeededTest

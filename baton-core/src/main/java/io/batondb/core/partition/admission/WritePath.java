@@ -132,7 +132,8 @@ public final class WritePath {
     ReplayCheckRequest.Response overtakenBatches =
         OvertakenBatches.findInTail(
             request.toCheck(), log.getState(), Objects.requireNonNull(tail), context.loads());
-    if (overtakenBatches.equals(ReplayCheckRequest.Response.EMPTY)) {
+    if (overtakenBatches.equals(ReplayCheckRequest.Response.EMPTY)
+        && log.getState().getRepair().position() <= request.lookupPosition()) {
       long nowNanos = context.getNanoTime();
       admitWrite(new HeldWrites.Write(request.write(), responder, 0, nowNanos), nowNanos);
     } else {

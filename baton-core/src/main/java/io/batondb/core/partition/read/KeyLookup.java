@@ -1,6 +1,7 @@
 package io.batondb.core.partition.read;
 
 import io.batondb.core.partition.log.AppliedLog;
+import io.batondb.core.partition.stream.PartitionState;
 import io.batondb.core.port.Retention;
 import io.batondb.core.port.RowQuery;
 import io.batondb.core.port.RowStore;
@@ -71,7 +72,16 @@ public final class KeyLookup {
       return;
     }
     if (keyCount == request.keys().size() || rows.getByteCount() >= Limits.MAX_PAGE_BYTES) {
-      onResponse.accept(new LookupResponse(keyCount, rows.build(), rowPositions, headPosition));
+      PartitionState state = log.getState();
+      onResponse.accept(
+          new LookupResponse(
+              keyCount,
+              rows.build(),
+              rowPositions,
+              headPosition,
+              state.getHorizon(request.tableId()).version(),
+              state.getRepair().version(),
+              state.getRepair().position()));
       return;
     }
     var pages = new RowPage[Math.min(CONCURRENT_READS, request.keys().size() - keyCount)];

@@ -1,0 +1,219 @@
+package io.batondb.verification.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.batondb.client.ClientCore;
+import io.batondb.client.ReadOptions;
+import io.batondb.core.common.NodeSettings;
+import io.batondb.producer.Destination;
+import io.batondb.producer.loss.MarkedRow;
+import io.batondb.producer.loss.MarkedRow.State;
+import io.batondb.protocol.cluster.LossReport;
+import io.batondb.protocol.message.AdminRequest;
+import io.batondb.protocol.message.LookupResponse;
+import io.batondb.protocol.message.TimeRepairRequest;
+import io.batondb.protocol.schema.Column;
+import io.batondb.protocol.schema.ColumnType;
+import io.batondb.protocol.schema.TableSchema;
+import io.batondb.verification.simulation.Scenario.SeededTest;
+import io.batondb.verification.simulation.cluster.DeploymentSettings;
+import io.batondb.verification.simulation.runtime.EventQueue;
+import io.batondb.verification.simulation.workload.SideTableClient.Mutation;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+
+/** Replays that meet an expired row, a horizon, a time repair or the limit of a request. */
+final class ReplayScenarioTest extends ReplayFixture {
+  private static final Duration CLOCK_OFFSET = Duration.ofSeconds(30);
+  private static final Duration BACKDATED_OFFSET = Duration.ofDays(-30);
+
+  /** A replay moves a load's cursor by one chunk per round trip. */
+  private static final Duration REPLAY_TIMEOUT = Duration.ofMinutes(10);
+
+  /** More than the JSON of one request can name. */
+  private static final int CHUNK_COUNT = 2400;
+
+  private void startSinglePartition(long seed) {
+    createTable(
+        new Simulation(
+            new EventQueue(seed),
+            new DeploymentSettings(
+                1, 1, 1, 1, Duration.ofMillis(35), 4 << 20, NodeSettings.DEFAULT)));
+  }
+
+  private void writeRow(int key, @Nullable String value) {
+    simulation.awaitResult(client.writeRow(new Mutation(key, value)));
+  }
+
+  private @Nullable String readValue(int key) {
+    return simulation.awaitResult(client.readValue(key)).orElse(null);
+  }
+
+  private List<MarkedRow> replayRows(LossReport report) {
+    return simulation.awaitResult(simulation.getOperator().scanLoss(report, true), REPLAY_TIMEOUT);
+  }
+
+  @SeededTest
+  void expiredRowHidesAnOlderRowThatArrivesAfterItsReplay(long seed) {
+    startSimulation(seed);
+    var application = new ClientCore(client.getRouter(), Scenario.LONG_TIMEOUT);
+    var schema =
+        new TableSchema(
+            List.of(new Column("id", ColumnType.TEXT), new Column("at", ColumnType.TIMESTAMP)),
+            "id",
+            List.of());
+    simulation.awaitResult(
+        application.createTable("expiring", schema.withTtl(Duration.ofSeconds(1), "at")));
+    Map<String, Object> key = Map.of("id", "parcel");
+    LossReport earlier = loseWrites(() -> simulation.awaitResult(application.put("expiring", key)));
+    Scenario.completeRejoin(simulation, false);
+    LossReport later =
+        loseWrites(() ->
+            simulation.awaitResult(
+                application.put("expiring", Map.of("id", "parcel", "at", Instant.EPOCH))));
+
+    assertThat(replayRows(later)).extracting(MarkedRow::state).containsExactly(State.EXPIRED);
+    replayRows(earlier);
+
+    assertThat(simulation.awaitResult(application.get("expiring", key, ReadOptions.STRONG)))
+        .isEmpty();
+    assertThat(replayRows(later)).noneMatch(MarkedRow::isReplayable);
+  }
+
+  private LossReport loseBackdatedLoadAndClientWrite() {
+    return loseWrites(() -> {
+      openLoad(BACKDATED_OFFSET);
+      putChunk(1, "old");
+      simulation.awaitResult(
+          client.callServer(
+              Destination.ANY_SERVER,
+              new AdminRequest.CompleteLoad(client.getTableId(), LOAD_ID, 1),
+              AdminRequest.LoadResponse.class));
+      writeRow(KEY_COUNT, "client");
+    });
+  }
+
+  private void raiseHorizon() {
+    writeRow(KEY_COUNT + 1, null);
+    simulation.runFor(Duration.ofSeconds(3));
+  }
+
+  private void assertOnlyTheClientWriteIsRestored(List<MarkedRow> rows) {
+    assertStates(rows.subList(0, KEY_COUNT), State.UNDECIDED);
+    assertThat(readValue(0)).isNull();
+    assertThat(readValue(KEY_COUNT)).isEqualTo("client");
+  }
+
+  @SeededTest
+  void rowBelowTheHorizonBlocksNoOtherRow(long seed) {
+    startSinglePartition(seed);
+    LossReport report = loseBackdatedLoadAndClientWrite();
+    raiseHorizon();
+
+    assertOnlyTheClientWriteIsRestored(replayRows(report));
+  }
+
+  @SeededTest
+  void horizonThatRisesDuringTheReplayBlocksNoOtherRow(long seed) {
+    startSinglePartition(seed);
+    LossReport report = loseBackdatedLoadAndClientWrite();
+
+    assertOnlyTheClientWriteIsRestored(
+        interruptReplay(report, LookupResponse.class, this::raiseHorizon));
+  }
+
+  private void setClockOffsets(Duration offset) {
+    simulation
+        .getDeployment()
+        .getServers()
+        .forEach(server -> server.getMachine().setClockOffset(offset));
+    simulation.getPair().getRoleStore().getMachine().setClockOffset(offset);
+  }
+
+  /** Loses a put of each key, whose version is in the future. */
+  private LossReport loseFutureWrites() {
+    setClockOffsets(CLOCK_OFFSET.multipliedBy(2));
+    simulation.runUntil(
+        "the versions were in the future",
+        () ->
+            simulation.awaitResult(client.writeRow(new Mutation(KEY_COUNT, "future"))).version()
+                > client.getTimeMicros() + CLOCK_OFFSET.toNanos() / 1000);
+    setClockOffsets(Duration.ZERO);
+    return loseWrites(() -> writeRows("lost"));
+  }
+
+  private boolean requestRepair() {
+    return simulation
+        .awaitResult(
+            client.callServer(
+                Destination.OWNER_LEADER,
+                new TimeRepairRequest(0),
+                TimeRepairRequest.Response.class))
+        .repairing();
+  }
+
+  /** Ends once the time has passed the lost versions, which are then accepted again. */
+  private void repairTimeAndWrite() {
+    simulation.runUntil("the repair had begun", this::requestRepair);
+    simulation.runUntil("the repair had ended", () -> !requestRepair());
+    writeRow(0, "later");
+    writeRow(1, null);
+    simulation.runFor(CLOCK_OFFSET.plusSeconds(20));
+  }
+
+  private void assertLaterWritesAreKept() {
+    assertThat(IntStream.range(0, 3)).map(this::readValue).containsExactly("later", null, "lost");
+  }
+
+  @SeededTest
+  void replayAfterATimeRepairKeepsEveryWriteSinceTheFailover(long seed) {
+    startSinglePartition(seed);
+    LossReport report = loseFutureWrites();
+    writeRow(3, "before the repair");
+    repairTimeAndWrite();
+
+    List<MarkedRow> rows = replayRows(report);
+
+    assertLaterWritesAreKept();
+    assertThat(readValue(3)).isEqualTo("before the repair");
+    assertThat(rows.subList(0, 4))
+        .extracting(MarkedRow::state)
+        .containsExactly(State.SUPERSEDED, State.SUPERSEDED, State.MISSING, State.UNDECIDED);
+    assertThat(replayRows(report)).noneMatch(MarkedRow::isReplayable);
+  }
+
+  @SeededTest
+  void timeRepairDuringTheReplayKeepsLaterWrites(long seed) {
+    startSinglePartition(seed);
+    LossReport report = loseFutureWrites();
+
+    interruptReplay(report, LookupResponse.class, this::repairTimeAndWrite);
+
+    assertLaterWritesAreKept();
+  }
+
+  @Test
+  void replayRestoresAPageOfThousandsOfChunks() {
+    startSinglePartition(1);
+    openLoad(Duration.ZERO);
+    simulation.awaitResult(
+        client.putChunk(
+            LOAD_ID,
+            1,
+            IntStream.range(0, CHUNK_COUNT).mapToObj(key -> new Mutation(key, "first")).toList()));
+    LossReport report =
+        loseWrites(() ->
+            IntStream.range(0, CHUNK_COUNT)
+                .forEach(key ->
+                    simulation.awaitResult(
+                        client.putChunk(LOAD_ID, key + 2, List.of(new Mutation(key, "lost"))))));
+
+    assertThat(replayRows(report)).hasSize(CHUNK_COUNT).allMatch(MarkedRow::isReplayable);
+    assertValues("lost");
+  }
+}
