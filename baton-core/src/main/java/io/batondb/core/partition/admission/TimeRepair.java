@@ -2,6 +2,7 @@ package io.batondb.core.partition.admission;
 
 import io.batondb.core.common.ProblemSource;
 import io.batondb.core.common.Responder;
+import io.batondb.core.common.TimeSource;
 import io.batondb.core.partition.ShardContext;
 import io.batondb.core.partition.log.AppliedLog;
 import io.batondb.core.partition.log.StreamTail;
@@ -36,6 +37,12 @@ import org.jspecify.annotations.Nullable;
  * the repair began. Applications write meanwhile; loads and links wait. A new leader scans again.
  */
 public final class TimeRepair implements ProblemSource {
+  /**
+   * How far a version that a link's target accepts may be ahead, and a second for the clocks'
+   * error.
+   */
+  private static final long LINK_PAUSE_MILLIS = TimeSource.MAX_SKEW_MICROS / 1000 + 1000;
+
   private final ShardContext context;
   private final AppliedLog log;
   private final StreamTail tail;
@@ -43,6 +50,9 @@ public final class TimeRepair implements ProblemSource {
 
   /** The {@link RepairState#version} of the repair that the scan belongs to. */
   private long scannedVersion;
+
+  /** Links send nothing while the stream time is in the future. */
+  private long linksRanAtNanos;
 
   private int scannedTableId;
   private int scanningTableId;
@@ -61,13 +71,15 @@ public final class TimeRepair implements ProblemSource {
     this.log = log;
     this.tail = tail;
     this.isOpen = isOpen;
+    linksRanAtNanos = context.getNanoTime();
   }
 
   /** Needs an open partition. */
   public void handleStart(Responder responder) {
-    boolean damaged = isInFuture();
+    boolean damaged = log.isInFuture();
     if (damaged) {
       requireRepairedLoads();
+      requireLinkPause();
       // A read that began before this record must not be used after it.
       cancelRead();
       tail.appendRepair(new RepairStep.Begin());
@@ -145,6 +157,9 @@ public final class TimeRepair implements ProblemSource {
 
   /** Runs on every tick. */
   void advance() {
+    if (!log.isInFuture()) {
+      linksRanAtNanos = context.getNanoTime();
+    }
     if (read == null && restore == null && !getState().running()) {
       return;
     }
@@ -265,25 +280,34 @@ public final class TimeRepair implements ProblemSource {
     }
   }
 
+  /**
+   * The writes after the repair must outrank every version that a link has delivered. Only a single
+   * cluster can have links.
+   */
+  private void requireLinkPause() {
+    if (context.getView().getRoles().getPeer(context.getCluster()) == null
+        && context.getElapsedMillis(linksRanAtNanos) < LINK_PAUSE_MILLIS) {
+      throw new BatonException(
+          ErrorCode.UNAVAILABLE,
+          "the repair of partition=%d begins once its links have stopped for pauseMillis=%d"
+              .formatted(log.getPartition(), LINK_PAUSE_MILLIS));
+    }
+  }
+
   private RepairState getState() {
     return log.getState().getRepair();
   }
 
-  private boolean isInFuture() {
-    return context.clock().isSynchronized()
-        && RepairState.isInFuture(log.getHead().timeMillis(), context.getTimeMillis());
-  }
-
   @Override
   public void collectProblems(List<Problem> problems) {
-    if (context.getRole().isOwner() && (isInFuture() || getState().running())) {
+    if (context.getRole().isOwner() && (log.isInFuture() || getState().running())) {
       problems.add(
           new Problem(
               Problem.Kind.FUTURE_STREAM_TIME,
               context.getCluster(),
               null,
               log.getPartition(),
-              isInFuture()
+              log.isInFuture()
                   ? "the stream time is %s ahead, so rows expire early and loads and links cannot replace them; check the clocks, and run 'baton repair-time'"
                       .formatted(
                           DurationFormat.format(

@@ -68,6 +68,9 @@ final class TableLink implements RowSender.Listener {
    */
   private @Nullable Long confirmedPosition;
 
+  /** The position of the source's last time repair when {@link #transfer} began. */
+  private long repairPosition;
+
   private boolean needsBackfill;
   private long snapshotPosition;
   private long replicatedPosition;
@@ -151,6 +154,8 @@ final class TableLink implements RowSender.Listener {
     }
     if (transfer != null
         && (transfer.isFinished()
+            || isAwaitingRepair()
+            || repairPosition != log.getState().getRepair().position()
             || (needsBackfill
                 && context.getElapsedMillis(respondedAtNanos) > BACKFILL_TIMEOUT_MILLIS))) {
       stopTransfer();
@@ -238,14 +243,17 @@ final class TableLink implements RowSender.Listener {
       return;
     }
     long position = Math.max(CursorScan.getMinimumPosition(cursors), getPositionBeforeFirstRow());
-    StreamReader reader = CursorScan.isComplete(cursors) ? log.openReader(position) : null;
+    repairPosition = log.getState().getRepair().position();
+    // The log before a time repair has versions that outrank later writes. The rows do not.
+    boolean canUseLog = CursorScan.isComplete(cursors) && position >= repairPosition;
+    StreamReader reader = canUseLog ? log.openReader(position) : null;
     if (reader == null && position < replicatedPosition) {
       // Late writes may have advanced the cursors during the scan. Another scan costs less than a
       // backfill.
       replicatedPosition = 0;
       return;
     }
-    if (reader == null && CursorScan.isComplete(cursors)) {
+    if (reader == null && canUseLog) {
       // Whatever has truncated this log applies to the voters that are down too.
       List<Integer> serverIds =
           logStarts.listServersWithLogAfter(position, highestCursor > 0 && !log.isTruncated());
@@ -258,9 +266,9 @@ final class TableLink implements RowSender.Listener {
     } else {
       confirmPosition(position);
     }
-    if (paused || mapping == null || missingBinding != null || logWait != null) {
-      activeScanDueNanos =
-          computeDueNanos(logWait == null ? SCAN_INTERVAL_MILLIS : MIN_RETRY_MILLIS);
+    boolean waiting = logWait != null || isAwaitingRepair();
+    if (paused || mapping == null || missingBinding != null || waiting) {
+      activeScanDueNanos = computeDueNanos(waiting ? MIN_RETRY_MILLIS : SCAN_INTERVAL_MILLIS);
       return;
     }
     rollbackDetector.recordTransfer(producer);
@@ -283,6 +291,11 @@ final class TableLink implements RowSender.Listener {
                 sender,
                 range.size() * context.getView().getTopology().partitionCount(),
                 this::onFailure);
+  }
+
+  /** A repair lowers the source's versions, but not those that the target has received. */
+  private boolean isAwaitingRepair() {
+    return log.getState().getRepair().running() || log.isInFuture();
   }
 
   private void reportRollback(BatonException cause) {
@@ -375,6 +388,10 @@ final class TableLink implements RowSender.Listener {
     var errors = new ArrayList<String>();
     if (error != null) {
       errors.add("table=%s: %s".formatted(source.name(), error));
+    }
+    if (log.isInFuture()) {
+      errors.add(
+          "the source's stream time is in the future; check its clocks, and run 'baton repair-time' there");
     }
     String obstacle = missingBinding == null || paused ? null : target.getBinder().findObstacle();
     if (obstacle != null) {

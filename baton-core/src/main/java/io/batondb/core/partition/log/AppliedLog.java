@@ -8,6 +8,7 @@ import io.batondb.core.partition.retention.Reclaimer;
 import io.batondb.core.partition.stream.EncodedState;
 import io.batondb.core.partition.stream.Horizons;
 import io.batondb.core.partition.stream.PartitionState;
+import io.batondb.core.partition.stream.RepairState;
 import io.batondb.core.partition.stream.RepairStep;
 import io.batondb.core.partition.stream.StreamHead;
 import io.batondb.core.partition.stream.StreamRecord;
@@ -178,6 +179,12 @@ public final class AppliedLog {
 
   private long getConfirmedTimeMillis() {
     return context.clock().isConfirmed() ? context.getTimeMillis() : 0;
+  }
+
+  /** Returns whether the stream time needs a repair. */
+  public boolean isInFuture() {
+    return context.clock().isSynchronized()
+        && RepairState.isInFuture(getHead().timeMillis(), context.getTimeMillis());
   }
 
   public StreamHead getHead() {
