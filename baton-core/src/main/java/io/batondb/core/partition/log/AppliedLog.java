@@ -376,6 +376,7 @@ public final class AppliedLog {
   private void applyLocal(LocalCommand command) {
     switch (command) {
       case LocalCommand.StageState(int pageIndex, byte[] page) -> state.stagePage(pageIndex, page);
+      case LocalCommand.ReplaceCursors(byte[] page) -> state.replaceCursors(page);
       case LocalCommand.BeginStaging _ -> keyspaces.beginStaging();
       case LocalCommand.StageRows(int tableId, RowBlock rows) -> keyspaces.stageRows(tableId, rows);
       case LocalCommand.ReplaceRows(int tableId, RowBlock keys, RowBlock rows) -> {

@@ -20,6 +20,7 @@ public sealed interface LocalCommand {
   int SUSPEND = 0x44;
   int INSTALL_INCREMENT = 0x45;
   int STAGE_STATE = 0x46;
+  int REPLACE_CURSORS = 0x47;
 
   /** A command that replaces the partition's state, and with it the stream. */
   sealed interface Install extends LocalCommand {
@@ -48,6 +49,10 @@ public sealed interface LocalCommand {
   @SuppressWarnings("ArrayRecordComponent") // Never compared or hashed.
   record StageState(int pageIndex, byte[] page) implements LocalCommand {}
 
+  /** Takes only the cursors of a state, whose page 0 is {@code page}. The stream stays. */
+  @SuppressWarnings("ArrayRecordComponent") // Never compared or hashed.
+  record ReplaceCursors(byte[] page) implements LocalCommand {}
+
   /** Stops the partition's stream in this cluster. */
   record Suspend(Suspension suspension) implements LocalCommand {}
 
@@ -65,6 +70,8 @@ public sealed interface LocalCommand {
           WireFields.writeBytes(state, output.writeByte(INSTALL_INCREMENT));
       case StageState(int pageIndex, byte[] page) ->
           WireFields.writeBytes(page, output.writeByte(STAGE_STATE).writeInt(pageIndex));
+      case ReplaceCursors(byte[] page) ->
+          WireFields.writeBytes(page, output.writeByte(REPLACE_CURSORS));
       case Suspend(Suspension suspension) -> suspension.writeTo(output.writeByte(SUSPEND));
       case InstallState(boolean staged, byte[] state) ->
           WireFields.writeBytes(state, output.writeByte(INSTALL_STATE).writeBoolean(staged));
@@ -85,6 +92,7 @@ public sealed interface LocalCommand {
           new ReplaceRows(input.readInt(), WireFields.readRows(input), WireFields.readRows(input));
       case INSTALL_INCREMENT -> new InstallIncrement(WireFields.readBytes(input));
       case STAGE_STATE -> new StageState(input.readInt(), WireFields.readBytes(input));
+      case REPLACE_CURSORS -> new ReplaceCursors(WireFields.readBytes(input));
       case SUSPEND -> new Suspend(Suspension.readFrom(input));
       case INSTALL_STATE -> new InstallState(input.readBoolean(), WireFields.readBytes(input));
       default -> throw new IllegalArgumentException("unknown local command type=" + payload[0]);

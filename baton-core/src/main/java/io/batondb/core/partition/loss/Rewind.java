@@ -29,6 +29,9 @@ import org.jspecify.annotations.Nullable;
  * Takes one partition of the old cluster back to the cut. Each key that the tail touched gets the
  * Active's current row, and one last entry installs the Active's state at the cut. The cost follows
  * the tail, not the data. Every step can be repeated, so a new leader starts again.
+ *
+ * <p>The cursors go back before the first row does. A cluster that is promoted halfway then has no
+ * cursor that covers a removed row.
  */
 final class Rewind {
   private static final int READ_BYTES = 1 << 20;
@@ -42,6 +45,7 @@ final class Rewind {
   private Scheduler.@Nullable Cancellable call;
   private final List<EncodedState> cutPages = new ArrayList<>();
   private long cutChecksum;
+  private boolean cursorsReplaced;
   private boolean impossible;
   private boolean closed;
 
@@ -70,7 +74,9 @@ final class Rewind {
         || !tail.hasLocalCapacity()) {
       return;
     }
-    if (!keysByTable.isEmpty()) {
+    if (!keysByTable.isEmpty() && !cursorsReplaced) {
+      fetchCutPage();
+    } else if (!keysByTable.isEmpty()) {
       replaceRows(keysByTable.firstKey(), keysByTable.firstEntry().getValue());
     } else if (reader.canRead()) {
       reader.read(
@@ -90,11 +96,15 @@ final class Rewind {
             router.getScheduler().execute(this::advance);
           });
     } else if (reader.getPosition() == log.getHead().position()) {
-      callActive(
-          new CutStateRequest(log.getPartition(), cutPages.size()),
-          CutStateRequest.Response.class,
-          this::receiveCutPage);
+      fetchCutPage();
     }
+  }
+
+  private void fetchCutPage() {
+    callActive(
+        new CutStateRequest(log.getPartition(), cutPages.size()),
+        CutStateRequest.Response.class,
+        this::receiveCutPage);
   }
 
   private void replaceRows(int tableId, List<byte[]> pendingKeys) {
@@ -145,8 +155,14 @@ final class Rewind {
             // An Active that has lost its first activation has lost the copied rows too.
             || cutState.getHead().role().epoch() != log.getHead().role().epoch() + 1
             || log.getState().hasReclaimedBeyond(cutState);
-    if (!impossible) {
+    if (impossible) {
+      return;
+    }
+    if (keysByTable.isEmpty()) {
       tail.appendState(state, page -> new LocalCommand.InstallState(false, page));
+    } else {
+      tail.appendState(state, LocalCommand.ReplaceCursors::new);
+      cursorsReplaced = true;
     }
   }
 

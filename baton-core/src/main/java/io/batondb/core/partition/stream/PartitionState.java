@@ -47,7 +47,7 @@ public final class PartitionState {
   private final CutVersions cutVersions = new CutVersions();
 
   private final List<RoleEntry> roleHistory = new ArrayList<>(List.of(RoleEntry.NONE));
-  private final CursorTable cursors = new CursorTable();
+  private CursorTable cursors = new CursorTable();
   private final Map<Integer, TableState> tables = new TreeMap<>();
 
   /**
@@ -100,6 +100,12 @@ public final class PartitionState {
   /** Returns {@code firstPage} with the staged pages. {@link #decode} ignores surplus parts. */
   public EncodedState joinStagedPages(byte[] firstPage) {
     return EncodedState.splitParts(firstPage).appendParts(stagedPages);
+  }
+
+  /** Takes the cursors of the state that consists of {@code firstPage} and the staged pages. */
+  public void replaceCursors(byte[] firstPage) {
+    cursors = decode(joinStagedPages(firstPage)).cursors;
+    stagedPages = EncodedState.EMPTY;
   }
 
   public CutVersions getCutVersions() {
@@ -175,6 +181,11 @@ public final class PartitionState {
     return roleHistory.stream()
         .filter(role -> role.position() >= fromPosition && role.position() <= toPosition)
         .toList();
+  }
+
+  /** Returns the role record before the last one. */
+  public RoleEntry getPreviousRole() {
+    return roleHistory.get(Math.max(0, roleHistory.size() - 2));
   }
 
   public StreamHead getHead() {
