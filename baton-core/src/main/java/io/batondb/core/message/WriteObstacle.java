@@ -6,7 +6,8 @@ public enum WriteObstacle {
   NO_LEASE("has a leader without a lease"),
   UNKNOWN_TIME("has a leader without an agreed time"),
   DISK_FULL("has a replica with a full disk"),
-  APPLY_STALLED("has stopped applying its log");
+  APPLY_STALLED("has stopped applying its log"),
+  DAMAGED_LEADER("has a leader with damaged rows");
 
   private final String description;
 

@@ -155,7 +155,8 @@ class DamageScenarioTest {
         .allMatch(problem -> Objects.equals(problem.partition(), 0))
         .allMatch(problem -> problem.message().contains("`baton recover"));
     assertThat(servers).allMatch(server -> server.getDisk().getImage().hasDamage(0));
-    Scenario.writeToEveryPartition(simulation);
+    List<RowKey> keys = RowKey.listKeysByPartition(simulation.getPair().getPartitionCount());
+    Scenario.writeKeys(simulation, keys.subList(1, keys.size()), ClientWorkload::put);
   }
 
   @SeededTest

@@ -131,8 +131,8 @@ final class ClusterEvaluation {
               Problem.Kind.APPLY_STALLED,
               server,
               "partitions that it leads have applied no pending entry for 3 s; check the disks of their replicas, or restart it");
-      // The server with the disk, or the suspended replica, reports the cause.
-      case DISK_FULL, SUSPENDED -> {}
+      // The server with the disk, or the suspended or damaged replica, reports the cause.
+      case DISK_FULL, SUSPENDED, DAMAGED_LEADER -> {}
     }
   }
 

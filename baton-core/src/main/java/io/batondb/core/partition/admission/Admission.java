@@ -110,6 +110,9 @@ final class Admission {
   /** Returns why every batch would be held or refused even if the roles allowed it, or null. */
   @Nullable WriteObstacle findWriteObstacle(StreamTail tail) {
     WriteObstacle obstacle = findAppendObstacle(tail);
+    if (obstacle == null && log.isDamaged()) {
+      return WriteObstacle.DAMAGED_LEADER;
+    }
     return obstacle == null && diskFull ? WriteObstacle.DISK_FULL : obstacle;
   }
 
@@ -161,6 +164,11 @@ final class Admission {
     }
     if (batch.producer().kind().isBulk()) {
       BatchValidator.validateHorizon(request, tail.getHorizon(batch.tableId()));
+    }
+    // `recover` takes a group with a damaged leader for leaderless, and deletes its replicas.
+    if (log.isDamaged()) {
+      responder.fail(log.createDamageException());
+      return null;
     }
     String overload = findOverload(batch, cursor == 0, tail);
     if (overload != null) {
