@@ -3,19 +3,20 @@ package io.batondb.cli.data;
 import io.batondb.cli.ExitStatus;
 import io.batondb.cli.OutputOptions;
 import io.batondb.cli.PairSession;
+import io.batondb.cli.SalvageLine;
 import io.batondb.cli.SessionOptions;
 import io.batondb.cli.Subcommand;
 import io.batondb.client.TableHandle;
-import io.batondb.format.RowJson;
 import io.batondb.producer.Destination;
 import io.batondb.protocol.BatonException;
-import io.batondb.protocol.Json;
+import io.batondb.protocol.Timestamps;
 import io.batondb.protocol.cluster.PairView;
 import io.batondb.protocol.cluster.Role;
 import io.batondb.protocol.cluster.ServerInfo;
 import io.batondb.protocol.message.SalvageRequest;
 import io.batondb.protocol.schema.RowBlock;
 import io.batondb.protocol.schema.SalvagePage;
+import io.batondb.storage.files.FileTrees;
 import java.io.IOException;
 import java.io.Writer;
 import java.nio.file.Files;
@@ -53,13 +54,16 @@ public final class SalvageCommand implements Subcommand {
       names = "--rows",
       paramLabel = "FILE",
       required = true,
-      description = "Writes the rows to this new file as JSON Lines.")
+      description =
+          "Writes the rows and deletes to this new file as JSON Lines, with their versions.")
   Path rowsFile = Path.of("");
 
   @Mixin SessionOptions connection = new SessionOptions();
   @Mixin OutputOptions output = new OutputOptions();
 
   private long rowCount;
+  private long deleteCount;
+  private long horizon;
 
   private record Copy(ServerInfo server, long position, long timeMillis) {}
 
@@ -71,13 +75,21 @@ public final class SalvageCommand implements Subcommand {
     }
   }
 
-  private record Report(long rowCount, long position, String asOf, List<String> unreadableRanges) {
+  private record Report(
+      long rowCount,
+      long deleteCount,
+      long position,
+      String asOf,
+      @Nullable String horizon,
+      List<String> unreadableRanges) {
     String formatText() {
-      return "Salvaged %d rows, with every write up to position %d at %s.\nUnreadable key ranges: %s"
+      return "Salvaged %d rows and %d deletes, with every write up to position %d at %s.\nHorizon: %s\nUnreadable key ranges: %s"
           .formatted(
               rowCount,
+              deleteCount,
               position,
               asOf,
+              horizon == null ? "none" : horizon,
               unreadableRanges.isEmpty() ? "none" : String.join(", ", unreadableRanges));
     }
   }
@@ -111,10 +123,15 @@ public final class SalvageCommand implements Subcommand {
         ranges = gaps;
       }
     }
+    // The recovery deletes the replicas, so the file becomes the only copy.
+    FileTrees.syncPath(rowsFile);
+    FileTrees.syncPath(Objects.requireNonNull(rowsFile.toAbsolutePath().getParent()));
     return new Report(
         rowCount,
+        deleteCount,
         copy.position(),
         Instant.ofEpochMilli(copy.timeMillis()).toString(),
+        horizon == 0 ? null : Timestamps.toInstant(horizon).toString(),
         ranges.stream().map(KeyRange::formatHex).toList());
   }
 
@@ -156,13 +173,16 @@ public final class SalvageCommand implements Subcommand {
       throws IOException, InterruptedException {
     var gaps = new ArrayList<KeyRange>();
     for (byte[] key = range.fromKey(); key != null; ) {
-      SalvagePage page = readPage(session, table, server, new KeyRange(key, range.toKey())).page();
-      for (RowBlock.Reader row = page.rows().createReader(); row.advance(); rowCount++) {
-        writer
-            .append(
-                Json.MAPPER.writeValueAsString(
-                    RowJson.toJsonObject(table.codec().decodeRow(page.rows().data(), row))))
-            .append('\n');
+      SalvageRequest.Response response =
+          readPage(session, table, server, new KeyRange(key, range.toKey()));
+      SalvagePage page = response.page();
+      horizon = Math.max(horizon, response.horizon());
+      for (RowBlock.Reader row = page.rows().createReader(); row.advance(); ) {
+        var line =
+            new SalvageLine(row.copyKey(), row.copyValue(), row.getVersion(RowBlock.NO_VERSION));
+        writer.append(line.format(table.codec())).append('\n');
+        rowCount += row.isDelete() ? 0 : 1;
+        deleteCount += row.isDelete() ? 1 : 0;
       }
       key = page.nextKey();
       if (page.gapKey() != null) {

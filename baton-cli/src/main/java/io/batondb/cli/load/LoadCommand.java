@@ -3,6 +3,8 @@ package io.batondb.cli.load;
 import io.batondb.cli.ConfigOptions;
 import io.batondb.cli.ExitStatus;
 import io.batondb.cli.OutputOptions;
+import io.batondb.cli.PairSession;
+import io.batondb.cli.SalvageLine;
 import io.batondb.cli.Subcommand;
 import io.batondb.format.ReadOptions;
 import io.batondb.format.TextFormat;
@@ -130,6 +132,9 @@ public final class LoadCommand implements Subcommand {
             formatOptions.createReadOptions(),
             warning -> output.printProgress("warning: " + warning));
 
+    if (paths.stream().anyMatch(SalvageLine::startsFile)) {
+      return loadSalvagedFiles();
+    }
     try (var loader = new Loader(configOptions.readConfig(), getTimeout())) {
       LoadTable table = awaitTable(loader);
       try (var rejects = new RejectLog(rejectsPath, output::printProgress)) {
@@ -163,6 +168,19 @@ public final class LoadCommand implements Subcommand {
         loader.awaitServer();
       }
       return loader.getTable(tableName);
+    }
+  }
+
+  private int loadSalvagedFiles() throws IOException, InterruptedException {
+    output.requireUsage(
+        !paths.contains(InputFiles.STANDARD_INPUT),
+        "a file of salvage cannot be loaded together with standard input");
+    try (var session = new PairSession(configOptions.readConfig(), getTimeout())) {
+      var load = new SalvageLoad(paths, output);
+      LoadTable table = Loader.fetchTable(session, tableName);
+      return validateOnly
+          ? load.validateFiles(table)
+          : load.restoreFiles(session, table, rowsPerSecond, standbyTimeout);
     }
   }
 

@@ -13,8 +13,12 @@ import org.jspecify.annotations.Nullable;
  */
 public record SalvageRequest(int partition, int tableId, byte[] fromKey, byte @Nullable [] toKey)
     implements PartitionRequest {
-  /** The replica had applied the stream up to {@code position}, at {@code timeMillis}. */
-  public record Response(SalvagePage page, long position, long timeMillis) implements Message {
+  /**
+   * The replica had applied the stream up to {@code position}, at {@code timeMillis}. The page has
+   * no tombstone below {@code horizon}.
+   */
+  public record Response(SalvagePage page, long position, long timeMillis, long horizon)
+      implements Message {
     @Override
     public int countPageBytes() {
       return page.rows().length();

@@ -3,7 +3,8 @@ package io.batondb.protocol.schema;
 import org.jspecify.annotations.Nullable;
 
 /**
- * All visible rows of a range, up to {@code gapKey} or else {@code nextKey}. Both are ordered keys.
+ * All visible rows and tombstones of a range, up to {@code gapKey} or else {@code nextKey}. Both
+ * are ordered keys.
  *
  * @param gapKey null, or the start of an unreadable range that ends before {@code nextKey}
  * @param nextKey where the next page starts, or null at the end of the requested range

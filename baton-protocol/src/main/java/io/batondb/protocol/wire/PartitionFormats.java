@@ -53,7 +53,10 @@ final class PartitionFormats {
     WireFields.writeRows(response.page().rows(), buffer);
     WireFields.writeNullable(response.page().gapKey(), buffer, WireFields::writeBytes);
     WireFields.writeNullable(response.page().nextKey(), buffer, WireFields::writeBytes);
-    buffer.writeLong(response.position()).writeLong(response.timeMillis());
+    buffer
+        .writeLong(response.position())
+        .writeLong(response.timeMillis())
+        .writeLong(response.horizon());
   }
 
   static SalvageRequest.Response readSalvageResponse(ByteBuf buffer) {
@@ -62,6 +65,7 @@ final class PartitionFormats {
             WireFields.readRows(buffer),
             WireFields.readNullable(buffer, WireFields::readBytes),
             WireFields.readNullable(buffer, WireFields::readBytes)),
+        buffer.readLong(),
         buffer.readLong(),
         buffer.readLong());
   }

@@ -2,6 +2,7 @@ package io.batondb.storage.rows;
 
 import io.batondb.storage.files.FileTrees;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -16,8 +17,12 @@ final class DamagedSegments {
   private static final Logger LOGGER = LoggerFactory.getLogger(DamagedSegments.class);
   private static final String MARKER_PREFIX = "damaged-segment-";
 
+  /** Starts the marker of a segment that may still have rows which {@code removeKeys} removed. */
+  private static final String FAILED_REMOVAL = "failed removal: ";
+
   private final Path directory;
   private final Set<Long> segmentIds = ConcurrentHashMap.newKeySet();
+  private final Set<Long> failedRemovalIds = ConcurrentHashMap.newKeySet();
 
   DamagedSegments(Path directory) {
     this.directory = directory;
@@ -26,6 +31,12 @@ final class DamagedSegments {
   /** Loads the markers of {@code existingIds}, and deletes all others. */
   void loadMarkers(Collection<Long> existingIds) throws IOException {
     existingIds.stream().filter(id -> Files.exists(getMarker(id))).forEach(segmentIds::add);
+    for (long segmentId : segmentIds) {
+      if (Files.readString(getMarker(segmentId), StandardCharsets.ISO_8859_1)
+          .startsWith(FAILED_REMOVAL)) {
+        failedRemovalIds.add(segmentId);
+      }
+    }
     try (DirectoryStream<Path> markers = Files.newDirectoryStream(directory, MARKER_PREFIX + "*")) {
       for (Path marker : markers) {
         if (segmentIds.stream().map(this::getMarker).noneMatch(marker::equals)) {
@@ -46,14 +57,31 @@ final class DamagedSegments {
   /** Returns once the marker is durable. */
   synchronized void addSegment(long segmentId, Exception cause) throws IOException {
     if (segmentIds.add(segmentId)) {
-      LOGGER.error("segmentId={} is damaged: {}", segmentId, cause.getMessage());
-      FileTrees.syncPath(
-          Files.writeString(getMarker(segmentId), String.valueOf(cause.getMessage())));
-      FileTrees.syncPath(directory);
+      writeMarker(segmentId, String.valueOf(cause.getMessage()));
     }
   }
 
+  /** Like {@link #addSegment}, for a segment whose files could not take the removal of keys. */
+  synchronized void addFailedRemoval(long segmentId, Exception cause) throws IOException {
+    segmentIds.add(segmentId);
+    if (failedRemovalIds.add(segmentId)) {
+      writeMarker(segmentId, FAILED_REMOVAL + cause.getMessage());
+    }
+  }
+
+  /** Returns whether even the readable rows of the segment may be wrong. */
+  boolean hasFailedRemoval(long segmentId) {
+    return failedRemovalIds.contains(segmentId);
+  }
+
+  private void writeMarker(long segmentId, String cause) throws IOException {
+    LOGGER.error("segmentId={} is damaged: {}", segmentId, cause);
+    FileTrees.syncPath(Files.writeString(getMarker(segmentId), cause));
+    FileTrees.syncPath(directory);
+  }
+
   synchronized void removeSegment(long segmentId) throws IOException {
+    failedRemovalIds.remove(segmentId);
     if (segmentIds.remove(segmentId)) {
       Files.deleteIfExists(getMarker(segmentId));
     }

@@ -155,7 +155,7 @@ final class FlushWriter implements AutoCloseable {
         }
         // The file has only deletes, without which the removed rows would reappear.
         for (long segmentId : output.segmentIds) {
-          files.getDamagedSegments().addSegment(segmentId, failure);
+          files.getDamagedSegments().addFailedRemoval(segmentId, failure);
         }
       }
     }

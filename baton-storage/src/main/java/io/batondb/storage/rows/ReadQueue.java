@@ -143,14 +143,16 @@ final class ReadQueue {
     return FAILED_READ;
   }
 
-  /** After a failure, the rest of the range is a gap. */
-  private static SalvagePage salvagePage(Read read, SalvageQuery salvage) throws RocksDBException {
+  /** After a failed removal or a failure of the read, the rest of the range is a gap. */
+  private SalvagePage salvagePage(Read read, SalvageQuery salvage) throws RocksDBException {
     try {
-      return new SalvageReader(read, salvage.toKey()).readPage(salvage.fromKey());
+      if (!damagedSegments.hasFailedRemoval(read.segment().get().getId())) {
+        return new SalvageReader(read, salvage.toKey()).readPage(salvage.fromKey());
+      }
     } catch (RuntimeException failure) {
       logFailure(read, failure);
-      return new SalvagePage(RowBlock.EMPTY, salvage.fromKey(), null);
     }
+    return new SalvagePage(RowBlock.EMPTY, salvage.fromKey(), null);
   }
 
   /** A read changes nothing, so an unexpected exception fails only that read. */

@@ -30,8 +30,9 @@ record SalvageReader(ReadQueue.Read read, byte @Nullable [] toKey) {
         if (row == null) {
           return new SalvagePage(rows.build(), null, null);
         }
-        if (row.getVisibility(read.query().retention()) == Retention.Visibility.ROW) {
-          row.appendTo(rows, /* tombstone= */ false);
+        Retention.Visibility visibility = row.getVisibility(read.query().retention());
+        if (visibility != Retention.Visibility.ABSENT) {
+          row.appendTo(rows, visibility == Retention.Visibility.TOMBSTONE);
         }
         byte[] key = row.copyOrderedKey();
         nextKey = Arrays.copyOf(key, key.length + 1);

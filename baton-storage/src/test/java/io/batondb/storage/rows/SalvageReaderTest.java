@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -31,7 +32,10 @@ final class SalvageReaderTest {
 
   @TempDir Path directory;
 
-  /** The version of each live row, by its ordered key in hexadecimal. */
+  /**
+   * The version of each row, or the negated version of its delete, by its ordered key in
+   * hexadecimal.
+   */
   private final NavigableMap<String, Long> expectedVersions = new TreeMap<>();
 
   @ParameterizedTest(name = "partitionKeyCount={0}")
@@ -58,7 +62,8 @@ final class SalvageReaderTest {
       for (byte[] key = new byte[Long.BYTES]; key != null; ) {
         SalvagePage page = readPage(driver, key);
         for (RowBlock.Reader row = page.rows().createReader(); row.advance(); ) {
-          assertThat(versions.put(formatKey(row.copyKey()), row.getVersion(0))).isNull();
+          long version = row.isDelete() ? -row.getVersion(0) : row.getVersion(0);
+          assertThat(versions.put(formatKey(row.copyKey()), version)).isNull();
         }
         key = page.nextKey();
         if (page.gapKey() != null) {
@@ -73,6 +78,42 @@ final class SalvageReaderTest {
     }
   }
 
+  /** The ingestion of a removal reads the blocks that it overlaps, and fails at a damaged one. */
+  @Test
+  void rowWhoseRemovalHasFailedIsNotSalvaged() throws IOException {
+    try (var driver = new StoreDriver(directory, BUFFER_BYTES)) {
+      writeRandomRows(driver, new SplittableRandom(1), 1, 1);
+      driver.checkpointStates(Map.of());
+    }
+    File file = TestRows.listTableFiles(directory).getFirst();
+    byte[] contents = Files.readAllBytes(file.toPath());
+    contents[100] ^= 1;
+    Files.write(file.toPath(), contents);
+    var keys = new RowBlock.Builder();
+    for (int index = 0; index < KEY_COUNT; index++) {
+      keys.add(StoreDriver.createKey(0, index), null, RowBlock.NO_VERSION);
+    }
+
+    try (var driver = new StoreDriver(directory, BUFFER_BYTES)) {
+      driver.getStore().removeKeys(0, 1, keys.build());
+      driver.checkpointStates(Map.of());
+      assertThat(countSalvagedRows(driver)).isZero();
+    }
+    try (var driver = new StoreDriver(directory, BUFFER_BYTES)) {
+      assertThat(countSalvagedRows(driver)).isZero();
+    }
+  }
+
+  private static int countSalvagedRows(StoreDriver driver) {
+    int rowCount = 0;
+    for (byte[] key = new byte[Long.BYTES]; key != null; ) {
+      SalvagePage page = readPage(driver, key);
+      rowCount += page.rows().rowCount();
+      key = page.nextKey();
+    }
+    return rowCount;
+  }
+
   private void writeRandomRows(
       StoreDriver driver, SplittableRandom random, int partitionKeyCount, long version) {
     var rows = new RowBlock.Builder();
@@ -83,7 +124,7 @@ final class SalvageReaderTest {
           byte[] key = StoreDriver.createKey(index % partitionKeyCount, index);
           if (random.nextInt(10) == 0) {
             rows.add(key, null, version);
-            expectedVersions.remove(formatKey(key));
+            expectedVersions.put(formatKey(key), -version);
           } else {
             var value = new byte[200];
             random.nextBytes(value);

@@ -7,6 +7,7 @@ import io.batondb.cli.Polling;
 import io.batondb.cli.local.LocalDeployment;
 import io.batondb.cli.local.LocalSettings;
 import io.batondb.cli.local.Site;
+import io.batondb.protocol.Timestamps;
 import io.batondb.protocol.schema.Column;
 import io.batondb.protocol.schema.ColumnType;
 import io.batondb.protocol.schema.Table;
@@ -16,6 +17,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -97,6 +99,43 @@ final class PairCommandsTest {
     assertThat(
             commands.expectStatus(ExitStatus.FAILED, "get scans p 2 --json").parseJson().isNull())
         .isTrue();
+  }
+
+  @Test
+  void salvagedRowsAndDeletesAreLoadedWithTheirVersions(@TempDir Path directory)
+      throws IOException {
+    for (String table : List.of("damaged", "restored")) {
+      commands.expectSuccess(
+          "table create %s --columns id:bigint,hop:text,at:timestamp,load:double --partition-key id --sort-key hop"
+              .formatted(table));
+    }
+    for (String hop : List.of("deleted", "kept", "updated")) {
+      commands.expectSuccess("put damaged id=1 at=2026-03-01T10:00:00Z load=0.1 hop=" + hop);
+    }
+    JsonNode receipt = commands.runForJson("delete damaged 1 deleted");
+    String salvage = "salvage %s --partition " + receipt.get("partition") + " --rows %s";
+    Path file = directory.resolve("damaged.jsonl");
+    JsonNode report = commands.runForJson(salvage.formatted("damaged", file));
+    String load = "load restored %s --as-of %s".formatted(file, report.get("asOf").asString());
+    commands.expectSuccess(load + " --validate-only");
+    assertThat(commands.runForJson("export restored")).isEmpty();
+
+    assertThat(commands.runForJson(load).get("replicated").asBoolean()).isTrue();
+
+    // A link's backlog has versions between a row's own and the time of the salvage.
+    Path copy = directory.resolve("restored.jsonl");
+    commands.expectSuccess(salvage.formatted("restored", copy));
+    assertThat(copy).hasSameTextualContentAs(file);
+    Path older =
+        Files.writeString(
+            directory.resolve("older.jsonl"),
+            "{\"id\":1,\"hop\":\"deleted\",\"at\":null,\"load\":null}\n");
+    Instant beforeDelete = Timestamps.toInstant(receipt.get("version").asLong() - 1);
+    commands.expectSuccess("load restored %s --as-of %s".formatted(older, beforeDelete));
+    commands.expectSuccess("put restored id=1 hop=updated load=2.5");
+    commands.expectSuccess(load);
+    assertThat(commands.runForJson("query restored 1").findValuesAsString("load"))
+        .containsExactly("0.1", "2.5");
   }
 
   @Test

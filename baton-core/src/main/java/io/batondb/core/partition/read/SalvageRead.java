@@ -5,10 +5,13 @@ import io.batondb.core.message.Suspension;
 import io.batondb.core.partition.ShardContext;
 import io.batondb.core.partition.log.AppliedLog;
 import io.batondb.core.partition.stream.StreamHead;
+import io.batondb.core.port.Retention;
 import io.batondb.core.port.SalvageQuery;
 import io.batondb.protocol.BatonException;
 import io.batondb.protocol.Limits;
+import io.batondb.protocol.cluster.LossReport;
 import io.batondb.protocol.cluster.Role;
+import io.batondb.protocol.cluster.RoleRecord;
 import io.batondb.protocol.message.SalvageRequest;
 import io.batondb.protocol.schema.RowRange;
 import org.jspecify.annotations.Nullable;
@@ -30,19 +33,51 @@ public final class SalvageRead {
           "the replica of partition=%d is empty, is merging a snapshot, or has forked from the Active",
           log.getPartition());
     }
+    if (mayHaveLostRows(context, log)) {
+      throw BatonException.conflict(
+          "the replica of partition=%d ends in epoch=%d, and may have rows that are reported as lost",
+          log.getPartition(), head.role().epoch());
+    }
+    Retention retention =
+        log.getState().copyHorizons().getVisible(request.tableId(), context.getView());
     Responder counted = context.memory().getReads().reserveRead(Limits.MAX_PAGE_BYTES, responder);
     context
         .rowStore()
         .salvagePage(
             log.getKeyspaces().getLive(),
-            new SalvageQuery(
-                request.tableId(),
-                request.fromKey(),
-                request.toKey(),
-                log.getState().copyHorizons().getVisible(request.tableId(), context.getView())),
+            new SalvageQuery(request.tableId(), request.fromKey(), request.toKey(), retention),
             page ->
                 counted.respond(
-                    new SalvageRequest.Response(page, head.position(), head.timeMillis())));
+                    new SalvageRequest.Response(
+                        page, head.position(), head.timeMillis(), retention.horizon())));
+  }
+
+  /**
+   * Returns whether the replica has missed a loss of its own cluster, or ends above the cut of a
+   * later report. The former's rows may be ahead of its position, after a crash or in a rewind.
+   */
+  private static boolean mayHaveLostRows(ShardContext context, AppliedLog log) {
+    RoleRecord roles = context.getView().getRoles();
+    long epoch = log.getHead().role().epoch();
+    if (epoch < roles.retiredLossEpoch()) {
+      return true;
+    }
+    if (roles.isAbandoned(context.getCluster(), epoch)
+        && context.getView().findAbandonmentReport() == null) {
+      return true;
+    }
+    return roles.lossEpochs().stream()
+        .filter(lossEpoch -> lossEpoch > epoch)
+        .map(context.getView()::findLossReport)
+        .anyMatch(report -> {
+          if (report == null) {
+            return true;
+          }
+          LossReport.Range range = report.partitions().get(log.getPartition());
+          return report.cluster().equals(context.getCluster())
+              ? range.isAffected()
+              : log.getHead().position() > range.cutPosition();
+        });
   }
 
   /** A bound starts with the hash of a partition key. */

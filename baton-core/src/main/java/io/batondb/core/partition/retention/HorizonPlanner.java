@@ -103,7 +103,7 @@ public final class HorizonPlanner {
             ? Long.MAX_VALUE
             : table.getLastDeleteVersion() == 0 ? 0 : table.getLastDeleteVersion() + 1;
     version = Math.min(version, subtractGrace(state.getHead().timeMillis()));
-    if (version <= current) {
+    if (version <= current || isAwaitingSalvagedRows()) {
       return current;
     }
     long timeMillis = state.getHead().timeMillis();
@@ -117,6 +117,17 @@ public final class HorizonPlanner {
       }
     }
     return Math.max(current, version);
+  }
+
+  /**
+   * A stream that a recovery has begun again, after epoch 1, takes rows of any age for one grace
+   * period, so that its salvaged rows can return with their versions.
+   */
+  private boolean isAwaitingSalvagedRows() {
+    long minTimeMillis = state.getHead().timeMillis() - graceMillis;
+    return state.getSharedLimit(1) == 0
+        && state.getBranches().branches().stream()
+            .anyMatch(branch -> branch.position() == 0 && branch.timeMillis() > minTimeMillis);
   }
 
   private long subtractGrace(long timeMillis) {

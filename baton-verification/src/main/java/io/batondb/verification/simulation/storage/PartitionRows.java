@@ -98,7 +98,6 @@ final class PartitionRows {
               .put(stored.key())
               .array();
       if (row != null
-          && row.value() != null
           && Arrays.compareUnsigned(key, salvage.fromKey()) >= 0
           && (salvage.toKey() == null || Arrays.compareUnsigned(key, salvage.toKey()) < 0)) {
         page.add(row.key(), row.value(), row.version());
