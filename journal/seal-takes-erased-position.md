@@ -13,7 +13,7 @@ a record, a snapshot or the cut.
 
 **Cost:** None that is known.
 
-**Tests:** `RestoredMajorityScenarioTest.abortedFailoverHidesNoErasedWrite` and `oldActiveBehindTheCutReportsAnIncompleteExport`.
+**Tests:** `RestoredMajorityScenarioTest.abortedFailoverHidesNoErasedWrite` and `oldActiveBehindTheCutReportsAnIncompleteExport`, which passed before too. Only seeds have shown the case of the snapshot.
 
 **What failed:** The checker had been given an exemption for a bulk row at such a cut. A second reader (a model) objected. The exemption is
 gone, and only rows that a restore has erased may now be missing from an export.

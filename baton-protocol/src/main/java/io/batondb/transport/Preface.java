@@ -10,7 +10,7 @@ import io.netty.buffer.Unpooled;
 final class Preface {
   static final int SIZE = 8;
   static final int MAGIC = 0x4241544e; // "BATN"
-  static final int PROTOCOL_VERSION = 1;
+  static final int PROTOCOL_VERSION = 2;
 
   private Preface() {}
 

@@ -5,6 +5,7 @@ import io.batondb.protocol.cluster.PairStatus;
 import io.batondb.protocol.message.AdminRequest;
 import io.batondb.protocol.message.Envelope;
 import io.batondb.protocol.message.Failure;
+import io.batondb.protocol.message.RelayRequest;
 import io.batondb.protocol.message.ReplayCheckRequest;
 import io.netty.buffer.ByteBuf;
 import java.util.LinkedList;
@@ -29,7 +30,11 @@ final class ResponseQueue {
   static long estimateBytes(Message message) {
     Message body = message instanceof Envelope envelope ? envelope.body() : message;
     long byteCount = (long) MESSAGE_OVERHEAD_BYTES + body.countPageBytes();
-    if (body instanceof Failure failure) {
+    if (body instanceof RelayRequest relay) {
+      byteCount += relay.request().countPayloadBytes();
+    } else if (body instanceof RelayRequest.Relayable request) {
+      byteCount += request.countPayloadBytes();
+    } else if (body instanceof Failure failure) {
       byteCount += failure.message().length();
     } else if (body instanceof AdminRequest.StatusResponse response) {
       for (PairStatus.ClusterStatus cluster : response.status().clusters().values()) {

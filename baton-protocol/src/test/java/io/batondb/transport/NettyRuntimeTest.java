@@ -222,11 +222,11 @@ class NettyRuntimeTest {
   @ParameterizedTest
   @CsvSource({
     "474554202f20485454502f312e31, does not start with magic",
-    "4241544e00020000, protocolVersion=2 is not supported",
-    "4241544e00010009, lane=9",
-    "4241544e00010000ffffffff00000000, length=4294967295 exceeds",
-    "4241544e000100020000000200000000ffff, checksum=0x00000000",
-    "4241544e000100000000000000000000, truncated typeId",
+    "4241544e00010000, protocolVersion=1 is not supported; expected protocolVersion=2",
+    "4241544e00020009, lane=9",
+    "4241544e00020000ffffffff00000000, length=4294967295 exceeds",
+    "4241544e000200020000000200000000ffff, checksum=0x00000000",
+    "4241544e000200000000000000000000, truncated typeId",
   })
   void malformedInputGetsFailureAndClosesOnlyItsConnection(String hex, String expectedCause)
       throws Exception {

@@ -31,15 +31,15 @@ final class DataDirectory {
   private static final String IDENTITY_FILE = "identity.json";
   private static final String TEMPORARY_FILE = IDENTITY_FILE + ".tmp";
   private static final Set<String> IGNORED_FILES = Set.of(TEMPORARY_FILE, "lost+found");
-  private static final int FORMAT_VERSION = 1;
+  private static final int FORMAT_VERSION = 2;
 
   /** {@code pairId} is null while the directory belongs to no pair. */
   record Identity(int formatVersion, @Nullable String pairId, String serverName, long checksum) {
-    static Identity create(@Nullable String pairId, String serverName) {
+    static Identity create(int formatVersion, @Nullable String pairId, String serverName) {
       var checksum = new CRC32C();
       checksum.update(
-          (FORMAT_VERSION + "/" + pairId + "/" + serverName).getBytes(StandardCharsets.UTF_8));
-      return new Identity(FORMAT_VERSION, pairId, serverName, checksum.getValue());
+          (formatVersion + "/" + pairId + "/" + serverName).getBytes(StandardCharsets.UTF_8));
+      return new Identity(formatVersion, pairId, serverName, checksum.getValue());
     }
   }
 
@@ -128,12 +128,13 @@ final class DataDirectory {
       replaceDamagedIdentity(e.toString());
       return;
     }
-    if (identity.formatVersion() != FORMAT_VERSION) {
+    if (identity.formatVersion() < 1 || identity.formatVersion() > FORMAT_VERSION) {
       throw BatonException.invalid(
-          "file=%s has formatVersion=%d; expected %d",
+          "file=%s has formatVersion=%d; expected 1 to %d",
           file, identity.formatVersion(), FORMAT_VERSION);
     }
-    if (!identity.equals(Identity.create(identity.pairId(), identity.serverName()))) {
+    if (!identity.equals(
+        Identity.create(identity.formatVersion(), identity.pairId(), identity.serverName()))) {
       replaceDamagedIdentity("checksum=" + identity.checksum() + " does not match the content");
       return;
     }
@@ -142,6 +143,10 @@ final class DataDirectory {
       throw BatonException.invalid(
           "dataDirectory=%s belongs to server=%s, not to name=%s",
           path, identity.serverName(), serverName);
+    }
+    if (identity.formatVersion() < FORMAT_VERSION) {
+      // An earlier release would misread what this one writes, so it must refuse the directory.
+      writeIdentity();
     }
   }
 
@@ -204,7 +209,9 @@ final class DataDirectory {
 
   private void writeIdentity() throws IOException {
     Path temporary =
-        Files.write(path.resolve(TEMPORARY_FILE), Json.encode(Identity.create(pairId, serverName)));
+        Files.write(
+            path.resolve(TEMPORARY_FILE),
+            Json.encode(Identity.create(FORMAT_VERSION, pairId, serverName)));
     FileTrees.syncPath(temporary);
     Files.move(temporary, path.resolve(IDENTITY_FILE), StandardCopyOption.ATOMIC_MOVE);
     FileTrees.syncPath(path);

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.batondb.core.control.topology.Placement;
+import io.batondb.protocol.Json;
 import io.batondb.protocol.cluster.ServerInfo;
 import io.batondb.protocol.cluster.Topology;
 import io.batondb.server.config.RoleStoreAccess;
@@ -68,9 +69,22 @@ class DataDirectoryTest {
     try (Stream<Path> files = Files.walk(directory.resolve("set-aside"))) {
       assertThat(files.filter(Files::isRegularFile)).hasSize(4);
     }
-    Files.writeString(file, identity.replace("\"formatVersion\":1", "\"formatVersion\":2"));
+    Files.writeString(file, identity.replace("\"formatVersion\":2", "\"formatVersion\":3"));
     assertThatThrownBy(() -> DataDirectory.open(directory, "east-1"))
-        .hasMessageContaining("formatVersion=2");
+        .hasMessageContainingAll("formatVersion=3", "expected 1 to 2");
+  }
+
+  @Test
+  void directoryOfAnEarlierReleaseGetsAVersionThatThisReleaseAloneOpens() throws Exception {
+    Path file = directory.resolve("identity.json");
+    Files.write(file, Json.encode(DataDirectory.Identity.create(1, "pair", "east-1")));
+    Path rows = Files.createDirectory(directory.resolve("rows"));
+
+    DataDirectory.open(directory, "east-1");
+
+    assertThat(file)
+        .hasBinaryContent(Json.encode(DataDirectory.Identity.create(2, "pair", "east-1")));
+    assertThat(rows).exists();
   }
 
   @Test

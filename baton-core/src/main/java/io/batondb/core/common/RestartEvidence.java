@@ -26,7 +26,9 @@ public record RestartEvidence(
    *     says nothing about the runs before that one.
    */
   public boolean coversVoter(int partition, long memberId, long voterId, boolean wasUncertain) {
-    return unstartedServerIds.contains(MemberIds.getServerId(voterId))
+    // A predecessor on the same server never answers, and no quorum consists of these two alone.
+    return MemberIds.getServerId(voterId) == MemberIds.getServerId(memberId)
+        || unstartedServerIds.contains(MemberIds.getServerId(voterId))
         || ownExclusions.contains(new VoterExclusion.Key(partition, memberId, voterId))
         || (!wasUncertain
             && peerExclusions.contains(new VoterExclusion.Key(partition, voterId, memberId)));

@@ -50,8 +50,8 @@ import org.junit.jupiter.api.io.TempDir;
 /** Every refusal on every port of real processes, each next to the case that is accepted. */
 final class TlsTest {
   private static final Duration REFUSAL_TIMEOUT = Duration.ofSeconds(2);
-  private static final String CLIENT_PREFACE = "BATN\0\1\0\0";
-  private static final String RAFT_PREFACE = "BATN\0\1\0\2";
+  private static final String CLIENT_PREFACE = "BATN\0\2\0\0";
+  private static final String RAFT_PREFACE = "BATN\0\2\0\2";
 
   private static TlsDeployment deployment;
   private static CommandRunner commands;

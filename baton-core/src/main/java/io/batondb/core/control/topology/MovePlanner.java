@@ -37,6 +37,10 @@ public final class MovePlanner {
   private final int replicaCount;
   private final List<Integer> drainingServerIds;
   private final Set<Integer> movingPartitions;
+
+  /** The moving partitions that only have a voter to remove, which a dead server can prevent. */
+  private final Set<Integer> shrinkingPartitions = new HashSet<>();
+
   private final Map<Integer, Integer> moveCountsByTarget = new HashMap<>();
   private final Map<Integer, SortedSet<Integer>> partitionsByServer = new HashMap<>();
 
@@ -66,6 +70,10 @@ public final class MovePlanner {
         topology.getServers(cluster).stream()
             .collect(Collectors.toMap(ServerInfo::id, server -> server));
     movingPartitions = new HashSet<>(conditions.joiningServerIds().keySet());
+    movingPartitions.stream()
+        .filter(
+            partition -> conditions.joiningServerIds().getOrDefault(partition, List.of()).isEmpty())
+        .forEach(shrinkingPartitions::add);
     conditions
         .joiningServerIds()
         .values()
@@ -108,7 +116,9 @@ public final class MovePlanner {
                     .joiningServerIds()
                     .getOrDefault(partition, List.of())
                     .contains(source);
-        if (movingPartitions.contains(partition) && !abandonsMove) {
+        if (movingPartitions.contains(partition)
+            && !abandonsMove
+            && !(vacated && shrinkingPartitions.contains(partition))) {
           continue;
         }
         if (drainingServerIds.contains(source) && placement.get(partition).size() > replicaCount) {
@@ -126,7 +136,7 @@ public final class MovePlanner {
   private void addMissingReplicas() {
     for (int index = 0; index < placement.size(); index++) {
       int partition = index;
-      if (!movingPartitions.contains(partition)) {
+      if (!movingPartitions.contains(partition) || shrinkingPartitions.contains(partition)) {
         for (int count = placement.get(partition).size(); count < replicaCount; count++) {
           findTarget(partition, NO_SOURCE).ifPresent(target -> addReplica(partition, target));
         }
@@ -251,6 +261,7 @@ public final class MovePlanner {
   private void removeReplica(int partition, int source) {
     placement.get(partition).remove(Integer.valueOf(source));
     getPartitions(source).remove(partition);
+    shrinkingPartitions.remove(partition);
     movingPartitions.add(partition);
   }
 

@@ -117,7 +117,8 @@ final class Leadership {
    */
   void reconcileRole() {
     witness.updateState();
-    if (tail.findStopReason() != null) {
+    // A role store that is restored from the servers' copies must not be older than a stream.
+    if (tail.findStopReason() != null || !context.getView().rolesSaved()) {
       return;
     }
     long epoch = context.getView().getRoles().epoch();

@@ -145,6 +145,20 @@ class MovePlannerTest {
   }
 
   @Test
+  void deadServerIsReplacedWhileItKeepsASurplusVoterFromLeaving() {
+    Topology topology =
+        Placement.createTopology("pair", createServers(4, 9), 1)
+            .withPlacement(CLUSTER, List.of(List.of(2, 3)));
+    var conditions =
+        new MovePlanner.Conditions(
+            List.of(1, 3, 4), Set.of(2), Map.of(0, List.of()), Set.of(), Set.of());
+
+    assertThat(MovePlanner.planPlacement(topology, CLUSTER, conditions).getFirst())
+        .contains(3)
+        .doesNotContain(2);
+  }
+
+  @Test
   void singleReplicasThatAreSpreadOverThreeServersGrowToThree() {
     Topology topology =
         Placement.createTopology("pair", createServers(1, 3), 4)

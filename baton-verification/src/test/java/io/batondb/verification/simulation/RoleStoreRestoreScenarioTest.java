@@ -1,0 +1,47 @@
+package io.batondb.verification.simulation;
+
+import static io.batondb.verification.simulation.cluster.Deployment.EAST;
+import static io.batondb.verification.simulation.cluster.Deployment.WEST;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.batondb.verification.simulation.Scenario.SeededTest;
+import java.time.Duration;
+
+/** What a restore of the role store relies on, and what it leaves behind. */
+class RoleStoreRestoreScenarioTest {
+  @SeededTest
+  void streamsChangeTheirRoleOnlyOnceTheRoleRecordIsOnDisk(long seed) {
+    var simulation = new Simulation(seed);
+    Scenario.startLoad(simulation);
+    simulation.runFor(Duration.ofSeconds(2));
+    setSavedRoleVersion(simulation, EAST, simulation.getPair().getRoles().version());
+    setSavedRoleVersion(simulation, WEST, simulation.getPair().getRoles().version());
+
+    var switchover =
+        simulation
+            .getOperator()
+            .startSwitchover(true, Duration.ofMinutes(1), Scenario.LONG_TIMEOUT);
+    simulation.runFor(Duration.ofSeconds(1));
+    assertThat(Scenario.getStatus(simulation).getCluster(EAST).partitions())
+        .isNotEmpty()
+        .noneMatch(partition -> partition.fenced());
+    setSavedRoleVersion(simulation, EAST, Long.MAX_VALUE);
+    simulation.runFor(Duration.ofSeconds(1));
+    assertThat(simulation.getPair().getRoles().getActive()).isEqualTo(WEST);
+    assertThat(Scenario.getStatus(simulation).getCluster(WEST).partitions())
+        .isNotEmpty()
+        .allMatch(partition -> partition.fenced() && partition.epoch() == 1);
+    setSavedRoleVersion(simulation, WEST, Long.MAX_VALUE);
+
+    Scenario.requireCompleted(simulation.awaitResult(switchover));
+    simulation.finishAndVerify();
+    Scenario.assertNoApplicationErrors(simulation);
+  }
+
+  private static void setSavedRoleVersion(Simulation simulation, String cluster, long version) {
+    simulation
+        .getPair()
+        .getServers(cluster)
+        .forEach(server -> server.findNode().setSavedRoleVersion(version));
+  }
+}
