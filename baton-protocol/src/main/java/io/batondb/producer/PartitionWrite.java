@@ -1,6 +1,8 @@
 package io.batondb.producer;
 
 import io.batondb.protocol.message.Batch;
+import io.batondb.protocol.message.ChunkDigests;
+import io.batondb.protocol.message.WriteRequest;
 import io.batondb.protocol.schema.RowBlock;
 
 /**
@@ -11,6 +13,7 @@ import io.batondb.protocol.schema.RowBlock;
  * @param version see {@link Batch#version}
  * @param contentHash see {@link Batch#contentHash}
  * @param requiredEpoch the only epoch in which the write may be applied, or {@link #ANY_EPOCH}
+ * @param previousDigest see {@link WriteRequest#previousDigest}
  */
 public record PartitionWrite(
     int tableId,
@@ -18,8 +21,20 @@ public record PartitionWrite(
     RowBlock rows,
     long version,
     long contentHash,
-    long requiredEpoch) {
+    long requiredEpoch,
+    long previousDigest) {
   public static final long ANY_EPOCH = 0;
+
+  /** Creates a write without a {@code previousDigest}. */
+  public PartitionWrite(
+      int tableId,
+      long catalogVersion,
+      RowBlock rows,
+      long version,
+      long contentHash,
+      long requiredEpoch) {
+    this(tableId, catalogVersion, rows, version, contentHash, requiredEpoch, ChunkDigests.UNKNOWN);
+  }
 
   /** Creates a write for any epoch, with no batch version and no content hash. */
   public PartitionWrite(int tableId, long catalogVersion, RowBlock rows) {

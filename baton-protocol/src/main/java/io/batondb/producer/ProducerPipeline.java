@@ -412,7 +412,8 @@ public final class ProducerPipeline {
         partition,
         attemptRoute.writeEpoch(),
         pending.write.catalogVersion(),
-        pending.createBatch(producer, previous, confirmed));
+        pending.createBatch(producer, previous, confirmed),
+        pending.write.previousDigest());
   }
 
   private void receiveResponse(Attempt attempt, Message response) {

@@ -17,7 +17,7 @@ public final class Limits {
   public static final int MAX_CHUNK_COUNT = 1_000_000;
 
   /** Every partition keeps the content hashes of this many of a load's last chunks. */
-  public static final int CHUNK_HASH_WINDOW = 128;
+  public static final int CHUNK_HASH_WINDOW = 4096;
 
   /** Half of ZooKeeper's limit for a node. */
   public static final int MAX_CATALOG_BYTES = 512 << 10;

@@ -45,7 +45,7 @@ public final class RunningLoad {
     this.router = router;
     this.source = source;
     this.rowsPerSecond = rowsPerSecond;
-    producer = new LoadProducer(router, target, settings, this::readPacedChunk, new Listener());
+    producer = new LoadProducer(router, target, settings, new PacedSource(), new Listener());
     router.getScheduler().execute(producer::start);
   }
 
@@ -120,6 +120,24 @@ public final class RunningLoad {
     long nowNanos = router.getScheduler().getNanoTime();
     releaseNanos = Math.max(nowNanos, releaseNanos + (long) (chunkRowCount * 1e9 / rowsPerSecond));
     return Duration.ofNanos(releaseNanos - nowNanos);
+  }
+
+  private final class PacedSource implements ChunkSource {
+    @Override
+    public void readChunk(
+        long chunkNumber,
+        Consumer<@Nullable LoadChunk> onChunk,
+        Consumer<BatonException> onFailure) {
+      readPacedChunk(chunkNumber, onChunk, onFailure);
+    }
+
+    @Override
+    public void readForComparison(
+        long chunkNumber,
+        Consumer<@Nullable LoadChunk> onChunk,
+        Consumer<BatonException> onFailure) {
+      source.readChunk(chunkNumber, onChunk, onFailure);
+    }
   }
 
   private final class Listener implements LoadListener {

@@ -32,6 +32,11 @@ record ShardAdapter(MetadataCache metadata, RoleStore roleStore)
   }
 
   @Override
+  public List<LoadRecord> listOpenedBetween(long startMillis, long endMillis) {
+    return metadata.getLoadStates().listOpenedBetween(startMillis, endMillis);
+  }
+
+  @Override
   public List<LoadRecord> getOpenLoads() {
     return metadata.getOpenLoads();
   }

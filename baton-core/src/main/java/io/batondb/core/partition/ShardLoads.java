@@ -19,6 +19,9 @@ public interface ShardLoads {
 
   @Nullable LoadRecord findRecord(ProducerId producer);
 
+  /** Returns the loads that opened from {@code startMillis} and before {@code endMillis}. */
+  List<LoadRecord> listOpenedBetween(long startMillis, long endMillis);
+
   /** Returns the loads that are not complete, except those of dropped tables. */
   List<LoadRecord> getOpenLoads();
 

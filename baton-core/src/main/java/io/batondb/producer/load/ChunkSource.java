@@ -18,4 +18,10 @@ public interface ChunkSource {
    */
   void readChunk(
       long chunkNumber, Consumer<@Nullable LoadChunk> onChunk, Consumer<BatonException> onFailure);
+
+  /** Like {@link #readChunk}, for a chunk that is only compared, so that no rate limit applies. */
+  default void readForComparison(
+      long chunkNumber, Consumer<@Nullable LoadChunk> onChunk, Consumer<BatonException> onFailure) {
+    readChunk(chunkNumber, onChunk, onFailure);
+  }
 }

@@ -6,17 +6,18 @@ import io.batondb.producer.Router;
 import io.batondb.protocol.BatonException;
 import io.batondb.protocol.ErrorCode;
 import io.batondb.protocol.Limits;
+import io.batondb.protocol.Timestamps;
 import io.batondb.protocol.cluster.LoadRecord;
+import io.batondb.protocol.message.ChunkDigests;
 import io.batondb.protocol.message.ProducerId;
+import io.batondb.protocol.message.WriteRequest;
 import io.batondb.protocol.message.WriteResponse;
 import io.batondb.protocol.schema.RowBlock;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
-import java.util.Map;
-import java.util.NavigableMap;
-import java.util.TreeMap;
+import java.util.OptionalInt;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 
@@ -26,12 +27,13 @@ import java.util.function.LongSupplier;
  *
  * <p>The anchor partition gets each chunk first, with its content hash, and the other partitions
  * get it only after the anchor's acknowledgement. So a chunk number with other content is refused
- * before any of it is applied.
+ * before any of it is applied. A chunk that is in flight behind others has their digest, so the
+ * anchor refuses it too if another loader has taken their numbers.
  *
  * <p>A failover can leave the anchor behind other partitions. A chunk that the anchor lacks is then
  * first compared by a partition that has it. That partition keeps only its last {@link
- * Limits#CHUNK_HASH_WINDOW} hashes, so {@link LoadCursors#findMismatch} must also precede the
- * load's completion.
+ * Limits#CHUNK_HASH_WINDOW} hashes. An earlier chunk is refused, unless the caller has compared the
+ * digest of its input.
  */
 final class ChunkWriter {
   /** No pipeline then holds more writes than a partition keeps receipts for. */
@@ -53,12 +55,14 @@ final class ChunkWriter {
   private static final class PendingChunk {
     final long number;
     final LoadChunk chunk;
+    final long previousDigest;
     int uncommittedPartCount;
 
     /** Whether a partition that is ahead of the anchor has yet to compare the chunk. */
     boolean awaitsComparison;
 
-    PendingChunk(long number, LoadChunk chunk) {
+    PendingChunk(long number, LoadChunk chunk, long previousDigest) {
+      this.previousDigest = previousDigest;
       this.number = number;
       this.chunk = chunk;
       uncommittedPartCount = chunk.blocks().size();
@@ -75,12 +79,12 @@ final class ChunkWriter {
   private final Deque<PendingChunk> uncommittedChunks = new ArrayDeque<>();
   private final Deque<PendingChunk> unsentChunks = new ArrayDeque<>();
 
-  /** One partition for each distinct cursor. */
-  private final NavigableMap<Long, Integer> partitionsByCursor = new TreeMap<>();
+  /** Whether the input is known to have the chunks of the most advanced partition. */
+  private boolean inputVerified;
 
   /**
-   * Whether the anchor has appended a chunk of this writer, so that no later chunk can be a
-   * mismatch.
+   * Whether the anchor has appended a chunk of this writer, so that only a concurrent loader can
+   * make a later chunk a mismatch.
    */
   private boolean hasAppended;
 
@@ -99,10 +103,9 @@ final class ChunkWriter {
     this.deadlines = deadlines;
     this.listener = listener;
     int partitionCount = cursors.partitions().size();
-    anchorPartition = target.getAnchorPartition(partitionCount);
     ProducerId producer = target.getProducer();
+    anchorPartition = producer.getAnchorPartition(partitionCount);
     for (int partition = 0; partition < partitionCount; partition++) {
-      partitionsByCursor.putIfAbsent(cursors.getCursor(partition), partition);
       pipelines.add(
           ProducerPipeline.forProducer(
               router,
@@ -113,16 +116,24 @@ final class ChunkWriter {
     }
   }
 
+  /** Records that the input has the digest of the most advanced partition. */
+  void markInputVerified() {
+    inputVerified = true;
+  }
+
   /** Writes the empty chunk 0. */
   void writeOpeningChunk() {
-    writeChunk(0, LoadChunk.split(RowBlock.EMPTY, pipelines.size()));
+    writeChunk(0, LoadChunk.split(RowBlock.EMPTY, pipelines.size()), ChunkDigests.UNKNOWN);
   }
 
   /**
    * Writes the chunk that follows the previous one. Fewer than {@link #MAX_PENDING_CHUNKS} may be
    * uncommitted.
+   *
+   * @param previousDigest see {@link WriteRequest#previousDigest}; it may be unknown only if no
+   *     earlier chunk with rows is uncommitted
    */
-  void writeChunk(long chunkNumber, LoadChunk chunk) {
+  void writeChunk(long chunkNumber, LoadChunk chunk, long previousDigest) {
     if (chunk.blocks().size() != pipelines.size()) {
       throw new IllegalArgumentException(
           "chunk=%d has %d blocks, expected partitionCount=%d"
@@ -141,7 +152,7 @@ final class ChunkWriter {
               "chunk=%d exceeds the limit of %d chunks per load"
                   .formatted(chunkNumber, Limits.MAX_CHUNK_COUNT)));
     } else if (!closed) {
-      var pending = new PendingChunk(chunkNumber, chunk);
+      var pending = new PendingChunk(chunkNumber, chunk, previousDigest);
       uncommittedChunks.add(pending);
       unsentChunks.add(pending);
       requestComparison(pending);
@@ -149,21 +160,28 @@ final class ChunkWriter {
     }
   }
 
-  /**
-   * Of the partitions that have the chunk, the one with the lowest cursor keeps its hash longest.
-   */
   private void requestComparison(PendingChunk pending) {
-    Map.Entry<Long, Integer> nearest = partitionsByCursor.higherEntry(pending.number);
-    if (nearest != null && pending.number > 0 && !isCommitted(pending, anchorPartition)) {
-      pending.awaitsComparison = true;
-      submitPart(
-          pending,
-          nearest.getValue(),
-          _ -> {
-            pending.awaitsComparison = false;
-            sendToAnchor();
-          });
+    if (inputVerified
+        || !cursors.isPartlyCommitted(pending.number)
+        || cursors.canCompare(anchorPartition, pending.number)) {
+      return;
     }
+    OptionalInt partition = cursors.findComparingPartition(pending.number);
+    if (partition.isEmpty()) {
+      failLoad(
+          BatonException.conflict(
+              "only some partitions have chunk=%d of loadId=%s, and none has its hash any more, so it cannot be compared; replay the loss report, or use another id, and keep later writes with 'baton load --as-of %s'",
+              pending.number, target.loadId(), Timestamps.toInstant(load.rowVersion())));
+      return;
+    }
+    pending.awaitsComparison = true;
+    submitPart(
+        pending,
+        partition.getAsInt(),
+        _ -> {
+          pending.awaitsComparison = false;
+          sendToAnchor();
+        });
   }
 
   /** Drops all chunks without a callback. Parts that were sent may still be applied. */
@@ -206,7 +224,8 @@ final class ChunkWriter {
             pending.chunk.blocks().get(partition),
             load.rowVersion(),
             contentHash,
-            cursors.epoch());
+            cursors.epoch(),
+            partition == anchorPartition ? pending.previousDigest : ChunkDigests.UNKNOWN);
     pipelines
         .get(partition)
         .submit(

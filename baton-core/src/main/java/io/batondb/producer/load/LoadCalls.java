@@ -3,6 +3,7 @@ package io.batondb.producer.load;
 import io.batondb.producer.Destination;
 import io.batondb.producer.Router;
 import io.batondb.protocol.BatonException;
+import io.batondb.protocol.ErrorCode;
 import io.batondb.protocol.Message;
 import io.batondb.protocol.Timestamps;
 import io.batondb.protocol.cluster.LoadRecord;
@@ -125,7 +126,7 @@ final class LoadCalls {
     }
   }
 
-  /** Gets the load's record, and creates it if no partition has a cursor. */
+  /** Gets the load's record, which may have ended since, and creates it if there is none. */
   void openLoad(LoadCursors cursors, Consumer<LoadRecord> onLoad) {
     Long asOfMicros = target.asOfMicros();
     if (asOfMicros != null && (asOfMicros < 1 || asOfMicros > cursors.getMaxClock())) {
@@ -136,12 +137,7 @@ final class LoadCalls {
       return;
     }
     long rowVersion = asOfMicros != null ? asOfMicros : cursors.getMaxClock() + 1;
-    AdminRequest request =
-        cursors.getMaxCursor() > 0
-            ? new AdminRequest.GetLoad(target.tableId(), target.loadId())
-            : new AdminRequest.OpenLoad(target.tableId(), target.loadId(), rowVersion);
-    requestRecord(
-        request,
+    Consumer<LoadRecord> onRecord =
         load -> {
           if (asOfMicros != null && load.rowVersion() != asOfMicros) {
             failCalls(
@@ -153,11 +149,41 @@ final class LoadCalls {
           } else {
             onLoad.accept(load);
           }
+        };
+    if (cursors.getMaxCursor() > 0) {
+      getOrRestoreLoad(cursors, /* allowStale= */ true, onRecord);
+    } else {
+      createRecord(rowVersion, onRecord);
+    }
+  }
+
+  /**
+   * Gets the load's record. A role store that was restored from files may lack it, and then gets it
+   * again with the version that the cursors have, so that the load overwrites no later write.
+   */
+  void getOrRestoreLoad(LoadCursors cursors, boolean allowStale, Consumer<LoadRecord> onLoad) {
+    startCall(
+        Destination.ANY_SERVER,
+        new AdminRequest.GetLoad(target.tableId(), target.loadId(), allowStale),
+        AdminRequest.LoadResponse.class,
+        deadlines.getAsLong(),
+        response -> onLoad.accept(response.load()),
+        failure -> {
+          if (failure.getCode() == ErrorCode.NOT_FOUND && cursors.getMaxCursor() > 0) {
+            createRecord(cursors.getRowVersion(), onLoad);
+          } else {
+            failCalls(failure);
+          }
         });
   }
 
+  /** Gets the load's record, which may have ended since. */
   void getLoad(Consumer<LoadRecord> onLoad) {
-    requestRecord(new AdminRequest.GetLoad(target.tableId(), target.loadId()), onLoad);
+    requestRecord(new AdminRequest.GetLoad(target.tableId(), target.loadId(), true), onLoad);
+  }
+
+  private void createRecord(long rowVersion, Consumer<LoadRecord> onLoad) {
+    requestRecord(new AdminRequest.OpenLoad(target.tableId(), target.loadId(), rowVersion), onLoad);
   }
 
   void completeLoad(long chunkCount, Consumer<LoadRecord> onLoad) {

@@ -4,10 +4,14 @@ import io.batondb.protocol.BatonException;
 import io.batondb.protocol.ErrorCode;
 import io.batondb.protocol.cluster.LoadRecord;
 import io.batondb.protocol.message.CursorResponse;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalInt;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,6 +36,50 @@ record LoadCursors(long epoch, List<CursorResponse> partitions) {
     return partitions.stream().mapToLong(CursorResponse::clock).max().orElseThrow();
   }
 
+  /** Returns the row version of the load, which some partition must have a cursor for. */
+  long getRowVersion() {
+    return getMostAdvanced().load().rowVersion();
+  }
+
+  CursorResponse getMostAdvanced() {
+    return Collections.max(partitions, Comparator.comparingLong(CursorResponse::sequence));
+  }
+
+  /** Returns whether a partition has saved a chunk with rows in {@code minEpoch} or later. */
+  boolean hasChunkSince(long minEpoch) {
+    return partitions.stream()
+        .anyMatch(cursor -> cursor.sequence() > 1 && cursor.load().epoch() >= minEpoch);
+  }
+
+  /** Returns whether some partitions have the chunk, and others lack it. */
+  boolean isPartlyCommitted(long chunkNumber) {
+    return chunkNumber >= getNextChunk() && chunkNumber < getMaxCursor();
+  }
+
+  /** Returns whether {@code partition} has the chunk, and refuses other content for it. */
+  boolean canCompare(int partition, long chunkNumber) {
+    return chunkNumber < getCursor(partition)
+        && chunkNumber + 1 >= partitions.get(partition).load().firstHashedSequence();
+  }
+
+  /** Returns a partition that {@link #canCompare} the chunk. */
+  OptionalInt findComparingPartition(long chunkNumber) {
+    return IntStream.range(0, partitions.size())
+        .filter(partition -> canCompare(partition, chunkNumber))
+        .findFirst();
+  }
+
+  /** Returns whether each partly committed chunk has a partition that can compare it. */
+  boolean canCompareAllChunks() {
+    long chunkNumber = getNextChunk();
+    for (OptionalInt partition = findComparingPartition(chunkNumber);
+        partition.isPresent();
+        partition = findComparingPartition(chunkNumber)) {
+      chunkNumber = getCursor(partition.getAsInt());
+    }
+    return chunkNumber >= getMaxCursor();
+  }
+
   /** Returns the failure if partitions at the same cursor have different chunks, or null. */
   @Nullable BatonException findMismatch(String loadId) {
     Map<Long, Long> digestsByCursor = new HashMap<>();
@@ -49,9 +97,19 @@ record LoadCursors(long epoch, List<CursorResponse> partitions) {
     return null;
   }
 
-  /** Returns the first chunk with rows that some partition lacks. */
+  /** Returns the first chunk with rows that some partition lacks. A released cursor counts. */
   long getNextChunk() {
-    return Math.max(1, getMinCursor());
+    return partitions.stream()
+        .mapToLong(
+            cursor -> Math.max(1, Math.max(cursor.sequence(), cursor.load().releasedSequence())))
+        .min()
+        .orElseThrow();
+  }
+
+  /** Returns whether a partition has no cursor, and has not released one either. */
+  boolean lacksCursor() {
+    return partitions.stream()
+        .anyMatch(cursor -> cursor.sequence() == 0 && cursor.load().releasedSequence() == 0);
   }
 
   /**

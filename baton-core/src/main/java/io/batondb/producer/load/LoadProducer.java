@@ -6,6 +6,8 @@ import io.batondb.protocol.BatonException;
 import io.batondb.protocol.ErrorCode;
 import io.batondb.protocol.cluster.LoadRecord;
 import io.batondb.protocol.cluster.PairView;
+import io.batondb.protocol.message.ChunkDigests;
+import io.batondb.protocol.message.CursorResponse;
 import io.batondb.protocol.message.WriteResponse;
 import io.batondb.protocol.runtime.Scheduler;
 import java.time.Duration;
@@ -21,7 +23,8 @@ import org.jspecify.annotations.Nullable;
  * <p>An acknowledgement holds only for its epoch, because a forced failover can move cursors back.
  * So on every epoch change, and on a gap, the producer reads its cursors again and continues from
  * the first chunk that a partition lacks. A resumed load starts at chunk 1, so that the anchor
- * partition compares every committed chunk.
+ * partition compares every committed chunk. If the partitions are too far apart to compare single
+ * chunks, the input is first read up to the most advanced one, and compared with its digest.
  */
 public final class LoadProducer {
   private static final Duration STANDBY_POLL_INTERVAL = Duration.ofSeconds(1);
@@ -37,6 +40,8 @@ public final class LoadProducer {
 
   /** The chunks from {@link #firstUncommittedChunk} that have been read. */
   private final Deque<LoadChunk> window = new ArrayDeque<>();
+
+  private final InputDigests digests = new InputDigests();
 
   private long windowBytes;
   private long firstUncommittedChunk = 1;
@@ -140,10 +145,13 @@ public final class LoadProducer {
       windowBytes = 0;
     }
     session = new Session(opened, cursors);
-    if (cursors.getMinCursor() == 0) {
-      session.writer.writeOpeningChunk();
+    session.verifying =
+        !cursors.canCompareAllChunks()
+            && cursors.getMostAdvanced().digest() != ChunkDigests.UNKNOWN;
+    if (session.verifying) {
+      session.verifyInput();
     } else {
-      session.beginRows();
+      session.beginWrites();
     }
   }
 
@@ -152,6 +160,10 @@ public final class LoadProducer {
    * the last.
    */
   private void advanceLoad() {
+    if (session != null && session.verifying) {
+      session.verifyInput();
+      return;
+    }
     if (session == null || !session.acceptsRows || reading) {
       return;
     }
@@ -162,30 +174,37 @@ public final class LoadProducer {
       }
     } else if (window.size() < ChunkWriter.MAX_PENDING_CHUNKS
         && windowBytes < settings.maxWindowBytes()) {
-      reading = true;
-      Scheduler scheduler = router.getScheduler();
-      source.readChunk(
-          chunkNumber,
-          chunk -> scheduler.execute(() -> receiveChunk(chunkNumber, chunk)),
-          exception -> scheduler.execute(() -> failLoad(exception)));
+      requestChunk(chunkNumber, /* forComparison= */ false);
     }
   }
 
-  private void receiveChunk(long chunkNumber, @Nullable LoadChunk chunk) {
+  private void requestChunk(long chunkNumber, boolean forComparison) {
+    reading = true;
+    Scheduler scheduler = router.getScheduler();
+    ChunkSource reader = forComparison ? source::readForComparison : source;
+    reader.readChunk(
+        chunkNumber,
+        chunk -> scheduler.execute(() -> receiveChunk(chunkNumber, chunk, forComparison)),
+        exception -> scheduler.execute(() -> failLoad(exception)));
+  }
+
+  private void receiveChunk(long chunkNumber, @Nullable LoadChunk chunk, boolean forComparison) {
     reading = false;
-    if (chunk == null && chunkCount != null) {
-      failLoad(
-          new BatonException(
-              ErrorCode.CHUNK_MISMATCH,
-              "the input of loadId=%s had chunkCount=%d, but now lacks chunk=%d"
-                  .formatted(target.loadId(), chunkCount, chunkNumber)));
+    if (chunk == null && chunkNumber <= digests.getChunkCount()) {
+      failWithMismatch(
+          "the input of loadId=%s had %d chunks, but now lacks chunk=%d"
+              .formatted(target.loadId(), digests.getChunkCount(), chunkNumber));
     } else if (chunk == null) {
       chunkCount = chunkNumber - 1;
-    } else if (chunkNumber == firstUncommittedChunk + window.size()) {
+    } else if (!digests.addChunk(chunkNumber, chunk)) {
+      failWithMismatch(
+          "chunk=%d of loadId=%s has changed since it was first read"
+              .formatted(chunkNumber, target.loadId()));
+    } else if (!forComparison && chunkNumber == firstUncommittedChunk + window.size()) {
       window.add(chunk);
       windowBytes += chunk.byteCount();
       if (session != null && session.acceptsRows) {
-        session.writer.writeChunk(chunkNumber, chunk);
+        session.writeChunk(chunkNumber, chunk);
       }
     }
     advanceLoad();
@@ -242,6 +261,10 @@ public final class LoadProducer {
     }
   }
 
+  private void failWithMismatch(String message) {
+    failLoad(new BatonException(ErrorCode.CHUNK_MISMATCH, message));
+  }
+
   private void failLoad(BatonException exception) {
     if (!stopped) {
       stop();
@@ -254,6 +277,9 @@ public final class LoadProducer {
     final LoadRecord record;
     final LoadCursors cursors;
     final ChunkWriter writer;
+
+    /** Whether nothing may be written before {@link #verifyInput} has ended. */
+    boolean verifying;
 
     /** Whether every partition has chunk 0. */
     boolean acceptsRows;
@@ -271,6 +297,36 @@ public final class LoadProducer {
               router, target, record, cursors, LoadProducer.this::computeDeadline, this);
     }
 
+    /** Requests one more chunk, or compares the digest once the input has been read far enough. */
+    void verifyInput() {
+      CursorResponse saved = cursors.getMostAdvanced();
+      long savedChunkCount = saved.sequence() - 1;
+      boolean isRead = digests.getChunkCount() >= savedChunkCount;
+      if (isRead && digests.getDigest(savedChunkCount) == saved.digest()) {
+        verifying = false;
+        writer.markInputVerified();
+        beginWrites();
+      } else if (isRead || chunkCount != null) {
+        failWithMismatch(
+            "the first %d chunks of loadId=%s were saved with other content"
+                .formatted(savedChunkCount, target.loadId()));
+      } else if (!reading) {
+        requestChunk(digests.getChunkCount() + 1, /* forComparison= */ true);
+      }
+    }
+
+    void beginWrites() {
+      if (cursors.getMinCursor() == 0) {
+        writer.writeOpeningChunk();
+      } else {
+        beginRows();
+      }
+    }
+
+    void writeChunk(long chunkNumber, LoadChunk chunk) {
+      writer.writeChunk(chunkNumber, chunk, digests.getDigest(chunkNumber - 1));
+    }
+
     void beginRows() {
       acceptsRows = true;
       pollStandby();
@@ -280,7 +336,7 @@ public final class LoadProducer {
       }
       long chunkNumber = firstUncommittedChunk;
       for (LoadChunk chunk : window) {
-        writer.writeChunk(chunkNumber++, chunk);
+        writeChunk(chunkNumber++, chunk);
       }
       advanceLoad();
     }
@@ -288,11 +344,9 @@ public final class LoadProducer {
     void awaitStandby(long inputChunkCount) {
       long committedChunkCount = cursors.getCommittedChunkCount(record);
       if (committedChunkCount > inputChunkCount) {
-        failLoad(
-            new BatonException(
-                ErrorCode.CHUNK_MISMATCH,
-                "loadId=%s was saved with %d chunks, but this input has %d"
-                    .formatted(target.loadId(), committedChunkCount, inputChunkCount)));
+        failWithMismatch(
+            "loadId=%s was saved with %d chunks, but this input has %d"
+                .formatted(target.loadId(), committedChunkCount, inputChunkCount));
       } else if (!finishing) {
         finishing = true;
         requests.readCursors(Destination.OWNER_LEADER, this::compareDigests);

@@ -6,6 +6,9 @@ import io.batondb.producer.Router;
 import io.batondb.protocol.BatonException;
 import io.batondb.protocol.ErrorCode;
 import io.batondb.protocol.Limits;
+import io.batondb.protocol.cluster.LoadRecord;
+import io.batondb.protocol.message.ChunkDigests;
+import io.batondb.protocol.message.ProducerId;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
@@ -89,14 +92,14 @@ public final class LoadService {
                 if (cursors.getMinCursor() == 0) {
                   writer.writeOpeningChunk();
                 }
-                writer.writeChunk(chunkNumber, chunk);
+                writer.writeChunk(chunkNumber, chunk, ChunkDigests.UNKNOWN);
               });
         });
   }
 
   /**
    * Reads the progress of a load, on a server of either cluster. It fails with NOT_FOUND if the
-   * load was never opened.
+   * load was never opened, and with CONFLICT if it has ended and its progress is no longer known.
    */
   public void getProgress(
       LoadTarget target,
@@ -108,19 +111,42 @@ public final class LoadService {
     requests.readCursors(
         owner,
         cursors -> {
-          if (cursors.getMaxCursor() > 0) {
+          if (!cursors.lacksCursor()) {
             reportProgress(requests, cursors, onProgress);
-          } else {
-            requests.getLoad(_ -> reportProgress(requests, cursors, onProgress));
+            return;
           }
+          requests.getLoad(load -> {
+            BatonException unknown = findUnknownProgress(load, cursors);
+            if (unknown != null) {
+              onFailure.accept(unknown);
+            } else {
+              reportProgress(requests, cursors, onProgress);
+            }
+          });
         });
+  }
+
+  /** Returns the failure if a missing cursor of {@code load} may have been removed, else null. */
+  private static @Nullable BatonException findUnknownProgress(
+      LoadRecord load, LoadCursors cursors) {
+    long ageMillis = cursors.getMaxClock() / 1000 - load.openedAtMillis();
+    boolean mayBeRemoved =
+        load.cancelled()
+            || (load.hasEnded() && ageMillis > ProducerId.Kind.LOAD.getRetentionMillis());
+    if (!mayBeRemoved || !cursors.lacksCursor()) {
+      return null;
+    }
+    return BatonException.conflict(
+        "loadId=%s %s, and its progress is no longer kept",
+        load.loadId(),
+        load.cancelled() ? "was cancelled" : "is complete with chunkCount=" + load.chunkCount());
   }
 
   /**
    * Closes a load, so that every later chunk is refused. It does not wait for the Standby.
    *
    * @param expectedChunkCount the number of chunks that the caller has sent, or null for as many as
-   *     are committed
+   *     are committed. Null gives CONFLICT if the load has saved no chunk since the last loss.
    * @param onFailure gets a {@link ChunkGapException} if a chunk is missing or only partly
    *     committed
    */
@@ -134,24 +160,40 @@ public final class LoadService {
     requests.readCursors(
         Destination.OWNER_LEADER,
         cursors ->
-            requests.getLoad(load -> {
-              long committedCount = cursors.getCommittedChunkCount(load);
-              long chunkCount = Objects.requireNonNullElse(expectedChunkCount, committedCount);
-              BatonException mismatch = cursors.findMismatch(target.loadId());
-              if (mismatch != null) {
-                onFailure.accept(mismatch);
-              } else if (chunkCount < committedCount) {
-                onFailure.accept(
-                    BatonException.conflict(
-                        "loadId=%s has %d chunks, not chunkCount=%d",
-                        target.loadId(), committedCount, chunkCount));
-              } else if (cursors.getNextChunk() <= chunkCount) {
-                onFailure.accept(new ChunkGapException(target.loadId(), cursors.getNextChunk()));
-              } else {
-                requests.completeLoad(
-                    chunkCount, _ -> reportProgress(requests, cursors, onProgress));
-              }
-            }));
+            requests.getOrRestoreLoad(
+                cursors,
+                /* allowStale= */ false,
+                load -> {
+                  long committedCount = cursors.getCommittedChunkCount(load);
+                  long chunkCount = Objects.requireNonNullElse(expectedChunkCount, committedCount);
+                  BatonException mismatch = cursors.findMismatch(target.loadId());
+                  BatonException unknown = findUnknownProgress(load, cursors);
+                  if (mismatch != null || unknown != null) {
+                    onFailure.accept(mismatch != null ? mismatch : unknown);
+                  } else if (chunkCount < committedCount) {
+                    onFailure.accept(
+                        BatonException.conflict(
+                            "loadId=%s has %d chunks, not chunkCount=%d",
+                            target.loadId(), committedCount, chunkCount));
+                  } else if (cursors.getNextChunk() <= chunkCount) {
+                    onFailure.accept(
+                        new ChunkGapException(target.loadId(), cursors.getNextChunk()));
+                  } else if (expectedChunkCount == null && mayHaveLostLastChunks(load, cursors)) {
+                    onFailure.accept(
+                        BatonException.conflict(
+                            "a failover or recovery may have lost chunks of loadId=%s from nextChunk=%d; send those that exist, and complete the load with chunkCount",
+                            target.loadId(), cursors.getNextChunk()));
+                  } else {
+                    requests.completeLoad(
+                        chunkCount, _ -> reportProgress(requests, cursors, onProgress));
+                  }
+                }));
+  }
+
+  /** A caller that has saved a chunk since the last loss has continued from the first lost one. */
+  private boolean mayHaveLostLastChunks(LoadRecord load, LoadCursors cursors) {
+    long lossEpoch = Objects.requireNonNull(router.getView()).roles().getLastLossEpoch();
+    return !load.hasEnded() && lossEpoch > 0 && !cursors.hasChunkSince(lossEpoch);
   }
 
   private static void reportProgress(

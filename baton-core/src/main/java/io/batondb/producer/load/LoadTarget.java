@@ -21,9 +21,4 @@ public record LoadTarget(
   ProducerId getProducer() {
     return ProducerId.forLoad(tableId, loadId);
   }
-
-  /** Returns the partition that keeps the content hash of each chunk. */
-  int getAnchorPartition(int partitionCount) {
-    return Math.floorMod(getProducer().low(), partitionCount);
-  }
 }

@@ -126,8 +126,16 @@ public sealed interface AdminRequest extends Message {
    */
   record OpenLoad(int tableId, String loadId, long rowVersion) implements AdminRequest {}
 
-  /** Returns a {@link LoadResponse}, or NOT_FOUND. */
-  record GetLoad(int tableId, String loadId) implements Query {}
+  /**
+   * Returns a {@link LoadResponse}, or NOT_FOUND.
+   *
+   * @param allowStale whether the load may have ended since, so that no role store is needed
+   */
+  record GetLoad(int tableId, String loadId, boolean allowStale) implements Query {
+    public GetLoad(int tableId, String loadId) {
+      this(tableId, loadId, false);
+    }
+  }
 
   /**
    * Closes the load and returns a {@link LoadResponse}. CONFLICT if it was closed with another

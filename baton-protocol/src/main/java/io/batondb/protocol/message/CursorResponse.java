@@ -11,9 +11,20 @@ import io.batondb.protocol.Message;
  * @param digest for a load, the digest of all its chunks; for an inbound link, the {@link
  *     Batch#contentHash} of its last batch; 0 if unknown
  */
-public record CursorResponse(long sequence, long clock, long digest) implements Message {
+public record CursorResponse(long sequence, long clock, long digest, Load load) implements Message {
+  /**
+   * What only a load's cursor has.
+   *
+   * @param epoch the epoch in which the last chunk was saved
+   * @param firstHashedSequence from this sequence to the cursor, a duplicate is compared by its
+   *     hash
+   * @param releasedSequence the cursor of a complete load that the partition has released, else 0
+   */
+  public record Load(long epoch, long rowVersion, long firstHashedSequence, long releasedSequence) {
+    public static final Load NONE = new Load(0, 0, 0, 0);
+  }
 
   public CursorResponse(long sequence, long clock) {
-    this(sequence, clock, 0);
+    this(sequence, clock, 0, Load.NONE);
   }
 }

@@ -57,6 +57,11 @@ public record ProducerId(Kind kind, long high, long low) {
         sourcePairId + "/" + sourcePartition + "/" + sourceTableId + "/" + targetTableId);
   }
 
+  /** Returns the partition that keeps the content hash of every chunk of this load. */
+  public int getAnchorPartition(int partitionCount) {
+    return Math.floorMod(low, partitionCount);
+  }
+
   private static ProducerId hashName(Kind kind, String name) {
     UUID hash = UUID.nameUUIDFromBytes(name.getBytes(StandardCharsets.UTF_8));
     return new ProducerId(kind, hash.getMostSignificantBits(), hash.getLeastSignificantBits());

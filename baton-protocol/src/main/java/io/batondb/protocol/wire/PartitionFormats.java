@@ -9,6 +9,7 @@ import io.batondb.protocol.Json;
 import io.batondb.protocol.Receipt;
 import io.batondb.protocol.message.Batch;
 import io.batondb.protocol.message.CheckpointPage;
+import io.batondb.protocol.message.ChunkDigests;
 import io.batondb.protocol.message.Consistency;
 import io.batondb.protocol.message.CursorRequest;
 import io.batondb.protocol.message.CursorResponse;
@@ -39,14 +40,19 @@ final class PartitionFormats {
         .writeLong(request.epoch())
         .writeLong(request.catalogVersion());
     request.batch().writeTo(buffer);
+    if (request.batch().producer().kind() == ProducerId.Kind.LOAD) {
+      buffer.writeLong(request.previousDigest());
+    }
   }
 
   static WriteRequest readWriteRequest(ByteBuf buffer) {
-    return new WriteRequest(
-        buffer.readInt(),
-        buffer.readLong(),
-        buffer.readLong(),
-        Batch.readFrom(buffer, /* shareArray= */ false));
+    int partition = buffer.readInt();
+    long epoch = buffer.readLong();
+    long catalogVersion = buffer.readLong();
+    Batch batch = Batch.readFrom(buffer, /* shareArray= */ false);
+    long previousDigest =
+        batch.producer().kind() == ProducerId.Kind.LOAD ? buffer.readLong() : ChunkDigests.UNKNOWN;
+    return new WriteRequest(partition, epoch, catalogVersion, batch, previousDigest);
   }
 
   static void writeSalvageResponse(SalvageRequest.Response response, ByteBuf buffer) {
@@ -168,10 +174,18 @@ final class PartitionFormats {
 
   static void writeCursorResponse(CursorResponse response, ByteBuf buffer) {
     buffer.writeLong(response.sequence()).writeLong(response.clock()).writeLong(response.digest());
+    CursorResponse.Load load = response.load();
+    buffer.writeLong(load.epoch()).writeLong(load.rowVersion());
+    buffer.writeLong(load.firstHashedSequence()).writeLong(load.releasedSequence());
   }
 
   static CursorResponse readCursorResponse(ByteBuf buffer) {
-    return new CursorResponse(buffer.readLong(), buffer.readLong(), buffer.readLong());
+    return new CursorResponse(
+        buffer.readLong(),
+        buffer.readLong(),
+        buffer.readLong(),
+        new CursorResponse.Load(
+            buffer.readLong(), buffer.readLong(), buffer.readLong(), buffer.readLong()));
   }
 
   static void writeCheckpointPage(CheckpointPage page, ByteBuf buffer) {

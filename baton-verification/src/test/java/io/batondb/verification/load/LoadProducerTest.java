@@ -11,7 +11,6 @@ import io.batondb.producer.load.LoadSettings;
 import io.batondb.producer.load.LoadTarget;
 import io.batondb.protocol.BatonException;
 import io.batondb.protocol.ErrorCode;
-import io.batondb.protocol.Limits;
 import io.batondb.protocol.cluster.LoadRecord;
 import io.batondb.verification.simulation.runtime.PathFilter;
 import java.time.Duration;
@@ -166,7 +165,7 @@ class LoadProducerTest {
   @ParameterizedTest(name = "partition={0}")
   @ValueSource(ints = {0, 1, 2, 3})
   void refusesOtherContentOfAChunkThatOnePartitionLost(int partition) {
-    List<LoadChunk> chunks = createChunks(Limits.CHUNK_HASH_WINDOW + 1);
+    List<LoadChunk> chunks = createChunks(ScriptedPair.HASH_WINDOW + 1);
     loseChunks(chunks, partition);
 
     assertOtherSecondChunkFails(chunks.size());
@@ -178,11 +177,43 @@ class LoadProducerTest {
   @ParameterizedTest(name = "partition={0}")
   @ValueSource(ints = {0, 1, 2, 3})
   void neverCompletesWithOtherContentBeforeTheHashWindow(int partition) {
-    loseChunks(createChunks(2 * Limits.CHUNK_HASH_WINDOW), partition);
+    List<LoadChunk> chunks = createChunks(2 * ScriptedPair.HASH_WINDOW);
+    loseChunks(chunks, partition);
 
-    assertOtherSecondChunkFails(2 * Limits.CHUNK_HASH_WINDOW);
+    assertOtherSecondChunkFails(chunks.size());
+    assertThat(new LoadRun(createChunks(3), null).awaitFailure())
+        .isEqualTo(ErrorCode.CHUNK_MISMATCH);
 
     assertThat(getLoad().chunkCount()).isNull();
+    new LoadRun(chunks, null).awaitCompletion();
+    assertBothClustersHave(chunks);
+  }
+
+  @Test
+  void refusesAnInputThatChangesBeforeALostChunkIsReadAgain() {
+    pair.replicating = false;
+    List<LoadChunk> chunks = createChunks(5);
+    var run = new LoadRun(chunks, null);
+    pair.runUntil(() -> run.producer.getProgress().nextChunk() == 6);
+    chunks.set(1, ScriptedPair.createChunk("other"));
+
+    pair.failOver();
+
+    assertThat(run.awaitFailure()).isEqualTo(ErrorCode.CHUNK_MISMATCH);
+    pair.events.runFor(Duration.ofSeconds(1));
+    assertThat(pair.listKeys("west").stream().flatMap(List::stream)).doesNotContain("other-0");
+  }
+
+  @Test
+  void resumesWithItsFirstVersionAfterTheRoleStoreHasLostItsRecord() {
+    commitAndStop(createChunks(3));
+    long rowVersion = getLoad().rowVersion();
+    pair.loads.clear();
+
+    new LoadRun(createChunks(6), null).awaitCompletion();
+
+    assertThat(getLoad().rowVersion()).isEqualTo(rowVersion);
+    assertBothClustersHave(createChunks(6));
   }
 
   @Test

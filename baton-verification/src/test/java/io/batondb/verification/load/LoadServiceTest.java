@@ -11,10 +11,13 @@ import io.batondb.producer.load.LoadService;
 import io.batondb.producer.load.LoadTarget;
 import io.batondb.protocol.BatonException;
 import io.batondb.protocol.ErrorCode;
+import io.batondb.protocol.cluster.LoadRecord;
+import io.batondb.protocol.message.ProducerId;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
@@ -72,6 +75,34 @@ class LoadServiceTest {
     assertThat(putChunk(east, 1, FIRST)).isEqualTo(2L);
     assertThat(putChunk(east, 2, SECOND)).isEqualTo(ErrorCode.CONFLICT);
     assertThat(pair.listKeys("east")).isEqualTo(ScriptedPair.listExpectedKeys(List.of(FIRST)));
+  }
+
+  @Test
+  void refusesAPartlyLostChunkWhoseHashNoPartitionKeeps() {
+    int chunkCount = ScriptedPair.HASH_WINDOW + 1;
+    for (int chunkNumber = 1; chunkNumber <= chunkCount; chunkNumber++) {
+      putChunk(east, chunkNumber, FIRST);
+    }
+    int anchor =
+        ProducerId.forLoad(TARGET.tableId(), TARGET.loadId())
+            .getAnchorPartition(ScriptedPair.PARTITION_COUNT);
+    IntStream.range(0, chunkCount).forEach(_ -> pair.dropLastBatch(anchor));
+    List<List<String>> savedKeys = pair.listKeys("east");
+
+    assertThat(putChunk(east, 1, SECOND)).isEqualTo(ErrorCode.CONFLICT);
+
+    assertThat(pair.listKeys("east")).isEqualTo(savedKeys);
+  }
+
+  @Test
+  void completesALoadWhoseRecordTheRoleStoreHasLost() {
+    pair.replicating = false;
+    putChunk(east, 1, FIRST);
+    long rowVersion = pair.loads.remove(TARGET.loadId()).rowVersion();
+
+    assertThat(completeLoad(east, 1L)).isEqualTo(new LoadProgress(2, 0L));
+
+    assertThat(pair.loads.values()).extracting(LoadRecord::rowVersion).containsExactly(rowVersion);
   }
 
   private Object putChunk(LoadService service, long chunkNumber, LoadChunk chunk) {

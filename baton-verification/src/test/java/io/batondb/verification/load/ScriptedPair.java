@@ -6,7 +6,6 @@ import io.batondb.producer.Router;
 import io.batondb.producer.load.LoadChunk;
 import io.batondb.protocol.BatonException;
 import io.batondb.protocol.ErrorCode;
-import io.batondb.protocol.Limits;
 import io.batondb.protocol.Message;
 import io.batondb.protocol.Receipt;
 import io.batondb.protocol.cluster.LoadRecord;
@@ -16,6 +15,7 @@ import io.batondb.protocol.cluster.ServerInfo;
 import io.batondb.protocol.cluster.Topology;
 import io.batondb.protocol.message.AdminRequest;
 import io.batondb.protocol.message.Batch;
+import io.batondb.protocol.message.ChunkDigests;
 import io.batondb.protocol.message.Consistency;
 import io.batondb.protocol.message.CursorRequest;
 import io.batondb.protocol.message.CursorResponse;
@@ -61,6 +61,10 @@ import org.jspecify.annotations.Nullable;
 final class ScriptedPair {
   static final int PARTITION_COUNT = 4;
   static final int TABLE_ID = 1;
+
+  /** Less than a server's, so that short loads exceed it. */
+  static final int HASH_WINDOW = 128;
+
   private static final String PAIR_ID = "pair";
   private static final RowCodec CODEC =
       new RowCodec(new TableSchema(List.of(new Column("id", ColumnType.TEXT)), "id", List.of()));
@@ -284,14 +288,7 @@ final class ScriptedPair {
                   : createFailure(ErrorCode.NOT_ACTIVE, 0);
           case CursorRequest read ->
               active || read.consistency() == Consistency.STALE
-                  ? new CursorResponse(
-                      streams.get(read.partition()).size(),
-                      process.getWallMicros() + read.partition(),
-                      streams.get(read.partition()).stream()
-                          .skip(1)
-                          .map(Batch::contentHash)
-                          .toList()
-                          .hashCode())
+                  ? readCursor(read.partition())
                   : createFailure(ErrorCode.NOT_ACTIVE, 0);
           case AdminRequest.OpenLoad open ->
               storeLoad(
@@ -308,6 +305,30 @@ final class ScriptedPair {
       }
     }
 
+    private CursorResponse readCursor(int partition) {
+      List<Batch> stream = streams.get(partition);
+      return new CursorResponse(
+          stream.size(),
+          process.getWallMicros() + partition,
+          computeDigest(stream),
+          stream.isEmpty()
+              ? CursorResponse.Load.NONE
+              : new CursorResponse.Load(
+                  roles.epoch(), stream.getFirst().version(), findFirstHashedSequence(stream), 0));
+    }
+
+    /** Only the anchor partition has a hash in its opening chunk. */
+    private static long findFirstHashedSequence(List<Batch> stream) {
+      return stream.getFirst().contentHash() != 0 ? 1 : stream.size() - HASH_WINDOW + 1;
+    }
+
+    private static long computeDigest(List<Batch> stream) {
+      return stream.stream()
+          .skip(1)
+          .mapToLong(Batch::contentHash)
+          .reduce(ChunkDigests.INITIAL, ChunkDigests::extendDigest);
+    }
+
     private Message appendBatch(WriteRequest request) {
       Batch batch = request.batch();
       List<Batch> stream = streams.get(request.partition());
@@ -317,11 +338,14 @@ final class ScriptedPair {
       transferredRowCount += batch.rows().rowCount();
       if (batch.previous() < stream.size()) {
         return stream.get((int) batch.previous()).contentHash() == batch.contentHash()
-                || stream.size() - batch.previous() > Limits.CHUNK_HASH_WINDOW
+                || batch.sequence() < findFirstHashedSequence(stream)
             ? new WriteResponse(receipt, true)
             : createFailure(ErrorCode.CHUNK_MISMATCH, 0);
       } else if (batch.previous() > stream.size()) {
         return createFailure(ErrorCode.SEQUENCE_GAP, stream.size());
+      } else if (request.previousDigest() != 0
+          && request.previousDigest() != computeDigest(stream)) {
+        return createFailure(ErrorCode.CHUNK_MISMATCH, 0);
       } else if (events.drawChance(overloadProbability)) {
         return createFailure(ErrorCode.OVERLOADED, 0);
       }

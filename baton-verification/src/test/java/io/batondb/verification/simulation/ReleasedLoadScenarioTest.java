@@ -6,18 +6,23 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import io.batondb.core.common.CursorSettings;
 import io.batondb.core.common.NodeSettings;
 import io.batondb.producer.Destination;
+import io.batondb.producer.load.LoadProgress;
 import io.batondb.protocol.message.AdminRequest;
 import io.batondb.protocol.message.ProducerId;
+import io.batondb.protocol.runtime.Lane;
 import io.batondb.protocol.runtime.Scheduler;
 import io.batondb.verification.simulation.Scenario.SeededTest;
+import io.batondb.verification.simulation.cluster.Deployment;
 import io.batondb.verification.simulation.cluster.DeploymentSettings;
 import io.batondb.verification.simulation.cluster.SimulatedPair;
 import io.batondb.verification.simulation.runtime.EventQueue;
+import io.batondb.verification.simulation.runtime.PathFilter;
 import io.batondb.verification.simulation.workload.SideTableClient;
 import io.batondb.verification.simulation.workload.SideTableClient.Mutation;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 
 /** Chunks that are sent again after the memory for the cursors of loads has become scarce. */
 final class ReleasedLoadScenarioTest {
@@ -121,5 +126,63 @@ final class ReleasedLoadScenarioTest {
     putChunk(LOAD_ID, 1, PUT);
 
     assertThat(simulation.awaitResult(client.readValue(0))).contains("loaded");
+  }
+
+  @SeededTest
+  void completeLoadThatWasLostBeforeAReleaseRunsAgain(long seed) {
+    startSimulation(seed);
+    loseWrites(() -> {
+      putChunk(LOAD_ID, 1, PUT);
+      completeLoad(LOAD_ID, 1);
+    });
+    releaseEarlierLoads();
+    assertThat(simulation.awaitResult(client.getLoadProgress(LOAD_ID)).nextChunk()).isEqualTo(1);
+
+    putChunk(LOAD_ID, 1, PUT);
+
+    assertThat(simulation.awaitResult(client.readValue(0))).contains("loaded");
+  }
+
+  @SeededTest
+  void releasedLoadReportsAllItsChunks(long seed) {
+    startSimulation(seed);
+    putChunk(LOAD_ID, 1, PUT);
+    putChunk(LOAD_ID, 2, DELETE);
+    completeLoad(LOAD_ID, 2);
+    releaseEarlierLoads();
+    simulation.runFor(Duration.ofSeconds(1));
+    assertThat(hasCursor(LOAD_ID)).isFalse();
+
+    var expected = new LoadProgress(3, 2L);
+    assertThat(simulation.awaitResult(client.getLoadProgress(LOAD_ID))).isEqualTo(expected);
+    assertThat(simulation.awaitResult(client.completeLoad(LOAD_ID, 2L))).isEqualTo(expected);
+  }
+
+  /** The partitions that have every chunk release their cursors, and with them the hashes. */
+  @Test
+  @ExpectedFailure("may have been released")
+  void completeLoadThatOnlySomePartitionsLostRunsAgainAfterARelease() {
+    startSimulation(1);
+    putChunk(LOAD_ID, 1, PUT);
+    simulation.runFor(Duration.ofSeconds(1));
+    Scheduler.Cancellable cut =
+        simulation
+            .getNetwork()
+            .block(
+                PathFilter.between(
+                        machine -> machine.getName().equals("east-1"),
+                        Deployment.selectSite(Deployment.WEST))
+                    .restrictToLane(Lane.STREAM));
+    putChunk(LOAD_ID, 2, DELETE);
+    simulation.runFor(Duration.ofMillis(100));
+    Scheduler.Cancellable fullCut = Scenario.blockStream(simulation);
+    completeLoad(LOAD_ID, 2);
+    Scenario.completeFailover(simulation);
+    cut.cancel();
+    fullCut.cancel();
+    releaseEarlierLoads();
+    assertThat(simulation.awaitResult(client.getLoadProgress(LOAD_ID)).nextChunk()).isEqualTo(2);
+
+    assertThat(catchThrowable(() -> putChunk(LOAD_ID, 2, DELETE))).isNull();
   }
 }

@@ -62,6 +62,15 @@ final class LoadRequests {
   }
 
   void getLoad(AdminRequest.GetLoad request, Responder responder) {
+    LoadRecord known =
+        context
+            .metadata()
+            .getLoadStates()
+            .findConfirmedRecord(ProducerId.forLoad(request.tableId(), request.loadId()));
+    if (request.allowStale() && known != null) {
+      responder.respond(new AdminRequest.LoadResponse(known));
+      return;
+    }
     updateRecord(
         request.tableId(),
         request.loadId(),

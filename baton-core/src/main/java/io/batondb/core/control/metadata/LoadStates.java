@@ -144,6 +144,20 @@ public final class LoadStates {
     return records.get(producer);
   }
 
+  /** Returns the record of a load that has ended, or is confirmed to be open, else null. */
+  public @Nullable LoadRecord findConfirmedRecord(ProducerId producer) {
+    LoadRecord load = records.get(producer);
+    return load != null && (load.hasEnded() || confirmedOpenLoads.contains(producer)) ? load : null;
+  }
+
+  /** Returns the loads that opened from {@code startMillis} and before {@code endMillis}. */
+  public List<LoadRecord> listOpenedBetween(long startMillis, long endMillis) {
+    return records.values().stream()
+        .filter(load -> load.openedAtMillis() >= startMillis && load.openedAtMillis() < endMillis)
+        .sorted(Comparator.comparing(LoadStates::getPath))
+        .toList();
+  }
+
   /** A record has version 1 while its load is open, and 2 afterwards. */
   List<CachedDocument> listDocuments() {
     return records.values().stream()

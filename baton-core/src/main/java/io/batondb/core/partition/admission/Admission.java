@@ -12,13 +12,16 @@ import io.batondb.core.partition.stream.ClientGeneration;
 import io.batondb.core.partition.stream.CursorRelease;
 import io.batondb.core.partition.stream.CursorTable;
 import io.batondb.core.partition.stream.HorizonChange;
+import io.batondb.core.partition.stream.ReleasedLoads;
 import io.batondb.protocol.BatonException;
 import io.batondb.protocol.ErrorCode;
 import io.batondb.protocol.Receipt;
+import io.batondb.protocol.Timestamps;
 import io.batondb.protocol.cluster.LoadRecord;
 import io.batondb.protocol.cluster.Role;
 import io.batondb.protocol.cluster.Transition;
 import io.batondb.protocol.message.Batch;
+import io.batondb.protocol.message.ChunkDigests;
 import io.batondb.protocol.message.ProducerId;
 import io.batondb.protocol.message.WriteRequest;
 import java.util.List;
@@ -162,6 +165,7 @@ final class Admission {
           cursor);
       return null;
     }
+    requireSameEarlierChunks(request, tail);
     if (batch.producer().kind().isBulk()) {
       BatchValidator.validateHorizon(request, tail.getHorizon(batch.tableId()));
     }
@@ -216,17 +220,51 @@ final class Admission {
         releasePlanner.planRelease(
             log.getState(), tail::hasPendingBatch, context.loads()::findRecord);
     if (!changes.isEmpty() || !release.isEmpty()) {
+      openLostLoads(release, tail);
       tail.appendHorizon(changes, release);
+    }
+  }
+
+  /** Gives a cursor to each load that would otherwise count as {@link ReleasedLoads released}. */
+  private void openLostLoads(CursorRelease release, StreamTail tail) {
+    if (release.loads().isEmpty()) {
+      return;
+    }
+    long expiredMillis = tail.advanceTime() - ProducerId.Kind.LOAD.getRetentionMillis();
+    long startMillis = Math.max(tail.getLoadCutoffMillis(), expiredMillis);
+    int partitionCount = context.getView().getTopology().partitionCount();
+    for (LoadRecord load :
+        context.loads().listOpenedBetween(startMillis, release.loadCutoffMillis())) {
+      Batch opening = ReleasedLoads.createOpeningBatch(load, log.getPartition(), partitionCount);
+      if (!load.cancelled()
+          && !context.getView().isDropped(load.tableId())
+          && load.rowVersion() <= context.getTimeMicros()
+          && tail.getSequence(opening.producer()) == 0) {
+        tail.appendBatch(opening);
+      }
+    }
+  }
+
+  private static void requireSameEarlierChunks(WriteRequest request, StreamTail tail) {
+    if (request.previousDigest() == ChunkDigests.UNKNOWN) {
+      return;
+    }
+    long digest = tail.getDigest(request.batch().producer());
+    if (digest != ChunkDigests.UNKNOWN && digest != request.previousDigest()) {
+      throw new BatonException(
+          ErrorCode.CHUNK_MISMATCH,
+          "the chunks before chunk=%d of this load were saved with other content"
+              .formatted(request.batch().previous()));
     }
   }
 
   /** A complete load without a cursor may start again only if no release explains that. */
   private void requireNotReleased(ProducerId producer, StreamTail tail) {
     LoadRecord load = context.loads().findRecord(producer);
-    if (load != null && load.hasEnded() && load.openedAtMillis() < tail.getLoadCutoffMillis()) {
+    if (load != null && ReleasedLoads.isReleased(load, tail.getLoadCutoffMillis())) {
       throw BatonException.conflict(
-          "loadId=%s is complete, and its cursor in partition=%d may have been released; to load the rows again, over newer ones too, use another id",
-          load.loadId(), log.getPartition());
+          "loadId=%s is complete, and its cursor in partition=%d may have been released; to load the rows again, use another id, and keep later writes with 'baton load --as-of %s'",
+          load.loadId(), log.getPartition(), Timestamps.toInstant(load.rowVersion()));
     }
   }
 

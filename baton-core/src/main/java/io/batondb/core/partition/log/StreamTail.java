@@ -16,6 +16,7 @@ import io.batondb.core.partition.stream.TableHorizon;
 import io.batondb.core.port.CodecPool;
 import io.batondb.protocol.cluster.Role;
 import io.batondb.protocol.message.Batch;
+import io.batondb.protocol.message.ChunkDigests;
 import io.batondb.protocol.message.ProducerId;
 import io.batondb.raft.RaftNode;
 import java.util.ArrayDeque;
@@ -78,8 +79,11 @@ public final class StreamTail {
 
   private @Nullable Consumer<Batch> batchObserver;
 
-  /** A producer's last batch, which ends at {@code position} and has {@code timeMillis}. */
-  private record PendingSequence(long sequence, long position, long timeMillis) {}
+  /**
+   * A producer's last batch, which ends at {@code position} and has {@code timeMillis}. Only a load
+   * has a {@code digest}.
+   */
+  private record PendingSequence(long sequence, long position, long timeMillis, long digest) {}
 
   private static final class ClosedRecord {
     final Supplier<StreamRecord> encoder;
@@ -195,6 +199,26 @@ public final class StreamTail {
         : cursors.getSequence(producer, timeMillis);
   }
 
+  /** Returns the digest of the appended chunks of {@code load}, which has its opening chunk. */
+  public long getDigest(ProducerId load) {
+    PendingSequence pending = pendingSequences.get(load);
+    if (pending != null && pending.position() > log.getHead().position()) {
+      return pending.digest();
+    }
+    Cursor cursor = log.getState().getCursors().findCursor(load);
+    return cursor == null ? ChunkDigests.UNKNOWN : cursor.computeDigest();
+  }
+
+  private long computeDigest(Batch batch) {
+    if (batch.producer().kind() != ProducerId.Kind.LOAD
+        || batch.sequence() != batch.previous() + 1) {
+      return ChunkDigests.UNKNOWN;
+    }
+    return batch.previous() == 0
+        ? ChunkDigests.INITIAL
+        : ChunkDigests.extendDigest(getDigest(batch.producer()), batch.contentHash());
+  }
+
   /** Returns {@link CursorTable#getClientCutoffMillis} at the end of the log. */
   public long getClientCutoffMillis() {
     return Math.max(
@@ -220,7 +244,8 @@ public final class StreamTail {
     position += batch.getPositionCount();
     clock = Math.max(clock, batch.version());
     pendingSequences.put(
-        batch.producer(), new PendingSequence(batch.sequence(), position, timeMillis));
+        batch.producer(),
+        new PendingSequence(batch.sequence(), position, timeMillis, computeDigest(batch)));
     if (batchObserver != null) {
       batchObserver.accept(batch);
     }

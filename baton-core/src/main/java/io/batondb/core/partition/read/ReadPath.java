@@ -10,6 +10,7 @@ import io.batondb.core.partition.log.AppliedLog;
 import io.batondb.core.partition.stream.Cursor;
 import io.batondb.core.partition.stream.EncodedState;
 import io.batondb.core.partition.stream.PartitionState;
+import io.batondb.core.partition.stream.ReleasedLoads;
 import io.batondb.core.port.Retention;
 import io.batondb.core.port.RowQuery;
 import io.batondb.protocol.BatonException;
@@ -236,14 +237,33 @@ public final class ReadPath {
               request.producer().kind().isBulk()
                   ? state.getCursors().findCursor(request.producer())
                   : null;
+          long sequence =
+              state.getCursors().getSequence(request.producer(), state.getHead().timeMillis());
           counted.respond(
               new CursorResponse(
-                  state.getCursors().getSequence(request.producer(), state.getHead().timeMillis()),
+                  sequence,
                   Math.max(
                       context.loads().raiseClock(state.getClock()),
                       context.clock().requireTimeMicros()),
-                  cursor == null ? 0 : cursor.computeDigest()));
+                  cursor == null ? 0 : cursor.computeDigest(),
+                  describeLoad(request.producer(), sequence == 0 ? null : cursor)));
         });
+  }
+
+  private CursorResponse.Load describeLoad(ProducerId producer, @Nullable Cursor cursor) {
+    if (producer.kind() != ProducerId.Kind.LOAD) {
+      return CursorResponse.Load.NONE;
+    }
+    if (cursor == null) {
+      long cutoffMillis = log.getState().getCursors().getLoadCutoffMillis();
+      return new CursorResponse.Load(
+          0,
+          0,
+          0,
+          ReleasedLoads.findReleasedSequence(context.loads().findRecord(producer), cutoffMillis));
+    }
+    return new CursorResponse.Load(
+        cursor.receipt().epoch(), cursor.receipt().version(), cursor.findFirstHashedSequence(), 0);
   }
 
   /**

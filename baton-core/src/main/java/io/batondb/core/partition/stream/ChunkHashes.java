@@ -3,6 +3,7 @@ package io.batondb.core.partition.stream;
 import static io.batondb.core.partition.stream.ContentHashes.UNKNOWN;
 
 import io.batondb.protocol.Limits;
+import io.batondb.protocol.message.ChunkDigests;
 import java.util.Arrays;
 
 /**
@@ -18,9 +19,7 @@ final class ChunkHashes {
   private static final int SEQUENCE_INDEX = 0;
   private static final int DIGEST_INDEX = 1;
   private static final int HEADER_LONGS = 2;
-  private static final long INITIAL_DIGEST = 1;
-  private static final long DIGEST_MULTIPLIER = 0x9e3779b97f4a7c15L;
-  private static final long[] EMPTY_WINDOW = {OPENING_SEQUENCE, INITIAL_DIGEST};
+  private static final long[] EMPTY_WINDOW = {OPENING_SEQUENCE, ChunkDigests.INITIAL};
 
   private ChunkHashes() {}
 
@@ -54,9 +53,10 @@ final class ChunkHashes {
       return new long[] {sequence, UNKNOWN, hash};
     }
     int keptCount = Math.min(window.length - HEADER_LONGS, Limits.CHUNK_HASH_WINDOW - 1);
-    var result = new long[HEADER_LONGS + keptCount + 1];
+    int length = HEADER_LONGS + keptCount + 1;
+    long[] result = length == window.length ? window : new long[length];
     result[SEQUENCE_INDEX] = sequence;
-    result[DIGEST_INDEX] = extendDigest(window[DIGEST_INDEX], hash);
+    result[DIGEST_INDEX] = ChunkDigests.extendDigest(window[DIGEST_INDEX], hash);
     System.arraycopy(window, window.length - keptCount, result, HEADER_LONGS, keptCount);
     result[result.length - 1] = hash;
     return result;
@@ -71,14 +71,19 @@ final class ChunkHashes {
     if (isWindow(hashes)) {
       return hashes[SEQUENCE_INDEX] == lastSequence ? hashes[DIGEST_INDEX] : UNKNOWN;
     }
-    long digest = INITIAL_DIGEST;
+    long digest = ChunkDigests.INITIAL;
     for (long sequence = OPENING_SEQUENCE + 1; sequence <= lastSequence; sequence++) {
-      digest = extendDigest(digest, findHash(hashes, sequence));
+      digest = ChunkDigests.extendDigest(digest, findHash(hashes, sequence));
     }
     return digest;
   }
 
-  private static long extendDigest(long digest, long hash) {
-    return digest == UNKNOWN || hash == UNKNOWN ? UNKNOWN : digest * DIGEST_MULTIPLIER + hash;
+  /** Returns the lowest sequence from which every hash up to {@code lastSequence} is kept. */
+  static long findFirstHashedSequence(long[] hashes, long lastSequence) {
+    long sequence = lastSequence;
+    while (sequence > OPENING_SEQUENCE && findHash(hashes, sequence) != UNKNOWN) {
+      sequence--;
+    }
+    return sequence + 1;
   }
 }

@@ -40,6 +40,12 @@ public record Cursor(
         : history.contentHashes()[0];
   }
 
+  /** Returns the lowest sequence of a load from which a duplicate is compared by its hash. */
+  public long findFirstHashedSequence() {
+    return ChunkHashes.findFirstHashedSequence(
+        history == null ? ContentHashes.EMPTY : history.contentHashes(), sequence);
+  }
+
   /**
    * Returns whether a cursor that was used at {@code usedAtMillis} is gone at {@code timeMillis}.
    */

@@ -42,6 +42,19 @@ class ChunkHashesTest {
   }
 
   @Test
+  void windowCoversFortySecondsOfAHundredChunksPerSecond() {
+    long[] window = ContentHashes.EMPTY;
+    for (int sequence = 2; sequence <= 10_000; sequence++) {
+      window = ChunkHashes.addHash(window, sequence, sequence);
+    }
+    long firstSequence = ChunkHashes.findFirstHashedSequence(window, 10_000);
+
+    assertThat(firstSequence).isLessThanOrEqualTo(6000);
+    assertThat(ChunkHashes.findHash(window, firstSequence)).isEqualTo(firstSequence);
+    assertThat(ChunkHashes.findHash(window, firstSequence - 1)).isEqualTo(ContentHashes.UNKNOWN);
+  }
+
+  @Test
   void chunksWithoutAHashLeaveTheDigestUnknown() {
     long[] window = addHashes(5, 7);
 

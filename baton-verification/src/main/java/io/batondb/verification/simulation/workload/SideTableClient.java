@@ -6,6 +6,7 @@ import io.batondb.producer.Destination;
 import io.batondb.producer.PartitionWrite;
 import io.batondb.producer.Router;
 import io.batondb.producer.load.LoadChunk;
+import io.batondb.producer.load.LoadProgress;
 import io.batondb.producer.load.LoadService;
 import io.batondb.producer.load.LoadTarget;
 import io.batondb.protocol.Message;
@@ -160,14 +161,46 @@ public final class SideTableClient {
     var nextChunk = new CompletableFuture<Long>();
     new LoadService(router)
         .putChunk(
-            new LoadTarget(getTableId(), catalogVersion, loadId, null),
+            createTarget(loadId),
             chunkNumber,
-            LoadChunk.split(encodeRows(rows), pair.getPartitionCount()),
+            createChunk(rows),
             PartitionWrite.ANY_EPOCH,
             router.computeDeadline(TIMEOUT),
             nextChunk::complete,
             nextChunk::completeExceptionally);
     return nextChunk;
+  }
+
+  /** Closes a load as an HTTP caller would. */
+  public CompletableFuture<LoadProgress> completeLoad(String loadId, @Nullable Long chunkCount) {
+    var progress = new CompletableFuture<LoadProgress>();
+    new LoadService(router)
+        .completeLoad(
+            createTarget(loadId),
+            chunkCount,
+            router.computeDeadline(TIMEOUT),
+            progress::complete,
+            progress::completeExceptionally);
+    return progress;
+  }
+
+  public CompletableFuture<LoadProgress> getLoadProgress(String loadId) {
+    var progress = new CompletableFuture<LoadProgress>();
+    new LoadService(router)
+        .getProgress(
+            createTarget(loadId),
+            router.computeDeadline(TIMEOUT),
+            progress::complete,
+            progress::completeExceptionally);
+    return progress;
+  }
+
+  public LoadTarget createTarget(String loadId) {
+    return new LoadTarget(getTableId(), catalogVersion, loadId, null);
+  }
+
+  public LoadChunk createChunk(List<Mutation> rows) {
+    return LoadChunk.split(encodeRows(rows), pair.getPartitionCount());
   }
 
   public long getTimeMicros() {

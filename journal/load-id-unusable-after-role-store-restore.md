@@ -1,0 +1,15 @@
+# A load that a restored role store had forgotten could not be repeated
+
+**Found by.** Two independent testers (models), of the operator's tools and of the clients.
+
+**Symptom.** After `recover role-store --from FILE...`, a load of the last 10 s gave "does not exist", although the runbook says to repeat it.
+
+**Cause.** The partitions still had its cursors, so the loader only read the record, and nothing created it again.
+
+**Fix.** A cursor reports its row version. A chunk or a completion that finds cursors but no record opens the load again with that version, so it
+still overwrites no later write.
+
+**Cost.** None. Until it is repeated, the load is neither listed nor cancellable, and the servers refuse its chunks.
+
+**Test.** `LoadProducerTest.resumesWithItsFirstVersionAfterTheRoleStoreHasLostItsRecord` and
+`LoadServiceTest.completesALoadWhoseRecordTheRoleStoreHasLost`, on a model of the servers.
