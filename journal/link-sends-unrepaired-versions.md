@@ -18,4 +18,5 @@ rejected: they would still outrank the writes since the repair.
 
 **Cost:** One backfill of each linked table after a repair, and up to 6 s before a repair of a single cluster begins.
 
-**Tests:** `LinkTimeRepairScenarioTest`.
+**Tests:** `LinkTimeRepairScenarioTest`. It checks the 6 s wait, but does not show the wrong row that the wait prevents: in the simulator, the source
+always had the target's time before it could deliver a row from the future.

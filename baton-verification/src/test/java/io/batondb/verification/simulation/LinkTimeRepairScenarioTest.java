@@ -30,17 +30,16 @@ final class LinkTimeRepairScenarioTest {
 
   /** The target accepts a version that is up to 5 s ahead, which the repair must not undercut. */
   @SeededTest
-  void rowWhoseTimeHasAlmostComeDoesNotOutrankALaterWrite(long seed) {
+  void repairBeginsOnlyOnceEveryDeliveredVersionIsInThePast(long seed) {
     startLink(seed);
     fixture.putRows(3, 10);
-    long writtenAtNanos = fixture.events.getNanoTime();
-    fixture.events.runFor(Duration.ofSeconds(30));
     restartSource(Duration.ZERO);
-    cut.cancel();
-    fixture.events.runFor(
-        OFFSET.minusSeconds(3).minusNanos(fixture.events.getNanoTime() - writtenAtNanos));
+    long correctedAtNanos = fixture.events.getNanoTime();
 
-    repairAndVerify();
+    assertThat(requestRepair()).as("the source needs a repair").isTrue();
+
+    assertThat(Duration.ofNanos(fixture.events.getNanoTime() - correctedAtNanos))
+        .isGreaterThan(Duration.ofSeconds(5));
   }
 
   private void startLink(long seed) {
