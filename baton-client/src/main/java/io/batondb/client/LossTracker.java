@@ -10,10 +10,6 @@ import io.batondb.protocol.cluster.LossStatus;
 import io.batondb.protocol.cluster.PairView;
 import io.batondb.protocol.cluster.RoleRecord;
 import io.batondb.protocol.message.AdminRequest;
-import io.batondb.protocol.message.Consistency;
-import io.batondb.protocol.message.CursorRequest;
-import io.batondb.protocol.message.CursorResponse;
-import io.batondb.protocol.message.ProducerId;
 import io.batondb.protocol.runtime.Scheduler;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -29,8 +25,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Fetches the {@link LossReport}s that the role record lists. It runs on the router's thread. */
 final class LossTracker {
-  private static final ProducerId PROBE_PRODUCER = ProducerId.forName("loss-tracker");
-
   private final Router router;
 
   LossTracker(Router router) {
@@ -44,15 +38,14 @@ final class LossTracker {
    */
   CompletableFuture<List<LossReport>> fetchReports(long deadlineNanos) {
     var result = new CompletableFuture<List<LossReport>>();
-    router.call(
-        Destination.OWNER_LEADER,
-        new CursorRequest(0, PROBE_PRODUCER, Consistency.STRONG),
-        CursorResponse.class,
-        deadlineNanos,
-        response ->
-            fetchRemainingReports(
-                listLossEpochs(getRoles()), new ArrayList<>(), deadlineNanos, result),
-        result::completeExceptionally);
+    new RoleProbe(
+            router,
+            deadlineNanos,
+            () ->
+                fetchRemainingReports(
+                    listLossEpochs(getRoles()), new ArrayList<>(), deadlineNanos, result),
+            result::completeExceptionally)
+        .start();
     return result;
   }
 
