@@ -12,6 +12,7 @@ import io.batondb.protocol.message.CheckpointPage;
 import io.batondb.protocol.message.CheckpointRead;
 import io.batondb.protocol.message.CheckpointRequest;
 import io.batondb.protocol.message.LookupRequest;
+import io.batondb.protocol.message.LostRow;
 import io.batondb.protocol.message.RestoreRowsRequest;
 import io.batondb.protocol.message.WriteResponse;
 import io.batondb.protocol.schema.RowCodec;
@@ -99,7 +100,10 @@ final class PartitionVerifier {
             findings.addDifference(
                 new VerifyReport.Difference(
                     table.name(),
-                    RowJson.toJsonObject(codec.decodeMutation(difference.key(), null)),
+                    RowJson.toJsonObject(
+                        LostRow.isExportTable(table.id())
+                            ? Map.of(table.schema().partitionKey(), difference.key())
+                            : codec.decodeMutation(difference.key(), null)),
                     partition,
                     position,
                     difference.replicas())));

@@ -7,6 +7,7 @@ import io.batondb.protocol.BatonException;
 import io.batondb.protocol.ErrorCode;
 import io.batondb.protocol.Limits;
 import io.batondb.protocol.cluster.PairView;
+import io.batondb.protocol.message.LostRow;
 import io.batondb.protocol.schema.RowRange;
 import io.batondb.protocol.schema.Table;
 import java.util.ArrayDeque;
@@ -96,8 +97,10 @@ public final class Verifier {
               "partition=%d was not compared: %s".formatted(partition, exception.getMessage()));
           break;
         }
-        if (session.call(ClientCore::listTables).stream()
-            .noneMatch(table -> table.id() == cursor.tables.getFirst().id())) {
+        int tableId = cursor.tables.getFirst().id();
+        if (!LostRow.isExportTable(tableId)
+            && session.call(ClientCore::listTables).stream()
+                .noneMatch(table -> table.id() == tableId)) {
           cursor.advanceTable();
         }
       }

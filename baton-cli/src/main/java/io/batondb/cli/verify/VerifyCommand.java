@@ -8,7 +8,11 @@ import io.batondb.cli.PairSession;
 import io.batondb.cli.Subcommand;
 import io.batondb.client.ClientCore;
 import io.batondb.format.RowJson;
+import io.batondb.protocol.message.LostRow;
+import io.batondb.protocol.schema.Column;
+import io.batondb.protocol.schema.ColumnType;
 import io.batondb.protocol.schema.Table;
+import io.batondb.protocol.schema.TableSchema;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -55,6 +59,11 @@ public final class VerifyCommand implements Subcommand {
       var tables =
           new ArrayList<>(
               tableNames.isEmpty() ? session.call(ClientCore::listTables) : List.<Table>of());
+      if (tableNames.isEmpty()) {
+        session.getView().roles().lossEpochs().stream()
+            .map(VerifyCommand::describeExport)
+            .forEach(tables::add);
+      }
       for (String name : new LinkedHashSet<>(tableNames)) {
         tables.add(session.resolveTable(name).table());
       }
@@ -63,6 +72,17 @@ public final class VerifyCommand implements Subcommand {
       output.printResult(report, formatReport(report));
       return report.consistent() ? ExitStatus.OK : ExitStatus.FAILED;
     }
+  }
+
+  /**
+   * Returns the hidden table of the report of {@code epoch}. Its keys are shown as they are stored.
+   */
+  private static Table describeExport(long epoch) {
+    return new Table(
+        LostRow.getExportTableId(epoch),
+        "(export of the loss report of epoch %d)".formatted(epoch),
+        new TableSchema(
+            List.of(new Column("encodedKey", ColumnType.BLOB)), "encodedKey", List.of()));
   }
 
   private static String formatReport(VerifyReport report) {

@@ -105,7 +105,9 @@ final class FailoverCommandsTest {
     commands.expectSuccess("rejoin east");
     commands.waitUntilHealthy();
     commands.expectSuccess("switchover --to east --max-pause 1m");
-    commands.expectSuccess("verify");
+    assertThat(commands.runForJson("verify").get("rowCount").asLong())
+        .as("the rows of the table, and the 5 of the export")
+        .isEqualTo(commands.runForJson("verify --table scans").get("rowCount").asLong() + 5);
     assertThat(commands.expectSuccess("export scans").out().lines())
         .containsExactlyInAnyOrder(
             "{\"id\":\"overwritten\",\"step\":2}", "{\"id\":\"newer\",\"step\":9}");
