@@ -13,8 +13,7 @@ that alone hears nothing from the other cluster, because it could never collect 
 **Rejected.** A majority test in `isController` would disable `recover` and the rollback of a fence. "Hears a majority" is true on both sides of a cut
 between two servers. A majority of all servers would stop rebuilds after the loss of most of them.
 
-**Still open.** While all connections between one server of the Active and the old cluster are cut, the loss report does not become final. With only its
-control connections cut it does, so the probable cause is that the server keeps its leaderships.
+**Left open at first.** A server that was cut from the old cluster [kept its leaderships](leader-cut-from-other-cluster.md), and a loss report did not become final.
 
 **Cost.** Five bytes in each heartbeat. If no server has the mandate, an unhealthy catch-up lasts until its timeout or `--abort`.
 

@@ -30,6 +30,11 @@ public final class LeaderPolicy implements ProblemSource {
   /** 10 s. */
   private static final int PROBLEM_TICK_COUNT = 200;
 
+  /**
+   * 5 s, which outlasts the different times at which servers see the other cluster stop or start.
+   */
+  private static final int CUT_OFF_TICK_COUNT = 100;
+
   private static final long MAX_RESIGN_MILLIS = 3000;
   private static final Duration RESIGN_POLL_INTERVAL = Duration.ofMillis(5);
 
@@ -43,6 +48,7 @@ public final class LeaderPolicy implements ProblemSource {
   private final LeaderChangeLog changeLog = new LeaderChangeLog();
   private long tickCount;
   private long demotedTickCount;
+  private long cutOffTickCount;
   private boolean stopping;
 
   public LeaderPolicy(
@@ -82,6 +88,7 @@ public final class LeaderPolicy implements ProblemSource {
   private boolean acceptsLeadership() {
     return !isResigning()
         && !detector.isDemoted()
+        && !isCutOff()
         && shard.getReplicas().stream()
             .filter(replica -> replica.isVoter() && !replica.isDamaged())
             .allMatch(replica ->
@@ -95,6 +102,11 @@ public final class LeaderPolicy implements ProblemSource {
    */
   private boolean isResigning() {
     return stopping || !context.lease().isValid() || storageMonitor.isHung();
+  }
+
+  /** A leader that alone is cut from the other cluster can neither replicate nor take an export. */
+  private boolean isCutOff() {
+    return cutOffTickCount >= CUT_OFF_TICK_COUNT;
   }
 
   /** Unlike {@link #isResigning}, this moves nothing while the neighbors are behind too. */
@@ -114,6 +126,7 @@ public final class LeaderPolicy implements ProblemSource {
         (serverId, probe) -> context.peers().send(serverId, Lane.CONTROL, probe));
     detector.listSuspectedServerIds().forEach(this::nominateSuccessors);
     demotedTickCount = detector.isDemoted() ? demotedTickCount + 1 : 0;
+    cutOffTickCount = context.peers().isAloneCutFromOtherCluster() ? cutOffTickCount + 1 : 0;
     if (detector.isDemoted() && !isOffline()) {
       String cause = isStorageBehind() ? "STORAGE_BEHIND" : "SLOW";
       listLeaders().stream()
@@ -172,6 +185,8 @@ public final class LeaderPolicy implements ProblemSource {
     for (Replica replica : listLeaders()) {
       if (isResigning()) {
         transferLeadership(replica, true, describeResignation());
+      } else if (isCutOff() && !isOffline()) {
+        transferLeadership(replica, true, "CUT_OFF");
       } else if (!replica.isPlaced()) {
         transferLeadership(replica, false, "PLACEMENT");
       } else if (!switching && !context.clock().isHealthy(context.self().id())) {

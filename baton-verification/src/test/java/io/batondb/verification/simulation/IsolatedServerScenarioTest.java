@@ -5,6 +5,7 @@ import static io.batondb.verification.simulation.cluster.Deployment.WEST;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.batondb.core.common.NodeSettings;
+import io.batondb.protocol.Receipt;
 import io.batondb.protocol.cluster.RoleChange;
 import io.batondb.protocol.runtime.Lane;
 import io.batondb.protocol.runtime.Scheduler;
@@ -106,16 +107,26 @@ class IsolatedServerScenarioTest {
     assertThat(Scenario.awaitFinalReport(simulation).exportComplete()).isTrue();
   }
 
-  @Test
-  @ExpectedFailure("the loss report was final")
-  void lossReportBecomesFinalWhileALeaderIsCutFromTheOtherCluster() {
-    var simulation = new Simulation(1);
+  @SeededTest
+  void lossReportBecomesFinalWhileALeaderIsCutFromTheOtherCluster(long seed) {
+    var simulation = new Simulation(seed);
     SimulatedPair pair = simulation.getPair();
     cutServer(simulation, pair.getServers(WEST).getFirst(), pair.getServers(EAST));
 
     Scenario.completeFailover(simulation);
 
     assertThat(Scenario.awaitFinalReport(simulation).exportComplete()).isTrue();
+  }
+
+  @SeededTest
+  void replicationContinuesWhileALeaderOfTheActiveIsCutFromTheStandby(long seed) {
+    var simulation = new Simulation(seed);
+    SimulatedPair pair = simulation.getPair();
+    cutServer(simulation, pair.getServers(EAST).getFirst(), pair.getServers(WEST));
+    List<Receipt> receipts = Scenario.writeToEveryPartition(simulation);
+    simulation.runFor(Duration.ofSeconds(15));
+
+    assertThat(receipts).noneMatch(Scenario.completeFailover(simulation)::isLost);
   }
 
   private static Simulation createSimulation(int serverCount) {

@@ -310,6 +310,15 @@ public final class PeerNetwork implements PeerChannels, ProblemSource {
     return other != null && isAnyAlive(other);
   }
 
+  /** Returns whether a server of this cluster hears the other cluster, and this one does not. */
+  public boolean isAloneCutFromOtherCluster() {
+    return !hearsOtherCluster()
+        && getPeers(self.cluster())
+            .map(Peer::findRecentHeartbeat)
+            .anyMatch(
+                heartbeat -> heartbeat != null && heartbeat.controllerVote().hearsOtherCluster());
+  }
+
   public boolean isAnyAlive(String cluster) {
     return getPeers(cluster).anyMatch(peer -> peer.findRecentHeartbeat() != null);
   }
