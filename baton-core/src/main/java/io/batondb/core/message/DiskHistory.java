@@ -44,10 +44,13 @@ public record DiskHistory(long diskId, List<DiskRun> runs) {
             && runs.get(index + 1).startSequence() < observation.durableSequence();
       }
     }
+    if (observation.runId() == 0) {
+      // A release without runs may have used the disk at any time before the current run.
+      return getCurrentRun().startSequence() < observation.durableSequence();
+    }
     DiskRun oldest = runs.getFirst();
     boolean precedesHistory =
-        observation.runId() == 0
-            || (runs.size() == MAX_RUN_COUNT && observation.startCount() < oldest.startCount());
+        runs.size() == MAX_RUN_COUNT && observation.startCount() < oldest.startCount();
     // Any other unknown run took place on another copy of the disk.
     return !precedesHistory || oldest.startSequence() < observation.durableSequence();
   }

@@ -415,7 +415,7 @@ class ForkScenarioTest {
         .isEqualTo(Convergence.exportValues(simulation.getPair(), WEST));
   }
 
-  private static Map<String, String> indexValues(List<Write> writes) {
+  static Map<String, String> indexValues(List<Write> writes) {
     return writes.stream().collect(Collectors.toMap(Write::getKey, Write::getValue));
   }
 

@@ -126,12 +126,13 @@ final class RecoverySteps {
 
   /**
    * The seed has stopped, so {@code copy} is final. A later leader of the old group may have
-   * replaced its entries beyond the commit index. They are discarded if the row store has none of
-   * their rows. Otherwise they stay, and the cut is before them.
+   * replaced its entries beyond the commit index. They may also be acknowledged, so they stay, and
+   * the cut is before them. A former Active, which reports no cut, discards them if the row store
+   * has none of their rows.
    */
   private static PartitionRecovery.Seed limitSeed(
       PartitionRecovery recovery, ReplicaCopy copy, CutLimit cutLimit, Survey survey) {
-    boolean ownTail = recovery.owner() || copy.role().cluster().equals(recovery.cluster());
+    boolean ownTail = !recovery.owner() && copy.role().cluster().equals(recovery.cluster());
     long lastIndex = ownTail && copy.truncatable() ? copy.verifiedIndex() : UNLIMITED;
     long remotePosition =
         cutLimit

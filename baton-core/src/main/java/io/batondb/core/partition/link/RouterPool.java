@@ -15,11 +15,15 @@ public final class RouterPool {
   private final Map<List<String>, Router> routers = new HashMap<>();
   private final List<LinkTarget> targets = new ArrayList<>();
 
+  /** Whether {@link #getRouter} has run since the last {@link #closeDroppedTargets}. */
+  private boolean routerRequested;
+
   public RouterPool(ShardContext context) {
     this.context = context;
   }
 
   public Router getRouter(List<String> seeds) {
+    routerRequested = true;
     return routers.computeIfAbsent(
         seeds,
         key -> {
@@ -40,14 +44,15 @@ public final class RouterPool {
   }
 
   /**
-   * Disconnects from the Active after a rejoin, and from the targets of dropped links. Every {@link
-   * PartitionLinks} must have seen the drop.
+   * Disconnects from the Active after a rejoin or an export, and from the targets of dropped links.
+   * Every {@link PartitionLinks} must have seen the drop.
    */
   public void closeDroppedTargets() {
-    if (!routers.isEmpty() && context.getRole() != Role.OFFLINE) {
+    if (!routers.isEmpty() && !routerRequested && context.getRole() != Role.OFFLINE) {
       routers.values().forEach(Router::close);
       routers.clear();
     }
+    routerRequested = false;
     for (LinkTarget target : List.copyOf(targets)) {
       if (context.getView().getLinks().stream().noneMatch(target::servesLink)) {
         targets.remove(target);

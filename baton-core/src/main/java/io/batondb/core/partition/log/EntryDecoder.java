@@ -13,7 +13,7 @@ import java.util.function.Consumer;
  * Decodes committed entries into records and batches. A leader reuses the batches from which it has
  * encoded a record, so that no decompression lies between a commit and its acknowledgement.
  */
-final class EntryDecoder {
+public final class EntryDecoder {
   private final CodecPool codecPool;
 
   /** Has at most the unapplied records of the current leadership, in the order of the log. */
@@ -28,7 +28,7 @@ final class EntryDecoder {
     this.codecPool = codecPool;
   }
 
-  static List<StreamRecord> parseRecords(LogEntry entry) {
+  public static List<StreamRecord> parseRecords(LogEntry entry) {
     return entry.type() == LogEntry.Type.COMMAND && !LocalCommand.isLocal(entry)
         ? StreamRecord.parseAll(entry.payload())
         : List.of();

@@ -7,18 +7,23 @@ import io.batondb.core.message.Suspension;
 import io.batondb.core.partition.ShardContext;
 import io.batondb.core.partition.log.AppliedLog;
 import io.batondb.core.partition.log.LocalCommand;
+import io.batondb.core.partition.loss.ReplacedLogExport;
 import io.batondb.core.partition.snapshot.SnapshotFetcher;
+import io.batondb.producer.Router;
+import io.batondb.protocol.cluster.LossReport;
+import io.batondb.protocol.cluster.ServerInfo;
 import io.batondb.raft.Incarnations;
 import io.batondb.raft.LogPoint;
 import io.batondb.raft.RaftNode;
-import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Carries out the operator's recovery of a partition on one replica. A replica of an earlier
  * incarnation stops at once, and then founds the new group if it is the seed. Any other one keeps
- * its data until that group has had a leader. See journal/last-resorts.md.
+ * its data until that group has had a leader, and its lost rows are exported. See
+ * journal/last-resorts.md.
  */
 final class GroupIncarnation {
   private static final Logger LOGGER = LoggerFactory.getLogger(GroupIncarnation.class);
@@ -28,7 +33,8 @@ final class GroupIncarnation {
   private final AppliedLog log;
   private final GroupMembers members;
   private final SnapshotFetcher snapshotFetcher;
-  private final Consumer<Runnable> requestCheckpoint;
+  private final ReplicaHost host;
+  private @Nullable ReplacedLogExport export;
   private boolean checkpointing;
 
   /** The version of the recoveries that has asked nothing of this replica. */
@@ -40,13 +46,13 @@ final class GroupIncarnation {
       AppliedLog log,
       GroupMembers members,
       SnapshotFetcher snapshotFetcher,
-      Consumer<Runnable> requestCheckpoint) {
+      ReplicaHost host) {
     this.context = context;
     this.raft = raft;
     this.log = log;
     this.members = members;
     this.snapshotFetcher = snapshotFetcher;
-    this.requestCheckpoint = requestCheckpoint;
+    this.host = host;
   }
 
   /** Runs before the replica sends anything under a new role record, and on every tick. */
@@ -73,11 +79,50 @@ final class GroupIncarnation {
     boolean mustBeBlank =
         established || (seed.memberId() == 0 && seed.serverId() == context.self().id());
     if (mustBeBlank && !describeCopy(false, false).isBlank()) {
-      members.retire();
+      if (!established || advanceExport(recovery)) {
+        closeExport();
+        members.retire();
+      }
     } else if (established) {
       raft.enterIncarnation(recovery.incarnation());
     } else if (recovery.stage() == Stage.SEEDING && seed.memberId() == raft.getSelfId()) {
+      closeExport();
       foundGroup(recovery);
+    }
+  }
+
+  /** Returns whether the report of {@code recovery} needs no further row of this replica. */
+  private boolean advanceExport(PartitionRecovery recovery) {
+    if (!recovery.owner() || recovery.epoch() < context.getView().getRoles().retiredLossEpoch()) {
+      return true;
+    }
+    LossReport report = ReplacedLogExport.findReport(context.getView(), recovery);
+    if (report == null) {
+      return false;
+    }
+    // A failover's report lists the other cluster's writes. After --allow-empty, no replay could
+    // have a version above the horizon.
+    if (!report.cluster().equals(context.getCluster())
+        || report.partitions().get(log.getPartition()).cutTimeMillis() == 0) {
+      return true;
+    }
+    Router router =
+        host.getRouterPool()
+            .getRouter(
+                context.getView().getTopology().servers().stream()
+                    .map(ServerInfo::address)
+                    .toList());
+    if (export == null || !export.canContinue(router)) {
+      closeExport();
+      export = new ReplacedLogExport(context, raft, log, router, report);
+    }
+    export.advance();
+    return export.isFinished();
+  }
+
+  private void closeExport() {
+    if (export != null) {
+      export.close();
     }
   }
 
@@ -88,7 +133,7 @@ final class GroupIncarnation {
       // them.
       checkpointing = true;
       log.discardPositions();
-      requestCheckpoint.accept(
+      host.requestCheckpoint(
           () -> raft.restoreSnapshot(applied, raft.getMembership(), () -> checkpointing = false));
       return;
     }

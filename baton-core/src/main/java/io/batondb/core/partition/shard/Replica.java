@@ -96,8 +96,7 @@ public final class Replica implements PendingCheckpoint.Source {
     snapshotSender =
         new SnapshotSender(context, raft, log, host.getSnapshotSlots(), members.getDamaged());
     snapshotFetcher = SnapshotFetcher.forFollower(context, raft, log, host::requestCheckpoint);
-    incarnation =
-        new GroupIncarnation(context, raft, log, members, snapshotFetcher, host::requestCheckpoint);
+    incarnation = new GroupIncarnation(context, raft, log, members, snapshotFetcher, host);
   }
 
   /** Starts an election at once if this is the preferred leader. */

@@ -37,6 +37,14 @@ class DiskWitnessTest {
     }
   }
 
+  @Test
+  void recordOfAReleaseWithoutRunsMayFollowAKnownRun() {
+    var history = new DiskHistory(DISK_ID, List.of(new DiskRun(1, 1, 10), new DiskRun(2, 2, 30)));
+
+    assertThat(history.isBehind(new DiskObservation(DISK_ID, 0, 0, 30))).isFalse();
+    assertThat(history.isBehind(new DiskObservation(DISK_ID, 0, 0, 31))).isTrue();
+  }
+
   static IntStream generateSeeds() {
     return IntStream.range(0, 20);
   }

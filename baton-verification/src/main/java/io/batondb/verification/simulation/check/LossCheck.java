@@ -358,7 +358,7 @@ public final class LossCheck {
     Predicate<StreamRow> isOptional =
         complete ? _ -> false : optionalRowsByEpoch.get(report.epoch());
     if (isOptional == null
-        || !expected.containsAll(exported)
+        || !exported.stream().allMatch(row -> expected.contains(row) || isUnverified(report, row))
         || !lostRows.stream()
             .filter(isOptional.negate())
             .map(LossCheck::describeLostRow)
@@ -426,6 +426,24 @@ public final class LossCheck {
       }
     }
     return rowsByOrigin.getOrDefault(false, List.of());
+  }
+
+  /**
+   * A replaced replica exports its whole log above a recovery's cut, including entries that were
+   * never committed, or that the new group has kept. {@code exported} is from {@link
+   * #describeExportedRow}.
+   */
+  private boolean isUnverified(LossReport report, List<Object> exported) {
+    int partition = (Integer) exported.getFirst();
+    var row = (StoredRow) exported.getLast();
+    return !Boolean.TRUE.equals(report.exportComplete())
+        && pair.hasRecovery(recovery ->
+            recovery.owner()
+                && recovery.cluster().equals(report.cluster())
+                && recovery.partition() == partition
+                && recovery.epoch() < report.epoch())
+        && row.position()
+            > pair.getStoredLossReport(report.epoch()).partitions().get(partition).cutPosition();
   }
 
   private static boolean isReplaced(StreamRow stored, List<StreamRow> candidates) {

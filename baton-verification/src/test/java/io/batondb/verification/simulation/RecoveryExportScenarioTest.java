@@ -1,0 +1,125 @@
+package io.batondb.verification.simulation;
+
+import static io.batondb.verification.simulation.ForkScenarioTest.isLost;
+import static io.batondb.verification.simulation.ForkScenarioTest.writeHop;
+import static io.batondb.verification.simulation.cluster.Deployment.EAST;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.batondb.protocol.cluster.LossReport;
+import io.batondb.protocol.runtime.Lane;
+import io.batondb.protocol.runtime.Scheduler;
+import io.batondb.verification.history.Write;
+import io.batondb.verification.simulation.Scenario.SeededTest;
+import io.batondb.verification.simulation.check.Convergence;
+import io.batondb.verification.simulation.cluster.SimulatedPair;
+import io.batondb.verification.simulation.cluster.SimulatedServer;
+import io.batondb.verification.simulation.runtime.Machine;
+import io.batondb.verification.simulation.runtime.PathFilter;
+import io.batondb.verification.simulation.workload.RowKey;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** What {@code recover} does with acknowledged writes that a disk has, and the Standby lacks. */
+class RecoveryExportScenarioTest {
+  private static final Duration SETTLE_TIME = Duration.ofSeconds(8);
+
+  @SeededTest
+  void replicaThatReturnsAfterARecoveryExportsItsRows(long seed) {
+    requireExport(new Simulation(seed), 0);
+  }
+
+  @SeededTest
+  void rowsThatHaveLeftTheReturningReplicasLogAreExported(long seed) {
+    requireExport(Scenario.createWithLogBudget(seed, 1 << 14), 100);
+  }
+
+  private static void requireExport(Simulation simulation, int laterRoundCount) {
+    List<SimulatedServer> east = simulation.getPair().getServers(EAST);
+    Scenario.writeToEveryPartition(simulation);
+    simulation.runFor(Duration.ofSeconds(1));
+    east.getLast().kill();
+    Scheduler.Cancellable lag = Scenario.blockStream(simulation);
+    List<Write> lost = writeHop(simulation, 1);
+    for (int count = 0; count < laterRoundCount; count++) {
+      writeHop(simulation, 2);
+    }
+    simulation.runFor(SETTLE_TIME);
+    east.subList(0, 2).forEach(SimulatedServer::cutPower);
+    east.getLast().start();
+    recoverAndWrite(simulation, lag);
+    startEast(simulation);
+    assertThat(Convergence.exportValues(simulation.getPair(), EAST))
+        .doesNotContainKey(lost.getFirst().getKey());
+
+    simulation.getPair().getLossReports().forEach(simulation::replayLoss);
+
+    requireRows(simulation, lost);
+  }
+
+  @SeededTest
+  void survivorKeepsAWriteWhoseCommitItHasNotLearned(long seed) {
+    var simulation = new Simulation(seed);
+    requireRows(simulation, recoverRightAfterAcknowledgement(simulation));
+  }
+
+  /** See journal/recovery-discards-copies.md. */
+  @Test
+  @ExpectedFailure("surviving writes")
+  void reportOfARecoveryCoversNoSurvivingWrite() {
+    var simulation = new Simulation(1);
+    List<Write> kept = recoverRightAfterAcknowledgement(simulation);
+    LossReport report = simulation.getPair().getStoredLossReport(2);
+
+    assertThat(kept).noneMatch(write -> isLost(simulation, write));
+    assertThat(kept).as("surviving writes").noneMatch(write -> report.isLost(write.getReceipt()));
+  }
+
+  /** The leader dies before the only other replica with the returned write hears of its commit. */
+  private static List<Write> recoverRightAfterAcknowledgement(Simulation simulation) {
+    SimulatedPair pair = simulation.getPair();
+    List<SimulatedServer> replicas = pair.getReplicas(EAST, 0);
+    simulation.runFor(SETTLE_TIME);
+    replicas.getLast().kill();
+    Scheduler.Cancellable lag = Scenario.blockStream(simulation);
+    RowKey key =
+        new RowKey(RowKey.listKeysByPartition(pair.getPartitionCount()).getFirst().parcel(), 1);
+    Write write = simulation.getWorkloads().addClient(EAST, Scenario.LONG_TIMEOUT).put(key);
+    Machine leader = replicas.getFirst().getMachine();
+    var cuts = new ArrayList<Scheduler.Cancellable>();
+    pair.addRowObserver((_, _, _) -> {
+      if (cuts.isEmpty()) {
+        cuts.add(
+            simulation
+                .getNetwork()
+                .block(PathFilter.around(leader::equals).restrictToLane(Lane.RAFT)));
+      }
+    });
+    simulation.runUntil("the write was acknowledged", () -> write.getReceipt() != null);
+    replicas.getFirst().cutPower();
+    recoverAndWrite(simulation, lag);
+    cuts.forEach(Scheduler.Cancellable::cancel);
+    startEast(simulation);
+    return List.of(write);
+  }
+
+  private static void recoverAndWrite(Simulation simulation, Scheduler.Cancellable lag) {
+    simulation.runFor(SETTLE_TIME);
+    lag.cancel();
+    Scenario.recoverEast(simulation);
+    Scenario.writeToEveryPartition(simulation);
+  }
+
+  private static void startEast(Simulation simulation) {
+    List<SimulatedServer> east = simulation.getPair().getServers(EAST);
+    east.forEach(SimulatedServer::start);
+    simulation.runUntil("east was ready", () -> east.stream().allMatch(SimulatedServer::isReady));
+  }
+
+  private static void requireRows(Simulation simulation, List<Write> writes) {
+    simulation.runFor(Duration.ofSeconds(1));
+    assertThat(Convergence.exportValues(simulation.getPair(), EAST))
+        .containsAllEntriesOf(ForkScenarioTest.indexValues(writes));
+  }
+}
