@@ -3,6 +3,7 @@ package io.batondb.core.message;
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import io.batondb.raft.LogPoint;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What one replica has of its partition, whether or not its group has a leader.
@@ -17,6 +18,7 @@ import java.util.List;
  *     restart, that is unknown until a leader has confirmed the log.
  * @param position the end of its applied stream, whose last record has {@code timeMillis} and whose
  *     last role record is {@code role}
+ * @param logEnd null while the replica reads it from the disk
  */
 public record ReplicaCopy(
     int partition,
@@ -31,10 +33,17 @@ public record ReplicaCopy(
     boolean truncatable,
     long position,
     long timeMillis,
-    RoleEntry role) {
+    RoleEntry role,
+    @Nullable LogEnd logEnd) {
   @JsonIgnore
   public int getServerId() {
     return MemberIds.getServerId(memberId);
+  }
+
+  /** Returns {@code logEnd}, or the end of the applied stream while that is unknown. */
+  @JsonIgnore
+  public LogEnd getKnownEnd() {
+    return logEnd != null ? logEnd : new LogEnd(role.epoch(), position, timeMillis);
   }
 
   /** Returns whether the replica has never had an entry, and is in no group. */

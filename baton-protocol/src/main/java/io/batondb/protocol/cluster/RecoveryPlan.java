@@ -40,7 +40,7 @@ public record RecoveryPlan(
    * @param seedServer the server whose replica founds the new group
    * @param source the server or cluster with the longest copy, or null if there is no copy
    * @param safePosition no write up to this position is lost
-   * @param safeTimeMillis the time of the source's last applied record, or 0 if it has none
+   * @param safeTimeMillis the time of the source's last record, or 0 if it has none
    * @param inProgress whether an earlier request has started this step
    */
   public record Step(

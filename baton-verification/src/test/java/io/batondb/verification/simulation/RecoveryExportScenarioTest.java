@@ -106,9 +106,18 @@ class RecoveryExportScenarioTest {
 
   private static void recoverAndWrite(Simulation simulation, Scheduler.Cancellable lag) {
     simulation.runFor(SETTLE_TIME);
+    // The network would still deliver what the lost servers have sent.
+    List<Machine> stopped =
+        simulation.getPair().getServers(EAST).stream()
+            .filter(server -> server.findNode() == null)
+            .map(SimulatedServer::getMachine)
+            .toList();
+    Scheduler.Cancellable cut = simulation.getNetwork().block(PathFilter.around(stopped::contains));
     lag.cancel();
     Scenario.recoverEast(simulation);
     Scenario.writeToEveryPartition(simulation);
+    simulation.runFor(Duration.ofSeconds(1));
+    cut.cancel();
   }
 
   private static void startEast(Simulation simulation) {

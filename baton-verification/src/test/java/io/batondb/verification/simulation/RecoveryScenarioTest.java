@@ -345,7 +345,7 @@ class RecoveryScenarioTest {
     return simulation;
   }
 
-  private static void eraseDisks(Simulation simulation, String cluster, int serverCount) {
+  static void eraseDisks(Simulation simulation, String cluster, int serverCount) {
     simulation
         .getPair()
         .getServers(cluster)
@@ -354,17 +354,17 @@ class RecoveryScenarioTest {
     simulation.runFor(SETTLE_TIME);
   }
 
-  private static void restartOnEmptyDisk(SimulatedServer server) {
+  static void restartOnEmptyDisk(SimulatedServer server) {
     server.cutPower();
     server.getDisk().restoreImage(new DiskImage());
     server.start();
   }
 
-  private static RecoveryPlan requestRecovery(Simulation simulation, String cluster) {
+  static RecoveryPlan requestRecovery(Simulation simulation, String cluster) {
     return simulation.awaitResult(simulation.getOperator().recoverPartitions(cluster, null, false));
   }
 
-  private static void recoverCluster(Simulation simulation, String cluster) {
+  static void recoverCluster(Simulation simulation, String cluster) {
     RecoveryPlan plan = requestRecovery(simulation, cluster);
     assertThat(plan.started()).as("%s", plan).isTrue();
     simulation.runFor(Duration.ofSeconds(8));
@@ -382,7 +382,7 @@ class RecoveryScenarioTest {
         "the loss was reported", () -> !fixture.source.pair().getLossReports().isEmpty());
   }
 
-  private static boolean isLost(Simulation simulation, Receipt receipt) {
+  static boolean isLost(Simulation simulation, Receipt receipt) {
     return simulation.getPair().getRoles().lossEpochs().stream()
         .anyMatch(epoch -> simulation.getPair().getStoredLossReport(epoch).isLost(receipt));
   }

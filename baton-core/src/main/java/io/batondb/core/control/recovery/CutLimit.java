@@ -1,6 +1,7 @@
 package io.batondb.core.control.recovery;
 
 import io.batondb.core.control.metadata.MetadataCache;
+import io.batondb.core.message.LogEnd;
 import io.batondb.core.message.Recoveries;
 import io.batondb.core.message.ReplicaCopy;
 import io.batondb.protocol.cluster.LossReport;
@@ -43,13 +44,24 @@ record CutLimit(RoleRecord roles, Recoveries recoveries, List<LossReport> report
    * the old Active's copy has no known cut yet.
    */
   long getSafePosition(String cluster, ReplicaCopy copy) {
+    return limitPosition(cluster, copy.partition(), copy.role().epoch(), copy.position());
+  }
+
+  /**
+   * Returns the position up to which the log of {@code copy} may have acknowledged writes that no
+   * report has declared lost.
+   */
+  long getLogPosition(String cluster, ReplicaCopy copy) {
+    LogEnd end = copy.getKnownEnd();
+    return limitPosition(cluster, copy.partition(), end.epoch(), end.position());
+  }
+
+  private long limitPosition(String cluster, int partition, long epoch, long position) {
     boolean awaitsCut =
         roles.hasTransition(Transition.Kind.FAILOVER)
             && !roles.getOwner().equals(cluster)
-            && roles.isAbandoned(cluster, copy.role().epoch());
-    return awaitsCut
-        ? 0
-        : Math.min(copy.position(), getCutAfter(copy.partition(), copy.role().epoch()));
+            && roles.isAbandoned(cluster, epoch);
+    return awaitsCut ? 0 : Math.min(position, getCutAfter(partition, epoch));
   }
 
   /**

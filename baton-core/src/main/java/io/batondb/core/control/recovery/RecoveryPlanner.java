@@ -167,7 +167,16 @@ final class RecoveryPlanner {
   private boolean isWorthKeeping(ReplicaCopy survivor, ReplicaCopy remote) {
     return survivor.role().epoch() >= remote.role().epoch()
         || cutLimit.getSafePosition(cluster, survivor) > getRemoteSafePosition(remote)
+        || isLater(survivor, remote)
         || (!owner && hasUnexportedTail(survivor));
+  }
+
+  /**
+   * Returns whether the log of {@code survivor} continues the stream of the leader {@code remote}.
+   */
+  private boolean isLater(ReplicaCopy survivor, ReplicaCopy remote) {
+    return survivor.getKnownEnd().epoch() >= remote.role().epoch()
+        && cutLimit.getLogPosition(cluster, survivor) > getRemoteSafePosition(remote);
   }
 
   private boolean hasUnexportedTail(ReplicaCopy survivor) {
@@ -196,16 +205,12 @@ final class RecoveryPlanner {
       }
       return;
     }
-    long safePosition = survivor == null ? 0 : cutLimit.getSafePosition(cluster, survivor);
-    if (owner
-        && !hasRemoteLeader
-        && otherCluster != null
-        && survey
-            .findSurvivor(otherCluster, partition)
-            .filter(remote ->
-                !cutLimit.hasLostTail(otherCluster, remote)
-                    && getRemoteSafePosition(remote) > safePosition)
-            .isPresent()) {
+    if (survey.hasUnreadLog(cluster, partition)
+        || (otherCluster != null && survey.hasUnreadLog(otherCluster, partition))) {
+      blockers.add(
+          partition,
+          "a replica is still reading its log; repeat the command, or choose a copy with --from");
+    } else if (owner && !hasRemoteLeader && hasLongerRemoteCopy(partition, survivor)) {
       blockers.add(
           partition,
           "cluster=%s has a longer copy, but no leader; run 'baton recover --cluster %s' first"
@@ -228,11 +233,36 @@ final class RecoveryPlanner {
     }
   }
 
+  private boolean hasLongerRemoteCopy(int partition, @Nullable ReplicaCopy survivor) {
+    String other = otherCluster;
+    return other != null
+        && survey
+            .findSurvivor(other, partition)
+            .filter(remote -> !cutLimit.hasLostTail(other, remote))
+            .filter(remote ->
+                survivor == null
+                    ? cutLimit.getLogPosition(other, remote) > 0
+                    : remote.getKnownEnd().epoch() > survivor.getKnownEnd().epoch()
+                        || cutLimit.getLogPosition(other, remote)
+                            > cutLimit.getLogPosition(cluster, survivor))
+            .isPresent();
+  }
+
+  /**
+   * The records that the seed of {@code previous} could not confirm stay unverified until a report
+   * covers them, or a switchover to this cluster has compared both streams.
+   */
+  private boolean mayHaveUnverifiedRecords(PartitionRecovery previous) {
+    boolean switchedOver =
+        owner && !previous.owner() && !roles.hasTransition(Transition.Kind.FAILOVER);
+    return !switchedOver
+        && cutLimit.getCutAfter(previous.partition(), previous.epoch()) == UNLIMITED;
+  }
+
   private PartitionRecovery.Seed createSeed(
       int partition, @Nullable ReplicaCopy survivor, @Nullable PartitionRecovery previous) {
-    // The survivor may have the unverified records of an earlier seed.
     long verifiedPosition =
-        previous != null && cutLimit.getCutAfter(partition, previous.epoch()) == UNLIMITED
+        previous != null && mayHaveUnverifiedRecords(previous)
             ? previous.seed().verifiedPosition()
             : UNLIMITED;
     ReplicaCopy remote = findRemoteLeader(partition);
@@ -253,8 +283,13 @@ final class RecoveryPlanner {
             selectEmptyServer(partition), 0, UNLIMITED, verifiedPosition, remotePosition);
   }
 
-  /** Prefers a placed server. The others are taken in turns, so that none gets every partition. */
+  /**
+   * Prefers a placed server. The others are taken in turns, so that none gets every partition. The
+   * server deletes its replica at once, so the one with the latest copy is the last choice.
+   */
   private int selectEmptyServer(int partition) {
+    int survivorId =
+        survey.findSurvivor(cluster, partition).map(ReplicaCopy::getServerId).orElse(0);
     List<Integer> serverIds =
         topology.getServers(cluster).stream()
             .map(ServerInfo::id)
@@ -263,35 +298,27 @@ final class RecoveryPlanner {
     return Stream.concat(
             topology.getReplicas(cluster, partition).stream().filter(survey::hasResponded),
             Stream.of(serverIds.get(partition % serverIds.size())))
-        .findFirst()
+        .min(Comparator.comparing(serverId -> serverId == survivorId))
         .orElseThrow();
   }
 
   private void addStep(
       int partition, int seedServerId, @Nullable ReplicaCopy survivor, boolean inProgress) {
     String seedServer = getServerName(seedServerId);
-    var step =
-        survivor == null || survivor.isBlank()
-            ? new RecoveryPlan.Step(partition, seedServer, null, 0, 0, inProgress)
-            : new RecoveryPlan.Step(
-                partition,
-                seedServer,
-                seedServer,
-                cutLimit.getSafePosition(cluster, survivor),
-                survivor.timeMillis(),
-                inProgress);
     ReplicaCopy remote = findRemoteLeader(partition);
+    long safePosition = remote == null ? 0 : getRemoteSafePosition(remote);
+    String source = remote == null ? null : otherCluster;
+    long timeMillis = remote == null ? 0 : remote.timeMillis();
+    if (survivor != null && !survivor.isBlank()) {
+      long ownSafePosition = cutLimit.getSafePosition(cluster, survivor);
+      if (remote == null || ownSafePosition >= safePosition || isLater(survivor, remote)) {
+        source = seedServer;
+        timeMillis = survivor.getKnownEnd().timeMillis();
+      }
+      safePosition = Math.max(safePosition, ownSafePosition);
+    }
     steps.add(
-        remote != null
-                && (step.source() == null || getRemoteSafePosition(remote) > step.safePosition())
-            ? new RecoveryPlan.Step(
-                partition,
-                seedServer,
-                otherCluster,
-                getRemoteSafePosition(remote),
-                remote.timeMillis(),
-                inProgress)
-            : step);
+        new RecoveryPlan.Step(partition, seedServer, source, safePosition, timeMillis, inProgress));
   }
 
   private String getServerName(int serverId) {

@@ -38,6 +38,11 @@ public final class RecoveryService {
   /** A running server updates its record in the role store once a second. */
   private static final Duration ACTIVITY_INTERVAL = Duration.ofMillis(1500);
 
+  /** A survey makes each replica read the end of its log, which a later survey reports. */
+  private static final int MAX_SURVEY_COUNT = 10;
+
+  private static final Duration SURVEY_INTERVAL = Duration.ofMillis(100);
+
   private final ControlContext context;
   private final TransitionRequests transitions;
   private final PeerPoll<PeerMessage.CopyList, Survey> surveys;
@@ -210,6 +215,11 @@ public final class RecoveryService {
 
   /** Calls {@code onSurvey} unless the role record or the topology changes during the survey. */
   private void collectSurvey(Responder responder, BiConsumer<CutLimit, Survey> onSurvey) {
+    collectSurvey(responder, 1, onSurvey);
+  }
+
+  private void collectSurvey(
+      Responder responder, int surveyCount, BiConsumer<CutLimit, Survey> onSurvey) {
     RoleRecord roles = context.metadata().getRoles();
     long topologyVersion = context.metadata().getTopology().version();
     surveys.collectResult(survey -> {
@@ -218,6 +228,10 @@ public final class RecoveryService {
           || !cutLimit.roles().equals(roles)
           || context.metadata().getTopology().version() != topologyVersion) {
         failAsOutdated(responder);
+      } else if (survey.hasUnreadLog() && surveyCount < MAX_SURVEY_COUNT) {
+        context
+            .scheduler()
+            .schedule(SURVEY_INTERVAL, () -> collectSurvey(responder, surveyCount + 1, onSurvey));
       } else {
         onSurvey.accept(cutLimit, survey);
       }

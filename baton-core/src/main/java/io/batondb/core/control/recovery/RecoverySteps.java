@@ -115,6 +115,7 @@ final class RecoverySteps {
     if (recovery.stage() == Stage.FENCING) {
       return survey
           .findSeed(recovery)
+          .filter(seed -> seed.logEnd() != null)
           .map(seed ->
               recovery.withProgress(Stage.SEEDING, limitSeed(recovery, seed, cutLimit, survey)));
     }
@@ -127,18 +128,21 @@ final class RecoverySteps {
   /**
    * The seed has stopped, so {@code copy} is final. A later leader of the old group may have
    * replaced its entries beyond the commit index. They may also be acknowledged, so they stay, and
-   * the cut is before them. A former Active, which reports no cut, discards them if the row store
-   * has none of their rows.
+   * the cut is before them. If the row store has none of their rows, they are discarded where the
+   * other cluster has committed their positions, and by a former Active, which reports no cut.
    */
   private static PartitionRecovery.Seed limitSeed(
       PartitionRecovery recovery, ReplicaCopy copy, CutLimit cutLimit, Survey survey) {
-    boolean ownTail = !recovery.owner() && copy.role().cluster().equals(recovery.cluster());
-    long lastIndex = ownTail && copy.truncatable() ? copy.verifiedIndex() : UNLIMITED;
     long remotePosition =
         cutLimit
             .findRemoteSource(survey, recovery.cluster(), copy.partition())
             .map(ReplicaCopy::position)
             .orElse(recovery.seed().remotePosition());
+    boolean discardsTail =
+        recovery.owner()
+            ? remotePosition >= copy.getKnownEnd().position()
+            : copy.role().cluster().equals(recovery.cluster());
+    long lastIndex = discardsTail && copy.truncatable() ? copy.verifiedIndex() : UNLIMITED;
     long safePosition = cutLimit.getSafePosition(recovery.cluster(), copy);
     long verifiedPosition = recovery.seed().verifiedPosition();
     if (safePosition < copy.position()

@@ -110,6 +110,17 @@ final class Survey {
                 && canElect(group.cluster(), group.partition()));
   }
 
+  /** Returns whether a replica of a group without a leader is still reading the end of its log. */
+  boolean hasUnreadLog() {
+    return copiesByGroup.keySet().stream()
+        .anyMatch(group -> hasUnreadLog(group.cluster(), group.partition()));
+  }
+
+  boolean hasUnreadLog(String cluster, int partition) {
+    return findLeader(cluster, partition).isEmpty()
+        && findSurvivor(cluster, partition).filter(copy -> copy.logEnd() == null).isPresent();
+  }
+
   List<ReplicaCopy> getCopies(String cluster, int partition) {
     return copiesByGroup.getOrDefault(new Group(cluster, partition), List.of());
   }

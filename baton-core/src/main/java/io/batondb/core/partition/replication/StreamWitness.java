@@ -145,7 +145,10 @@ public final class StreamWitness {
     return owner && !reported ? State.AWAITING_REPORT : null;
   }
 
-  /** A silent Standby is awaited without a timeout only for records that it is known to have. */
+  /**
+   * A silent cluster is awaited without a timeout only for records that it is known to have, and
+   * unless a failover gives it up.
+   */
   private boolean isBehindOtherCluster(Suspension suspension, boolean reported) {
     if (otherCluster == null) {
       return false;
@@ -158,7 +161,8 @@ public final class StreamWitness {
     }
     return !reported
         && (context.getElapsedMillis(startNanos) < STANDBY_TIMEOUT_MILLIS
-            || (hasStandby() && position < suspension.remotePosition()));
+            || (position < suspension.remotePosition()
+                && !context.getView().getRoles().hasTransition(Transition.Kind.FAILOVER)));
   }
 
   /**

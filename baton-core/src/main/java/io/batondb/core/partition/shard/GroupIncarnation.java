@@ -7,6 +7,7 @@ import io.batondb.core.message.Suspension;
 import io.batondb.core.partition.ShardContext;
 import io.batondb.core.partition.log.AppliedLog;
 import io.batondb.core.partition.log.LocalCommand;
+import io.batondb.core.partition.log.LogEndScan;
 import io.batondb.core.partition.loss.ReplacedLogExport;
 import io.batondb.core.partition.snapshot.SnapshotFetcher;
 import io.batondb.producer.Router;
@@ -34,6 +35,7 @@ final class GroupIncarnation {
   private final GroupMembers members;
   private final SnapshotFetcher snapshotFetcher;
   private final ReplicaHost host;
+  private final LogEndScan logEndScan;
   private @Nullable ReplacedLogExport export;
   private boolean checkpointing;
 
@@ -53,6 +55,7 @@ final class GroupIncarnation {
     this.members = members;
     this.snapshotFetcher = snapshotFetcher;
     this.host = host;
+    logEndScan = new LogEndScan(raft, log);
   }
 
   /** Runs before the replica sends anything under a new role record, and on every tick. */
@@ -178,6 +181,7 @@ final class GroupIncarnation {
         verifiedIndex >= log.getRecoveredIndex(),
         log.getHead().position(),
         log.getHead().timeMillis(),
-        log.getHead().role());
+        log.getHead().role(),
+        logEndScan.findEnd());
   }
 }
