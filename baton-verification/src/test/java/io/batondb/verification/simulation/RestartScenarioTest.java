@@ -181,7 +181,7 @@ class RestartScenarioTest {
     return east;
   }
 
-  private static void finishWithoutLoss(Simulation simulation) {
+  static void finishWithoutLoss(Simulation simulation) {
     simulation.getPair().getServers(EAST).forEach(SimulatedServer::start);
     Scenario.readEveryKey(simulation);
     simulation.finishAndVerify();

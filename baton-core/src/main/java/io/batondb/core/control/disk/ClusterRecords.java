@@ -61,9 +61,13 @@ final class ClusterRecords {
             .filter(observation -> observation.diskId() == disk.diskId())
             .max(Comparator.comparingLong(DiskObservation::startCount))
             .orElse(null);
-    boolean stoppedCleanly = lastRun != null && StopMarker.isWritten(log, lastRun.runId());
+    // A restored role store has forgotten any run after that of an old copy.
+    ServerRecord ownRecord = recordsByServerId.get(disk.serverId());
+    boolean knowsLastRun = ownRecord == null || !ownRecord.isRestored();
+    boolean stoppedCleanly =
+        knowsLastRun && lastRun != null && StopMarker.isWritten(log, lastRun.runId());
     return new RestartEvidence(
-        lastRun == null || stoppedCleanly,
+        (knowsLastRun && lastRun == null) || stoppedCleanly,
         log.hasRecoveredState(ServerLog.UNCONFIRMED_STREAMS_GROUP_ID)
             || (standbyIsOnlyWitness
                 && !stoppedCleanly

@@ -277,6 +277,10 @@ public final class DiskCheck {
     if (isFirstDisk || observations.stream().anyMatch(other -> other.diskId() == disk.diskId())) {
       return null;
     }
+    if (record != null && record.isRestored() && !disk.members().isEmpty()) {
+      // As after a crash, the members vote only once their groups have confirmed their logs.
+      return null;
+    }
     return Objects.requireNonNullElse(
         disk.distrustReason(),
         disk.members().isEmpty()

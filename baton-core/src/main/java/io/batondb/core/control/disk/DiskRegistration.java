@@ -106,7 +106,7 @@ public final class DiskRegistration implements IdentityStore {
     timeSource = getTimeMillis;
   }
 
-  /** Returns the first record of a restored role store that is to trust this disk. */
+  /** Returns the record from which a restored role store learns of this server's disks. */
   public CachedDocument createFirstRecord() {
     return new CachedDocument(
         path, 1, ServerRecord.create(identity, earlierDisks, List.of(), environment, 0, 0));
@@ -185,7 +185,7 @@ public final class DiskRegistration implements IdentityStore {
       DiskRun run = identity.runs().getLast();
       // The record that a restore of the role store creates has no disk, and a store that has lost
       // transactions may have the record of an earlier run.
-      if (record.diskId() != 0
+      if (!record.isRestored()
           && record.runId() != run.id()
           && record.startCount() >= run.startCount()) {
         throw DuplicateServerException.forSupersededRun(run, record.startCount());

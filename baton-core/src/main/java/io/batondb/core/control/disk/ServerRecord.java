@@ -1,5 +1,6 @@
 package io.batondb.core.control.disk;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import io.batondb.core.common.DiskIdentity;
 import io.batondb.core.common.VoterExclusion;
 import io.batondb.core.control.metadata.Documents;
@@ -60,6 +61,21 @@ public record ServerRecord(
         run.startCount(),
         earlierDisks,
         exclusions);
+  }
+
+  /**
+   * Returns the record of a restored role store. It names no current disk, since the lost store may
+   * have known runs after those of {@code observations}.
+   */
+  public static ServerRecord createRestored(long generation, List<DiskObservation> observations) {
+    return new ServerRecord(
+        0, generation, 0, 0, 0, 0, 0, DiskObservation.merge(observations), List.of());
+  }
+
+  /** Returns whether this is a result of {@link #createRestored}. */
+  @JsonIgnore
+  public boolean isRestored() {
+    return diskId == 0;
   }
 
   /** Returns what the record says about every disk, the current one last. */

@@ -4,8 +4,10 @@ import io.batondb.core.control.disk.ServerRecord;
 import io.batondb.core.control.metadata.CachedDocument;
 import io.batondb.core.control.metadata.Documents;
 import io.batondb.core.control.port.RoleStore;
+import io.batondb.core.message.DiskObservation;
 import io.batondb.protocol.Json;
 import io.batondb.protocol.cluster.RoleRecord;
+import io.batondb.protocol.cluster.ServerInfo;
 import io.batondb.protocol.cluster.Topology;
 import io.batondb.protocol.cluster.Transition;
 import java.util.ArrayDeque;
@@ -52,17 +54,7 @@ public final class RoleStoreRestore {
             ? new RoleStore.Document(document.path(), document.version() + 1, document.data())
             : document);
     // A server without a record would take an empty disk for its first, and vote with it.
-    topology
-        .servers()
-        .forEach(server -> {
-          var record =
-              new ServerRecord(
-                  0, topology.getGeneration(server.cluster()), 0, 0, 0, 0, 0, List.of(), List.of());
-          String path = Documents.getServerPath(server.id());
-          if (documents.stream().noneMatch(document -> document.path().equals(path))) {
-            documents.add(new CachedDocument(path, 1, record).encode());
-          }
-        });
+    topology.servers().forEach(server -> replaceRecord(documents, server, topology));
     Transition transition = copy.decodeRoles().transition();
     if (transition != null) {
       documents.add(
@@ -70,6 +62,24 @@ public final class RoleStoreRestore {
     }
     documents.sort(Comparator.comparing(document -> document.path().equals(Documents.ROLES)));
     new RoleStoreRestore(store, documents, onFinished).startBatch();
+  }
+
+  /**
+   * A record from a server's own file may be that of an old copy, which must not confirm itself.
+   */
+  private static void replaceRecord(
+      List<RoleStore.Document> documents, ServerInfo server, Topology topology) {
+    String path = Documents.getServerPath(server.id());
+    List<DiskObservation> observations =
+        documents.stream()
+            .filter(document -> document.path().equals(path))
+            .map(document -> Json.decode(document.data(), ServerRecord.class))
+            .flatMap(record -> record.listObservations().stream())
+            .toList();
+    var record =
+        ServerRecord.createRestored(topology.getGeneration(server.cluster()), observations);
+    documents.removeIf(document -> document.path().equals(path));
+    documents.add(new CachedDocument(path, 1, record).encode());
   }
 
   /**
