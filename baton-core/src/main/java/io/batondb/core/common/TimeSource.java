@@ -1,6 +1,7 @@
 package io.batondb.core.common;
 
 import io.batondb.protocol.BatonException;
+import io.batondb.protocol.ErrorCode;
 import java.util.concurrent.TimeUnit;
 
 /** The time of day on which the servers have agreed. The core uses no other one. */
@@ -17,9 +18,11 @@ public interface TimeSource {
   /** Refuses a producer's {@code version} that lies in the future. */
   default void validateVersion(long version) {
     if (version != 0 && version > requireTimeMicros() + MAX_CLOCK_SKEW_MICROS) {
-      throw BatonException.invalid(
-          "version=%d is more than 10 minutes ahead of the server's clock=%d",
-          version, getTimeMicros());
+      // Without a confirmed time, the error may be this server's.
+      throw new BatonException(
+          isConfirmed() ? ErrorCode.INVALID_REQUEST : ErrorCode.UNAVAILABLE,
+          "version=%d is more than 10 minutes ahead of the server's clock=%d"
+              .formatted(version, getTimeMicros()));
     }
   }
 

@@ -184,7 +184,7 @@ final class RunningNode {
             onProblems ->
                 statusCollector.collectStatus(status -> onProblems.accept(status.problems())),
             LoggerFactory.getLogger(ProblemLog.class)::warn);
-    automaticFailover = new AutomaticFailover(context, statusCollector, transitions);
+    automaticFailover = new AutomaticFailover(context, controller, statusCollector, transitions);
     problemSources.add(
         problems -> shard.getReplicas().forEach(replica -> replica.collectProblems(problems)));
   }

@@ -108,6 +108,8 @@ public record PairStatus(
    *     unknown or if this cluster is not the owner
    * @param error why replication has stopped
    * @param timeMillis the time of the last record
+   * @param timeAhead whether {@code timeMillis} is or was ahead of the agreed time, so that the
+   *     record may be older
    * @param remotePosition the position that the other cluster last reported
    * @param awaitsSnapshot whether the other cluster needs a snapshot from this one
    * @param cut on the new Active during a failover, where the stream was cut
@@ -128,6 +130,7 @@ public record PairStatus(
       @Nullable Long lagBytes,
       @Nullable String error,
       long timeMillis,
+      boolean timeAhead,
       @Nullable Long remotePosition,
       boolean awaitsSnapshot,
       LossReport.@Nullable Range cut,

@@ -46,18 +46,7 @@ class AutomaticFailoverScenarioTest {
     pair.getServers(EAST).forEach(SimulatedServer::kill);
     simulation.runFor(Duration.ofSeconds(1));
     for (SimulatedServer server : pair.getServers(EAST)) {
-      String path = Documents.getServerPath(server.getInfo().id());
-      long version = pair.getRoleStore().getDocument(path).version();
-      pair.getRoleStore()
-          .addObserver(document -> {
-            if (document.path().equals(path)) {
-              server.kill();
-            }
-          });
-      server.start();
-      simulation.runUntil(
-          "the server had registered",
-          () -> pair.getRoleStore().getDocument(path).version() > version);
+      killAfterRegistration(simulation, server);
     }
 
     cut.cancel();
@@ -129,6 +118,60 @@ class AutomaticFailoverScenarioTest {
             .startSwitchover(false, Duration.ofSeconds(1), Duration.ofMillis(500)));
 
     simulation.runUntil("west was promoted", () -> WEST.equals(pair.getRoles().getActive()));
+  }
+
+  @SeededTest
+  void streamTimeThatWasAheadProvesNoBound(long seed) {
+    Simulation simulation = createSimulation(seed);
+    SimulatedPair pair = simulation.getPair();
+    for (Duration offset : List.of(Duration.ofSeconds(40), Duration.ZERO)) {
+      pair.getServers().forEach(server -> server.getMachine().setClockOffset(offset));
+      pair.getRoleStore().getMachine().setClockOffset(offset);
+      simulation.runFor(Duration.ofSeconds(5));
+    }
+    simulation.getNetwork().block(simulation.getDeployment().selectReplicationLink());
+    simulation.runFor(Duration.ofSeconds(25));
+    Scenario.writeToEveryPartition(simulation);
+
+    pair.getServers(EAST).forEach(SimulatedServer::kill);
+    simulation.runFor(OBSERVATION_TIME);
+
+    assertThat(pair.getRoles().getActive()).isEqualTo(EAST);
+  }
+
+  @SeededTest
+  void oldRecordOfAServerThatDiedWhileStartingPreventsNoFailover(long seed) {
+    Simulation simulation = createSimulation(seed);
+    SimulatedPair pair = simulation.getPair();
+    simulation.awaitResult(
+        simulation.getOperator().setFailoverPolicy(new FailoverPolicy(true, 15_000, 15_000)));
+    SimulatedServer starting = pair.getServers(EAST).getLast();
+    starting.kill();
+    simulation.runFor(Duration.ofSeconds(1));
+    killAfterRegistration(simulation, starting);
+    simulation.runFor(Duration.ofSeconds(10));
+
+    pair.getServers(EAST).forEach(SimulatedServer::kill);
+    simulation.runFor(OBSERVATION_TIME);
+
+    assertThat(pair.getRoles().getActive()).isEqualTo(WEST);
+  }
+
+  /** Starts {@code server}, and leaves a record without a time. */
+  private static void killAfterRegistration(Simulation simulation, SimulatedServer server) {
+    SimulatedPair pair = simulation.getPair();
+    String path = Documents.getServerPath(server.getInfo().id());
+    long version = pair.getRoleStore().getDocument(path).version();
+    pair.getRoleStore()
+        .addObserver(document -> {
+          if (document.path().equals(path)) {
+            server.kill();
+          }
+        });
+    server.start();
+    simulation.runUntil(
+        "the server had registered",
+        () -> pair.getRoleStore().getDocument(path).version() > version);
   }
 
   private static Simulation createSimulation(long seed) {

@@ -9,6 +9,7 @@ import io.batondb.client.ClientCore;
 import io.batondb.client.KeyRange;
 import io.batondb.client.ReadOptions;
 import io.batondb.core.control.clock.AgreedClock;
+import io.batondb.protocol.BatonException;
 import io.batondb.protocol.cluster.Problem;
 import io.batondb.protocol.runtime.Scheduler;
 import io.batondb.verification.simulation.Scenario.SeededTest;
@@ -191,6 +192,23 @@ final class ClockScenarioTest extends ClockFixture {
     assertThatThrownBy(() -> awaitResult(reader.query(TABLE, KeyRange.of("p0"), ReadOptions.STALE)))
         .hasMessageContaining("staleness");
     assertThat(countVisibleRows()).isEqualTo(PARCEL_COUNT);
+  }
+
+  @SeededTest
+  void staleReadIsRefusedAfterTheTimeHasPassedAStreamThatWasAhead(long seed) {
+    startWithRows(seed);
+    Duration step = Duration.ofSeconds(-30);
+    stepAllClocks(step);
+    simulation.runUntil(
+        "every server had stepped", () -> haveTime(simulation.getPair().getServers(), step));
+    simulation.runFor(Duration.ofSeconds(1));
+    getServers(EAST).forEach(SimulatedServer::kill);
+    simulation.runFor(step.negated());
+
+    var reader = new ClientCore(router, Duration.ofSeconds(2));
+
+    assertThatThrownBy(() -> awaitResult(reader.query(TABLE, KeyRange.of("p0"), ReadOptions.STALE)))
+        .hasRootCauseInstanceOf(BatonException.class);
   }
 
   @ParameterizedTest

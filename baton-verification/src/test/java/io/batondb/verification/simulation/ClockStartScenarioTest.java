@@ -3,7 +3,9 @@ package io.batondb.verification.simulation;
 import static io.batondb.verification.simulation.cluster.Deployment.EAST;
 import static io.batondb.verification.simulation.cluster.Deployment.WEST;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.batondb.protocol.ErrorCode;
 import io.batondb.protocol.cluster.Problem;
 import io.batondb.protocol.runtime.Scheduler;
 import io.batondb.verification.simulation.Scenario.SeededTest;
@@ -85,6 +87,23 @@ final class ClockStartScenarioTest extends ClockFixture {
 
     assertRowsSurvive();
     assertThat(listSubjects(Problem.Kind.SITE_CLOCK_OFFSET)).containsExactly(EAST);
+  }
+
+  @SeededTest
+  void versionAheadOfAnUnconfirmedTimeIsRefusedOnlyForNow(long seed) {
+    startWithRows(seed);
+    SimulatedServer server = getServers(EAST).getFirst();
+    long version = getClock(server).getTimeMicros();
+    assertThatThrownBy(() -> getClock(server).validateVersion(2 * version))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.INVALID_REQUEST);
+    getServers(WEST).forEach(SimulatedServer::kill);
+    Scenario.stopGracefully(simulation, getServers(EAST));
+    stepAllClocks(LARGE_STEP.negated());
+    restartServers(getServers(EAST));
+
+    assertThatThrownBy(() -> getClock(server).validateVersion(2 * version))
+        .hasFieldOrPropertyWithValue("code", ErrorCode.UNAVAILABLE)
+        .hasMessageContaining("10 minutes ahead");
   }
 
   @SeededTest

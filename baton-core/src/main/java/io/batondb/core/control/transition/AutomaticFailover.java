@@ -46,11 +46,14 @@ public final class AutomaticFailover {
   private boolean deciding;
 
   public AutomaticFailover(
-      ControlContext context, StatusCollector statusCollector, TransitionRequests requests) {
+      ControlContext context,
+      Controller controller,
+      StatusCollector statusCollector,
+      TransitionRequests requests) {
     this.context = context;
     this.statusCollector = statusCollector;
     this.requests = requests;
-    activity = new ServerActivity(context);
+    activity = controller.getOwnerActivity();
     lossBound = new LossBound(context, activity);
   }
 

@@ -29,7 +29,7 @@ final class AutomaticTakeover {
   AutomaticTakeover(ControlContext context, Controller controller) {
     this.context = context;
     this.controller = controller;
-    activity = new ServerActivity(context);
+    activity = controller.getOwnerActivity();
     lossBound = new LossBound(context, activity);
   }
 

@@ -1,6 +1,7 @@
 package io.batondb.core.control.transition;
 
 import io.batondb.core.control.ControlContext;
+import io.batondb.core.control.ServerActivity;
 import io.batondb.core.control.metadata.Documents;
 import io.batondb.core.control.port.RoleStore;
 import io.batondb.core.message.PeerMessage;
@@ -38,6 +39,7 @@ public final class Controller {
   private final DrainTracker drainTracker;
   private final PauseTimer pauseTimer;
   private final MarkerProbe markerProbe;
+  private final ServerActivity ownerActivity;
   private @Nullable Progress progress;
   private boolean committing;
   private boolean collecting;
@@ -73,6 +75,15 @@ public final class Controller {
     this.drainTracker = drainTracker;
     pauseTimer = new PauseTimer(context);
     markerProbe = new MarkerProbe(context, sendMarkers);
+    ownerActivity = new ServerActivity(context);
+  }
+
+  /**
+   * Returns the activity of the Active's servers. The start of an automatic failover and its
+   * promotion share it, because a record without a time is dated by its first read.
+   */
+  ServerActivity getOwnerActivity() {
+    return ownerActivity;
   }
 
   MarkerProbe getMarkerProbe() {

@@ -35,6 +35,7 @@ final class LossBound {
     if (grantAgeMillis.isEmpty()
         || !activity.isKnown()
         || !context.clock().isSynchronized()
+        || partitions.stream().anyMatch(PairStatus.PartitionStatus::timeAhead)
         || partitions.size() < context.metadata().getTopology().partitionCount()) {
       return OptionalLong.empty();
     }

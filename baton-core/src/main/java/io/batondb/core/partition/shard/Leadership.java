@@ -330,7 +330,7 @@ final class Leadership {
     return links.getStatuses();
   }
 
-  PairStatus.PartitionStatus getStatus() {
+  PairStatus.PartitionStatus getStatus(boolean timeAhead) {
     StreamHead head = log.getHead();
     RoleEntry role = head.role();
     boolean hasRole = role.epoch() > 0;
@@ -346,6 +346,7 @@ final class Leadership {
         sender.findLagBytes(),
         receiver.findError() != null ? receiver.findError() : sender.findError(),
         head.timeMillis(),
+        timeAhead,
         remote.findPosition(),
         sender.getSnapshotReceiverId() != 0,
         findCut(),

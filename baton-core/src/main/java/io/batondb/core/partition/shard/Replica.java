@@ -49,6 +49,7 @@ public final class Replica implements PendingCheckpoint.Source {
   private final ReplicaHealth health;
   private final GroupIncarnation incarnation;
   private final RestartCheck restartCheck;
+  private final FutureTimeMark futureTime;
   private final SnapshotSender snapshotSender;
   private final SnapshotFetcher snapshotFetcher;
   private final ApplyMonitor applyMonitor = new ApplyMonitor();
@@ -78,6 +79,7 @@ public final class Replica implements PendingCheckpoint.Source {
 
     checkpoints = new CheckpointSnapshots(context, log);
     remoteLeader = new RemoteLeader(context);
+    futureTime = new FutureTimeMark(context, log);
     restartCheck = new RestartCheck(context, raft, log, remoteLeader);
     members = new GroupMembers(context, raft, log);
     damageRepair = new DamageRepair(context, raft, log, members, host);
@@ -90,7 +92,7 @@ public final class Replica implements PendingCheckpoint.Source {
             raft,
             log,
             host.getRoleRecordCheck(),
-            health::isReadable,
+            () -> health.isReadable() && !futureTime.isMisleading(),
             this::findStopReason);
     dispatcher = new RequestDispatcher(context, log, writePath, readPath, checkpoints);
     snapshotSender =
@@ -279,6 +281,7 @@ public final class Replica implements PendingCheckpoint.Source {
     if (leadership != null) {
       leadership.runMaintenance();
     }
+    futureTime.updateMark();
     members.reconcile(restartCheck.isAwaitingStandby());
     damageRepair.advance(budgetIndex);
     if (raft.canPropose() && (isDamaged() || (applyMonitor.isTransferDue() && hasSuccessor()))) {
@@ -465,7 +468,7 @@ public final class Replica implements PendingCheckpoint.Source {
   public void collectStatus(
       List<PairStatus.PartitionStatus> partitions, List<PairStatus.LinkStatus> links) {
     if (leadership != null && leadsWithQuorum()) {
-      partitions.add(leadership.getStatus());
+      partitions.add(leadership.getStatus(futureTime.isMarked()));
       links.addAll(leadership.getLinkStatuses());
     }
   }

@@ -58,6 +58,7 @@ class HotPartitionDetectorTest {
                 null,
                 null,
                 0,
+                false,
                 null,
                 false,
                 null,
