@@ -26,7 +26,11 @@ public final class MemoryLimits {
   /** A read ends with the entry at which it reaches 1 MiB, and the row store copies it. */
   private static final int APPLY_READ_BYTES = 4 << 20;
 
+  /** An export or a rewind holds one decoded read of the log, and a window of unconfirmed rows. */
+  private static final int LOST_RANGE_BYTES = 16 << 20;
+
   private final LogStore logStore;
+  private final PermitQueue lostRanges;
   private final CursorMemory cursors;
   private final ReadBudget reads;
   private final long writeLimitBytes;
@@ -37,12 +41,18 @@ public final class MemoryLimits {
   public MemoryLimits(NodeSettings settings, LogStore logStore) {
     this.logStore = logStore;
     writeLimitBytes = Math.max(MIN_WRITE_BYTES, settings.cacheBytes() / 2);
+    lostRanges = new PermitQueue(Math.max(1, writeLimitBytes / LOST_RANGE_BYTES));
     cursors = new CursorMemory(settings.cursors());
     reads = new ReadBudget(settings.cacheBytes() / 2);
   }
 
   public ReadBudget getReads() {
     return reads;
+  }
+
+  /** Returns the permits for exports and rewinds. An Offline cluster has no writes to hold. */
+  public PermitQueue getLostRanges() {
+    return lostRanges;
   }
 
   public CursorMemory getCursors() {

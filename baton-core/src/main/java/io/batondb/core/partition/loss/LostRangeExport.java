@@ -45,6 +45,7 @@ final class LostRangeExport {
   private List<LossReport.Count> counts = List.of();
   private @Nullable TargetPartition target;
   private long storedRowCount;
+  private long stepCount;
   private boolean failed;
 
   /** {@code forkPosition} replaces the cut of {@code report} unless it is null. */
@@ -106,6 +107,7 @@ final class LostRangeExport {
   }
 
   private void readRows() {
+    stepCount++;
     TargetPartition current = target;
     if (current == null || current.hasUnsentRanges()) {
       return;
@@ -153,17 +155,24 @@ final class LostRangeExport {
     context.scheduler().execute(this::readRows);
   }
 
+  /** Returns a number that grows with each read and each acknowledgement. */
+  long getStepCount() {
+    return stepCount;
+  }
+
+  boolean isFinished() {
+    return target != null
+        && reader.getPosition() >= log.getHead().position()
+        && storedRows.isFinished()
+        && target.getConfirmedSequence() == Long.MAX_VALUE;
+  }
+
   /**
    * Returns null until the Active has saved every row. The seal, which is the last record, is not
    * part of the tail.
    */
   LossReport.@Nullable Tail findResult() {
-    boolean finished =
-        target != null
-            && reader.getPosition() >= log.getHead().position()
-            && storedRows.isFinished()
-            && target.getConfirmedSequence() == Long.MAX_VALUE;
-    return finished
+    return isFinished()
         ? new LossReport.Tail(
             rolledBack ? null : Math.max(cutPosition, log.getHead().position() - 1),
             complete && !rolledBack,

@@ -2,6 +2,7 @@ package io.batondb.core.partition.loss;
 
 import io.batondb.core.message.PartitionRecovery;
 import io.batondb.core.message.RoleEntry;
+import io.batondb.core.partition.PermitQueue;
 import io.batondb.core.partition.ShardContext;
 import io.batondb.core.partition.link.RouterPool;
 import io.batondb.core.partition.log.AppliedLog;
@@ -33,6 +34,8 @@ public final class LostRangeRecovery {
   private final StreamTail tail;
   private final RouterPool routers;
   private final StreamComparison comparison;
+  private final PermitQueue.Permit permit;
+  private boolean permitNeeded;
   private @Nullable LostRangeExport export;
   private @Nullable Rewind rewind;
   private LossReport.@Nullable Tail emptyTail;
@@ -57,6 +60,7 @@ public final class LostRangeRecovery {
     this.log = log;
     this.tail = tail;
     this.routers = routers;
+    permit = context.memory().getLostRanges().createPermit();
     offeredAtNanos = context.getNanoTime();
   }
 
@@ -92,6 +96,14 @@ public final class LostRangeRecovery {
 
   /** Runs on every tick. */
   public void advance() {
+    permitNeeded = false;
+    runNextStep();
+    if (!permitNeeded) {
+      permit.release();
+    }
+  }
+
+  private void runNextStep() {
     RoleRecord roles = context.getView().getRoles();
     RoleRecord.Abandonment abandonment = roles.abandonment();
     if (abandonment == null
@@ -143,11 +155,20 @@ public final class LostRangeRecovery {
         && context.getElapsedMillis(offeredAtNanos) < OFFER_TIMEOUT_MILLIS) {
       close();
     } else if (!report.isFinal()) {
-      if (export == null || export.hasFailed()) {
-        export = new LostRangeExport(context, log, getActiveRouter(roles), report, forkPosition);
-      }
+      advanceExport(roles, report);
     } else if (roles.hasTransition(Transition.Kind.REJOIN)) {
       advanceRewind(roles, cutPosition);
+    }
+  }
+
+  private void advanceExport(RoleRecord roles, LossReport report) {
+    if (export == null) {
+      if (requestPermit()) {
+        export = new LostRangeExport(context, log, getActiveRouter(roles), report, forkPosition);
+      }
+    } else if (export.hasFailed() || (!export.isFinished() && !keepPermit(export.getStepCount()))) {
+      export.close();
+      export = null;
     }
   }
 
@@ -156,12 +177,28 @@ public final class LostRangeRecovery {
    */
   private void advanceRewind(RoleRecord roles, long cutPosition) {
     snapshotRequired = forkPosition != null;
-    if (!snapshotRequired) {
-      if (rewind == null) {
-        rewind = new Rewind(log, tail, getActiveRouter(roles), cutPosition);
-      }
-      rewind.advance();
+    if (rewind == null && !snapshotRequired && requestPermit()) {
+      rewind = new Rewind(log, tail, getActiveRouter(roles), cutPosition);
     }
+    if (rewind == null || rewind.isImpossible()) {
+      return;
+    }
+    if (keepPermit(rewind.getStepCount())) {
+      rewind.advance();
+    } else {
+      rewind.close();
+      rewind = null;
+    }
+  }
+
+  private boolean requestPermit() {
+    permitNeeded = true;
+    return permit.tryAcquire();
+  }
+
+  private boolean keepPermit(long stepCount) {
+    return requestPermit()
+        && !permit.releaseIfStalled(stepCount, context.getNanoTime() / 1_000_000);
   }
 
   /** A recovered group may be behind the cut, where a seal would fork the stream. */
@@ -219,6 +256,7 @@ public final class LostRangeRecovery {
   }
 
   public void close() {
+    permit.release();
     emptyTail = null;
     snapshotRequired = false;
     if (export != null) {

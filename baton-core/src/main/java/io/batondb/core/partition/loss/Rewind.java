@@ -45,6 +45,7 @@ final class Rewind {
   private Scheduler.@Nullable Cancellable call;
   private final List<EncodedState> cutPages = new ArrayList<>();
   private long cutChecksum;
+  private long stepCount;
   private boolean cursorsReplaced;
   private boolean impossible;
   private boolean closed;
@@ -65,6 +66,11 @@ final class Rewind {
     return impossible || reader == null || reader.isTruncated();
   }
 
+  /** Returns a number that grows with each read and each response. */
+  long getStepCount() {
+    return stepCount;
+  }
+
   void advance() {
     if (reader == null
         || isImpossible()
@@ -82,6 +88,7 @@ final class Rewind {
       reader.read(
           READ_BYTES,
           records -> {
+            stepCount++;
             var seen = new HashSet<Map.Entry<Integer, ByteBuffer>>();
             records.stream()
                 .flatMap(record -> record.getBatches().stream())
@@ -176,6 +183,7 @@ final class Rewind {
             Router.NO_DEADLINE,
             response -> {
               call = null;
+              stepCount++;
               if (tail.canAppend()) {
                 onResponse.accept(response);
               }
