@@ -8,6 +8,7 @@ import io.batondb.cli.SessionOptions;
 import io.batondb.cli.Subcommand;
 import io.batondb.producer.Destination;
 import io.batondb.producer.loss.LossScan;
+import io.batondb.producer.loss.MarkedRow;
 import io.batondb.protocol.BatonException;
 import io.batondb.protocol.ErrorCode;
 import io.batondb.protocol.Json;
@@ -17,6 +18,7 @@ import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -75,8 +77,10 @@ public final class LossReportCommand implements Subcommand {
       }
       if (replay || rowsFile != null) {
         LostRowCollector.Totals totals = scanRows(session, view.report());
-        printTotals(view, totals);
-        if (replay && totals.undecidedRowCount() > 0) {
+        List<Long> unreplayedEpochs =
+            replay && epoch == null ? findUnreplayedEpochs(session, view) : List.of();
+        printTotals(view, totals, unreplayedEpochs);
+        if (replay && (totals.undecidedRowCount() > 0 || !unreplayedEpochs.isEmpty())) {
           return ExitStatus.FAILED;
         }
       } else {
@@ -104,16 +108,51 @@ public final class LossReportCommand implements Subcommand {
   private LostRowCollector.Totals scanRows(PairSession session, LossReport report)
       throws IOException, InterruptedException {
     try (Writer writer = rowsFile == null ? null : Files.newBufferedWriter(rowsFile)) {
-      var collector = new LostRowCollector(writer);
-      var scan =
-          new LossScan(
-              session.getRouter(), report, replay && !dryRun, session.getTimeout(), collector);
-      session.getRouter().getScheduler().execute(scan::start);
-      return PairSession.await(collector.getResult());
+      return runScan(session, report, replay && !dryRun, new LostRowCollector(writer));
     }
   }
 
-  private void printTotals(LossReportView view, LostRowCollector.Totals totals) {
+  /**
+   * Returns the other reports that have missing rows, or may get some. They are not replayed
+   * unasked, because an operator may have decided against that.
+   */
+  private static List<Long> findUnreplayedEpochs(PairSession session, LossReportView view)
+      throws InterruptedException {
+    var epochs = new ArrayList<Long>();
+    for (long otherEpoch : view.otherReportEpochs()) {
+      LossReport report =
+          LossReportView.fetch(session, Destination.ANY_SERVER, otherEpoch).report();
+      if (!report.isFinal() || (!report.counts().isEmpty() && hasMissingRow(session, report))) {
+        epochs.add(otherEpoch);
+      }
+    }
+    return epochs;
+  }
+
+  private static boolean hasMissingRow(PairSession session, LossReport report)
+      throws InterruptedException {
+    var collector = new LostRowCollector(null);
+    try {
+      runScan(session, report, false, collector);
+    } catch (BatonException exception) {
+      // A later loss has taken a part of the export. The rest has been read.
+      if (exception.getCode() != ErrorCode.CONFLICT) {
+        throw exception;
+      }
+    }
+    return collector.getRowCount(MarkedRow.State.MISSING) > 0;
+  }
+
+  private static LostRowCollector.Totals runScan(
+      PairSession session, LossReport report, boolean replay, LostRowCollector collector)
+      throws InterruptedException {
+    var scan = new LossScan(session.getRouter(), report, replay, session.getTimeout(), collector);
+    session.getRouter().getScheduler().execute(scan::start);
+    return PairSession.await(collector.getResult());
+  }
+
+  private void printTotals(
+      LossReportView view, LostRowCollector.Totals totals, List<Long> unreplayedEpochs) {
     ObjectNode json = view.toJson().setAll(Json.MAPPER.<ObjectNode>valueToTree(totals));
     String text =
         view.formatText()
@@ -134,6 +173,13 @@ public final class LossReportCommand implements Subcommand {
       text =
           text.stripTrailing()
               + "\nA replay does not write the undecided rows: their order relative to the Active's rows is unknown, or they are below their table's horizon and could undo a delete. List them with --rows, and write those that are still valid.";
+    }
+    if (!unreplayedEpochs.isEmpty()) {
+      json.set("unreplayedEpochs", Json.MAPPER.valueToTree(unreplayedEpochs));
+      text =
+          text.stripTrailing()
+              + "\nThe reports of epochs %s still have missing rows, or are not final. Replay each with --epoch."
+                  .formatted(unreplayedEpochs);
     }
     output.printResult(json, text);
   }

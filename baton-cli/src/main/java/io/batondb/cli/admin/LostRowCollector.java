@@ -46,6 +46,11 @@ final class LostRowCollector implements LossScan.Listener {
     return result;
   }
 
+  /** Needs a completed result, which may be a failure. */
+  long getRowCount(MarkedRow.State state) {
+    return countsByState.getOrDefault(state, 0L);
+  }
+
   @Override
   public void onRows(List<MarkedRow> rows) {
     try {
@@ -94,11 +99,11 @@ final class LostRowCollector implements LossScan.Listener {
   public void onCompleted() {
     result.complete(
         new Totals(
-            countsByState.getOrDefault(MarkedRow.State.MISSING, 0L),
-            countsByState.getOrDefault(MarkedRow.State.RECOVERED, 0L),
-            countsByState.getOrDefault(MarkedRow.State.SUPERSEDED, 0L),
-            countsByState.getOrDefault(MarkedRow.State.UNDECIDED, 0L),
-            countsByState.getOrDefault(MarkedRow.State.EXPIRED, 0L),
+            getRowCount(MarkedRow.State.MISSING),
+            getRowCount(MarkedRow.State.RECOVERED),
+            getRowCount(MarkedRow.State.SUPERSEDED),
+            getRowCount(MarkedRow.State.UNDECIDED),
+            getRowCount(MarkedRow.State.EXPIRED),
             droppedTableRowCount));
   }
 
