@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * One partition of the Active, as the scan of the loss report of {@code epoch} reaches it.
  *
+ * @param exportComplete whether the export has every lost mutation
  * @param streamTimeMillis a time that the partition has reached
  * @param timeout how long each request retries
  */
@@ -31,6 +32,7 @@ record ActivePartition(
     Catalog catalog,
     long epoch,
     LossReport.Range range,
+    boolean exportComplete,
     long streamTimeMillis,
     Duration timeout,
     Consumer<BatonException> onFailure) {

@@ -13,6 +13,7 @@ import io.batondb.protocol.schema.Table;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -38,6 +39,7 @@ final class LossMarker {
   private final List<LostKey> keys;
   private final Consumer<Marks> onMarks;
   private final List<MarkedRow> markedRows = new ArrayList<>();
+  private final Set<LostBatch> tiedBatches = new LinkedHashSet<>();
   private int pendingCount;
   private long lookupPosition = Long.MAX_VALUE;
   private long horizon;
@@ -45,10 +47,19 @@ final class LossMarker {
   /** The version to which a time repair has lowered the clock since the cut, or null. */
   private @Nullable Long repairVersion;
 
-  /** Marked {@code rows}, which reflect every write up to {@code lookupPosition}. */
-  record Marks(List<MarkedRow> rows, long lookupPosition) {}
+  /**
+   * Marked {@code rows}, which reflect every write up to {@code lookupPosition}.
+   *
+   * @param tiedBatches the batches of the rows that a replay writes with their own version
+   */
+  record Marks(List<MarkedRow> rows, long lookupPosition, List<LostBatch> tiedBatches) {}
 
-  private record StoredRow(long version, long position, byte @Nullable [] value) {}
+  /**
+   * {@code position} is that of the row's own write if {@code positionExact}, and else may be
+   * higher or 0.
+   */
+  private record StoredRow(
+      long version, long position, boolean positionExact, byte @Nullable [] value) {}
 
   /** A lost key whose stored row a replay would replace, if that is older. */
   private record Comparison(LostKey key, StoredRow stored) {}
@@ -72,7 +83,7 @@ final class LossMarker {
 
   private void lookUpNextKeys() {
     if (markedRows.size() == keys.size()) {
-      onMarks.accept(new Marks(markedRows, lookupPosition));
+      onMarks.accept(new Marks(markedRows, lookupPosition, List.copyOf(tiedBatches)));
       return;
     }
     List<LostKey> nextKeys = keys.subList(markedRows.size(), keys.size());
@@ -98,11 +109,15 @@ final class LossMarker {
     boolean hasRow = reader.advance();
     for (LostKey key : returnedKeys) {
       if (hasRow && Arrays.equals(reader.copyKey(), key.getWinner().key())) {
+        long position = positions.next();
         var comparison =
             new Comparison(
                 key,
                 new StoredRow(
-                    reader.getVersion(RowBlock.NO_VERSION), positions.next(), reader.copyValue()));
+                    reader.getVersion(RowBlock.NO_VERSION),
+                    position,
+                    position > response.raisedPosition(),
+                    reader.copyValue()));
         if (!tryMarkByVersion(comparison)) {
           ties.add(comparison);
         }
@@ -157,14 +172,18 @@ final class LossMarker {
     return stored.position() > 0 && stored.position() <= partition.range().cutPosition();
   }
 
-  /** Returns whether the partition's cursors still show what has followed {@code row}. */
-  private boolean hasCursor(LostRow row) {
+  /**
+   * Returns whether the partition's cursors still show what has followed the winner of {@code key}.
+   */
+  private boolean hasCursor(LostKey key) {
+    LostRow row = key.getWinner();
     // A lost batch is sent again only after the activation, which may be long after the cut.
     long minResendMillis =
         Math.max(
             partition.range().cutTimeMillis(),
             partition.range().activationVersion() / 1000 - MAX_VERSION_LEAD_MILLIS);
-    return !row.hasUnknownProducer()
+    boolean attributed = !key.getBatch().equals(row.getBatch());
+    return (attributed || !row.hasUnknownProducer())
         && (row.producer() != null || row.kind() == ProducerId.Kind.LOAD)
         && partition.streamTimeMillis() - minResendMillis < row.kind().getRetentionMillis();
   }
@@ -174,7 +193,7 @@ final class LossMarker {
     List<LostBatch> batches =
         ties.stream()
             .filter(LossMarker::hasSameVersion)
-            .map(tie -> tie.key().getWinner().getBatch())
+            .map(tie -> tie.key().getBatch())
             .distinct()
             .toList();
     if (batches.isEmpty()) {
@@ -197,41 +216,59 @@ final class LossMarker {
     Set<LostBatch> contestedBatches = Set.copyOf(check.contestedBatches());
     pendingCount = ties.size() + 1;
     for (Comparison tie : ties) {
-      LostRow row = tie.key().getWinner();
+      LostBatch batch = tie.key().getBatch();
+      boolean resent = hasSameVersion(tie) && resentBatches.contains(batch);
       MarkedRow.State state =
           hasSameVersion(tie)
-              ? orderEqualVersions(
-                  tie,
-                  resentBatches.contains(row.getBatch()),
-                  contestedBatches.contains(row.getBatch()))
+              ? orderEqualVersions(tie, resent, contestedBatches.contains(batch))
               : MarkedRow.State.MISSING;
-      if (state == MarkedRow.State.SUPERSEDED) {
+      if (resent && state == MarkedRow.State.SUPERSEDED) {
         markTie(tie, state);
       } else {
-        OtherExports.findNewerMutation(
+        OtherExports.findMutation(
             partition,
-            row,
+            tie.key(),
             tie.stored().value(),
-            newer -> markTie(tie, newer ? MarkedRow.State.SUPERSEDED : state));
+            match ->
+                markTie(
+                    tie,
+                    switch (match) {
+                      case NEWER -> MarkedRow.State.SUPERSEDED;
+                      case OLDER ->
+                          state == MarkedRow.State.SUPERSEDED ? MarkedRow.State.MISSING : state;
+                      case NONE -> state;
+                    }));
       }
     }
     finishPending();
   }
 
   /**
-   * A snapshot or a rewind raises a row's position or sets it to 0. So a position proves that the
-   * stored row precedes the cut, but never that it follows it; the cursors decide the rest.
+   * A snapshot or a rewind raises a row's position or sets it to 0. So any position proves that the
+   * stored row precedes the cut, and only an exact one that it follows it; the cursors decide the
+   * rest.
    */
   private MarkedRow.State orderEqualVersions(Comparison tie, boolean resent, boolean contested) {
+    StoredRow stored = tie.stored();
     if (resent) {
-      return MarkedRow.State.SUPERSEDED;
+      // A replay can have moved the cursor over this row while it was undecided.
+      return contested && !stored.positionExact() && !precedesCut(stored)
+          ? MarkedRow.State.UNDECIDED
+          : MarkedRow.State.SUPERSEDED;
     }
-    if (precedesCut(tie.stored())) {
+    if (precedesCut(stored)) {
       return MarkedRow.State.MISSING;
     }
-    return contested || !hasCursor(tie.key().getWinner())
-        ? MarkedRow.State.UNDECIDED
-        : MarkedRow.State.MISSING;
+    if (!hasCursor(tie.key())) {
+      return MarkedRow.State.UNDECIDED;
+    }
+    if (!contested || tie.key().isOutrankedRow(stored.version(), stored.value())) {
+      return MarkedRow.State.MISSING;
+    }
+    // A row that follows the cut and repeats no lost one is a later write of the other load.
+    return stored.positionExact() && partition.exportComplete()
+        ? MarkedRow.State.SUPERSEDED
+        : MarkedRow.State.UNDECIDED;
   }
 
   private void markTie(Comparison tie, MarkedRow.State state) {
@@ -273,6 +310,9 @@ final class LossMarker {
       markRow(row, MarkedRow.State.EXPIRED, needsVersion ? version : 0);
     } else if (version >= horizon) {
       markRow(row, MarkedRow.State.MISSING, version);
+      if (version == row.version()) {
+        tiedBatches.add(key.getBatch());
+      }
     } else if (Arrays.equals(row.value(), stored == null ? null : stored.value())) {
       markRow(row, MarkedRow.State.RECOVERED, 0);
     } else {

@@ -41,11 +41,14 @@ final class LossReader {
   private final List<MarkedRow> markedRows = new ArrayList<>();
   private final Map<ProducerId, LostLoad> loads = new LinkedHashMap<>();
   private final Deque<LostLoad> loadsWithoutCursor = new ArrayDeque<>();
+  private final StoredLoads storedLoads;
+  private boolean markersRead;
   private @Nullable RowRange remainingRange = RowRange.ALL;
   private @Nullable LostKey openKey;
 
   LossReader(ActivePartition partition, boolean replay) {
     this.partition = partition;
+    storedLoads = new StoredLoads(partition);
     replayer = replay ? new LossReplayer(partition) : null;
   }
 
@@ -55,6 +58,14 @@ final class LossReader {
 
   /** Passes the next rows, possibly none, to {@code onRows}. Only one call may be in progress. */
   void readPage(Consumer<List<MarkedRow>> onRows) {
+    if (!markersRead) {
+      markersRead = true;
+      storedLoads.readMarkers(() -> {
+        storedLoads.getLastMarkers().forEach(this::registerLoad);
+        readPage(onRows);
+      });
+      return;
+    }
     partition.readExport(
         partition.epoch(),
         Objects.requireNonNull(remainingRange),
@@ -95,6 +106,11 @@ final class LossReader {
       LostLoad load = loads.get(marked.row().producer());
       if (load != null) {
         load.addRow(marked);
+      } else if (marked.state() == MarkedRow.State.UNDECIDED) {
+        storedLoads.findCandidates(marked.row()).stream()
+            .map(marker -> loads.get(marker.producer()))
+            .filter(Objects::nonNull)
+            .forEach(LostLoad::recordUndecidedStoredRow);
       }
     }
     if (hasNextPage()) {
@@ -156,7 +172,7 @@ final class LossReader {
               0));
     } else {
       closeKey();
-      openKey = new LostKey(row, partition.range().activationVersion());
+      openKey = new LostKey(row, partition.range().activationVersion(), storedLoads);
     }
   }
 

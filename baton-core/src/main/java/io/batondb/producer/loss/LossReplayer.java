@@ -5,7 +5,6 @@ import io.batondb.protocol.BatonException;
 import io.batondb.protocol.ErrorCode;
 import io.batondb.protocol.Message;
 import io.batondb.protocol.message.Batch;
-import io.batondb.protocol.message.LostBatch;
 import io.batondb.protocol.message.ProducerId;
 import io.batondb.protocol.message.ReplayCheckRequest;
 import io.batondb.protocol.message.ReplayRequest;
@@ -57,12 +56,6 @@ final class LossReplayer {
             missingRows.getFirst().row().tableId(),
             0,
             block.build());
-    List<LostBatch> tiedBatches =
-        missingRows.stream()
-            .filter(marked -> marked.replayVersion() == marked.row().version())
-            .map(marked -> marked.row().getBatch())
-            .distinct()
-            .toList();
     partition
         .router()
         .callWithView(
@@ -75,7 +68,7 @@ final class LossReplayer {
                         partition.catalog().version(),
                         batch),
                     marks.lookupPosition(),
-                    tiedBatches),
+                    marks.tiedBatches()),
             Message.class,
             partition.router().computeDeadline(partition.timeout()),
             response -> finishWrite(!(response instanceof ReplayCheckRequest.Response), onResult),

@@ -123,6 +123,7 @@ public final class LossScan {
               catalog,
               report.epoch(),
               report.partitions().get(index),
+              Boolean.TRUE.equals(report.exportComplete()),
               Objects.requireNonNull(streamTimesByPartition.get(index)),
               timeout,
               this::failScan);

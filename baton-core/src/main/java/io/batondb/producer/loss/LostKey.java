@@ -1,5 +1,6 @@
 package io.batondb.producer.loss;
 
+import io.batondb.protocol.message.LostBatch;
 import io.batondb.protocol.message.LostRow;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -13,12 +14,14 @@ import org.jspecify.annotations.Nullable;
 final class LostKey {
   private final long activationVersion;
   private final Set<Fingerprint> outrankedRows = new HashSet<>();
+  private final StoredLoads storedLoads;
   private LostRow winner;
 
   private record Fingerprint(long version, int valueHash) {}
 
-  LostKey(LostRow first, long activationVersion) {
+  LostKey(LostRow first, long activationVersion, StoredLoads storedLoads) {
     winner = first;
+    this.storedLoads = storedLoads;
     this.activationVersion = activationVersion;
   }
 
@@ -32,7 +35,7 @@ final class LostKey {
     if (row.version() >= winner.version()) {
       winner = row;
     }
-    if (loser.kind().isBulk() && loser.version() >= activationVersion - 1) {
+    if (loser.kind().isBulk()) {
       outrankedRows.add(new Fingerprint(loser.version(), Arrays.hashCode(loser.value())));
     }
     return loser;
@@ -41,6 +44,11 @@ final class LostKey {
   /** Returns the mutation with the highest version, and among equal versions the last. */
   LostRow getWinner() {
     return winner;
+  }
+
+  /** Returns the batch of the winner. See {@link StoredLoads#findBatch}. */
+  LostBatch getBatch() {
+    return storedLoads.findBatch(winner);
   }
 
   /**
@@ -52,10 +60,7 @@ final class LostKey {
     return Math.min(winner.version(), activationVersion - 1) - 1;
   }
 
-  /**
-   * Returns whether a stored row is an outranked mutation that its load or link has sent again.
-   * Only those that are not below the activation are known, because their version does not show it.
-   */
+  /** Returns whether a stored row is an outranked mutation that its load or link has sent again. */
   boolean isOutrankedRow(long version, byte @Nullable [] value) {
     return outrankedRows.contains(new Fingerprint(version, Arrays.hashCode(value)));
   }

@@ -21,7 +21,8 @@ import org.jspecify.annotations.Nullable;
  * The lost chunks of one load in one partition, during a replay.
  *
  * <p>The rule: a replayed chunk counts as sent again. The replay moves the load's cursor over it,
- * so a resumed load cannot put an earlier row of a key over the replayed one.
+ * so a resumed load cannot put an earlier row of a key over the replayed one. It stops before an
+ * undecided row, which the load can still supply, unless that would let it undo the replay.
  */
 final class LostLoad {
   private final ActivePartition partition;
@@ -29,7 +30,8 @@ final class LostLoad {
   private final long version;
   private final long epoch;
   private final NavigableMap<Long, ExportedChunk> chunksBySequence = new TreeMap<>();
-  private final Map<Long, Integer> decidedCountsBySequence = new HashMap<>();
+  private final Map<Long, Integer> rowCountsBySequence = new HashMap<>();
+  private long minUndecidedSequence = Long.MAX_VALUE;
   private boolean hasOutrankedRow;
   private long cursor;
 
@@ -69,6 +71,8 @@ final class LostLoad {
 
   /** Adds the chunk that {@code row} starts. */
   void addChunk(LostRow row) {
+    // The row store has only the last mutation of each key.
+    hasOutrankedRow |= row.isStoredChunk();
     chunksBySequence.put(
         row.sequence(),
         new ExportedChunk(row.sequence(), Objects.requireNonNull(row.chunk()), row.getExportKey()));
@@ -76,15 +80,22 @@ final class LostLoad {
 
   /** Adds a row of the load, which has been replayed if it was missing. */
   void addRow(MarkedRow marked) {
-    if (marked.state() != MarkedRow.State.UNDECIDED) {
-      decidedCountsBySequence.merge(marked.row().sequence(), 1, Integer::sum);
+    long sequence = marked.row().sequence();
+    rowCountsBySequence.merge(sequence, 1, Integer::sum);
+    if (marked.state() == MarkedRow.State.UNDECIDED && sequence > cursor) {
+      minUndecidedSequence = Math.min(minUndecidedSequence, sequence);
     }
   }
 
+  /** Records an undecided row from the row store, which may be of any chunk of this load. */
+  void recordUndecidedStoredRow() {
+    minUndecidedSequence = 0;
+  }
+
   /**
-   * Moves the cursor over the chunks whose rows have all been added and decided. Reports false if
-   * the load has written or the epoch has changed since {@link #readCursor}, because either may
-   * have undone a replayed row.
+   * Moves the cursor over the chunks whose rows have all been added. Reports false if the load has
+   * written or the epoch has changed since {@link #readCursor}, because either may have undone a
+   * replayed row.
    */
   void skipChunks(Consumer<Boolean> onResult) {
     ExportedChunk skip = findNextSkip();
@@ -133,8 +144,11 @@ final class LostLoad {
       return null;
     }
     LostChunk chunk = next.getValue().chunk();
+    // Without every lost mutation, an undecided row is likely to be newer than the stored one.
+    boolean skipsUndecided = hasOutrankedRow && partition.exportComplete();
     if (chunk.previous() > cursor
-        || decidedCountsBySequence.getOrDefault(next.getKey(), 0) != chunk.rowCount()) {
+        || rowCountsBySequence.getOrDefault(next.getKey(), 0) < chunk.rowCount()
+        || (next.getKey() >= minUndecidedSequence && !skipsUndecided)) {
       return null;
     }
     // A partition always gets its hashes back, so that it refuses other content.

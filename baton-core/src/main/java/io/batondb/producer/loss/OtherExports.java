@@ -1,5 +1,6 @@
 package io.batondb.producer.loss;
 
+import io.batondb.protocol.message.LostBatch;
 import io.batondb.protocol.message.LostRow;
 import io.batondb.protocol.schema.RowRange;
 import java.util.Arrays;
@@ -9,23 +10,33 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds out whether a stored row is the replay of a newer mutation from another loss report. Two
+ * Finds out whether a stored row is the replay of a mutation from another loss report. Two
  * failovers can each lose a row of one key and one version, and their replays can run in any order.
  */
 final class OtherExports {
   private final ActivePartition partition;
-  private final LostRow row;
+  private final LostBatch batch;
   private final byte @Nullable [] storedValue;
-  private final Consumer<Boolean> onResult;
+  private final RowRange keyRange;
+  private final Consumer<Match> onResult;
   private final List<Long> epochs;
+  private Match match = Match.NONE;
+
+  /** The rank of the highest mutation with the stored value, relative to the lost row. */
+  enum Match {
+    NONE,
+    OLDER,
+    NEWER
+  }
 
   private OtherExports(
       ActivePartition partition,
-      LostRow row,
+      LostKey key,
       byte @Nullable [] storedValue,
-      Consumer<Boolean> onResult) {
+      Consumer<Match> onResult) {
     this.partition = partition;
-    this.row = row;
+    batch = key.getBatch();
+    keyRange = key.getWinner().getExportRange();
     this.storedValue = storedValue;
     this.onResult = onResult;
     epochs =
@@ -34,21 +45,19 @@ final class OtherExports {
             .toList();
   }
 
-  /**
-   * Reports true if another export has a mutation with {@code storedValue} that outranks {@code
-   * row}.
-   */
-  static void findNewerMutation(
+  /** Looks for a mutation of {@code key} with {@code storedValue} in the other exports. */
+  static void findMutation(
       ActivePartition partition,
-      LostRow row,
+      LostKey key,
       byte @Nullable [] storedValue,
-      Consumer<Boolean> onResult) {
-    new OtherExports(partition, row, storedValue, onResult).readMutations(0, row.getExportRange());
+      Consumer<Match> onResult) {
+    var exports = new OtherExports(partition, key, storedValue, onResult);
+    exports.readMutations(0, exports.keyRange);
   }
 
   private void readMutations(int epochIndex, RowRange range) {
     if (epochIndex == epochs.size()) {
-      onResult.accept(false);
+      onResult.accept(match);
       return;
     }
     long epoch = epochs.get(epochIndex);
@@ -56,26 +65,30 @@ final class OtherExports {
         epoch,
         range,
         (mutations, remainingRange) -> {
-          if (mutations.stream()
-              .filter(LostRow::isMutation)
-              .anyMatch(
-                  other -> Arrays.equals(other.value(), storedValue) && isNewer(other, epoch))) {
-            onResult.accept(true);
-          } else if (remainingRange != null) {
+          for (LostRow other : mutations) {
+            if (other.isMutation() && Arrays.equals(other.value(), storedValue)) {
+              if (isNewer(other, epoch)) {
+                onResult.accept(Match.NEWER);
+                return;
+              }
+              match = Match.OLDER;
+            }
+          }
+          if (remainingRange != null) {
             readMutations(epochIndex, remainingRange);
           } else {
-            readMutations(epochIndex + 1, row.getExportRange());
+            readMutations(epochIndex + 1, keyRange);
           }
         });
   }
 
   /** A producer sends its lost batches again, so its own order counts before that of the epochs. */
   private boolean isNewer(LostRow other, long otherEpoch) {
-    if (other.version() != row.version()) {
-      return other.version() > row.version();
+    if (other.version() != batch.version()) {
+      return other.version() > batch.version();
     }
-    return (other.producer() != null && other.producer().equals(row.producer()))
-        ? other.sequence() > row.sequence()
+    return (other.producer() != null && other.producer().equals(batch.producer()))
+        ? other.sequence() > batch.sequence()
         : otherEpoch > partition.epoch();
   }
 }

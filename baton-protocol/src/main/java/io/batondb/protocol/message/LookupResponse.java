@@ -12,6 +12,8 @@ import java.util.List;
  *     written
  * @param rowPositions the stored position of each of {@code rows}
  * @param headPosition the rows reflect every write up to this stream position
+ * @param raisedPosition a row with a higher position was written there; a lower one may be that of
+ *     a snapshot which has copied the row
  * @param horizon the table refuses rows below this version
  * @param repairVersion the version that the last time repair gave to rows from the future, or 0
  * @param repairPosition the position of that repair's last record, or 0
@@ -21,6 +23,7 @@ public record LookupResponse(
     RowBlock rows,
     List<Long> rowPositions,
     long headPosition,
+    long raisedPosition,
     long horizon,
     long repairVersion,
     long repairPosition)

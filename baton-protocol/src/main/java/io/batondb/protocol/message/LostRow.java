@@ -8,6 +8,7 @@ import io.batondb.protocol.schema.RowRange;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,6 +53,44 @@ public record LostRow(
         UNKNOWN_PRODUCER,
         Long.MAX_VALUE,
         null);
+  }
+
+  /**
+   * Returns the marker of a chunk whose rows may have left the log. The export has the last
+   * mutation of each of their keys.
+   *
+   * @param markerKey see {@link #createMarkerKey}
+   */
+  public static LostRow forStoredChunk(
+      int tableId, LostBatch batch, LostChunk chunk, byte[] markerKey) {
+    ProducerId load = Objects.requireNonNull(batch.producer());
+    byte[] key =
+        ByteBuffer.allocate(markerKey.length + PRODUCER_FIELD_BYTES)
+            .put(markerKey)
+            .putLong(load.high())
+            .putLong(load.low())
+            .putLong(batch.sequence())
+            .array();
+    return new LostRow(
+        tableId, load.kind(), 0, batch.version(), key, null, load, batch.sequence(), chunk);
+  }
+
+  /** Returns the partition key of all markers of {@code partition}. */
+  public static byte[] createMarkerKey(int partition, int partitionCount) {
+    return IntStream.iterate(0, candidate -> candidate + 1)
+        .mapToObj(candidate ->
+            ByteBuffer.allocate(Short.BYTES + Integer.BYTES)
+                .putShort((short) Integer.BYTES)
+                .putInt(candidate)
+                .array())
+        .filter(candidate -> RowKeys.getPartition(candidate, 0, partitionCount) == partition)
+        .findFirst()
+        .orElseThrow();
+  }
+
+  /** Returns whether this is from {@link #forStoredChunk}. */
+  public boolean isStoredChunk() {
+    return !isMutation() && position == 0;
   }
 
   public boolean hasUnknownProducer() {

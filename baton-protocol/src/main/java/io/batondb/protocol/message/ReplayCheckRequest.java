@@ -17,7 +17,7 @@ public record ReplayCheckRequest(int partition, int tableId, long position, List
    * The batches of the request that are overtaken.
    *
    * @param resentBatches those that their producer's cursor has reached
-   * @param contestedBatches the others, if another load has written with their version
+   * @param contestedBatches those with whose version another load has written
    */
   public record Response(List<LostBatch> resentBatches, List<LostBatch> contestedBatches)
       implements Message {

@@ -115,7 +115,8 @@ final class ClientFormats {
                   response.rowPositions(),
                   buffer,
                   (position, output) -> output.writeLong(position));
-              buffer.writeLong(response.headPosition()).writeLong(response.horizon());
+              buffer.writeLong(response.headPosition()).writeLong(response.raisedPosition());
+              buffer.writeLong(response.horizon());
               buffer.writeLong(response.repairVersion()).writeLong(response.repairPosition());
             },
             buffer ->
@@ -123,6 +124,7 @@ final class ClientFormats {
                     buffer.readInt(),
                     WireFields.readRows(buffer),
                     WireFields.readList(buffer, ByteBuf::readLong),
+                    buffer.readLong(),
                     buffer.readLong(),
                     buffer.readLong(),
                     buffer.readLong(),

@@ -2,6 +2,7 @@ package io.batondb.verification.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.batondb.core.partition.log.AppliedLog;
 import io.batondb.producer.Destination;
 import io.batondb.producer.loss.MarkedRow;
 import io.batondb.producer.loss.MarkedRow.State;
@@ -17,17 +18,26 @@ import io.batondb.protocol.runtime.Scheduler;
 import io.batondb.verification.simulation.Scenario.SeededTest;
 import io.batondb.verification.simulation.cluster.Deployment;
 import io.batondb.verification.simulation.cluster.DeploymentSettings;
+import io.batondb.verification.simulation.cluster.SimulatedPair;
 import io.batondb.verification.simulation.runtime.EventQueue;
 import io.batondb.verification.simulation.runtime.PathFilter;
 import io.batondb.verification.simulation.workload.SideTableClient.Mutation;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 
 /** The order of loads, client writes and replays after a failover that has lost some of them. */
 final class LoadLossScenarioTest extends ReplayFixture {
+  private static final int LOG_BUDGET_BYTES = 1 << 16;
+
   private LossReport loseSecondChunk() {
     openLoad(Duration.ZERO);
     putChunk(1, "first");
@@ -242,7 +252,7 @@ final class LoadLossScenarioTest extends ReplayFixture {
   }
 
   @SeededTest
-  void replayNamesRowsThatAnotherLoadOfTheirVersionMayHaveReplaced(long seed) {
+  void replayKeepsRowsThatAnotherLoadOfTheirVersionHasWrittenSince(long seed) {
     startSimulation(seed);
     LossReport report = loseSecondChunk();
 
@@ -252,11 +262,181 @@ final class LoadLossScenarioTest extends ReplayFixture {
             ReplayCheckRequest.Response.class,
             () -> putOtherChunk(IntStream.range(0, KEY_COUNT).boxed().toList()));
 
-    assertStates(rows, State.UNDECIDED);
+    assertStates(rows, State.SUPERSEDED);
+    assertStates(simulation.replayLoss(report), State.SUPERSEDED);
+    putChunk(2, "second");
+    assertValues("other");
+  }
+
+  @SeededTest
+  void replayReplacesAResentChunkAlthoughAnotherLoadHasItsVersion(long seed) {
+    startSimulation(seed);
+    LossReport report = loseSecondAndThirdChunk();
+    putChunk(2, "second");
+    putOtherChunk(List.of(KEY_COUNT, KEY_COUNT + 1));
+
+    assertStates(selectLastRows(simulation.replayLoss(report)), State.MISSING);
+    assertValues("third");
+  }
+
+  /** Makes a copy from a snapshot the Active, so that no row has its own position. */
+  private void copyRows() {
+    Scenario.completeRejoin(simulation, true);
+    Scenario.completeSwitchover(simulation);
+  }
+
+  @SeededTest
+  void replayNamesRowsThatAnotherLoadOfTheirVersionMayHaveReplaced(long seed) {
+    startWithLogBudget(seed);
+    LossReport report = loseSecondChunk();
+    putOtherChunk(IntStream.range(0, KEY_COUNT).boxed().toList());
+    exceedLogBudget();
+    copyRows();
+
+    assertStates(simulation.replayLoss(report), State.UNDECIDED);
     assertStates(simulation.replayLoss(report), State.UNDECIDED);
     assertValues("other");
     putChunk(2, "second");
     assertStates(simulation.replayLoss(report), State.RECOVERED);
+  }
+
+  @SeededTest
+  void undecidedRowsDoNotLetAResumedLoadUndoTheReplay(long seed) {
+    startWithLogBudget(seed);
+    openLoad(Duration.ZERO);
+    List<Integer> contestedKeys = IntStream.range(KEY_COUNT, 3 * KEY_COUNT).boxed().toList();
+    List<Mutation> firstChunk =
+        contestedKeys.stream().map(key -> new Mutation(key, "first")).toList();
+    LossReport report =
+        loseWrites(() -> {
+          simulation.awaitResult(client.putChunk(LOAD_ID, 1, firstChunk));
+          putChunk(2, "second");
+          putChunk(3, "third");
+        });
+    putOtherChunk(contestedKeys);
+    exceedLogBudget();
+    copyRows();
+    simulation.replayLoss(report);
+
+    simulation.awaitResult(client.putChunk(LOAD_ID, 1, firstChunk));
+    putChunk(2, "second");
+
+    assertValues("third");
+    assertThat(simulation.replayLoss(report))
+        .as("the rows of chunk 1, which the load has written only where it was not skipped")
+        .filteredOn(marked -> marked.row().sequence() == 2)
+        .extracting(MarkedRow::state)
+        .contains(State.UNDECIDED)
+        .isSubsetOf(State.UNDECIDED, State.RECOVERED);
+  }
+
+  private void startWithLogBudget(long seed) {
+    createTable(Scenario.createWithLogBudget(seed, LOG_BUDGET_BYTES));
+  }
+
+  /** Writes other keys until every record that the Active has now has left its logs. */
+  private void exceedLogBudget() {
+    SimulatedPair pair = simulation.getPair();
+    String active = pair.getRoles().getOwner();
+    Map<AppliedLog, Long> headPositions =
+        IntStream.range(0, pair.getPartitionCount())
+            .boxed()
+            .flatMap(partition -> pair.streamAppliedLogs(active, partition))
+            .collect(Collectors.toMap(log -> log, log -> log.getHead().position()));
+    RandomGenerator random = simulation.getDeployment().getEvents().getRandom();
+    simulation.runUntil(
+        "the logs were truncated",
+        () -> {
+          var bytes = new byte[LOG_BUDGET_BYTES / 8];
+          random.nextBytes(bytes);
+          simulation.awaitResult(
+              client.writeRow(
+                  new Mutation(-random.nextInt(1, 64), Base64.getEncoder().encodeToString(bytes))));
+          return headPositions.entrySet().stream()
+              .allMatch(head -> head.getKey().getFirstPosition() > head.getValue());
+        });
+  }
+
+  private LossReport loseChunksThatLeaveTheLog() {
+    openLoad(Duration.ZERO);
+    LossReport report =
+        loseWrites(() -> {
+          putChunk(1, "first");
+          putChunk(2, "second");
+          exceedLogBudget();
+        });
+    assertThat(report.counts())
+        .extracting(LossReport.Count::path)
+        .contains("unknown")
+        .doesNotContain("load");
+    return report;
+  }
+
+  @SeededTest
+  void resumedLoadKeepsReplayedRowsThatHadLeftTheLog(long seed) {
+    startWithLogBudget(seed);
+    simulation.replayLoss(loseChunksThatLeaveTheLog());
+
+    putChunk(1, "first");
+    assertValues("second");
+
+    assertOtherSecondChunkIsRefused(LOAD_ID);
+    putChunk(3, "third");
+    assertValues("third");
+  }
+
+  @SeededTest
+  void replayReplacesAResentChunkWithRowsThatHadLeftTheLog(long seed) {
+    startWithLogBudget(seed);
+    LossReport report = loseChunksThatLeaveTheLog();
+    putChunk(1, "first");
+
+    simulation.replayLoss(report);
+
+    assertValues("second");
+  }
+
+  @SeededTest
+  void replayOfRowsThatHadLeftTheLogKeepsALaterChunk(long seed) {
+    startWithLogBudget(seed);
+    LossReport report = loseChunksThatLeaveTheLog();
+    putChunk(1, "first");
+    putChunk(2, "second");
+    putChunk(3, "third");
+
+    assertThat(simulation.replayLoss(report))
+        .extracting(MarkedRow::state)
+        .doesNotContain(State.UNDECIDED);
+    assertValues("third");
+  }
+
+  @Test
+  @ExpectedFailure("the values after the resent chunk")
+  void undecidedRowsThatHadLeftTheLogDoNotLetAResumedLoadUndoTheReplay() {
+    startWithLogBudget(1);
+    openLoad(Duration.ZERO);
+    List<Integer> contestedKeys = IntStream.range(KEY_COUNT, 3 * KEY_COUNT).boxed().toList();
+    LossReport report =
+        loseWrites(() -> {
+          putChunk(1, "first");
+          putChunk(2, "second");
+          simulation.awaitResult(
+              client.putChunk(
+                  LOAD_ID,
+                  3,
+                  contestedKeys.stream().map(key -> new Mutation(key, "third")).toList()));
+          exceedLogBudget();
+        });
+    putOtherChunk(contestedKeys);
+    simulation.replayLoss(report);
+    assertValues("second");
+
+    putChunk(1, "first");
+
+    assertThat(IntStream.range(0, KEY_COUNT))
+        .map(key -> simulation.awaitResult(client.readValue(key)))
+        .as("the values after the resent chunk")
+        .containsOnly(Optional.of("second"));
   }
 
   @SeededTest

@@ -40,6 +40,7 @@ public final class Keyspaces {
   private int generation;
   private long dropCount;
   private long copiedPosition;
+  private long raisedPosition;
   private @Nullable Increment increment;
   private long mergedPageCount;
 
@@ -88,6 +89,14 @@ public final class Keyspaces {
    */
   public long getCopiedPosition() {
     return copiedPosition;
+  }
+
+  /**
+   * Returns the highest position that a snapshot may have given to an earlier row. A row with a
+   * higher position was written by the record at that position.
+   */
+  public long getRaisedPosition() {
+    return raisedPosition;
   }
 
   /**
@@ -153,7 +162,12 @@ public final class Keyspaces {
     List<Integer> tableIds =
         Objects.requireNonNull(findStagedTables(), "no keyspace is being staged");
     stagedTables = null;
-    continueMerge(new Increment(getStaged(), position, tableIds));
+    beginMerge(getStaged(), position, tableIds);
+  }
+
+  private void beginMerge(int keyspace, long position, List<Integer> tableIds) {
+    raisedPosition = Math.max(raisedPosition, position);
+    continueMerge(new Increment(keyspace, position, tableIds));
   }
 
   private void dropKeyspace(int keyspace) {
@@ -228,16 +242,18 @@ public final class Keyspaces {
   /** Must be followed at once by {@link AppliedLog#restore}. */
   public void finishIncrementRestore(long position, List<Integer> tableIds) {
     cancelStaging();
-    continueMerge(new Increment(getKeyspace(INCREMENT_OFFSET), position, tableIds));
+    beginMerge(getKeyspace(INCREMENT_OFFSET), position, tableIds);
   }
 
   /** Must be followed at once by {@link AppliedLog#restore}. */
   public void finishRestore(
+      long position,
       List<Integer> restoredTables,
       @Nullable List<Integer> restoredStagedTables,
       long senderCopiedPosition) {
     copiedTables = new TreeSet<>(restoredTables);
     copiedPosition = senderCopiedPosition;
+    raisedPosition = position;
     advanceGeneration(RESTORE_OFFSET, restoredStagedTables);
   }
 
@@ -275,6 +291,7 @@ public final class Keyspaces {
   void writeCopyState(ByteBuf output) {
     WireFields.writeNullable(increment, output.writeLong(copiedPosition), Increment::writeTo);
     WireFields.writeList(copiedTables, output, (id, buffer) -> buffer.writeInt(id));
+    output.writeLong(raisedPosition);
   }
 
   /**
@@ -287,6 +304,8 @@ public final class Keyspaces {
     if (input.isReadable()) {
       copiedTables.addAll(WireFields.readList(input, ByteBuf::readInt));
     }
+    // Checkpoints before version 3 end here.
+    raisedPosition = input.isReadable() ? input.readLong() : headPosition;
   }
 
   void readFrom(ByteBuf input) {

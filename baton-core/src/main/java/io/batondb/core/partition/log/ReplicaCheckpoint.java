@@ -21,8 +21,11 @@ import org.jspecify.annotations.Nullable;
  */
 public record ReplicaCheckpoint(
     LogPoint applied, PartitionState state, long recoveredIndex, @Nullable Suspension suspension) {
-  /** Version 1, of release 0.1.0, has no {@link CheckpointParts}. */
-  private static final int FORMAT_VERSION = 2;
+  /**
+   * Version 1, of release 0.1.0, has no {@link CheckpointParts}, and version 2 no {@link
+   * Keyspaces#getRaisedPosition}.
+   */
+  private static final int FORMAT_VERSION = 3;
 
   /** Adds the encoding to {@code states}, and returns what to run once they are durable. */
   Runnable encode(

@@ -6,13 +6,10 @@ import io.batondb.protocol.message.LostChunk;
 import io.batondb.protocol.message.LostRow;
 import io.batondb.protocol.message.ProducerId;
 import io.batondb.protocol.schema.RowBlock;
-import io.batondb.protocol.schema.RowKeys;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Converts the consecutive records of one partition's lost tail into the rows of its export. */
@@ -72,18 +69,8 @@ final class LostRowExtractor {
 
   /** Returns a delete of an arbitrary key of the partition. */
   private RowBlock createMarker() {
-    byte[] key =
-        IntStream.iterate(0, candidate -> candidate + 1)
-            .mapToObj(candidate ->
-                ByteBuffer.allocate(Short.BYTES + Integer.BYTES)
-                    .putShort((short) Integer.BYTES)
-                    .putInt(candidate)
-                    .array())
-            .filter(candidate -> RowKeys.getPartition(candidate, 0, partitionCount) == partition)
-            .findFirst()
-            .orElseThrow();
     var block = new RowBlock.Builder();
-    block.add(key, null, RowBlock.NO_VERSION);
+    block.add(LostRow.createMarkerKey(partition, partitionCount), null, RowBlock.NO_VERSION);
     return block.build();
   }
 }

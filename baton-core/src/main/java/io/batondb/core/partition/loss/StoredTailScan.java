@@ -17,7 +17,7 @@ import java.util.function.Consumer;
 
 /**
  * Reads the part of a sealed tail that has left the log from the row store, which has only the last
- * mutation of each key.
+ * mutation of each key. The markers of {@link StoredChunkScan} follow.
  */
 final class StoredTailScan {
   private final ShardContext context;
@@ -26,6 +26,7 @@ final class StoredTailScan {
   private final long lastPosition;
   private final long dropCount;
   private final Deque<Integer> tableIds = new ArrayDeque<>();
+  private final StoredChunkScan chunks;
   private RowRange range = RowRange.ALL;
   private boolean reading;
 
@@ -36,13 +37,15 @@ final class StoredTailScan {
     this.cutPosition = cutPosition;
     this.lastPosition = lastPosition;
     dropCount = log.getKeyspaces().getDropCount();
+    chunks = new StoredChunkScan(log, context.getView().getTopology().partitionCount());
     if (lastPosition > cutPosition) {
+      chunks.selectLoads(cutPosition);
       tableIds.addAll(log.getState().getTableIds());
     }
   }
 
   boolean isFinished() {
-    return tableIds.isEmpty();
+    return tableIds.isEmpty() && chunks.isFinished();
   }
 
   boolean canRead() {
@@ -53,6 +56,10 @@ final class StoredTailScan {
   void readPage(Consumer<List<LostRow>> onRows, Runnable onFailure) {
     if (log.isMerging() || log.getKeyspaces().getDropCount() != dropCount) {
       onFailure.run();
+      return;
+    }
+    if (tableIds.isEmpty()) {
+      onRows.accept(chunks.readPage());
       return;
     }
     reading = true;

@@ -79,6 +79,7 @@ public final class KeyLookup {
               rows.build(),
               rowPositions,
               headPosition,
+              log.getKeyspaces().getRaisedPosition(),
               state.getHorizon(request.tableId()).version(),
               state.getRepair().version(),
               state.getRepair().position()));

@@ -63,7 +63,8 @@ public final class OvertakenBatches {
       int ownCount = producer != null && loadVersions.containsKey(producer) ? 1 : 0;
       if (producer != null && getCursor.applyAsLong(producer) >= batch.sequence()) {
         resentBatches.add(batch);
-      } else if (loadCountsByVersion.getOrDefault(batch.version(), 0) > ownCount) {
+      }
+      if (loadCountsByVersion.getOrDefault(batch.version(), 0) > ownCount) {
         contestedBatches.add(batch);
       }
     }

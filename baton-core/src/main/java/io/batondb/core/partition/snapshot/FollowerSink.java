@@ -120,13 +120,12 @@ final class FollowerSink implements SnapshotFetcher.Sink {
 
   @Override
   public void finish(SnapshotHeader header) {
+    long position = PartitionState.decode(header.state()).getHead().position();
     if (minPosition > 0) {
-      log.getKeyspaces()
-          .finishIncrementRestore(
-              PartitionState.decode(header.state()).getHead().position(), header.tables());
+      log.getKeyspaces().finishIncrementRestore(position, header.tables());
     } else {
       log.getKeyspaces()
-          .finishRestore(header.tables(), header.stagedTables(), header.copiedPosition());
+          .finishRestore(position, header.tables(), header.stagedTables(), header.copiedPosition());
     }
     log.restore(header.point(), header.recoveredIndex(), header.state(), header.suspension());
     checkpointAndSkipAhead(header);

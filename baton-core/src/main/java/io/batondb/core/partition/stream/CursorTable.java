@@ -202,7 +202,7 @@ public final class CursorTable {
   }
 
   /** Returns the hash that the sequence of {@code batch} was saved with, or 0 if none is kept. */
-  long findContentHash(Batch batch) {
+  public long findContentHash(Batch batch) {
     unpackCursor(batch.producer());
     return ContentHashes.findHash(getContentHashes(batch.producer()), batch);
   }
