@@ -53,12 +53,15 @@ public final class RoleHistory {
         new AdminRequest.AwaitTransition(id),
         AdminRequest.TransitionResponse.class,
         deadlines.getAsLong(),
-        response -> addChange(id, response.result()),
+        response -> addChange(id, response),
         result::completeExceptionally);
   }
 
-  private void addChange(String id, @Nullable RoleChange change) {
-    if (change == null) {
+  private void addChange(String id, AdminRequest.TransitionResponse response) {
+    RoleChange change = response.result();
+    if (response.absent()) {
+      result.complete(changes);
+    } else if (change == null) {
       result.completeExceptionally(
           new BatonException(
               ErrorCode.UNAVAILABLE, "the role store has not returned role change id=" + id));

@@ -119,7 +119,9 @@ public final class TransitionRunner {
               .formatted(current.describe(), current.requestedBy()));
       return followTransition(current);
     }
-    return startTransition(request, Objects.requireNonNullElse(expectedEpoch, roles.epoch()));
+    return startTransition(
+        AdminRequest.StartTransition.create(
+            request, Objects.requireNonNullElse(expectedEpoch, roles.epoch()), roles));
   }
 
   /**
@@ -163,13 +165,11 @@ public final class TransitionRunner {
     return transition.kind() == Transition.Kind.REJOIN && transition.forced();
   }
 
-  private RoleChange startTransition(Transition request, long expectedEpoch)
+  private RoleChange startTransition(AdminRequest.StartTransition start)
       throws IOException, InterruptedException {
+    Transition request = start.transition();
     try {
-      session.call(
-          getDestination(request),
-          new AdminRequest.StartTransition(request, expectedEpoch),
-          AdminRequest.TransitionResponse.class);
+      session.call(getDestination(request), start, AdminRequest.TransitionResponse.class);
     } catch (BatonException exception) {
       if (exception.getCode() == ErrorCode.OUTCOME_UNKNOWN) {
         throw createOutcomeUnknown(request, exception.getMessage());

@@ -167,16 +167,30 @@ final class CertsCommandTest {
     runCerts("init");
     runCerts("issue a --grant orders:read");
 
-    for (String name : List.of("tls.key", "tls.crt", "ca.crt")) {
-      assertThat(tls.getCredential()).as("before %s is copied", name).isEqualTo(first);
-      Files.copy(
-          directory.resolve("a").resolve(name),
-          holder.resolve(name),
-          StandardCopyOption.REPLACE_EXISTING);
-      tls.reloadIfChanged();
-    }
+    Path foreign = directory.resolve("a");
+    Path original = temporaryDirectory.resolve("certs-copy");
+    copyFiles(holder, Files.createDirectory(original), "tls.key", "tls.crt", "ca.crt");
 
-    assertThat(tls.getCredential()).isEqualTo(Credential.read(holder));
+    for (String name : List.of("tls.key", "tls.crt", "ca.crt")) {
+      copyFiles(foreign, holder, name);
+      tls.reloadIfChanged();
+      assertThat(tls.getCredential()).as("after %s is copied", name).isEqualTo(first);
+    }
+    copyFiles(original, holder, "tls.key", "tls.crt");
+    Files.writeString(
+        holder.resolve("ca.crt"),
+        Files.readString(original.resolve("ca.crt")) + Files.readString(foreign.resolve("ca.crt")));
+    tls.reloadIfChanged();
+    copyFiles(foreign, holder, "tls.key", "tls.crt", "ca.crt");
+    tls.reloadIfChanged();
+
+    assertThat(tls.getCredential()).isEqualTo(Credential.read(foreign));
+  }
+
+  private static void copyFiles(Path source, Path target, String... names) throws IOException {
+    for (String name : names) {
+      Files.copy(source.resolve(name), target.resolve(name), StandardCopyOption.REPLACE_EXISTING);
+    }
   }
 
   /** The wildcard address is not a loopback address, and would still reach only this machine. */

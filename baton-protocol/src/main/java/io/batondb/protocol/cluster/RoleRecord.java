@@ -120,6 +120,12 @@ public record RoleRecord(
     return peer != null && getOwner().equals(cluster) && getRole(peer) != Role.OFFLINE;
   }
 
+  /** Returns the id of the role change that has begun last, or an empty text if there is none. */
+  @JsonIgnore
+  public String getLatestTransitionId() {
+    return transition != null ? transition.id() : Objects.requireNonNullElse(lastTransitionId, "");
+  }
+
   public boolean hasTransition(Transition.Kind kind) {
     return transition != null && transition.kind() == kind;
   }

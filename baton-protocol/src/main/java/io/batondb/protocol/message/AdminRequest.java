@@ -106,8 +106,25 @@ public sealed interface AdminRequest extends Message {
    * Records the role change in the role record and returns a {@link TransitionResponse}. The
    * controllers take it from there. CONFLICT if the epoch is not {@code expectedEpoch} or the roles
    * do not allow it.
+   *
+   * @param previousId unless null, the expected {@link RoleRecord#getLatestTransitionId}. Not every
+   *     role change ends the epoch, so only this keeps a late attempt from undoing a later one.
    */
-  record StartTransition(Transition transition, long expectedEpoch) implements AdminRequest {}
+  record StartTransition(Transition transition, long expectedEpoch, @Nullable String previousId)
+      implements AdminRequest {
+    public StartTransition(Transition transition, long expectedEpoch) {
+      this(transition, expectedEpoch, null);
+    }
+
+    /** Returns the request of a caller that has seen {@code roles}. A failover overtakes others. */
+    public static StartTransition create(
+        Transition transition, long expectedEpoch, RoleRecord roles) {
+      return new StartTransition(
+          transition,
+          expectedEpoch,
+          transition.kind() == Transition.Kind.FAILOVER ? null : roles.getLatestTransitionId());
+    }
+  }
 
   /**
    * Returns a {@link TransitionResponse} as soon as the role change has an outcome, or after a
@@ -267,8 +284,16 @@ public sealed interface AdminRequest extends Message {
   /** The response to {@link GetStatus}. */
   record StatusResponse(PairStatus status) implements Message {}
 
-  /** The state of a role change. {@code result} is null while it is in progress. */
-  record TransitionResponse(@Nullable RoleChange result) implements Message {}
+  /**
+   * The state of a role change. {@code result} is null while it is in progress.
+   *
+   * @param absent whether the role store is confirmed to lack it, as after a restore
+   */
+  record TransitionResponse(@Nullable RoleChange result, boolean absent) implements Message {
+    public TransitionResponse(@Nullable RoleChange result) {
+      this(result, false);
+    }
+  }
 
   /** The stored record of a load. */
   record LoadResponse(LoadRecord load) implements Message {}

@@ -27,7 +27,9 @@ final class RenewalRules {
     requireHosts(current.getIdentity(), next.getIdentity(), ownHosts);
     // A holder may trust only the authority of its peers, and then cannot verify itself.
     if (trustsOwnIssuer(current)) {
-      requireVerifiedChain(next, !ownHosts.isEmpty());
+      requireVerifiedChain(next, next, "new", !ownHosts.isEmpty());
+      // The peers still trust what this process has trusted so far.
+      requireVerifiedChain(next, current, "previous", !ownHosts.isEmpty());
     }
   }
 
@@ -39,16 +41,18 @@ final class RenewalRules {
                 .anyMatch(authority -> authority.getSubjectX500Principal().equals(issuer)));
   }
 
-  private static void requireVerifiedChain(Credential credential, boolean listens) {
+  private static void requireVerifiedChain(
+      Credential credential, Credential verifier, String verifierName, boolean listens) {
     X509Certificate[] chain = credential.chain().toArray(X509Certificate[]::new);
     try {
-      credential.createTrustManager().checkClientTrusted(chain, KEY_EXCHANGE);
+      verifier.createTrustManager().checkClientTrusted(chain, KEY_EXCHANGE);
       if (listens) {
-        credential.createTrustManager().checkServerTrusted(chain, KEY_EXCHANGE);
+        verifier.createTrustManager().checkServerTrusted(chain, KEY_EXCHANGE);
       }
     } catch (CertificateException e) {
       throw BatonException.invalid(
-          "%s does not verify the new certificate: %s", Credential.AUTHORITY_FILE, e.getMessage());
+          "the %s %s does not verify the new certificate: %s",
+          verifierName, Credential.AUTHORITY_FILE, e.getMessage());
     }
   }
 

@@ -125,6 +125,25 @@ final class BackfillScenarioTest {
   }
 
   @SeededTest
+  void restartedMajorityDoesNotWaitForALogThatTheBudgetHasTruncated(long seed) {
+    LinkFixture fixture = startLinkWithSmallBudget(seed);
+    fixture.setPaused(true);
+    exceedLogBudget(fixture);
+    List<SimulatedServer> servers = fixture.source.pair().getServers();
+    servers.getLast().kill();
+    fixture.events.runFor(Duration.ofSeconds(5));
+    for (SimulatedServer server : servers.subList(0, 2)) {
+      server.kill();
+      server.start();
+      fixture.runUntil("the server was ready", server::isReady);
+    }
+
+    fixture.setPaused(false);
+
+    fixture.verifyTarget();
+  }
+
+  @SeededTest
   void cutLinkStaysWithinTheLogBudgetAndLosesNoDelete(long seed) {
     LinkFixture fixture = startLinkWithSmallBudget(seed);
     Scheduler.Cancellable cut = fixture.deployment.getNetwork().block(fixture.selectLinkTraffic());

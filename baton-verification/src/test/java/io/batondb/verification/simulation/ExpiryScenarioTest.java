@@ -16,13 +16,29 @@ import io.batondb.protocol.schema.Table;
 import io.batondb.protocol.schema.TableSchema;
 import io.batondb.verification.simulation.Scenario.SeededTest;
 import io.batondb.verification.simulation.cluster.SimulatedPair;
+import io.batondb.verification.simulation.cluster.SimulatedServer;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import java.util.random.RandomGenerator;
 
 /** Time to live, on replicas that reclaim at different times. */
 final class ExpiryScenarioTest extends RetentionFixture {
   private static final Duration TTL = Duration.ofSeconds(6);
+
+  @SeededTest
+  void readsThatWaitThroughAnOutageReturnNoRowThatHasExpiredInIt(long seed) {
+    startSimulation(seed);
+    awaitResult(client.createTable(TABLE, SCHEMA.withTtl(TTL)));
+    forEachParcel(parcel -> client.put(TABLE, createRow(parcel, Instant.EPOCH, getTime())));
+    List<SimulatedServer> servers = simulation.getPair().getServers(EAST);
+    servers.forEach(SimulatedServer::kill);
+    simulation.runFor(TTL.multipliedBy(4));
+
+    servers.forEach(SimulatedServer::start);
+
+    assertThat(countVisibleRows()).isZero();
+  }
 
   private void assertEqualAtCheckpoint(Table table, int partition) {
     SimulatedPair pair = simulation.getPair();

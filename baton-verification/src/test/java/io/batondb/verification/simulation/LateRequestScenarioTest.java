@@ -11,6 +11,7 @@ import io.batondb.protocol.Json;
 import io.batondb.protocol.Message;
 import io.batondb.protocol.cluster.FailoverPolicy;
 import io.batondb.protocol.cluster.ServerInfo;
+import io.batondb.protocol.cluster.Transition;
 import io.batondb.protocol.message.AdminRequest;
 import io.batondb.protocol.message.Envelope;
 import io.batondb.protocol.runtime.Connection;
@@ -124,6 +125,19 @@ class LateRequestScenarioTest {
     deliverAttempts(pair, List.copyOf(attempts));
 
     assertThat(pair.getRoles().recoveryVersion()).isZero();
+  }
+
+  @Test
+  void stalledOfflineDoesNotUndoALaterRejoin() {
+    var offline =
+        new Transition("stalled", Transition.Kind.OFFLINE, Deployment.WEST, false, "test", 0);
+    var stalled = AdminRequest.StartTransition.create(offline, 1, pair.getRoles());
+    Scenario.requireCompleted(simulation.awaitResult(operator.startOffline()));
+    Scenario.completeRejoin(simulation, false);
+
+    deliverAttempts(pair, List.of(stalled));
+
+    assertThat(pair.findOfflineCluster()).isNull();
   }
 
   @Test

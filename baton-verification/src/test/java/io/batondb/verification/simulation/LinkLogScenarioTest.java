@@ -83,6 +83,7 @@ final class LinkLogScenarioTest {
       changeServers(new AdminRequest.DrainServer(server.toString()));
     }
     fixture.events.runFor(Duration.ofSeconds(30));
+    replaceDisk(fixture.source.pair().getServers().getLast());
     List<Long> terms = getPartitions().stream().map(PairStatus.PartitionStatus::term).toList();
     fixture.putRows(70, 10);
     fixture.events.runFor(Duration.ofSeconds(15));

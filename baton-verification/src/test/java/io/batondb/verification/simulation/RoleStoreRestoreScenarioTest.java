@@ -4,11 +4,31 @@ import static io.batondb.verification.simulation.cluster.Deployment.EAST;
 import static io.batondb.verification.simulation.cluster.Deployment.WEST;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.batondb.core.control.metadata.Documents;
+import io.batondb.core.control.port.RoleStore;
+import io.batondb.protocol.cluster.RoleChange;
 import io.batondb.verification.simulation.Scenario.SeededTest;
 import java.time.Duration;
+import java.util.List;
 
 /** What a restore of the role store relies on, and what it leaves behind. */
 class RoleStoreRestoreScenarioTest {
+  @SeededTest
+  void historyEndsAtARoleChangeThatTheStoreHasLost(long seed) {
+    var simulation = new Simulation(seed);
+    String path = Documents.getHistoryPath(Scenario.completeSwitchover(simulation).request().id());
+    simulation.runFor(Duration.ofSeconds(5));
+    var store = simulation.getPair().getRoleStore();
+    store.applyTransaction(List.of(new RoleStore.Delete(path, store.getDocument(path).version())));
+    assertThat(simulation.awaitResult(simulation.getOperator().fetchHistory())).isEmpty();
+
+    RoleChange later = Scenario.completeSwitchover(simulation);
+
+    assertThat(simulation.awaitResult(simulation.getOperator().fetchHistory()))
+        .map(RoleChange::request)
+        .containsExactly(later.request());
+  }
+
   @SeededTest
   void streamsChangeTheirRoleOnlyOnceTheRoleRecordIsOnDisk(long seed) {
     var simulation = new Simulation(seed);

@@ -59,6 +59,12 @@ public final class TransitionRequests {
           responder,
           (_, roles) -> {
             TransitionRules.requireStartable(roles, request.transition(), request.expectedEpoch());
+            if (request.previousId() != null
+                && !request.previousId().equals(roles.getLatestTransitionId())) {
+              throw BatonException.conflict(
+                  "role change id=%s has begun since this request was made",
+                  roles.getLatestTransitionId());
+            }
             return roles;
           });
     }
@@ -199,15 +205,38 @@ public final class TransitionRequests {
     awaitResult(id, abort, responder, context.getNanoTime(), AWAIT_MILLIS);
   }
 
+  /**
+   * A read may be stale unless it follows a transaction, and an empty role store may not have been
+   * restored yet.
+   */
+  private void confirmAbsence(String id, RoleRecord roles, Responder responder) {
+    RoleStore store = context.roleStore();
+    store.commit(
+        List.of(new RoleStore.Check(Documents.ROLES, roles.version())),
+        outcome ->
+            store.read(
+                Documents.getHistoryPath(id),
+                document ->
+                    responder.respond(
+                        new AdminRequest.TransitionResponse(
+                            null,
+                            outcome == RoleStore.Outcome.COMMITTED
+                                && document != null
+                                && document.version() == 0))));
+  }
+
   private void awaitResult(
       String id, boolean abort, Responder responder, long startNanos, long waitMillis) {
-    Runnable retry =
-        () -> {
-          if (context.getElapsedMillis(startNanos) < waitMillis) {
+    Runnable poll =
+        () ->
             context
                 .scheduler()
                 .schedule(
                     POLL_INTERVAL, () -> awaitResult(id, abort, responder, startNanos, waitMillis));
+    Runnable retry =
+        () -> {
+          if (context.getElapsedMillis(startNanos) < waitMillis) {
+            poll.run();
           } else if (abort) {
             responder.fail(
                 ErrorCode.UNAVAILABLE,
@@ -229,6 +258,14 @@ public final class TransitionRequests {
         .read(
             Documents.getHistoryPath(id),
             document -> {
+              if (document != null && document.version() == 0 && !abort) {
+                if (context.getElapsedMillis(startNanos) < waitMillis) {
+                  poll.run();
+                } else {
+                  confirmAbsence(id, roles, responder);
+                }
+                return;
+              }
               if (document == null || document.version() < RESULT_VERSION) {
                 retry.run();
                 return;

@@ -39,6 +39,10 @@ final class PositionIndex {
     return truncated;
   }
 
+  void markTruncated() {
+    truncated = true;
+  }
+
   Sample getFirst() {
     return samples.getFirst();
   }
@@ -125,7 +129,7 @@ final class PositionIndex {
     for (int count = input.readInt(); count > 0; count--) {
       samples.add(new Sample(input.readLong(), input.readLong()));
     }
-    samples.removeIf(sample -> sample.index() < baseIndex);
+    truncated = samples.removeIf(sample -> sample.index() < baseIndex);
     return !samples.isEmpty();
   }
 }

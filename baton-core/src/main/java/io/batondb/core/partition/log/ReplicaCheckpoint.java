@@ -43,6 +43,7 @@ public record ReplicaCheckpoint(
     output.writeLong(recoveredIndex);
     WireFields.writeNullable(suspension, output, Suspension::writeTo);
     keyspaces.writeCopyState(output);
+    output.writeBoolean(positionIndex.isTruncated());
     states.put(groupId, ByteBufUtil.getBytes(output));
     return onDurable;
   }
@@ -75,6 +76,10 @@ public record ReplicaCheckpoint(
     Suspension suspension =
         input.isReadable() ? WireFields.readNullable(input, Suspension::readFrom) : null;
     keyspaces.readCopyState(input, state.getHead().position());
+    // Checkpoints before version 3 end here.
+    if (input.isReadable() && input.readBoolean()) {
+      positionIndex.markTruncated();
+    }
     return new ReplicaCheckpoint(applied, state, recoveredIndex, suspension);
   }
 

@@ -2,6 +2,7 @@ package io.batondb.core.partition.read;
 
 import io.batondb.core.common.ClusterView;
 import io.batondb.core.common.Responder;
+import io.batondb.core.common.TimeSource;
 import io.batondb.core.message.RoleEntry;
 import io.batondb.core.message.Suspension;
 import io.batondb.core.partition.ReadBudget;
@@ -118,10 +119,19 @@ public final class ReadPath {
                   ? 0
                   : context.clock().computeStalenessMillis(log.getHead().timeMillis());
           readRows(
-              query.withRetention(new Retention(rule, log.getHead().timeMillis() * 1000, 0)),
+              query.withRetention(
+                  new Retention(rule, getExpiryTimeMicros(request.consistency()), 0)),
               stalenessMillis,
               counted);
         });
+  }
+
+  /** After an outage, a strong read can precede the heartbeat record that advances the stream. */
+  private long getExpiryTimeMicros(Consistency consistency) {
+    long streamMicros = log.getHead().timeMillis() * 1000;
+    return consistency == Consistency.STRONG && context.clock().isSynchronized()
+        ? Math.max(streamMicros, context.clock().getTimeMicros() - TimeSource.MAX_SKEW_MICROS)
+        : streamMicros;
   }
 
   /**

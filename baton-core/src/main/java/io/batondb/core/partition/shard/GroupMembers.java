@@ -258,6 +258,13 @@ final class GroupMembers {
   void handleJoin(long memberId) {
     Membership members = raft.getMembership();
     int serverId = MemberIds.getServerId(memberId);
+    int leaderServerId = MemberIds.getServerId(raft.getLeaderId());
+    if (raft.getLeaderId() != 0 && isPlaced() && !getPlacement().contains(leaderServerId)) {
+      // A new replica asks only the placement, and such a leader may stay for a link or an export.
+      context
+          .peers()
+          .send(leaderServerId, Lane.CONTROL, new PeerMessage.JoinRequest(partition, memberId));
+    }
     if (!raft.isLeader() || members.contains(memberId) || raft.hasPendingMembershipChange()) {
       return;
     }

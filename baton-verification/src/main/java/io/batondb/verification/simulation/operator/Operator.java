@@ -1,5 +1,6 @@
 package io.batondb.verification.simulation.operator;
 
+import io.batondb.client.RoleHistory;
 import io.batondb.producer.Destination;
 import io.batondb.producer.Router;
 import io.batondb.producer.loss.LossScan;
@@ -68,6 +69,13 @@ public final class Operator {
   /** Returns the result of transition {@code id}, as the server {@code serverId} gives it. */
   public CompletableFuture<RoleChange> getResult(int serverId, String id) {
     return awaitOutcome(new Destination.Server(serverId), id, new AdminRequest.AwaitTransition(id));
+  }
+
+  public CompletableFuture<List<RoleChange>> fetchHistory() {
+    return CompletableFuture.supplyAsync(pair::getRoles, process)
+        .thenCompose(roles ->
+            RoleHistory.fetchChanges(
+                router, roles, Integer.MAX_VALUE, () -> router.computeDeadline(REQUEST_TIMEOUT)));
   }
 
   public CompletableFuture<AdminRequest.PausePrediction> predictPause() {
@@ -171,7 +179,7 @@ public final class Operator {
             ? new Destination.AnyServer(transition.target())
             : Destination.ANY_SERVER,
         transition.id(),
-        new AdminRequest.StartTransition(transition, pair.getRoles().epoch()));
+        AdminRequest.StartTransition.create(transition, pair.getRoles().epoch(), pair.getRoles()));
   }
 
   public String getLastTransitionId() {
