@@ -9,6 +9,7 @@ import io.batondb.protocol.message.AdminRequest;
 import io.batondb.protocol.schema.Catalog;
 import io.batondb.protocol.schema.Table;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -45,6 +46,21 @@ record LossReportView(LossReport report, Catalog catalog, List<Long> otherReport
     return table == null ? null : table.name();
   }
 
+  /** Returns the receipts that the cut and the cut version do not decide, or null. */
+  private static @Nullable String describeExceptions(LossReport.Range range) {
+    var exceptions = new ArrayList<String>();
+    if (range.repairPosition() != null && range.cutVersion() != null) {
+      exceptions.add("no cut version up to position " + range.repairPosition());
+    }
+    if (range.lastKeptPosition() != null) {
+      exceptions.add(
+          range.isRepair()
+              ? "any write may have survived"
+              : "writes up to position %d may have survived".formatted(range.lastKeptPosition()));
+    }
+    return exceptions.isEmpty() ? null : String.join("; ", exceptions);
+  }
+
   String formatSummary() {
     if (!report.isFinal()) {
       return "not final until " + report.cluster() + " returns";
@@ -59,9 +75,18 @@ record LossReportView(LossReport report, Catalog catalog, List<Long> otherReport
         new StringBuilder(
             "Loss report of epoch %d: %s.\n".formatted(report.epoch(), formatSummary()));
     text.append(
-        "A write is lost if its epoch is below %d and its position is above its partition's cut.\n\n"
+        "A write is lost if its epoch is below %d and its position is above its partition's cut.\nAfter a restore or a recovery, so is one with an epoch or a version above that of the cut.\n\n"
             .formatted(report.epoch()));
-    var ranges = new TextTable("PARTITION", "CUT", "CUT TIME", "KNOWN END", "END");
+    var ranges =
+        new TextTable(
+            "PARTITION",
+            "CUT",
+            "CUT TIME",
+            "KNOWN END",
+            "END",
+            "CUT EPOCH",
+            "CUT VERSION",
+            "EXCEPTIONS");
     report.partitions().stream()
         .filter(LossReport.Range::isAffected)
         .forEach(range ->
@@ -70,7 +95,10 @@ record LossReportView(LossReport report, Catalog catalog, List<Long> otherReport
                 range.cutPosition(),
                 Instant.ofEpochMilli(range.cutTimeMillis()),
                 range.knownPosition(),
-                range.lastPosition()));
+                range.lastPosition(),
+                range.cutEpoch(),
+                range.cutVersion(),
+                describeExceptions(range)));
     text.append(ranges);
     if (!otherReportEpochs.isEmpty()) {
       text.append(

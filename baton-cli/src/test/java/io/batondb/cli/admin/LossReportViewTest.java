@@ -23,6 +23,19 @@ final class LossReportViewTest {
           List.of());
 
   @Test
+  void textHasEveryBoundOfTheRule() {
+    var range = new LossReport.Range(0, 20, 0, 20, 0, false, null, 777L, null, 30L, 15L, 1L);
+    var report = new LossReport(2, "east", false, null, null, List.of(range), List.of(), List.of());
+
+    assertThat(new LossReportView(report, CATALOG, List.of()).formatText())
+        .contains(
+            "CUT EPOCH",
+            "777",
+            "no cut version up to position 15",
+            "up to position 30 may have survived");
+  }
+
+  @Test
   void unaffectedPartitionIsCalledSafeOnlyWithoutAnotherReport() {
     var view = new LossReportView(REPORT, CATALOG, List.of(2L));
 

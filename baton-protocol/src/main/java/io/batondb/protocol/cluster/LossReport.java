@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  * @param partitions indexed by partition
  * @param openLoads the loads that were open at the failover; they send their lost rows again, as
  *     inbound links do
+ * @param createdAtMillis null in a report of an earlier release
  */
 public record LossReport(
     long epoch,
@@ -35,12 +36,27 @@ public record LossReport(
     @Nullable Boolean exportComplete,
     List<Range> partitions,
     List<Count> counts,
-    List<String> openLoads)
+    List<String> openLoads,
+    @Nullable Long createdAtMillis)
     implements Message {
   public LossReport {
     partitions = Unmodifiable.copyList(partitions);
     counts = Unmodifiable.copyList(counts);
     openLoads = Unmodifiable.copyList(openLoads);
+  }
+
+  /** Creates a report without a time. */
+  public LossReport(
+      long epoch,
+      String cluster,
+      boolean isFinal,
+      @Nullable Long lostRowCount,
+      @Nullable Boolean exportComplete,
+      List<Range> partitions,
+      List<Count> counts,
+      List<String> openLoads) {
+    this(
+        epoch, cluster, isFinal, lostRowCount, exportComplete, partitions, counts, openLoads, null);
   }
 
   /** Keeps a report within the role store's limit, however many loads were abandoned. */
@@ -65,6 +81,10 @@ public record LossReport(
    * @param kept the writes above the cut that have survived the resolution of a fork, or null
    * @param lastKeptPosition the highest position at which a write above the cut may have survived,
    *     or null if none has
+   * @param repairPosition the position of the last record of a time repair, or null. The repair has
+   *     lowered the clock, so {@code cutVersion} does not apply to the receipts up to it.
+   * @param cutEpoch the last epoch that the promoted stream had reached, or null. Every write of a
+   *     later one is lost, whatever its position and version.
    */
   public record Range(
       int partition,
@@ -76,7 +96,9 @@ public record LossReport(
       @Nullable Long lastPosition,
       @Nullable Long cutVersion,
       @Nullable KeptWrites kept,
-      @Nullable Long lastKeptPosition) {
+      @Nullable Long lastKeptPosition,
+      @Nullable Long repairPosition,
+      @Nullable Long cutEpoch) {
 
     /** Creates a range in which no write has survived. */
     public Range(
@@ -97,6 +119,8 @@ public record LossReport(
           hasInboundLinks,
           lastPosition,
           cutVersion,
+          null,
+          null,
           null,
           null);
     }
@@ -144,11 +168,42 @@ public record LossReport(
           lastPosition,
           cutVersion,
           keptWrites,
-          lastKeptPosition == null ? cutPosition : lastKeptPosition);
+          lastKeptPosition == null ? cutPosition : lastKeptPosition,
+          repairPosition,
+          cutEpoch);
+    }
+
+    /**
+     * Lowers the cut of a failover to that of {@code earlier}, a report whose epoch the promoted
+     * stream had not reached. The other cluster has reused the positions above it.
+     */
+    public Range withEarlierCut(Range earlier) {
+      if (earlier.cutPosition >= cutPosition) {
+        return this;
+      }
+      return new Range(
+          partition,
+          earlier.cutPosition,
+          earlier.cutTimeMillis,
+          knownPosition > cutPosition ? knownPosition : earlier.cutPosition,
+          activationVersion,
+          hasInboundLinks,
+          lastPosition,
+          cutVersion,
+          kept,
+          lastKeptPosition == null ? cutPosition : lastKeptPosition,
+          repairPosition == null ? null : Math.min(repairPosition, earlier.cutPosition),
+          cutEpoch);
     }
 
     private LossStatus getLossStatus(Receipt receipt) {
-      boolean aboveCutVersion = cutVersion != null && receipt.version() > cutVersion;
+      if (cutEpoch != null && receipt.epoch() > cutEpoch) {
+        return LossStatus.LOST;
+      }
+      boolean aboveCutVersion =
+          cutVersion != null
+              && receipt.version() > cutVersion
+              && (repairPosition == null || receipt.position() > repairPosition);
       if ((kept != null && kept.contains(receipt))
           || (receipt.position() <= cutPosition && !aboveCutVersion)) {
         return LossStatus.NOT_LOST;
@@ -174,7 +229,9 @@ public record LossReport(
           tail.lastPosition(),
           cutVersion,
           forked.kept,
-          forked.lastKeptPosition);
+          forked.lastKeptPosition,
+          repairPosition,
+          cutEpoch);
     }
   }
 
@@ -271,7 +328,8 @@ public record LossReport(
         tails.stream().allMatch(Tail::exportComplete),
         partitions.stream().map(range -> range.withTail(tails.get(range.partition()))).toList(),
         totals,
-        openLoads);
+        openLoads,
+        createdAtMillis);
   }
 
   /** Returns the final report of rows that no cluster has any longer. */

@@ -8,7 +8,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.batondb.client.KeyRange;
 import io.batondb.client.ReadOptions;
 import io.batondb.producer.Destination;
+import io.batondb.protocol.Receipt;
 import io.batondb.protocol.cluster.LoadRecord;
+import io.batondb.protocol.cluster.LossReport;
+import io.batondb.protocol.cluster.LossStatus;
 import io.batondb.protocol.cluster.Problem;
 import io.batondb.protocol.message.AdminRequest;
 import io.batondb.protocol.message.RestoreRowsRequest;
@@ -177,6 +180,21 @@ final class TimeRepairScenarioTest extends RetentionFixture {
     completeRepair();
     assertExpectedNotes();
     awaitEqualReplicas();
+  }
+
+  @SeededTest
+  void failoverLosesOnlyTheUnreplicatedWriteAfterARepair(long seed) {
+    damageTime(seed);
+    Receipt kept = awaitResult(client.put(TABLE, createRow(0, Instant.EPOCH, getTime())));
+    completeRepair();
+    awaitEqualReplicas();
+    Scenario.blockStream(simulation);
+    Receipt lost = awaitResult(client.put(TABLE, createRow(0, Instant.EPOCH, getTime())));
+
+    LossReport report = Scenario.completeFailover(simulation);
+
+    assertThat(report.getLossStatus(kept)).isEqualTo(LossStatus.NOT_LOST);
+    assertThat(report.getLossStatus(lost)).isEqualTo(LossStatus.LOST);
   }
 
   private boolean hasFutureReclaimTime() {

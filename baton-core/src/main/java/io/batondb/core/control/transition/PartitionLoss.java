@@ -57,6 +57,7 @@ final class PartitionLoss {
             .sorted(Comparator.comparingLong(LoadRecord::openedAtMillis).reversed())
             .limit(LossReport.MAX_OPEN_LOAD_COUNT)
             .map(LoadRecord::loadId)
-            .toList());
+            .toList(),
+        context.getTimeMillis());
   }
 }

@@ -25,7 +25,7 @@ public final class SuspensionReporter implements ProblemSource {
   private static final long BATCH_TIMEOUT_MILLIS = 3000;
 
   /** How long a report that no operator has asked for remains a problem. */
-  private static final long PROBLEM_MICROS = TimeUnit.HOURS.toMicros(1);
+  private static final long PROBLEM_MILLIS = TimeUnit.HOURS.toMillis(1);
 
   private final ControlContext context;
   private final StatusCollector statusCollector;
@@ -123,9 +123,9 @@ public final class SuspensionReporter implements ProblemSource {
   private boolean isRecentRepair(LossReport report) {
     return report.cluster().equals(context.getCluster())
         && !report.equals(context.getView().findAbandonmentReport())
-        && report.partitions().stream()
-            .anyMatch(range ->
-                range.isRepair()
-                    && context.getTimeMicros() - range.activationVersion() < PROBLEM_MICROS);
+        && report.partitions().stream().anyMatch(LossReport.Range::isRepair)
+        && report.createdAtMillis() != null
+        // A repair of the time can put the report in the future.
+        && Math.abs(context.getTimeMillis() - report.createdAtMillis()) < PROBLEM_MILLIS;
   }
 }

@@ -3,15 +3,17 @@ package io.batondb.core.partition.replication;
 import io.batondb.core.common.ClusterView;
 import io.batondb.core.message.StreamPoint;
 import io.batondb.core.message.Suspension;
+import io.batondb.core.partition.stream.PartitionState;
 import io.batondb.protocol.cluster.LossReport;
 import io.batondb.protocol.cluster.Role;
 import io.batondb.protocol.cluster.RoleRecord;
 import java.util.Objects;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** What the role record and the loss reports already say about the streams of one partition. */
-record LossCoverage(Supplier<ClusterView> views, int partition) {
+public record LossCoverage(Supplier<ClusterView> views, int partition) {
   /**
    * Returns whether the stream of {@code cluster} that ends at {@code point} must be a prefix or a
    * continuation of the other cluster's. It need not if it has a tail that is reported as lost, or
@@ -64,6 +66,25 @@ record LossCoverage(Supplier<ClusterView> views, int partition) {
         && view.getRoles().getRole(cluster) == Role.OFFLINE
         && streamReportsAfter(epoch)
             .anyMatch(report -> report.partitions().get(partition).isAffected());
+  }
+
+  /**
+   * Lowers {@code range}, the cut of a promotion of {@code cluster}, below a tail that it has lost
+   * earlier and still has in {@code state}. Returns null until this server has the reports of the
+   * epochs that the stream has missed. A retired report may have had any cut.
+   */
+  public LossReport.@Nullable Range limitCut(
+      String cluster, LossReport.Range range, PartitionState state) {
+    long epoch = state.getPreviousRole().epoch();
+    if (epoch < views.get().getRoles().retiredLossEpoch()) {
+      return range.withEarlierCut(new LossReport.Range(partition, 0, 0, 0, 0, false, null, null));
+    }
+    return hasAllReportsAfter(epoch)
+        ? streamReportsAfter(epoch)
+            .filter(report -> report.cluster().equals(cluster))
+            .map(report -> report.partitions().get(partition))
+            .reduce(range, LossReport.Range::withEarlierCut)
+        : null;
   }
 
   private boolean isOutsideAbandonment() {

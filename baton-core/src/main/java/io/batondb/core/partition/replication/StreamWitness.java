@@ -312,7 +312,9 @@ public final class StreamWitness {
                 : null,
             isForked() ? findKeptWrites(head) : null,
             // A repair also fetches the records that the other cluster offers after the report.
-            isForked() ? head.position() : Long.MAX_VALUE);
+            isForked() ? head.position() : Long.MAX_VALUE,
+            log.getState().getRepair().findPosition(),
+            null);
     return new SuspensionStatus(
         state == State.AWAITING_REPORT && !settled ? State.FETCHING : state,
         context.getView().getRoles().epoch(),

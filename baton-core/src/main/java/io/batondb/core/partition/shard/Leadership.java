@@ -9,6 +9,7 @@ import io.batondb.core.partition.link.PartitionLinks;
 import io.batondb.core.partition.log.AppliedLog;
 import io.batondb.core.partition.log.StreamTail;
 import io.batondb.core.partition.loss.LostRangeRecovery;
+import io.batondb.core.partition.replication.LossCoverage;
 import io.batondb.core.partition.replication.RecentRecords;
 import io.batondb.core.partition.replication.RemoteLeader;
 import io.batondb.core.partition.replication.StreamComparison;
@@ -372,9 +373,15 @@ final class Leadership {
             state.getActivation().version(),
             state.getCursors().getCount(ProducerId.Kind.INBOUND) > 0,
             null,
-            state.getActivation().previousClock());
-    return suspension != null && suspension.isFork()
-        ? range.withFork(suspension.sharedPosition(), suspension.minRemoteVersion())
-        : range;
+            state.getActivation().previousClock(),
+            null,
+            null,
+            state.getRepair().findPosition(),
+            state.getPreviousRole().epoch());
+    if (suspension != null && suspension.isFork()) {
+      range = range.withFork(suspension.sharedPosition(), suspension.minRemoteVersion());
+    }
+    return new LossCoverage(context.views(), log.getPartition())
+        .limitCut(context.getCluster(), range, state);
   }
 }

@@ -1,6 +1,7 @@
 package io.batondb.core.partition.stream;
 
 import io.netty.buffer.ByteBuf;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a partition's stream says about the last repair of its time.
@@ -19,6 +20,11 @@ public record RepairState(long version, long position, boolean running) {
    */
   public static boolean isInFuture(long streamTimeMillis, long nowMillis) {
     return streamTimeMillis - nowMillis > MAX_LEAD_MILLIS;
+  }
+
+  /** Returns {@link #position}, or null if there has been no repair. */
+  public @Nullable Long findPosition() {
+    return position == 0 ? null : position;
   }
 
   /** Returns the state after {@code step}, which is the last record of {@code head}. */

@@ -1,5 +1,6 @@
 package io.batondb.verification.simulation.check;
 
+import io.batondb.core.partition.log.AppliedLog;
 import io.batondb.core.partition.stream.StreamRecord;
 import io.batondb.protocol.Receipt;
 import io.batondb.protocol.cluster.LossReport;
@@ -153,6 +154,24 @@ public final class LossCheck {
             suspension != null
                 && suspension.isFork()
                 && suspension.sharedPosition() == range.cutPosition())) {
+      return;
+    }
+    // A cluster that is promoted with its lost tail has the cut of the report that lost the tail.
+    if (pair.getLossReports().stream()
+        .filter(earlier ->
+            earlier.epoch() < report.epoch() && !earlier.cluster().equals(report.cluster()))
+        .filter(earlier ->
+            pair.getStoredLossReport(earlier.epoch())
+                    .partitions()
+                    .get(range.partition())
+                    .cutPosition()
+                == range.cutPosition())
+        .anyMatch(earlier ->
+            pair.streamAppliedLogs(pair.getRoles().getOwner(), range.partition())
+                .map(AppliedLog::getState)
+                .anyMatch(state ->
+                    state.getHead().role().epoch() == report.epoch()
+                        && state.getPreviousRole().epoch() < earlier.epoch()))) {
       return;
     }
     DurableRange activation =
