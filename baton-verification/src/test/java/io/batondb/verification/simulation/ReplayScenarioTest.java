@@ -127,6 +127,17 @@ final class ReplayScenarioTest extends ReplayFixture {
         interruptReplay(report, LookupResponse.class, this::raiseHorizon));
   }
 
+  @SeededTest
+  void openLoadHoldsTheHorizonBelowItsReplayedRows(long seed) {
+    startSinglePartition(seed);
+    openLoad(BACKDATED_OFFSET);
+    LossReport report = loseWrites(() -> putChunk(1, "old"));
+    raiseHorizon();
+
+    assertStates(replayRows(report), State.MISSING);
+    assertValues("old");
+  }
+
   private void setClockOffsets(Duration offset) {
     simulation
         .getDeployment()

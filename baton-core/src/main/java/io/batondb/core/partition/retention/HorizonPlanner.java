@@ -113,7 +113,8 @@ public final class HorizonPlanner {
             subtractGrace(state.getCursors().getOldestInboundVersion(tableId, timeMillis) / 1000));
     for (LoadRecord load : loads.getOpenLoads()) {
       if (load.tableId() == tableId) {
-        version = Math.min(version, load.rowVersion());
+        // A replay writes the lost rows of a load one version lower.
+        version = Math.min(version, load.rowVersion() - 1);
       }
     }
     return Math.max(current, version);
