@@ -23,7 +23,7 @@ an acknowledgement says "not a duplicate", and only then pipelines again. Trusti
 loader's uncommitted tail.
 
 Two concurrent loaders with one id and different files can each get a chunk into the anchor behind a
-refused one.
+refused one. That, and the limit of 128 chunks below, were [fixed later](concurrent-loaders-mix-inputs.md).
 
 The anchor alone is not enough after a failover either. If it lost a chunk that other partitions kept, it accepted other content,
 the others were skipped, and the load completed with rows of both inputs. `LoadLossScenarioTest` showed that with 3 of 3 seeds.

@@ -24,3 +24,4 @@ or a new id.
 **Test.** `LoadResumptionScenarioTest.loaderWhoseChunkNumberAnotherHasTakenAppliesNothingMore`,
 `LoadProducerTest.neverCompletesWithOtherContentBeforeTheHashWindow`, `LoadServiceTest.refusesAPartlyLostChunkWhoseHashNoPartitionKeeps` and
 `ChunkHashesTest.windowCoversFortySecondsOfAHundredChunksPerSecond`.
+`LoadResumptionScenarioTest.inputIsComparedByItsDigestIfThePartitionsAreFurtherApartThanTheirHashes` has a failover with 4,105 chunks of difference.

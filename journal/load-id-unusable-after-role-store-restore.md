@@ -9,7 +9,7 @@
 **Fix.** A cursor reports its row version. A chunk or a completion that finds cursors but no record opens the load again with that version, so it
 still overwrites no later write.
 
-**Cost.** None. Until it is repeated, the load is neither listed nor cancellable, and the servers refuse its chunks.
+**Cost.** None. Until it is repeated, the load is not listed, the servers refuse its chunks, and `loads cancel` needs `--table`.
 
 **Test.** `LoadProducerTest.resumesWithItsFirstVersionAfterTheRoleStoreHasLostItsRecord` and
 `LoadServiceTest.completesALoadWhoseRecordTheRoleStoreHasLost`, on a model of the servers.

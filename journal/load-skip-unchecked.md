@@ -14,8 +14,12 @@ the batch from that row. A chunk needs a hash. A gap that a log already holds st
 
 **Rejected.** Requiring an open load: a complete load's chunks can be lost too, and the victim's load is open.
 
-**Cost.** One look-up for each skipped chunk, and a new message. A caller with `load` can still skip a chunk that a failover has lost, without
-replaying it; its rows stay in the loss report, and a replay restores them.
+**Cost.** One look-up for each skipped chunk, and a new message.
 
-**Test.** `InvalidRequestScenarioTest.chunkThatNoFailoverHasLostCannotBeSkipped` and
+**A second round.** The first fix still let a caller with only `load` skip a chunk that a failover had really lost: an export key can be guessed, and
+the leader supplied the hash, so the load's own copy was then acknowledged without its rows. The request must now have the chunk's hash. A caller
+that knows it has read the export or has the input, and could as well send the chunk without rows: a partition gets only its part of a chunk, and
+cannot check the hash of the whole. Checking the replayed rows on the leader was not built for that reason.
+
+**Test.** `InvalidRequestScenarioTest.chunkThatNoFailoverHasLostCannotBeSkipped`, `LoadResumptionScenarioTest.lostChunkCannotBeSkippedWithoutItsHash` and
 `ChunkHashesTest.storedSkipOverAMillionChunksTakesNoMemoryForThem`.

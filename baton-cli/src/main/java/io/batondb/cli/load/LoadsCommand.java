@@ -142,6 +142,9 @@ public final class LoadsCommand {
       try (var session = new PairSession(configOptions.readConfig(), PairSession.DEFAULT_TIMEOUT)) {
         Table table =
             tableName != null ? Loader.fetchTable(session, tableName).table() : findTable(session);
+        if (!hasLoad(session, table)) {
+          restoreLoad(session, table);
+        }
         session.call(
             new AdminRequest.CancelLoad(table.id(), loadId), AdminRequest.LoadResponse.class);
         output.printResult(
@@ -151,23 +154,46 @@ public final class LoadsCommand {
       }
     }
 
+    private boolean hasLoad(PairSession session, Table table) throws InterruptedException {
+      try {
+        session.call(new AdminRequest.GetLoad(table.id(), loadId), AdminRequest.LoadResponse.class);
+        return true;
+      } catch (BatonException exception) {
+        if (exception.getCode() != ErrorCode.NOT_FOUND) {
+          throw exception;
+        }
+        return false;
+      }
+    }
+
+    private void restoreLoad(PairSession session, Table table) throws InterruptedException {
+      var load = new CompletableFuture<LoadRecord>();
+      var target = new LoadTarget(table.id(), 0, loadId, null);
+      Router router = session.getRouter();
+      router
+          .getScheduler()
+          .execute(() ->
+              new LoadService(router)
+                  .restoreLoad(
+                      target,
+                      router.computeDeadline(session.getTimeout()),
+                      load::complete,
+                      load::completeExceptionally));
+      var _ = PairSession.await(load);
+    }
+
     private Table findTable(PairSession session) throws InterruptedException {
       List<Table> tables = new ArrayList<>();
       for (Table table : listTables(session)) {
-        try {
-          session.call(
-              new AdminRequest.GetLoad(table.id(), loadId), AdminRequest.LoadResponse.class);
+        if (hasLoad(session, table)) {
           tables.add(table);
-        } catch (BatonException exception) {
-          if (exception.getCode() != ErrorCode.NOT_FOUND) {
-            throw exception;
-          }
         }
       }
       if (tables.isEmpty()) {
         throw new BatonException(
             ErrorCode.NOT_FOUND,
-            "no table has loadId=%s; see 'baton loads list'".formatted(loadId));
+            "no table has loadId=%s; see 'baton loads list', or pass --table for a load that a restored role store lacks"
+                .formatted(loadId));
       }
       output.requireUsage(
           tables.size() == 1,

@@ -142,6 +142,18 @@ public final class LoadService {
         load.cancelled() ? "was cancelled" : "is complete with chunkCount=" + load.chunkCount());
   }
 
+  /** Gets the record of a load, and creates it again if only a restored role store lacks it. */
+  public void restoreLoad(
+      LoadTarget target,
+      long deadlineNanos,
+      Consumer<LoadRecord> onLoad,
+      Consumer<? super BatonException> onFailure) {
+    var requests = new LoadCalls(router, target, () -> deadlineNanos, onFailure);
+    requests.readCursors(
+        Destination.OWNER_LEADER,
+        cursors -> requests.getOrRestoreLoad(cursors, /* allowStale= */ false, onLoad));
+  }
+
   /**
    * Closes a load, so that every later chunk is refused. It does not wait for the Standby.
    *

@@ -111,6 +111,7 @@ final class LostLoad {
             LostRow.getExportTableId(partition.epoch()),
             skip.exportKey(),
             version,
+            skip.chunk().contentHash(),
             cursor);
     partition
         .router()

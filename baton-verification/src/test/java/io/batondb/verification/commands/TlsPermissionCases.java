@@ -77,7 +77,7 @@ abstract class TlsPermissionCases {
         new CheckpointRead(0, 0, missingTable, RowRange.ALL, 1, true, false), Permission.READ);
     requests.put(createWrite(ProducerId.Kind.CLIENT, missingTable), Permission.WRITE);
     requests.put(createWrite(ProducerId.Kind.NAMED, missingTable), Permission.WRITE);
-    requests.put(new SkipRequest(0, 1, 0, missingTable, new byte[0], 1, 0), Permission.LOAD);
+    requests.put(new SkipRequest(0, 1, 0, missingTable, new byte[0], 1, 1, 0), Permission.LOAD);
     requests.put(createWrite(ProducerId.Kind.LOAD, missingTable), Permission.LOAD);
     requests.put(createWrite(ProducerId.Kind.INBOUND, missingTable), Permission.LOAD);
     requests.put(new ReplayCheckRequest(0, missingTable, 0, List.of()), Permission.READ);

@@ -105,6 +105,20 @@ class LoadServiceTest {
     assertThat(pair.loads.values()).extracting(LoadRecord::rowVersion).containsExactly(rowVersion);
   }
 
+  @Test
+  void restoresTheRecordOfOnlyALoadThatHasCursors() {
+    assertThat(restoreLoad()).isEqualTo(ErrorCode.NOT_FOUND);
+    putChunk(east, 1, FIRST);
+    LoadRecord load = pair.loads.remove(TARGET.loadId());
+
+    assertThat(restoreLoad()).isEqualTo(load);
+  }
+
+  private Object restoreLoad() {
+    return awaitOutcome(
+        onOutcome -> east.restoreLoad(TARGET, Router.NO_DEADLINE, onOutcome::accept, onOutcome));
+  }
+
   private Object putChunk(LoadService service, long chunkNumber, LoadChunk chunk) {
     return awaitOutcome(onOutcome ->
         service.putChunk(

@@ -122,7 +122,7 @@ class InvalidRequestScenarioTest {
     }
     for (int exportTableId : List.of(tableId, LostRow.getExportTableId(1))) {
       assertRefused(
-          new SkipRequest(partition, 1, 0, exportTableId, KEY, loadVersion, 1),
+          new SkipRequest(partition, 1, 0, exportTableId, KEY, loadVersion, 7, 1),
           ErrorCode.INVALID_REQUEST);
     }
     Message cursor =

@@ -1,6 +1,7 @@
 package io.batondb.verification.simulation;
 
 import static io.batondb.verification.simulation.cluster.Deployment.EAST;
+import static io.batondb.verification.simulation.cluster.Deployment.WEST;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.batondb.producer.Destination;
@@ -10,11 +11,22 @@ import io.batondb.producer.load.LoadListener;
 import io.batondb.producer.load.LoadProducer;
 import io.batondb.producer.load.LoadProgress;
 import io.batondb.producer.load.LoadSettings;
+import io.batondb.producer.loss.MarkedRow;
 import io.batondb.protocol.BatonException;
 import io.batondb.protocol.ErrorCode;
+import io.batondb.protocol.Limits;
+import io.batondb.protocol.cluster.LossReport;
+import io.batondb.protocol.message.LostRow;
+import io.batondb.protocol.message.ProducerId;
+import io.batondb.protocol.message.SkipRequest;
+import io.batondb.protocol.message.WriteResponse;
+import io.batondb.protocol.runtime.Lane;
 import io.batondb.protocol.runtime.Scheduler;
+import io.batondb.protocol.schema.RowKeys;
 import io.batondb.verification.simulation.Scenario.SeededTest;
+import io.batondb.verification.simulation.cluster.Deployment;
 import io.batondb.verification.simulation.cluster.SimulatedServer;
+import io.batondb.verification.simulation.runtime.Machine;
 import io.batondb.verification.simulation.runtime.PathFilter;
 import io.batondb.verification.simulation.storage.DiskImage;
 import io.batondb.verification.simulation.workload.SideTableClient;
@@ -27,6 +39,7 @@ import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
 
 /** A load that another caller, server or cluster continues gets all rows of exactly one input. */
 final class LoadResumptionScenarioTest {
@@ -118,11 +131,12 @@ final class LoadResumptionScenarioTest {
   @SeededTest
   void loaderWhoseChunkNumberAnotherHasTakenAppliesNothingMore(long seed) {
     startSimulation(seed);
-    var first = new GatedLoader(chunkNumber -> chunkNumber < 3 ? "shared" : "first");
+    var first = new GatedLoader(CHUNK_COUNT, chunkNumber -> chunkNumber < 3 ? "shared" : "first");
     first.saveChunks(2);
     // Chunk 4 is equal in both inputs, so the hash of its predecessor would admit chunk 5.
     var second =
         new GatedLoader(
+            CHUNK_COUNT,
             chunkNumber -> chunkNumber < 3 ? "shared" : chunkNumber == 4 ? "first" : "second");
     second.saveChunks(4);
 
@@ -160,15 +174,85 @@ final class LoadResumptionScenarioTest {
     assertValues(3, "client");
   }
 
+  @Test
+  void lostChunkCannotBeSkippedWithoutItsHash() {
+    startSimulation(1);
+    putChunks(1, 1);
+    loseChunks(2, 2);
+    LossReport report = Scenario.awaitFinalReport(simulation);
+    LostRow row =
+        simulation.awaitResult(simulation.getOperator().scanLoss(report, false)).stream()
+            .map(MarkedRow::row)
+            .filter(lost -> lost.chunk() != null)
+            .findFirst()
+            .orElseThrow();
+    var skip =
+        new SkipRequest(
+            RowKeys.getPartition(row.key(), 0, simulation.getPair().getPartitionCount()),
+            report.epoch(),
+            0,
+            LostRow.getExportTableId(report.epoch()),
+            row.getExportKey(),
+            row.version(),
+            /* contentHash= */ 7,
+            /* previous= */ 2);
+
+    assertFailure(
+        client.callServer(Destination.OWNER_LEADER, skip, WriteResponse.class),
+        ErrorCode.INVALID_REQUEST);
+
+    putChunks(2, 2);
+    assertValues(2, "loaded");
+  }
+
+  /** The anchor partition's leader replicates nothing after the first chunk. */
+  @Test
+  void inputIsComparedByItsDigestIfThePartitionsAreFurtherApartThanTheirHashes() {
+    startSimulation(1);
+    int chunkCount = Limits.CHUNK_HASH_WINDOW + 10;
+    var first = new GatedLoader(chunkCount, _ -> "first");
+    first.saveChunks(1);
+    simulation.runFor(Duration.ofSeconds(1));
+    int anchor =
+        ProducerId.forLoad(client.getTableId(), LOAD_ID)
+            .getAnchorPartition(simulation.getPair().getPartitionCount());
+    Machine leader = simulation.getPair().getReplicas(EAST, anchor).getFirst().getMachine();
+    Scheduler.Cancellable cut =
+        simulation
+            .getNetwork()
+            .block(
+                PathFilter.between(leader::equals, Deployment.selectSite(WEST))
+                    .restrictToLane(Lane.STREAM));
+    first.saveChunks(chunkCount);
+    first.producer.stop();
+    simulation.runFor(Duration.ofMillis(500));
+    Scheduler.Cancellable fullCut = Scenario.blockStream(simulation);
+    Scenario.completeFailover(simulation);
+    cut.cancel();
+    fullCut.cancel();
+
+    assertFailure(client.putChunk(LOAD_ID, 2, createRows(2, "other")), ErrorCode.CONFLICT);
+    var changed = new GatedLoader(chunkCount, chunkNumber -> chunkNumber == 2 ? "other" : "first");
+    changed.allowChunks(Long.MAX_VALUE);
+    assertFailure(changed.result, ErrorCode.CHUNK_MISMATCH);
+
+    var resumed = new GatedLoader(chunkCount, _ -> "first");
+    resumed.allowChunks(chunkCount);
+    resumed.waitForChunk(2);
+    assertValues(2, "first");
+  }
+
   /** A loader whose input arrives only as far as the test allows, as through a pipe. */
   private final class GatedLoader implements ChunkSource, LoadListener {
     final CompletableFuture<LoadProgress> result = new CompletableFuture<>();
+    private final int chunkCount;
     private final LongFunction<String> values;
     private final LoadProducer producer;
     private long lastAllowedChunk;
     private Runnable pendingRead = () -> {};
 
-    GatedLoader(LongFunction<String> values) {
+    GatedLoader(int chunkCount, LongFunction<String> values) {
+      this.chunkCount = chunkCount;
       this.values = values;
       producer =
           new LoadProducer(
@@ -183,6 +267,10 @@ final class LoadResumptionScenarioTest {
 
     void saveChunks(long lastChunk) {
       allowChunks(lastChunk);
+      waitForChunk(lastChunk);
+    }
+
+    void waitForChunk(long lastChunk) {
       simulation.runUntil(
           "the chunks were saved", () -> producer.getProgress().nextChunk() > lastChunk);
     }
@@ -196,7 +284,7 @@ final class LoadResumptionScenarioTest {
         pendingRead = () -> readChunk(chunkNumber, onChunk, onFailure);
       } else {
         onChunk.accept(
-            chunkNumber > CHUNK_COUNT
+            chunkNumber > chunkCount
                 ? null
                 : client.createChunk(createRows(chunkNumber, values.apply(chunkNumber))));
       }

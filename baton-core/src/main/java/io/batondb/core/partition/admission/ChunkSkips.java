@@ -48,10 +48,11 @@ public final class ChunkSkips {
         || row.producer() == null
         || row.chunk() == null
         || row.version() != request.version()
+        || row.chunk().contentHash() != request.contentHash()
         || row.chunk().previous() > request.previous()) {
       throw BatonException.invalid(
-          "exportTableId=%d has no lost chunk of version=%d after previous=%d at this exportKey",
-          request.exportTableId(), request.version(), request.previous());
+          "exportTableId=%d has no lost chunk of version=%d and contentHash=%d after previous=%d at this exportKey",
+          request.exportTableId(), request.version(), request.contentHash(), request.previous());
     }
     return new WriteRequest(
         request.partition(),
