@@ -4,6 +4,7 @@ import io.batondb.core.common.TimeSource;
 import io.batondb.core.message.BranchHistory;
 import io.batondb.core.message.PartitionRecovery;
 import io.batondb.core.message.PeerMessage;
+import io.batondb.core.message.RoleEntry;
 import io.batondb.core.message.StreamPoint;
 import io.batondb.core.message.Suspension;
 import io.batondb.core.partition.ShardContext;
@@ -74,7 +75,7 @@ public final class StreamWitness {
       suspend(Suspension.Kind.POSSIBLE_LOSS, 0, Objects.requireNonNull(remote.findPosition()), 0);
       suspension = tail.findSuspension();
     }
-    if (suspension != null) {
+    if (suspension != null && !isRefutedByFence(suspension)) {
       state = findState(suspension);
     } else if (missing != null) {
       state = State.FETCHING;
@@ -84,6 +85,15 @@ public final class StreamWitness {
       state = isUnconfirmed() ? State.UNCONFIRMED : null;
     }
     tail.setStopReason(state == null ? null : describeState(state));
+  }
+
+  /** A stream that ends with the other cluster's fence has every record up to that epoch. */
+  private boolean isRefutedByFence(Suspension suspension) {
+    RoleEntry role = log.getHead().role();
+    return suspension.kind() == Suspension.Kind.POSSIBLE_LOSS
+        && role.fence()
+        && role.cluster().equals(otherCluster)
+        && role.epoch() >= suspension.epoch();
   }
 
   /** Returns a committed point beyond this log, if this cluster owns the stream. */
