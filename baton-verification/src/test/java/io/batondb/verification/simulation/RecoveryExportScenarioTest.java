@@ -37,10 +37,7 @@ class RecoveryExportScenarioTest {
 
   private static void requireExport(Simulation simulation, int laterRoundCount) {
     List<SimulatedServer> east = simulation.getPair().getServers(EAST);
-    Scenario.writeToEveryPartition(simulation);
-    simulation.runFor(Duration.ofSeconds(1));
-    east.getLast().kill();
-    Scheduler.Cancellable lag = Scenario.blockStream(simulation);
+    Scheduler.Cancellable lag = stopLastServerAndStream(simulation);
     List<Write> lost = writeHop(simulation, 1);
     for (int count = 0; count < laterRoundCount; count++) {
       writeHop(simulation, 2);
@@ -56,6 +53,52 @@ class RecoveryExportScenarioTest {
     simulation.getPair().getLossReports().forEach(simulation::replayLoss);
 
     requireRows(simulation, lost);
+  }
+
+  @SeededTest
+  void replicaOfARecoveredOldActiveAddsItsRowsToTheFailoversExport(long seed) {
+    var simulation = new Simulation(seed);
+    List<SimulatedServer> east = simulation.getPair().getServers(EAST);
+    Scheduler.Cancellable lag = stopLastServerAndStream(simulation);
+    List<Write> lost = writeHop(simulation, 1);
+    east.subList(0, 2).forEach(SimulatedServer::cutPower);
+    LossReport report = Scenario.completeFailover(simulation);
+    east.getLast().start();
+    recoverAndWrite(simulation, lag);
+    Scenario.awaitFinalReport(simulation);
+    east.forEach(SimulatedServer::start);
+    simulation.runFor(SETTLE_TIME);
+
+    simulation.replayLoss(simulation.getPair().getStoredLossReport(report.epoch()));
+
+    Scenario.completeRejoin(simulation, false);
+    requireRows(simulation, lost);
+  }
+
+  @SeededTest
+  void replicaThatHasMissedTwoRecoveriesExportsItsRows(long seed) {
+    var simulation = new Simulation(seed);
+    List<SimulatedServer> east = simulation.getPair().getServers(EAST);
+    Scheduler.Cancellable lag = stopLastServerAndStream(simulation);
+    List<Write> lost = writeHop(simulation, 1);
+    east.subList(0, 2).forEach(SimulatedServer::cutPower);
+    east.getLast().start();
+    recoverAndWrite(simulation, lag);
+    RecoveryScenarioTest.restartOnEmptyDisk(east.getLast());
+    recoverAndWrite(simulation, lag);
+    startEast(simulation);
+
+    simulation.getPair().getLossReports().forEach(simulation::replayLoss);
+
+    requireRows(simulation, lost);
+  }
+
+  /** Returns the block of the stream. */
+  private static Scheduler.Cancellable stopLastServerAndStream(Simulation simulation) {
+    Scenario.writeToEveryPartition(simulation);
+    simulation.runFor(Duration.ofSeconds(1));
+    simulation.getPair().getServers(EAST).getLast().kill();
+    return Scenario.blockStream(simulation);
   }
 
   @SeededTest

@@ -29,7 +29,7 @@ public final class LogEndScan {
 
   /** Returns null while entries are being read from the disk. A later call has the result. */
   public @Nullable LogEnd findEnd() {
-    if (raft.getLastIndex() <= log.getAppliedIndex() || log.hasGap()) {
+    if (!isUnapplied(raft.getLastIndex())) {
       return getAppliedEnd();
     }
     LogPoint lastPoint = raft.getLogPoint(raft.getLastIndex());
@@ -42,7 +42,7 @@ public final class LogEndScan {
   }
 
   private void readEntry(LogPoint startPoint, long index) {
-    if (index <= log.getAppliedIndex() || index > raft.getLastIndex()) {
+    if (!isUnapplied(index)) {
       result = getAppliedEnd();
       return;
     }
@@ -52,23 +52,27 @@ public final class LogEndScan {
         1,
         entries -> {
           if (startPoint.equals(scannedPoint)) {
-            checkEntry(startPoint, entries);
+            checkEntry(startPoint, index, entries);
           }
         });
   }
 
+  private boolean isUnapplied(long index) {
+    return index > Math.max(log.getAppliedIndex(), raft.getBaseIndex())
+        && index <= raft.getLastIndex();
+  }
+
   /**
-   * The scan ends at a damaged entry, and at the steps of a snapshot or a rewind, which replace the
-   * records before them.
+   * {@code entries} is empty if the entry is damaged. The scan ends at the steps of a snapshot or a
+   * rewind, which replace the records before them.
    */
-  private void checkEntry(LogPoint startPoint, List<LogEntry> entries) {
-    if (entries.isEmpty() || isReplacement(entries.getFirst())) {
+  private void checkEntry(LogPoint startPoint, long index, List<LogEntry> entries) {
+    List<StreamRecord> records =
+        entries.isEmpty() ? List.of() : EntryDecoder.parseRecords(entries.getFirst());
+    if (entries.stream().anyMatch(LogEndScan::isReplacement)) {
       result = getAppliedEnd();
-      return;
-    }
-    List<StreamRecord> records = EntryDecoder.parseRecords(entries.getFirst());
-    if (records.isEmpty()) {
-      readEntry(startPoint, entries.getFirst().index() - 1);
+    } else if (records.isEmpty()) {
+      readEntry(startPoint, index - 1);
     } else {
       StreamRecord last = records.getLast();
       result = new LogEnd(last.getEpoch(), last.getEndPosition(), last.getTimeMillis());

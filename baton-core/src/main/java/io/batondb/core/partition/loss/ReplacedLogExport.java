@@ -1,6 +1,7 @@
 package io.batondb.core.partition.loss;
 
 import io.batondb.core.common.ClusterView;
+import io.batondb.core.message.LogEnd;
 import io.batondb.core.message.PartitionRecovery;
 import io.batondb.core.partition.ShardContext;
 import io.batondb.core.partition.link.TargetPartition;
@@ -11,18 +12,22 @@ import io.batondb.producer.PartitionWrite;
 import io.batondb.producer.ProducerPipeline;
 import io.batondb.producer.Router;
 import io.batondb.protocol.cluster.LossReport;
+import io.batondb.protocol.cluster.RoleRecord;
 import io.batondb.protocol.cluster.Topology;
+import io.batondb.protocol.cluster.Transition;
 import io.batondb.protocol.message.LostRow;
 import io.batondb.protocol.message.ProducerId;
 import io.batondb.raft.LogEntry;
 import io.batondb.raft.RaftNode;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Adds the rows above a recovery's cut to the export of its report, from a replica of the replaced
- * group. That replica cannot know which of its entries were committed, so it exports all of them.
+ * Adds the rows above the cut of a report to its export, from a replica of a group that a recovery
+ * has replaced. That replica cannot know which of its entries were committed, so it exports all of
+ * them.
  */
 public final class ReplacedLogExport {
   private static final int READ_BYTES = 64 << 10;
@@ -64,9 +69,45 @@ public final class ReplacedLogExport {
             _ -> close());
   }
 
-  /** Returns the first report that covers {@code recovery}, or null until this server has it. */
-  public static @Nullable LossReport findReport(ClusterView view, PartitionRecovery recovery) {
-    return findReport(view, recovery.partition(), recovery.epoch(), Long.MAX_VALUE);
+  /**
+   * Returns the reports, oldest first, whose exports may lack rows of a replica that ends at {@code
+   * end} and that {@code recovery} has replaced. Returns null until this server has them all.
+   */
+  public static @Nullable List<LossReport> findReports(
+      ClusterView view, PartitionRecovery recovery, LogEnd end) {
+    RoleRecord roles = view.getRoles();
+    long lastEpoch = recovery.epoch();
+    if (recovery.owner() && lastEpoch >= roles.retiredLossEpoch()) {
+      LossReport own = findReport(view, recovery.partition(), lastEpoch, Long.MAX_VALUE);
+      if (own == null) {
+        return null;
+      }
+      lastEpoch = own.epoch();
+    } else if (roles.hasTransition(Transition.Kind.FAILOVER)
+        && roles.isAbandoned(recovery.cluster(), end.epoch())) {
+      return null;
+    }
+    var reports = new ArrayList<LossReport>();
+    for (long epoch : roles.lossEpochs()) {
+      LossReport report = view.findLossReport(epoch);
+      if (epoch > end.epoch() && epoch <= lastEpoch) {
+        if (report == null) {
+          return null;
+        } else if (needsRows(report, recovery, end)) {
+          reports.add(report);
+        }
+      }
+    }
+    return reports;
+  }
+
+  /** After --allow-empty, the cut has no time, and no replay could be above the horizon. */
+  private static boolean needsRows(LossReport report, PartitionRecovery recovery, LogEnd end) {
+    LossReport.Range range = report.partitions().get(recovery.partition());
+    return report.cluster().equals(recovery.cluster())
+        && !Boolean.TRUE.equals(report.exportComplete())
+        && range.cutPosition() < end.position()
+        && range.cutTimeMillis() != 0;
   }
 
   /** Returns the first report after {@code epoch} whose cut is below {@code position}. */

@@ -1,5 +1,6 @@
 package io.batondb.core.partition.shard;
 
+import io.batondb.core.message.LogEnd;
 import io.batondb.core.message.PartitionRecovery;
 import io.batondb.core.message.PartitionRecovery.Stage;
 import io.batondb.core.message.ReplicaCopy;
@@ -16,6 +17,7 @@ import io.batondb.protocol.cluster.ServerInfo;
 import io.batondb.raft.Incarnations;
 import io.batondb.raft.LogPoint;
 import io.batondb.raft.RaftNode;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -37,6 +39,7 @@ final class GroupIncarnation {
   private final ReplicaHost host;
   private final LogEndScan logEndScan;
   private @Nullable ReplacedLogExport export;
+  private long exportedEpoch;
   private boolean checkpointing;
 
   /** The version of the recoveries that has asked nothing of this replica. */
@@ -94,21 +97,20 @@ final class GroupIncarnation {
     }
   }
 
-  /** Returns whether the report of {@code recovery} needs no further row of this replica. */
+  /** Returns whether no report needs a further row of this replica. */
   private boolean advanceExport(PartitionRecovery recovery) {
-    if (!recovery.owner() || recovery.epoch() < context.getView().getRoles().retiredLossEpoch()) {
-      return true;
-    }
-    LossReport report = ReplacedLogExport.findReport(context.getView(), recovery);
-    if (report == null) {
+    LogEnd end = logEndScan.findEnd();
+    List<LossReport> reports =
+        end == null ? null : ReplacedLogExport.findReports(context.getView(), recovery, end);
+    if (reports == null) {
       return false;
     }
-    // A failover's report lists the other cluster's writes. After --allow-empty, no replay could
-    // have a version above the horizon.
-    if (!report.cluster().equals(context.getCluster())
-        || report.partitions().get(log.getPartition()).cutTimeMillis() == 0) {
-      return true;
-    }
+    return reports.stream()
+        .allMatch(report -> report.epoch() <= exportedEpoch || advanceExport(report));
+  }
+
+  /** Returns whether the export of {@code report} has all rows of this replica. */
+  private boolean advanceExport(LossReport report) {
     Router router =
         host.getRouterPool()
             .getRouter(
@@ -120,12 +122,17 @@ final class GroupIncarnation {
       export = new ReplacedLogExport(context, raft, log, router, report);
     }
     export.advance();
-    return export.isFinished();
+    if (export.isFinished()) {
+      closeExport();
+      exportedEpoch = report.epoch();
+    }
+    return exportedEpoch == report.epoch();
   }
 
   private void closeExport() {
     if (export != null) {
       export.close();
+      export = null;
     }
   }
 

@@ -457,10 +457,9 @@ public final class LossCheck {
     var row = (StoredRow) exported.getLast();
     return !Boolean.TRUE.equals(report.exportComplete())
         && pair.hasRecovery(recovery ->
-            recovery.owner()
+            (recovery.owner() || recovery.epoch() >= report.epoch())
                 && recovery.cluster().equals(report.cluster())
-                && recovery.partition() == partition
-                && recovery.epoch() < report.epoch())
+                && recovery.partition() == partition)
         && row.position()
             > pair.getStoredLossReport(report.epoch()).partitions().get(partition).cutPosition();
   }
