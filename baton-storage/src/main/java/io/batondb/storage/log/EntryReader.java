@@ -62,7 +62,7 @@ final class EntryReader {
       EntryTable table = plan.activeTable();
       if (table == null) {
         table =
-            SegmentIndex.readTable(file, segment, groupId)
+            readTable(file, segment, groupId, plan.toIndex())
                 .copyRange(fromIndex, plan.toIndex(), maxBytes);
       }
       return readTableEntries(file, segment, groupId, table);
@@ -71,10 +71,20 @@ final class EntryReader {
         // The file was freed during the read, because its entries were discarded or rewritten.
         return readEntries(groupId, fromIndex, toIndex, maxBytes);
       }
-      if (e instanceof CorruptLogException || e instanceof NoSuchFileException) {
+      if (e instanceof NoSuchFileException) {
         throw new DamagedEntryException(plan.toIndex(), e.toString());
       }
       throw e;
+    }
+  }
+
+  private static EntryTable readTable(LogFile file, Segment segment, int groupId, long toIndex)
+      throws DamagedEntryException {
+    try {
+      return SegmentIndex.readTable(file, segment, groupId);
+    } catch (IOException e) {
+      throw new DamagedEntryException(
+          toIndex, "cannot read the index of file=%s: %s".formatted(file.getPath(), e));
     }
   }
 
@@ -94,7 +104,13 @@ final class EntryReader {
           spanBytes > REGION_BYTES
               ? ByteBuffer.allocate(spanBytes)
               : buffer.clear().limit(spanBytes);
-      file.read(span, startOffset);
+      try {
+        file.read(span, startOffset);
+      } catch (IOException e) {
+        throw new DamagedEntryException(
+            lastIndex,
+            "cannot read file=%s at offset=%d: %s".formatted(file.getPath(), startOffset, e));
+      }
       span.flip();
       for (; index <= lastIndex; index++) {
         try {
@@ -126,9 +142,13 @@ final class EntryReader {
    * Loads {@code region} into the page cache with one large read. The kernel does not read ahead
    * for the strided accesses of one group, and the other groups need the same pages.
    */
-  private void prefetchRegion(LogFile file, Region region) throws IOException {
+  private void prefetchRegion(LogFile file, Region region) {
     if (prefetchedRegions.add(region)) {
-      file.read(buffer.clear(), (long) region.regionNumber() * REGION_BYTES);
+      try {
+        file.read(buffer.clear(), (long) region.regionNumber() * REGION_BYTES);
+      } catch (IOException _) {
+        // Only the read of an entry in the bad sector reports it.
+      }
       if (prefetchedRegions.size() > MAX_PREFETCHED_REGIONS) {
         prefetchedRegions.removeFirst();
       }

@@ -167,6 +167,28 @@ class LogCorruptionTest {
     assertRecovers(ENTRY_COUNT, List.of(1L));
   }
 
+  @Test
+  void unreadableSectorFailsOnlyTheReadsThatNeedIt() throws IOException {
+    try (LogDriver driver = new LogDriver(directory)) {
+      directory.failReads(segments.getFirst(), Frame.BLOCK_BYTES + 1000);
+
+      assertThat(findDamagedIndexes(driver)).containsExactly(1L);
+      // This read is long enough to prefetch its region, which has the sector.
+      assertThat(driver.readEntries(0, 2, 20, Integer.MAX_VALUE)).hasSize(19);
+    }
+  }
+
+  @Test
+  void unreadableIndexCostsOnlyItsSegment() throws IOException {
+    try (LogDriver driver = new LogDriver(directory)) {
+      directory.failReads(segments.getFirst(), LogDriver.SEGMENT_BYTES - Frame.BLOCK_BYTES);
+
+      assertThat(findDamagedIndexes(driver))
+          .isNotEmpty()
+          .allMatch(index -> index < ENTRY_COUNT / 3);
+    }
+  }
+
   /** A recycled segment keeps old row values, which can have any bytes. */
   @Test
   void staleBytesThatResembleAHeaderOfAnotherVersionAreIgnored() throws IOException {

@@ -40,6 +40,7 @@ final class MemoryLogDirectory implements LogDirectory {
     byte[] durable = new byte[0];
     final BitSet dirtySectors = new BitSet();
     boolean syncFailed;
+    int unreadableOffset = -1;
 
     void flushSector(int sector) {
       int start = sector * SECTOR_BYTES;
@@ -113,6 +114,11 @@ final class MemoryLogDirectory implements LogDirectory {
           bytes[offset] ^= (byte) (1 << random.nextInt(Byte.SIZE));
           return bytes;
         });
+  }
+
+  /** Fails each read that includes {@code offset}, like a bad sector. */
+  synchronized void failReads(String name, int offset) {
+    cachedNames.get(name).unreadableOffset = offset;
   }
 
   synchronized byte[] readFile(String name) {
@@ -257,8 +263,12 @@ final class MemoryLogDirectory implements LogDirectory {
     }
 
     @Override
-    public void read(ByteBuffer target, long offset) {
+    public void read(ByteBuffer target, long offset) throws IOException {
       synchronized (lock) {
+        if (offset <= inode.unreadableOffset
+            && inode.unreadableOffset < offset + target.remaining()) {
+          throw new IOException("Input/output error");
+        }
         if (offset < inode.cached.length) {
           int byteCount = Math.min(target.remaining(), inode.cached.length - (int) offset);
           target.put(inode.cached, (int) offset, byteCount);
