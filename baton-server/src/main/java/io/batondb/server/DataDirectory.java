@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.UUID;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +29,12 @@ import org.slf4j.LoggerFactory;
 final class DataDirectory {
   private static final Logger LOGGER = LoggerFactory.getLogger(DataDirectory.class);
   private static final String QUARANTINE_DIRECTORY = "set-aside";
+
+  /** Exists inside a linked or mounted store until all of its files have been moved there. */
+  private static final String PARTIAL_QUARANTINE_DIRECTORY = QUARANTINE_DIRECTORY + ".tmp";
+
+  private static final Set<String> UNMOVED_FILES =
+      Set.of(QUARANTINE_DIRECTORY, PARTIAL_QUARANTINE_DIRECTORY, "lost+found");
   private static final String IDENTITY_FILE = "identity.json";
   private static final String TEMPORARY_FILE = IDENTITY_FILE + ".tmp";
   private static final Set<String> IGNORED_FILES = Set.of(TEMPORARY_FILE, "lost+found");
@@ -61,6 +68,11 @@ final class DataDirectory {
     var directory = new DataDirectory(Files.createDirectories(path).toAbsolutePath(), serverName);
     if (Files.exists(path.resolve(IDENTITY_FILE))) {
       directory.readIdentity();
+      for (Path store : directory.listStoreDirectories()) {
+        if (Files.exists(store.resolve(PARTIAL_QUARANTINE_DIRECTORY))) {
+          quarantineEntries(store);
+        }
+      }
     } else {
       directory.requireEmpty();
       directory.writeIdentity();
@@ -160,8 +172,12 @@ final class DataDirectory {
    * they may be the last copy.
    */
   void quarantineData(String reason) throws IOException {
-    // The rows go first: a log without rows is valid, and its replicas take snapshots.
-    quarantineData(reason, List.of(getRowDirectory(), getLogDirectory()));
+    quarantineData(reason, listStoreDirectories());
+  }
+
+  /** The rows are first: a log without rows is valid, and its replicas take snapshots. */
+  private List<Path> listStoreDirectories() {
+    return List.of(getRowDirectory(), getLogDirectory());
   }
 
   /** Like {@link #quarantineData(String)}, but keeps the log, and with it the replicas' votes. */
@@ -178,12 +194,38 @@ final class DataDirectory {
         reason,
         target);
     for (Path source : sources) {
-      if (Files.exists(source)) {
+      if (!Files.exists(source)) {
+        continue;
+      }
+      if (Files.isSymbolicLink(source)
+          || !Files.getFileStore(source).equals(Files.getFileStore(path))) {
+        quarantineEntries(source);
+      } else {
         Files.move(source, target.resolve(source.getFileName()));
         FileTrees.syncPath(target);
         FileTrees.syncPath(path);
       }
     }
+  }
+
+  /** Sets the files of a linked or mounted {@code store} aside inside it, on its own disk. */
+  private static void quarantineEntries(Path store) throws IOException {
+    Path partial = Files.createDirectories(store.resolve(PARTIAL_QUARANTINE_DIRECTORY));
+    FileTrees.syncPath(store);
+    try (Stream<Path> files = Files.list(store)) {
+      for (Path file : files.toList()) {
+        if (!UNMOVED_FILES.contains(file.getFileName().toString())) {
+          Files.move(file, partial.resolve(file.getFileName()));
+        }
+      }
+    }
+    FileTrees.syncPath(partial);
+    FileTrees.syncPath(store);
+    Path quarantine = Files.createDirectories(store.resolve(QUARANTINE_DIRECTORY));
+    Path target = Files.move(partial, quarantine.resolve("data-" + UUID.randomUUID()));
+    FileTrees.syncPath(quarantine);
+    FileTrees.syncPath(store);
+    LOGGER.warn("moved the files of the linked or mounted directory={} to {}", store, target);
   }
 
   Path getWarmUpDirectory() {
@@ -192,6 +234,7 @@ final class DataDirectory {
 
   void deleteQuarantine() {
     tryDeleteTree(path.resolve(QUARANTINE_DIRECTORY));
+    listStoreDirectories().forEach(store -> tryDeleteTree(store.resolve(QUARANTINE_DIRECTORY)));
   }
 
   /** Logs a failure instead of throwing it, since the files only take space. */

@@ -9,6 +9,7 @@ import io.batondb.protocol.cluster.ServerInfo;
 import io.batondb.protocol.cluster.Topology;
 import io.batondb.server.config.RoleStoreAccess;
 import io.batondb.server.config.ServerConfig;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -85,6 +86,39 @@ class DataDirectoryTest {
     assertThat(file)
         .hasBinaryContent(Json.encode(DataDirectory.Identity.create(2, "pair", "east-1")));
     assertThat(rows).exists();
+  }
+
+  private Path linkLogDirectory(Path otherDisk) throws IOException {
+    DataDirectory.open(directory, "east-1").claimForPair(createTopology("first"));
+    Files.writeString(otherDisk.resolve("segment"), "old");
+    return Files.createSymbolicLink(directory.resolve("log"), otherDisk);
+  }
+
+  @Test
+  void linkedLogDirectoryStaysOnItsDisk(@TempDir Path otherDisk) throws Exception {
+    Path link = linkLogDirectory(otherDisk);
+    var opened = DataDirectory.open(directory, "east-1");
+
+    opened.quarantineData("the first damage");
+    opened.quarantineData("the second damage");
+
+    assertThat(link).isSymbolicLink();
+    assertThat(link.resolve("segment")).doesNotExist();
+    assertThat(otherDisk).isDirectoryRecursivelyContaining("glob:**/set-aside/*/segment");
+    opened.deleteQuarantine();
+    assertThat(otherDisk).isEmptyDirectory();
+  }
+
+  @Test
+  void openCompletesAnInterruptedQuarantineOfALinkedDirectory(@TempDir Path otherDisk)
+      throws Exception {
+    Path link = linkLogDirectory(otherDisk);
+    Files.writeString(Files.createDirectory(link.resolve("set-aside.tmp")).resolve("moved"), "");
+
+    DataDirectory.open(directory, "east-1");
+
+    assertThat(otherDisk.toFile().list()).containsExactly("set-aside");
+    assertThat(otherDisk).isDirectoryRecursivelyContaining("glob:**/set-aside/*/segment");
   }
 
   @Test
