@@ -47,7 +47,7 @@ import org.slf4j.LoggerFactory;
  */
 final class ServerInstance implements Disk {
   private static final Logger LOGGER = LoggerFactory.getLogger(ServerInstance.class);
-  private static final Duration STOP_TIMEOUT = Duration.ofSeconds(10);
+  private static final Duration STOP_TIMEOUT = Duration.ofSeconds(7);
 
   private final ServerConfig config;
   private final NettyRuntime runtime;
