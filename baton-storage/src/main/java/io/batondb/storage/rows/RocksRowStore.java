@@ -80,6 +80,7 @@ public final class RocksRowStore implements RowStore, AutoCloseable {
             scans,
             pipeline::getView,
             Math.ceilDiv(settings.bufferBytes(), MAX_TRACKED_KEY_BYTES));
+    FileScrubber.start(files, workers, settings.scrubInterval());
   }
 
   /** Opens the store with the settings for this process's maximum heap size. */
@@ -108,7 +109,7 @@ public final class RocksRowStore implements RowStore, AutoCloseable {
     RowFiles files = null;
     RocksRowStore store = null;
     try {
-      files = new RowFiles(storeDirectory, settings);
+      files = openFiles(storeDirectory, settings);
       if (IngestionRecovery.restoreFiles(storeDirectory, files)) {
         // A compaction may already have failed on a file that was missing.
         files.close();
@@ -131,6 +132,18 @@ public final class RocksRowStore implements RowStore, AutoCloseable {
       if (store == null && files != null) {
         files.close();
       }
+    }
+  }
+
+  private static RowFiles openFiles(StoreDirectory directory, RowStoreSettings settings)
+      throws IOException, RocksDBException {
+    try {
+      return new RowFiles(directory, settings);
+    } catch (RocksDBException failure) {
+      if (StoreDirectory.isDamage(failure) && TornManifest.truncateZeroedSectors(directory)) {
+        return new RowFiles(directory, settings);
+      }
+      throw failure;
     }
   }
 

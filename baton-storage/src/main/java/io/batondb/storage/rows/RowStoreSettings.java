@@ -1,5 +1,6 @@
 package io.batondb.storage.rows;
 
+import java.time.Duration;
 import java.util.random.RandomGenerator;
 
 /**
@@ -11,13 +12,16 @@ import java.util.random.RandomGenerator;
  * @param readerThreadCount threads for reads of one partition key; scans get half as many more
  * @param diskReserveBytes the free space below which the server refuses writes, and which
  *     compactions leave alone
+ * @param scrubInterval the shortest time between two passes of the {@link FileScrubber}
  */
 public record RowStoreSettings(
     long bufferBytes,
     long cacheBytes,
     int readerThreadCount,
     int compactionThreadCount,
-    long diskReserveBytes) {
+    long diskReserveBytes,
+    Duration scrubInterval) {
+  private static final Duration DEFAULT_SCRUB_INTERVAL = Duration.ofHours(1);
   private static final long DEFAULT_DISK_RESERVE_BYTES = 512 << 20;
   private static final long MAX_BUFFER_BYTES = 256 << 20;
 
@@ -44,7 +48,8 @@ public record RowStoreSettings(
         cacheBytes,
         readerThreadCount,
         compactionThreadCount,
-        DEFAULT_DISK_RESERVE_BYTES);
+        DEFAULT_DISK_RESERVE_BYTES,
+        DEFAULT_SCRUB_INTERVAL);
   }
 
   /** Returns the number of threads for look-ups while those wait for the disk. */
@@ -54,7 +59,12 @@ public record RowStoreSettings(
 
   public RowStoreSettings withDiskReserve(long byteCount) {
     return new RowStoreSettings(
-        bufferBytes, cacheBytes, readerThreadCount, compactionThreadCount, byteCount);
+        bufferBytes,
+        cacheBytes,
+        readerThreadCount,
+        compactionThreadCount,
+        byteCount,
+        scrubInterval);
   }
 
   /**
@@ -67,7 +77,8 @@ public record RowStoreSettings(
         cacheBytes,
         readerThreadCount,
         compactionThreadCount,
-        diskReserveBytes);
+        diskReserveBytes,
+        scrubInterval);
   }
 
   /** Returns the settings for a server whose maximum heap size is {@code heapBytes}. */

@@ -40,7 +40,7 @@ final class BackgroundWorkTest {
     files =
         new RowFiles(
             new StoreDirectory(directory),
-            new RowStoreSettings(1 << 20, 8 << 20, 2, 2, RESERVE_BYTES),
+            new RowStoreSettings(1 << 20, 8 << 20, 2, 2).withDiskReserve(RESERVE_BYTES),
             freeBytes::get);
     family = files.getOrCreateFamily(FamilyName.forPermanentRows(SEGMENT_ID));
   }

@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -158,6 +159,25 @@ final class RowDamageTest {
       driver.runUntil(() -> !file.exists());
       verifyReads(driver, expectedRows);
       assertThat(listDamagedKeyspaces(driver)).isEmpty();
+    }
+  }
+
+  @Test
+  void scrubFindsTheDamagedKeyspaceWithoutAReadOrAWrite() throws IOException {
+    List<Object> expectedRows = createStore();
+    File file = damageMiddleOfLargestFile();
+    List<File> intactFiles = TestRows.listTableFiles(directory).subList(1, FamilyName.SHARD_COUNT);
+    var settings = new RowStoreSettings(BUFFER_BYTES, 8 << 20, 2, 2, 0, Duration.ZERO);
+
+    try (var driver = new StoreDriver(directory, settings)) {
+      driver.runUntil(() -> !listDamagedKeyspaces(driver).isEmpty());
+
+      assertThat(listDamagedKeyspaces(driver)).hasSize(1);
+      replaceDamagedKeyspaces(driver);
+      driver.runUntil(() -> !file.exists());
+      verifyReads(driver, expectedRows);
+      assertThat(listDamagedKeyspaces(driver)).isEmpty();
+      assertThat(intactFiles).as("the files that need no copy").allMatch(File::exists);
     }
   }
 

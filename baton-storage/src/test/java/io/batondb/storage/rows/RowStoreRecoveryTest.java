@@ -169,6 +169,35 @@ final class RowStoreRecoveryTest {
         .hasMessageContaining(directory.toString());
   }
 
+  /** The file system has saved the MANIFEST's new length, but not the append's last sector. */
+  @Test
+  void tornLastManifestRecordCostsOnlyItsCheckpoint() throws IOException {
+    createStoreWithRows();
+    Path manifest;
+    int checkpointNumber = 0;
+    try (var driver = new StoreDriver(directory, BUFFER_BYTES)) {
+      manifest = directory.resolve(Files.readString(directory.resolve("CURRENT")).trim());
+      driver.checkpointStates(createStates(++checkpointNumber));
+      // Each checkpoint appends one record. The last one must have its header in an earlier sector.
+      long previousBytes;
+      long sectorStart;
+      do {
+        previousBytes = Files.size(manifest);
+        driver.checkpointStates(createStates(++checkpointNumber));
+        sectorStart = Files.size(manifest) / 512 * 512;
+      } while (sectorStart < previousBytes + 8 || sectorStart > Files.size(manifest) - 8);
+    }
+    byte[] contents = Files.readAllBytes(manifest);
+    Arrays.fill(contents, contents.length / 512 * 512, contents.length, (byte) 0);
+    Files.write(manifest, contents);
+
+    try (var driver = new StoreDriver(directory, BUFFER_BYTES)) {
+      assertThat(getCheckpointNumber(driver)).isEqualTo(checkpointNumber - 1);
+      assertThat(driver.readPage(0, createLookup(1, 1000, false)).rows().rowCount())
+          .isEqualTo(1000);
+    }
+  }
+
   @Test
   void secondOpenIsRefusedButIsNotCorruption() throws IOException {
     try (var _ = new StoreDriver(directory, BUFFER_BYTES)) {
