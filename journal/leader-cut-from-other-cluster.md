@@ -9,10 +9,10 @@ server's partitions also stopped replicating, so a failover lost all their write
 
 **Fix:** A server that has not heard the other cluster for 5 s, while a server of its own does, passes its leaderships on and accepts none.
 
-**Not covered:** A leader of an Offline cluster stays, because it may have the only copy of a lost tail. Its report waits until the cut
-ends.
+**First attempt:** It left the leaders of an Offline cluster alone, since they may have the only copy of a lost tail, and the report then waited for such
+a leader too. It now moves once it has the report. If its successor lacks the tail, it offers the tail and gets the leadership back.
 
 **Cost:** A leadership transfer for each of the server's partitions, and another when the cut ends.
 
-**Tests:** `lossReportBecomesFinalWhileALeaderIsCutFromTheOtherCluster` and `replicationContinuesWhileALeaderOfTheActiveIsCutFromTheStandby`
+**Tests:** `lossReportBecomesFinalWhileALeader*` and `replicationContinuesWhileALeaderOfTheActiveIsCutFromTheStandby`
 in `IsolatedServerScenarioTest`.

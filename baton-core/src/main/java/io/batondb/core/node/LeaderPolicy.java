@@ -155,6 +155,13 @@ public final class LeaderPolicy implements ProblemSource {
     return context.getRole() == Role.OFFLINE;
   }
 
+  /** Only with the report can this server offer its lost tail to a successor that lacks it. */
+  private boolean isAwaitingLossReport() {
+    return isOffline()
+        && context.metadata().getRoles().abandonment() != null
+        && context.getView().findAbandonmentReport() == null;
+  }
+
   private void nominateSuccessors(int suspectId) {
     if (isOffline()) {
       return;
@@ -185,7 +192,7 @@ public final class LeaderPolicy implements ProblemSource {
     for (Replica replica : listLeaders()) {
       if (isResigning()) {
         transferLeadership(replica, true, describeResignation());
-      } else if (isCutOff() && !isOffline()) {
+      } else if (isCutOff() && !isAwaitingLossReport()) {
         transferLeadership(replica, true, "CUT_OFF");
       } else if (!replica.isPlaced()) {
         transferLeadership(replica, false, "PLACEMENT");

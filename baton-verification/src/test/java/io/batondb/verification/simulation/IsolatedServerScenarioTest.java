@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.batondb.core.common.NodeSettings;
 import io.batondb.protocol.Receipt;
+import io.batondb.protocol.cluster.LossReport;
 import io.batondb.protocol.cluster.RoleChange;
 import io.batondb.protocol.runtime.Lane;
 import io.batondb.protocol.runtime.Scheduler;
@@ -116,6 +117,23 @@ class IsolatedServerScenarioTest {
     Scenario.completeFailover(simulation);
 
     assertThat(Scenario.awaitFinalReport(simulation).exportComplete()).isTrue();
+  }
+
+  @SeededTest
+  void lossReportBecomesFinalWhileALeaderOfTheOldClusterIsCutFromTheActive(long seed) {
+    var simulation = new Simulation(seed);
+    SimulatedPair pair = simulation.getPair();
+    Scheduler.Cancellable lag = Scenario.blockStream(simulation);
+    List<Receipt> lost = Scenario.writeToEveryPartition(simulation);
+    cutServer(simulation, pair.getServers(EAST).getFirst(), pair.getServers(WEST));
+
+    Scenario.completeFailover(simulation);
+    lag.cancel();
+
+    LossReport report = Scenario.awaitFinalReport(simulation);
+    assertThat(report.exportComplete()).isTrue();
+    assertThat(report.lostRowCount()).isEqualTo(lost.size());
+    Scenario.completeRejoin(simulation, false);
   }
 
   @SeededTest
