@@ -6,7 +6,9 @@
 
 **Cause:** The leader stays outside the placement while only it has the log of a link. A new replica asks only the placement to join.
 
-**Fix:** A placed follower forwards the request to such a leader.
+**Fix:** A replica that knows no leader also asks the other servers of its cluster, one at a time.
+
+**What failed:** Forwarding by a placed follower. A seed had a recovered group whose only member was a draining server.
 
 **Cost:** None.
 

@@ -37,6 +37,7 @@ final class GroupMembers {
   private int pendingRenewalCount;
 
   private boolean retired;
+  private int searchIndex;
 
   GroupMembers(ShardContext context, RaftNode raft, AppliedLog log) {
     this.context = context;
@@ -144,13 +145,25 @@ final class GroupMembers {
     }
   }
 
-  /** A partition's only replica has no placed peer while it moves, so it asks every server. */
+  /**
+   * The leader may be outside the placement: as the only replica, or for a link or an export. So a
+   * replica that knows no leader also asks the cluster's other servers, one at a time.
+   */
   private List<Integer> listPossibleLeaders() {
-    return getPlacement().equals(List.of(context.self().id()))
-        ? context.getView().getTopology().getServers(context.getCluster()).stream()
+    List<Integer> placement = getPlacement();
+    List<Integer> others =
+        context.getView().getTopology().getServers(context.getCluster()).stream()
             .map(ServerInfo::id)
-            .toList()
-        : getPlacement();
+            .filter(serverId -> !placement.contains(serverId))
+            .toList();
+    if (placement.equals(List.of(context.self().id()))) {
+      return others;
+    }
+    if (others.isEmpty() || raft.getLeaderId() != 0) {
+      return placement;
+    }
+    searchIndex = (searchIndex + 1) % others.size();
+    return Stream.concat(placement.stream(), Stream.of(others.get(searchIndex))).toList();
   }
 
   /** Tells the leader if this follower could export a lost tail. */
@@ -258,13 +271,6 @@ final class GroupMembers {
   void handleJoin(long memberId) {
     Membership members = raft.getMembership();
     int serverId = MemberIds.getServerId(memberId);
-    int leaderServerId = MemberIds.getServerId(raft.getLeaderId());
-    if (raft.getLeaderId() != 0 && isPlaced() && !getPlacement().contains(leaderServerId)) {
-      // A new replica asks only the placement, and such a leader may stay for a link or an export.
-      context
-          .peers()
-          .send(leaderServerId, Lane.CONTROL, new PeerMessage.JoinRequest(partition, memberId));
-    }
     if (!raft.isLeader() || members.contains(memberId) || raft.hasPendingMembershipChange()) {
       return;
     }
