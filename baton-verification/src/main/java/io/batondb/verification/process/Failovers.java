@@ -84,8 +84,11 @@ public final class Failovers {
   /** Writes the missing rows of the latest report again, once it is final. */
   public JsonNode replay() throws IOException {
     deployment.getTables().getHistories().forEach(History::recordReplay);
-    return new Commands(deployment, Site.EAST)
-        .run("loss-report --wait 3m --replay")
+    var commands = new Commands(deployment, Site.EAST);
+    // Without --epoch, the command fails for earlier reports that a run has left on purpose.
+    JsonNode report = commands.run("loss-report").requireStatus(ExitStatus.OK).parseJson();
+    return commands
+        .run("loss-report --wait 3m --replay --epoch " + report.get("epoch").asLong())
         .requireStatus(ExitStatus.OK)
         .parseJson();
   }
