@@ -72,10 +72,11 @@ public final class Operator {
   }
 
   public CompletableFuture<List<RoleChange>> fetchHistory() {
-    return CompletableFuture.supplyAsync(pair::getRoles, process)
-        .thenCompose(roles ->
-            RoleHistory.fetchChanges(
-                router, roles, Integer.MAX_VALUE, () -> router.computeDeadline(REQUEST_TIMEOUT)));
+    var currentRoles = new CompletableFuture<RoleRecord>();
+    process.execute(() -> currentRoles.complete(pair.getRoles()));
+    return currentRoles.thenCompose(roles ->
+        RoleHistory.fetchChanges(
+            router, roles, Integer.MAX_VALUE, () -> router.computeDeadline(REQUEST_TIMEOUT)));
   }
 
   public CompletableFuture<AdminRequest.PausePrediction> predictPause() {
