@@ -25,8 +25,15 @@ It takes two faulty disks of a partition's three, of which one is an old copy th
 | The lost writes had not reached the Standby. Nothing reports them, and their positions are used again. | Every disk and record is then byte for byte what a power loss at the time of the copy leaves. No rule can report the one and not the other. |
 | The other cluster is Offline at the restart, or the role store is from the same backup. The streams fork, and the [report covers surviving writes](stream-forks.md#the-writes-that-a-resolution-keeps). | An Active beside an Offline cluster is meant to restart without it. |
 
-A new epoch after every such crash would keep the receipts apart. It was considered, and not built. Without a report, `isLost` stays false for
-the lost writes. With one, every power loss raises a loss alarm in every application. Neither is possible during a role change, which owns the next epoch.
+**A new epoch after every crash of the whole Active was tried, and not kept.** The leader committed a possible loss once the Standby had answered, so the usual
+report began a new epoch, with its cut at the end of the log. The first case then passed. But each plain power loss raised `POSSIBLE_LOSS` and called every loss listener,
+and 6 of the 13 scenarios of restarts and disks that were run failed on that report. A tester had filed the same false report [as a bug](standby-torn-batch-reports-loss.md).
+The second case did not change, since its servers see a clean stop.
+
+A new epoch without a report would keep the receipts apart, but `isLost` would stay false for the lost writes. Neither is possible during a role change, which owns the next epoch.
+
+Not tried: the lost write's receipt is the only trace. A server could compare its version with the time of the stream's gap at that position. That needs a new request,
+since clients judge receipts from the reports alone.
 
 **Tests.** `RestoredMajorityScenarioTest`, which has both remaining cases as expected failures. The `ROLLBACK` seeds no longer block their clients.
 `ForkScenarioTest` now adds a stop marker to its copies, since it would otherwise get no fork.
