@@ -9,6 +9,8 @@
 
 A review of the first version found two more replicas that it deleted without an export: that of an old Active which was recovered after a failover, and one that had
 missed two recoveries. The end of the replica's own log now selects the reports, not the latest recovery. An export that is already complete gets no rows.
+With `--from` the other cluster, the founding server deletes its replica before any report exists. The plan now refuses that if the replica has later rows
+(`RecoverySourceScenarioTest#chosenSource*`).
 
 The second case became likelier when [a crashed majority began to wait](restored-disk-forks.md) for `recover`.
 
@@ -24,7 +26,6 @@ failover's lost tail again, under the recovery's report. One seed in 400 then fa
   reason, a kept entry may be one that such a leader had replaced. Its outcome was unknown to its client.
 - `lostRowCount` stays a lower bound, with `exportComplete` false. Servers and clients cache a final report for good, so it cannot be raised.
 - Nothing is exported after `--allow-empty`. Rows that have left the log are exported with their last mutation only, since no disk has the earlier ones.
-- If a group must start empty and only the survivor's server responds, as with `--from` the other cluster, that replica is deleted before any report exists.
 - A running seed of an old Active still discards the entries beyond its commit index. Its export is marked incomplete.
 - A second loss can take the export, which is stored in the Active.
 

@@ -1,5 +1,6 @@
 package io.batondb.verification.simulation;
 
+import io.batondb.protocol.message.AdminRequest;
 import static io.batondb.verification.simulation.ForkScenarioTest.indexValues;
 import static io.batondb.verification.simulation.ForkScenarioTest.writeHop;
 import static io.batondb.verification.simulation.RecoveryScenarioTest.eraseDisks;
@@ -41,6 +42,29 @@ class RecoverySourceScenarioTest {
         .containsOnly("west-3");
 
     requireRows(simulation, WEST, writes);
+  }
+
+  @SeededTest
+  void chosenSourceDoesNotDeleteTheOnlyLaterCopy(long seed) {
+    Simulation simulation = createSimulation(seed, NO_CHECKPOINT);
+    List<SimulatedServer> east = simulation.getPair().getServers(EAST);
+    List<Write> writes = writeWithout(simulation, WEST);
+    east.subList(0, 2).forEach(SimulatedServer::cutPower);
+    startCluster(simulation, WEST);
+    var request = new AdminRequest.RecoverPartitions(EAST, List.of(), WEST, true, true, false);
+
+    assertThat(simulation.awaitResult(simulation.getOperator().recoverPartitions(request)).blockers())
+        .singleElement()
+        .asString()
+        .contains("server=east-3 would delete its copy");
+
+    eraseDisks(simulation, EAST, 2);
+    assertThat(simulation.awaitResult(simulation.getOperator().recoverPartitions(request)).started())
+        .isTrue();
+    writeHop(simulation, 2);
+    simulation.runFor(SETTLE_TIME);
+    simulation.getPair().getLossReports().forEach(simulation::replayLoss);
+    requireRows(simulation, EAST, writes);
   }
 
   @SeededTest

@@ -109,6 +109,7 @@ final class RecoveryPlanner {
     ReplicaCopy survivor = selectSurvivor(partition);
     checkSources(partition, survivor);
     PartitionRecovery.Seed seed = createSeed(partition, survivor, previous);
+    checkEmptySeed(partition, seed);
     addStep(partition, seed.serverId(), survivor, false);
     decisions.add(
         new PartitionRecovery(
@@ -230,6 +231,22 @@ final class RecoveryPlanner {
       blockers.add(
           partition,
           "no server that responds offers a copy; start one that has it, or add --allow-empty to continue without the rows");
+    }
+  }
+
+  /** The server of an empty seed deletes its replica before any report could take its rows. */
+  private void checkEmptySeed(int partition, PartitionRecovery.Seed seed) {
+    ReplicaCopy remote = findRemoteLeader(partition);
+    if (seed.memberId() == 0
+        && remote != null
+        && survey
+            .findCopy(cluster, partition, seed.serverId())
+            .filter(copy -> copy.usable() && isLater(copy, remote))
+            .isPresent()) {
+      blockers.add(
+          partition,
+          "server=%s would delete its copy, which is later than that of cluster=%s; omit --from, or start a server on an empty directory"
+              .formatted(getServerName(seed.serverId()), otherCluster));
     }
   }
 
