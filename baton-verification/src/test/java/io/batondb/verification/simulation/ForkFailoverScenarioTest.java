@@ -9,6 +9,7 @@ import io.batondb.protocol.cluster.LossStatus;
 import io.batondb.verification.history.Write;
 import io.batondb.verification.simulation.Scenario.SeededTest;
 import io.batondb.verification.simulation.check.Convergence;
+import io.batondb.verification.simulation.cluster.SimulatedPair;
 import io.batondb.verification.simulation.cluster.SimulatedServer;
 import io.batondb.verification.simulation.fault.ClusterBackup;
 import io.batondb.verification.simulation.workload.ClientWorkload;
@@ -16,6 +17,7 @@ import io.batondb.verification.simulation.workload.RowKey;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Test;
 
 /** What the report of a failover over a fork says about the receipts of each stream. */
 class ForkFailoverScenarioTest {
@@ -54,6 +56,27 @@ class ForkFailoverScenarioTest {
           .allSatisfy(write -> assertThat(values).containsEntry(write.getKey(), write.getValue()));
     }
     assertThat(values).doesNotContainKey(deletedKey.getName());
+  }
+
+  @Test
+  @ExpectedFailure("the lost writes of the restored cluster")
+  void undetectedRestoreWithClocksBehindIsReportedBeforeTheOldClusterReturns() {
+    var simulation = new Simulation(1);
+    SimulatedPair pair = simulation.getPair();
+    ClusterBackup backup = ForkScenarioTest.createBackup(simulation, EAST);
+    simulation.runFor(Duration.ofSeconds(60));
+    ForkScenarioTest.writeHop(simulation, 0);
+    pair.getServers(EAST)
+        .forEach(server -> server.getMachine().setClockOffset(Duration.ofSeconds(-60)));
+    ForkScenarioTest.Fork fork = ForkScenarioTest.divergeWithoutWest(simulation, backup);
+    pair.getServers(EAST).forEach(SimulatedServer::kill);
+    pair.getServers(WEST).forEach(SimulatedServer::start);
+
+    LossReport report = Scenario.completeFailover(simulation);
+
+    assertThat(fork.eastWrites())
+        .as("the lost writes of the restored cluster")
+        .allMatch(write -> report.isLost(write.getReceipt()));
   }
 
   private static void requireExactReport(long seed, boolean forkDetected) {
