@@ -17,6 +17,7 @@ import io.batondb.protocol.schema.ExpiryRule;
 import io.batondb.protocol.schema.RowCodec;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param links null until the document has arrived
  * @param rolesSaved false while the role record is being written to the copy on this server's disk
+ * @param unsavedTableIds the tables whose current schema that copy does not have yet
  */
 public record ClusterView(
     PairView pair,
@@ -32,7 +34,8 @@ public record ClusterView(
     @Nullable InboundLinks links,
     Map<Long, LossReport> lossReportsByEpoch,
     Recoveries recoveries,
-    boolean rolesSaved) {
+    boolean rolesSaved,
+    Set<Integer> unsavedTableIds) {
   public RoleRecord getRoles() {
     return pair.roles();
   }

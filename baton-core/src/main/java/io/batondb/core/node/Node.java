@@ -30,6 +30,7 @@ import io.batondb.protocol.message.Subscribe;
 import io.batondb.protocol.message.WriteRequest;
 import io.batondb.protocol.runtime.Connection;
 import io.batondb.protocol.runtime.ConnectionListener;
+import io.batondb.protocol.schema.Table;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -88,6 +89,16 @@ public final class Node implements ConnectionListener {
   /** See {@link MetadataCache#setSavedRoleVersion}. */
   public void setSavedRoleVersion(long version) {
     metadata.setSavedRoleVersion(version);
+    continueAfterCopy();
+  }
+
+  /** See {@link MetadataCache#setSavedTables}. */
+  public void setSavedTables(List<Table> tables) {
+    metadata.setSavedTables(tables);
+    continueAfterCopy();
+  }
+
+  private void continueAfterCopy() {
     if (running != null) {
       running.onViewChanged(metadata.getView());
     }

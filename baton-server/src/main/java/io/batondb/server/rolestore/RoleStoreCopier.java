@@ -55,7 +55,8 @@ public final class RoleStoreCopier implements AutoCloseable {
     this.scheduler = scheduler;
     this.node = node;
     node.setSavedRoleVersion(savedRoleVersion);
-    node.addViewListener(_ -> scheduler.execute(this::copyNewRoles));
+    node.setSavedTables(List.of());
+    node.addViewListener(_ -> scheduler.execute(this::copyAwaitedDocuments));
   }
 
   /** Returns the copies in {@code directory}, or none if its file is missing or damaged. */
@@ -88,22 +89,30 @@ public final class RoleStoreCopier implements AutoCloseable {
     startCopy(metadata);
   }
 
-  /** A role change waits for the copy, so a new role record does not wait for the next poll. */
-  private void copyNewRoles() {
+  /**
+   * Role changes and writes wait for the copy of their documents, which therefore starts at once.
+   */
+  private void copyAwaitedDocuments() {
     MetadataCache metadata = node.findMetadata();
-    if (metadata != null && metadata.getRoles().version() > savedRoleVersion) {
+    if (metadata != null
+        && (metadata.getRoles().version() > savedRoleVersion
+            || !metadata.getClusterView().unsavedTableIds().isEmpty())) {
       startCopy(metadata);
     }
   }
 
   /** Also follows a failed write, which must not prevent a failover. */
-  private void finishCopy(long roleVersion) {
+  private void finishCopy(ClusterView view) {
     writing = false;
+    if (!view.unsavedTableIds().isEmpty()) {
+      node.setSavedTables(view.getCatalog().tables());
+    }
+    long roleVersion = view.getRoles().version();
     if (roleVersion > savedRoleVersion) {
       savedRoleVersion = roleVersion;
       node.setSavedRoleVersion(roleVersion);
     }
-    copyNewRoles();
+    copyAwaitedDocuments();
   }
 
   private void startCopy(MetadataCache metadata) {
@@ -131,7 +140,7 @@ public final class RoleStoreCopier implements AutoCloseable {
       }
       failureLogged = true;
     } finally {
-      scheduler.execute(() -> finishCopy(revision.view().getRoles().version()));
+      scheduler.execute(() -> finishCopy(revision.view()));
     }
   }
 

@@ -140,6 +140,21 @@ class LateRequestScenarioTest {
     assertThat(pair.findOfflineCluster()).isNull();
   }
 
+  /** See journal/late-attempt-undoes-later-command.md. */
+  @Test
+  @ExpectedFailure("table after a late drop")
+  void stalledDropDoesNotFollowALaterCreateOfTheExistingTable() {
+    int tableId =
+        simulation.awaitResult(operator.createTable(TABLE, RowKey.SCHEMA)).getTable(TABLE).id();
+    long version = pair.getRoleStore().getDocument(Documents.ADMIN_CHANGES).version();
+    var stalled = new AdminRequest.GuardedChange(1, version, new AdminRequest.DropTable(tableId));
+    simulation.awaitResult(operator.createTable(TABLE, RowKey.SCHEMA));
+
+    deliverAttempts(pair, List.of(stalled));
+
+    assertThat(getCatalog().findTable(TABLE)).as("table after a late drop").isNotNull();
+  }
+
   @Test
   void timeIsAcceptedOnce() {
     simulation.awaitResult(callServer(pair, new AdminRequest.AcceptTime(EAST, true)));

@@ -4,12 +4,19 @@ import static io.batondb.verification.simulation.cluster.Deployment.EAST;
 import static io.batondb.verification.simulation.cluster.Deployment.WEST;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.batondb.client.ClientCore;
 import io.batondb.core.control.metadata.Documents;
 import io.batondb.core.control.port.RoleStore;
+import io.batondb.protocol.Receipt;
 import io.batondb.protocol.cluster.RoleChange;
+import io.batondb.protocol.schema.Table;
 import io.batondb.verification.simulation.Scenario.SeededTest;
+import io.batondb.verification.simulation.cluster.SimulatedServer;
+import io.batondb.verification.simulation.workload.RowKey;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 
 /** What a restore of the role store relies on, and what it leaves behind. */
 class RoleStoreRestoreScenarioTest {
@@ -56,6 +63,31 @@ class RoleStoreRestoreScenarioTest {
     Scenario.requireCompleted(simulation.awaitResult(switchover));
     simulation.finishAndVerify();
     Scenario.assertNoApplicationErrors(simulation);
+  }
+
+  @SeededTest
+  void rowIsSavedOnlyOnceItsTableIsOnDisk(long seed) {
+    var simulation = new Simulation(seed);
+    Scenario.writeToEveryPartition(simulation);
+    List<SimulatedServer> servers = simulation.getPair().getServers(EAST);
+    List<Table> tables = servers.getFirst().findNode().findMetadata().getView().catalog().tables();
+    servers.forEach(server -> server.findNode().setSavedTables(tables));
+    Scenario.writeToEveryPartition(simulation);
+    Table table =
+        simulation
+            .awaitResult(simulation.getOperator().createTable("added", RowKey.SCHEMA))
+            .getTable("added");
+    var process = simulation.getDeployment().addClientMachine("application", EAST).startProcess();
+    var client =
+        new ClientCore(simulation.getPair().startRouter(process, null), Scenario.LONG_TIMEOUT);
+
+    CompletableFuture<Receipt> write = client.put("added", Map.of("parcel", "p0", "hop", 1L));
+
+    simulation.runFor(Duration.ofSeconds(2));
+    assertThat(write).isNotDone();
+    Scenario.writeToEveryPartition(simulation);
+    servers.forEach(server -> server.findNode().setSavedTables(List.of(table)));
+    simulation.awaitResult(write);
   }
 
   private static void setSavedRoleVersion(Simulation simulation, String cluster, long version) {

@@ -26,8 +26,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -65,6 +67,7 @@ public final class MetadataCache {
   private AdminChangeLog adminChanges = AdminChangeLog.EMPTY;
   private int catalogBytes;
   private long savedRoleVersion = Long.MAX_VALUE;
+  private @Nullable Set<Table> savedTables;
   private int roleChecksum;
   private long checksumRoleVersion;
   private Recoveries recoveries = Recoveries.NONE;
@@ -308,6 +311,22 @@ public final class MetadataCache {
     clusterView = null;
   }
 
+  /** Like {@link #setSavedRoleVersion}, for the tables of the catalog. */
+  public void setSavedTables(List<Table> tables) {
+    savedTables = Set.copyOf(tables);
+    clusterView = null;
+  }
+
+  private Set<Integer> findUnsavedTableIds() {
+    Set<Table> saved = savedTables;
+    return saved == null
+        ? Set.of()
+        : getView().catalog().tables().stream()
+            .filter(table -> !saved.contains(table))
+            .map(Table::id)
+            .collect(Collectors.toUnmodifiableSet());
+  }
+
   /** Returns the same instance until a document changes. */
   public ClusterView getClusterView() {
     if (clusterView == null) {
@@ -318,7 +337,8 @@ public final class MetadataCache {
               links,
               lossReportsByEpoch,
               recoveries,
-              savedRoleVersion >= getRoles().version());
+              savedRoleVersion >= getRoles().version(),
+              findUnsavedTableIds());
     }
     return clusterView;
   }

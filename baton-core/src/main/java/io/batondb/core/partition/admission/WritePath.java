@@ -1,5 +1,6 @@
 package io.batondb.core.partition.admission;
 
+import io.batondb.core.common.ClusterView;
 import io.batondb.core.common.Responder;
 import io.batondb.core.message.MemberIds;
 import io.batondb.core.message.WriteObstacle;
@@ -161,8 +162,12 @@ public final class WritePath {
 
   private Admission.Verdict checkWrite(WriteRequest request) {
     Admission.Verdict verdict = admission.checkRole(request.epoch(), tail);
+    ClusterView view = context.getView();
+    // A catalog that is restored from the servers' copies must have the columns of every row.
     return verdict == Admission.Verdict.OPEN
-            && request.catalogVersion() > context.getView().getCatalog().version()
+            && (request.catalogVersion() > view.getCatalog().version()
+                || (!view.unsavedTableIds().isEmpty()
+                    && view.unsavedTableIds().contains(request.batch().tableId())))
         ? Admission.Verdict.NOT_YET
         : verdict;
   }
