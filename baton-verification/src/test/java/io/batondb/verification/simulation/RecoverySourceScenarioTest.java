@@ -1,6 +1,5 @@
 package io.batondb.verification.simulation;
 
-import io.batondb.protocol.message.AdminRequest;
 import static io.batondb.verification.simulation.ForkScenarioTest.indexValues;
 import static io.batondb.verification.simulation.ForkScenarioTest.writeHop;
 import static io.batondb.verification.simulation.RecoveryScenarioTest.eraseDisks;
@@ -12,6 +11,7 @@ import static io.batondb.verification.simulation.cluster.Deployment.WEST;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.batondb.protocol.cluster.RecoveryPlan;
+import io.batondb.protocol.message.AdminRequest;
 import io.batondb.protocol.runtime.Scheduler;
 import io.batondb.verification.history.Write;
 import io.batondb.verification.simulation.Scenario.SeededTest;
@@ -53,13 +53,15 @@ class RecoverySourceScenarioTest {
     startCluster(simulation, WEST);
     var request = new AdminRequest.RecoverPartitions(EAST, List.of(), WEST, true, true, false);
 
-    assertThat(simulation.awaitResult(simulation.getOperator().recoverPartitions(request)).blockers())
+    assertThat(
+            simulation.awaitResult(simulation.getOperator().recoverPartitions(request)).blockers())
         .singleElement()
         .asString()
         .contains("server=east-3 would delete its copy");
 
     eraseDisks(simulation, EAST, 2);
-    assertThat(simulation.awaitResult(simulation.getOperator().recoverPartitions(request)).started())
+    assertThat(
+            simulation.awaitResult(simulation.getOperator().recoverPartitions(request)).started())
         .isTrue();
     writeHop(simulation, 2);
     simulation.runFor(SETTLE_TIME);
