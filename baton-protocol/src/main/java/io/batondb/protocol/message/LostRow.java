@@ -32,7 +32,14 @@ public record LostRow(
     long sequence,
     @Nullable LostChunk chunk) {
   private static final int FIRST_TABLE_ID = 1 << 30;
-  private static final long EXPORT_VERSION = 1;
+
+  /**
+   * Several leaders can export one mutation, in any order. The copy from the log has the higher
+   * version, because that from the row store lacks the kind, the producer and the chunk.
+   */
+  private static final long LOG_EXPORT_VERSION = 2;
+
+  private static final long STORED_EXPORT_VERSION = 1;
   private static final int KEY_FIELD_BYTES = Integer.BYTES + Short.BYTES + Long.BYTES;
   private static final int VALUE_FIELD_BYTES = 2 + Long.BYTES;
   private static final int PRODUCER_FIELD_BYTES = 3 * Long.BYTES;
@@ -168,7 +175,7 @@ public record LostRow(
     rows.add(
         getExportKey(),
         (value == null ? exportValue : exportValue.put(value)).array(),
-        EXPORT_VERSION);
+        hasUnknownProducer() ? STORED_EXPORT_VERSION : LOG_EXPORT_VERSION);
   }
 
   /** Decodes the row of an export table at {@code reader}. */

@@ -468,7 +468,7 @@ public final class LossCheck {
     return candidates.stream()
         .filter(other -> other.row().tableId() == stored.row().tableId())
         .filter(other -> Arrays.equals(other.row().key(), stored.row().key()))
-        .anyMatch(other -> other.row().position() > stored.row().position());
+        .anyMatch(other -> other.row().version() > stored.row().version());
   }
 
   private static List<Object> describeLostRow(StreamRow row) {
