@@ -230,7 +230,10 @@ final class LossReader {
         });
   }
 
-  /** A resent batch, a time repair or a higher horizon has outdated the marks of {@code keys}. */
+  /**
+   * A resent batch, a time repair, a higher horizon or a new epoch has outdated the marks of {@code
+   * keys}.
+   */
   private void scheduleMarking(
       List<LostKey> keys, long deadlineNanos, Consumer<List<MarkedRow>> onRows) {
     if (partition.router().getScheduler().getNanoTime() < deadlineNanos) {

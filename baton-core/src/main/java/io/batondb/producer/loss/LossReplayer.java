@@ -5,12 +5,16 @@ import io.batondb.protocol.BatonException;
 import io.batondb.protocol.ErrorCode;
 import io.batondb.protocol.Message;
 import io.batondb.protocol.message.Batch;
+import io.batondb.protocol.message.Consistency;
+import io.batondb.protocol.message.CursorRequest;
+import io.batondb.protocol.message.CursorResponse;
 import io.batondb.protocol.message.ProducerId;
-import io.batondb.protocol.message.ReplayCheckRequest;
 import io.batondb.protocol.message.ReplayRequest;
 import io.batondb.protocol.message.WriteRequest;
+import io.batondb.protocol.message.WriteResponse;
 import io.batondb.protocol.schema.RowBlock;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
@@ -23,9 +27,17 @@ final class LossReplayer {
   private ProducerId producer;
   private long sequence;
 
+  /** The epoch of the last look-up, or an earlier one. No batch up to it has been lost. */
+  private long epoch;
+
   LossReplayer(ActivePartition partition) {
     this.partition = partition;
     producer = createProducer();
+    epoch = getCurrentEpoch();
+  }
+
+  private long getCurrentEpoch() {
+    return Objects.requireNonNull(partition.router().getView()).roles().epoch();
   }
 
   private ProducerId createProducer() {
@@ -56,39 +68,57 @@ final class LossReplayer {
             missingRows.getFirst().row().tableId(),
             0,
             block.build());
+    int partitionIndex = partition.range().partition();
+    var request =
+        new ReplayRequest(
+            new WriteRequest(partitionIndex, epoch, partition.catalog().version(), batch),
+            marks.lookupPosition(),
+            marks.tiedBatches());
+    var cursorRequest = new CursorRequest(partitionIndex, producer, Consistency.STRONG);
     partition
         .router()
         .callWithView(
             Destination.OWNER_LEADER,
-            view ->
-                new ReplayRequest(
-                    new WriteRequest(
-                        partition.range().partition(),
-                        view.roles().epoch(),
-                        partition.catalog().version(),
-                        batch),
-                    marks.lookupPosition(),
-                    marks.tiedBatches()),
+            // In another epoch, a read ends the retries: a loss may have outdated the marks.
+            view -> view.roles().epoch() == epoch ? request : cursorRequest,
             Message.class,
             partition.router().computeDeadline(partition.timeout()),
-            response -> finishWrite(!(response instanceof ReplayCheckRequest.Response), onResult),
-            failure -> handleFailure(failure, onResult));
+            response -> {
+              if (response instanceof CursorResponse) {
+                enterCurrentEpoch(cursorRequest, onResult);
+              } else {
+                finishWrite(response instanceof WriteResponse, onResult);
+              }
+            },
+            failure -> {
+              // The horizon has passed a row since the look-up.
+              if (failure.getCode() == ErrorCode.CONFLICT) {
+                finishWrite(false, onResult);
+              } else {
+                partition.onFailure().accept(failure);
+              }
+            });
   }
 
-  private void handleFailure(BatonException failure, Consumer<Boolean> onResult) {
-    switch (failure.getCode()) {
-      // The horizon has passed a row since the look-up.
-      case CONFLICT -> finishWrite(false, onResult);
-      case SEQUENCE_GAP ->
-          partition
-              .onFailure()
-              .accept(
-                  new BatonException(
-                      ErrorCode.SEQUENCE_GAP,
-                      "another failover has lost replayed rows of partition=%d; run the replay again"
-                          .formatted(partition.range().partition())));
-      default -> partition.onFailure().accept(failure);
-    }
+  /** Reads the cursor again, because the epoch must be known before the read. */
+  private void enterCurrentEpoch(CursorRequest cursorRequest, Consumer<Boolean> onResult) {
+    epoch = getCurrentEpoch();
+    partition.callLeader(
+        cursorRequest,
+        CursorResponse.class,
+        cursor -> {
+          if (cursor.sequence() >= sequence) {
+            finishWrite(false, onResult);
+          } else {
+            partition
+                .onFailure()
+                .accept(
+                    new BatonException(
+                        ErrorCode.SEQUENCE_GAP,
+                        "another failover has lost replayed rows of partition=%d; run the replay again"
+                            .formatted(partition.range().partition())));
+          }
+        });
   }
 
   /** An earlier attempt of a refused batch may have been saved, so its sequence is not reused. */

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.batondb.producer.Destination;
 import io.batondb.producer.loss.MarkedRow;
 import io.batondb.producer.loss.MarkedRow.State;
+import io.batondb.protocol.Message;
 import io.batondb.protocol.cluster.LossReport;
 import io.batondb.protocol.message.Envelope;
 import io.batondb.protocol.runtime.Scheduler;
@@ -17,6 +18,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /** A simulated pair, and a client that writes and loads the keys of one table. */
@@ -71,16 +73,22 @@ abstract class ReplayFixture {
 
   /** Isolates a replay at the first message of {@code responseType}, while {@code writes} run. */
   List<MarkedRow> interruptReplay(LossReport report, Class<?> responseType, Runnable writes) {
+    return interruptReplayAt(report, responseType::isInstance, writes);
+  }
+
+  /** Isolates a replay at the first message that matches {@code trigger}. */
+  List<MarkedRow> interruptReplayAt(
+      LossReport report, Predicate<Message> trigger, Runnable writes) {
     var responded = new AtomicBoolean();
     simulation
         .getNetwork()
         .addObserver((_, _, message) -> {
-          if (message instanceof Envelope envelope && responseType.isInstance(envelope.body())) {
+          if (message instanceof Envelope envelope && trigger.test(envelope.body())) {
             responded.set(true);
           }
         });
     CompletableFuture<List<MarkedRow>> replay = simulation.getOperator().scanLoss(report, true);
-    simulation.runUntil("a partition had sent a " + responseType.getName(), responded::get);
+    simulation.runUntil("the replay had reached its interruption", responded::get);
     Scheduler.Cancellable cut =
         simulation.getNetwork().block(PathFilter.around(Deployment.selectSite("office")));
     writes.run();

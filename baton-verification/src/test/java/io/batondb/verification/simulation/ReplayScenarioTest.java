@@ -1,6 +1,7 @@
 package io.batondb.verification.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.batondb.client.ClientCore;
 import io.batondb.client.ReadOptions;
@@ -9,20 +10,26 @@ import io.batondb.producer.Destination;
 import io.batondb.producer.loss.MarkedRow;
 import io.batondb.producer.loss.MarkedRow.State;
 import io.batondb.protocol.cluster.LossReport;
+import io.batondb.protocol.cluster.RoleChange;
 import io.batondb.protocol.message.AdminRequest;
+import io.batondb.protocol.message.LookupRequest;
 import io.batondb.protocol.message.LookupResponse;
 import io.batondb.protocol.message.TimeRepairRequest;
+import io.batondb.protocol.runtime.Scheduler;
 import io.batondb.protocol.schema.Column;
 import io.batondb.protocol.schema.ColumnType;
 import io.batondb.protocol.schema.TableSchema;
 import io.batondb.verification.simulation.Scenario.SeededTest;
 import io.batondb.verification.simulation.cluster.DeploymentSettings;
+import io.batondb.verification.simulation.operator.Operator;
 import io.batondb.verification.simulation.runtime.EventQueue;
 import io.batondb.verification.simulation.workload.SideTableClient.Mutation;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -206,6 +213,59 @@ final class ReplayScenarioTest extends ReplayFixture {
     interruptReplay(report, LookupResponse.class, this::repairTimeAndWrite);
 
     assertLaterWritesAreKept();
+  }
+
+  /** Loses more keys than one write of a replay has. */
+  private LossReport loseTwoGroupsOfKeys() {
+    openLoad(Duration.ZERO);
+    List<Mutation> rows =
+        IntStream.rangeClosed(0, LookupRequest.MAX_KEYS)
+            .mapToObj(key -> new Mutation(key, "lost"))
+            .toList();
+    LossReport report = loseWrites(() -> simulation.awaitResult(client.putChunk(LOAD_ID, 1, rows)));
+    Scenario.completeRejoin(simulation, false);
+    return report;
+  }
+
+  private void interruptSecondWrite(
+      LossReport report, Function<Operator, CompletableFuture<RoleChange>> startChange) {
+    var operator =
+        new Operator(
+            simulation.getPair(),
+            simulation.getDeployment().addClientMachine("operator", CLIENT_SITE),
+            simulation.getHistory(),
+            "second-");
+    interruptReplayAt(
+        report,
+        message -> message instanceof LookupRequest lookup && lookup.keys().size() == 1,
+        () -> Scenario.requireCompleted(simulation.awaitResult(startChange.apply(operator))));
+  }
+
+  @SeededTest
+  void replayFailsAtOnceIfAFailoverHasLostItsFirstWrite(long seed) {
+    startSinglePartition(seed);
+    LossReport report = loseTwoGroupsOfKeys();
+    simulation.runFor(Duration.ofSeconds(1));
+    Scheduler.Cancellable cut = Scenario.blockStream(simulation);
+
+    assertThatThrownBy(() -> interruptSecondWrite(report, operator -> operator.startFailover(true)))
+        .hasMessageContaining("another failover has lost replayed rows");
+
+    cut.cancel();
+    replayRows(report);
+    assertValues("lost");
+  }
+
+  @SeededTest
+  void replayContinuesAfterASwitchover(long seed) {
+    startSinglePartition(seed);
+    LossReport report = loseTwoGroupsOfKeys();
+
+    interruptSecondWrite(
+        report,
+        operator -> operator.startSwitchover(false, Duration.ofSeconds(10), Scenario.LONG_TIMEOUT));
+
+    assertThat(replayRows(report)).extracting(MarkedRow::state).containsOnly(State.RECOVERED);
   }
 
   @Test
