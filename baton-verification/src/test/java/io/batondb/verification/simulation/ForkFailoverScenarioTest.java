@@ -67,7 +67,7 @@ class ForkFailoverScenarioTest {
     simulation.runFor(Duration.ofSeconds(60));
     ForkScenarioTest.writeHop(simulation, 0);
     pair.getServers(EAST)
-        .forEach(server -> server.getMachine().setClockOffset(Duration.ofSeconds(-60)));
+        .forEach(server -> server.getMachine().setClockOffset(Duration.ofMinutes(-1)));
     ForkScenarioTest.Fork fork = ForkScenarioTest.divergeWithoutWest(simulation, backup);
     pair.getServers(EAST).forEach(SimulatedServer::kill);
     pair.getServers(WEST).forEach(SimulatedServer::start);
