@@ -59,6 +59,11 @@ final class RaftContext {
     return host.createPossibleLossCommand();
   }
 
+  /** See {@link RaftHost#countStorableEntries}. */
+  int countStorableEntries(long toMemberId, Membership membership, List<LogEntry> entries) {
+    return host.countStorableEntries(toMemberId, membership, entries);
+  }
+
   void sendMessage(long toMemberId, RaftMessage message) {
     host.sendMessage(toMemberId, message);
   }

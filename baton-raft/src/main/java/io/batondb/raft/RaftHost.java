@@ -1,5 +1,6 @@
 package io.batondb.raft;
 
+import java.util.List;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +27,14 @@ public interface RaftHost {
    * leader then sends it only empty appends.
    */
   boolean isCongested(long toMemberId);
+
+  /**
+   * Returns how many of {@code entries}, from the first, {@code toMemberId} has space for. The
+   * first entry is committed. The leader asks again at each flush and heartbeat.
+   */
+  default int countStorableEntries(long toMemberId, Membership membership, List<LogEntry> entries) {
+    return entries.size();
+  }
 
   /** Runs {@code retry} after a delay in which a congested queue may have drained. */
   void scheduleRetry(Runnable retry);

@@ -24,7 +24,8 @@ final class Replicator {
 
   /** Sends at most one append to the member, and none if nothing is due. */
   void sendAppend(FollowerProgress progress, long compactableIndex) {
-    List<LogEntry> entries = hasSendableEntries(progress) ? takeEntries(progress) : List.of();
+    List<LogEntry> entries =
+        hasSendableEntries(progress) ? takeStorableEntries(progress) : List.of();
     if (entries.isEmpty() && !progress.heartbeatDue && !progress.announcementDue) {
       return;
     }
@@ -58,6 +59,21 @@ final class Replicator {
         && !progress.needsSnapshot(log.getBaseIndex())
         && progress.hasWindow(context.settings.maxInflightBytes())
         && !context.deferIfCongested(progress.memberId);
+  }
+
+  /** Uncommitted entries are always sent, because their admission has checked the disks. */
+  private List<LogEntry> takeStorableEntries(FollowerProgress progress) {
+    List<LogEntry> entries = takeEntries(progress);
+    if (entries.isEmpty() || entries.getFirst().index() > log.getCommitIndex()) {
+      return entries;
+    }
+    int count =
+        context.countStorableEntries(progress.memberId, log.getState().getMembership(), entries);
+    if (count == entries.size()) {
+      return entries;
+    }
+    progress.loadedEntries = entries.subList(count, entries.size());
+    return entries.subList(0, count);
   }
 
   /**

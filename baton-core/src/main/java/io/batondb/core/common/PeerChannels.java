@@ -1,5 +1,6 @@
 package io.batondb.core.common;
 
+import io.batondb.core.message.DiskSpace;
 import io.batondb.protocol.Message;
 import io.batondb.protocol.runtime.Lane;
 import java.util.List;
@@ -16,7 +17,7 @@ public interface PeerChannels {
 
   boolean isWritable(int serverId, Lane lane);
 
-  boolean isDiskFull(int serverId);
+  DiskSpace getDiskSpace(int serverId);
 
   /**
    * Returns the lowest budget per replica. An unresponsive peer counts, because it has to catch up.

@@ -1,5 +1,6 @@
 package io.batondb.core.message;
 
+import io.batondb.raft.Membership;
 import java.util.random.RandomGenerator;
 
 /**
@@ -26,5 +27,9 @@ public final class MemberIds {
   /** Returns 0 for the id 0. */
   public static int getServerId(long memberId) {
     return (int) (memberId & ((1 << SERVER_ID_BITS) - 1));
+  }
+
+  public static boolean hasVoterOn(Membership membership, int serverId) {
+    return membership.voters().stream().anyMatch(memberId -> getServerId(memberId) == serverId);
   }
 }

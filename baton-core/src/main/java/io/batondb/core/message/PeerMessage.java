@@ -30,7 +30,6 @@ public sealed interface PeerMessage extends Message {
    *
    * @param roleChecksum the CRC32C of the role record of {@code roleVersion}
    * @param acceptsLeadership whether the sender has caught up, has a lease and is not stopping
-   * @param diskFull whether the sender's disk has reached its reserve
    * @param cursorBudgetBytes the sender's heap for cursors, per replica
    * @param servingPartitions those that the sender leads with a quorum and no write obstacle; empty
    *     for the other cluster
@@ -46,7 +45,7 @@ public sealed interface PeerMessage extends Message {
       boolean roleStoreConnected,
       ControllerVote controllerVote,
       boolean acceptsLeadership,
-      boolean diskFull,
+      DiskSpace diskSpace,
       long cursorBudgetBytes,
       BitSet servingPartitions,
       long durableSequence,

@@ -84,7 +84,8 @@ public final class PeerMessages {
         .writeInt(heartbeat.controllerVote().controllerId())
         .writeBoolean(heartbeat.controllerVote().hearsOtherCluster())
         .writeBoolean(heartbeat.acceptsLeadership());
-    output.writeBoolean(heartbeat.diskFull()).writeLong(heartbeat.cursorBudgetBytes());
+    heartbeat.diskSpace().writeTo(output);
+    output.writeLong(heartbeat.cursorBudgetBytes());
     WireFields.writeBytes(heartbeat.servingPartitions().toByteArray(), output);
     output.writeLong(heartbeat.durableSequence());
     output.writeLong(heartbeat.stamp().runId()).writeLong(heartbeat.stamp().nanos());
@@ -109,7 +110,7 @@ public final class PeerMessages {
         input.readBoolean(),
         new PeerMessage.ControllerVote(input.readInt(), input.readBoolean()),
         input.readBoolean(),
-        input.readBoolean(),
+        DiskSpace.readFrom(input),
         input.readLong(),
         BitSet.valueOf(WireFields.readBytes(input)),
         input.readLong(),

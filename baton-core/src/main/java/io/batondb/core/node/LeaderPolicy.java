@@ -78,7 +78,7 @@ public final class LeaderPolicy implements ProblemSource {
         .sendHeartbeats(
             context.election().createVote(),
             acceptsLeadership(),
-            shardContext.isDiskFull(),
+            shardContext.getDiskSpace(),
             shardContext.memory().getCursors().getReplicaBudgetBytes(),
             sampleServingPartitions.get(),
             context.clock().createStamp());

@@ -6,6 +6,7 @@ import io.batondb.core.common.NodeSettings;
 import io.batondb.core.common.PeerChannels;
 import io.batondb.core.common.ServerScope;
 import io.batondb.core.common.TimeSource;
+import io.batondb.core.message.DiskSpace;
 import io.batondb.core.partition.timing.StageMetrics;
 import io.batondb.core.port.CodecPool;
 import io.batondb.core.port.RowStore;
@@ -13,6 +14,7 @@ import io.batondb.core.port.ServerLog;
 import io.batondb.protocol.cluster.ServerInfo;
 import io.batondb.protocol.runtime.Scheduler;
 import io.batondb.protocol.runtime.Transport;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /**
@@ -68,8 +70,16 @@ public record ShardContext(
         settings.logBudgetBytes(), logStore.getSizeBytes() / 2 + logStore.getUsableDiskBytes() / 2);
   }
 
+  public DiskSpace getDiskSpace() {
+    long freeBytes = logStore.getFreeDiskBytes();
+    return new DiskSpace(
+        Math.max(0, freeBytes - rowStore.getMetrics().bufferedBytes()),
+        Math.max(0, logStore.getUsableDiskBytes() - freeBytes),
+        settings.diskReserveBytes());
+  }
+
   public boolean isDiskFull() {
-    return logStore.getUsableDiskBytes() < settings.diskReserveBytes();
+    return getDiskSpace().isFull();
   }
 
   /**
@@ -77,11 +87,18 @@ public record ShardContext(
    * reserve.
    */
   public boolean isDiskFull(int partition) {
+    return !haveAllDisks(partition, space -> !space.isFull());
+  }
+
+  /**
+   * Returns whether each live replica of {@code partition} in this cluster meets {@code condition}.
+   */
+  public boolean haveAllDisks(int partition, Predicate<DiskSpace> condition) {
     for (int serverId : getView().getTopology().getReplicas(self.cluster(), partition)) {
-      if (serverId != self.id() && peers.isDiskFull(serverId)) {
-        return true;
+      if (serverId != self.id() && !condition.test(peers.getDiskSpace(serverId))) {
+        return false;
       }
     }
-    return isDiskFull();
+    return condition.test(getDiskSpace());
   }
 }

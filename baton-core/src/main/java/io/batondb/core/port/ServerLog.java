@@ -55,6 +55,9 @@ public interface ServerLog extends LogStore {
   /** Returns the free space of the log's disk. */
   long getUsableDiskBytes();
 
+  /** Returns the part of {@link #getUsableDiskBytes} that is not in the log's spare files. */
+  long getFreeDiskBytes();
+
   /**
    * Runs {@code action}. Its writes may wait until it has returned, so that they share an fsync.
    */

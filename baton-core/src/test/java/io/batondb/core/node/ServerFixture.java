@@ -12,6 +12,7 @@ import io.batondb.core.control.port.Disk;
 import io.batondb.core.message.ClockStamp;
 import io.batondb.core.message.DefinitionState;
 import io.batondb.core.message.DefinitionVersions;
+import io.batondb.core.message.DiskSpace;
 import io.batondb.core.message.PeerMessage;
 import io.batondb.core.message.TimeQuality;
 import io.batondb.core.partition.ShardContext;
@@ -146,7 +147,7 @@ public final class ServerFixture {
             true,
             new PeerMessage.ControllerVote(1, true),
             true,
-            false,
+            DiskSpace.UNLIMITED,
             Long.MAX_VALUE,
             new BitSet(),
             0,

@@ -47,6 +47,9 @@ public record Problem(
     UNTRUSTED_DISK,
     /** A server's disk has reached its reserve. */
     DISK_FULL(Action.WRITE),
+    /** A copy of a partition does not fit on a disk, and waits for space. */
+    COPY_LACKS_SPACE,
+
     /** A partition's leader has pending entries, and applies none. */
     APPLY_STALLED(Action.WRITE, Action.SWITCHOVER),
     /** A server has been much slower than its peers for 10 s, and has passed on its leaderships. */

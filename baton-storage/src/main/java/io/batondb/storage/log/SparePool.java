@@ -40,6 +40,7 @@ final class SparePool implements AutoCloseable {
   private final ScheduledExecutorService executor =
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().name("wal-spares").daemon().factory());
+  private volatile long freeBytes;
   private volatile long usableBytes;
   private volatile boolean closed;
 
@@ -80,13 +81,17 @@ final class SparePool implements AutoCloseable {
   }
 
   private void refreshUsableBytes() throws IOException {
-    usableBytes =
-        directory.getUsableBytes()
-            + (long) Math.min(spareNames.size(), RESERVED_SPARE_COUNT) * segmentBytes;
+    long bytes = directory.getUsableBytes();
+    freeBytes = bytes;
+    usableBytes = bytes + (long) Math.min(spareNames.size(), RESERVED_SPARE_COUNT) * segmentBytes;
   }
 
   long getUsableBytes() {
     return usableBytes;
+  }
+
+  long getFreeBytes() {
+    return freeBytes;
   }
 
   boolean hasSpare() {

@@ -287,6 +287,11 @@ public final class WriteAheadLog implements ServerLog, AutoCloseable {
     return spares.getUsableBytes();
   }
 
+  @Override
+  public long getFreeDiskBytes() {
+    return spares.getFreeBytes();
+  }
+
   /**
    * Returns the number of batches synced since the log was created. A log that starts with a lower
    * value than it once returned has lost data.

@@ -60,7 +60,7 @@ final class FamilySalvage {
       return;
     }
     Family target = files.getOrCreateFamily(source.getName());
-    if (files.hasCompactionBacklog(target)) {
+    if (files.hasCompactionBacklog(target) || files.getCompactionSpace().getBudgetBytes() == 0) {
       return;
     }
     List<Long> copiedIds = new ArrayList<>();

@@ -51,11 +51,15 @@ abstract class RetentionFixture {
   ClientCore client;
 
   void startSimulation(long seed) {
-    NodeSettings node = Scenario.checkpointEvery(Duration.ofSeconds(1)).withTombstoneGrace(GRACE);
+    startSimulation(
+        seed, 3, Scenario.checkpointEvery(Duration.ofSeconds(1)).withTombstoneGrace(GRACE));
+  }
+
+  void startSimulation(long seed, int serverCount, NodeSettings node) {
     simulation =
         new Simulation(
             new EventQueue(seed),
-            new DeploymentSettings(3, 2, 1, 1, Duration.ofMillis(35), 4 << 20, node));
+            new DeploymentSettings(serverCount, 2, 1, 1, Duration.ofMillis(35), 4 << 20, node));
     process = simulation.getDeployment().addClientMachine("application", EAST).startProcess();
     router = simulation.getPair().startRouter(process, null);
     client = new ClientCore(router, LONG_TIMEOUT);

@@ -10,6 +10,7 @@ import io.batondb.core.control.metadata.MetadataCache;
 import io.batondb.core.control.port.ControlEnvironment;
 import io.batondb.core.message.ClockStamp;
 import io.batondb.core.message.DiskObservation;
+import io.batondb.core.message.DiskSpace;
 import io.batondb.core.message.PeerMessage;
 import io.batondb.core.message.Recoveries;
 import io.batondb.protocol.Message;
@@ -184,7 +185,7 @@ public final class PeerNetwork implements PeerChannels, ProblemSource {
   public void sendHeartbeats(
       PeerMessage.ControllerVote controllerVote,
       boolean acceptsLeadership,
-      boolean diskFull,
+      DiskSpace diskSpace,
       long cursorBudgetBytes,
       BitSet servingPartitions,
       ClockStamp clock) {
@@ -204,7 +205,7 @@ public final class PeerNetwork implements PeerChannels, ProblemSource {
               environment.roleStore().isConnected(),
               controllerVote,
               acceptsLeadership,
-              diskFull,
+              diskSpace,
               cursorBudgetBytes,
               peer.getServer().cluster().equals(self.cluster()) ? servingPartitions : new BitSet(0),
               environment.logStore().getDurableSequence(),
@@ -342,9 +343,9 @@ public final class PeerNetwork implements PeerChannels, ProblemSource {
   }
 
   @Override
-  public boolean isDiskFull(int serverId) {
+  public DiskSpace getDiskSpace(int serverId) {
     PeerMessage.Heartbeat heartbeat = findRecentHeartbeat(serverId);
-    return heartbeat != null && heartbeat.diskFull();
+    return heartbeat == null ? DiskSpace.UNLIMITED : heartbeat.diskSpace();
   }
 
   /** Replaces every outgoing connection with one that names the renewed {@code disk}. */

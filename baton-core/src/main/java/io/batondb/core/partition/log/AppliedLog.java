@@ -267,7 +267,7 @@ public final class AppliedLog {
       return;
     }
     applyPending = true;
-    if (rowStore.isBacklogged()) {
+    if (rowStore.isBacklogged() || !context.getDiskSpace().canStoreMergedRows()) {
       context.scheduler().schedule(OVERLOAD_RETRY_DELAY, this::resumeApplying);
     } else {
       keyspaces.mergeNextPage(

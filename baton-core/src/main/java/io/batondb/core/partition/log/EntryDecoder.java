@@ -28,6 +28,12 @@ public final class EntryDecoder {
     this.codecPool = codecPool;
   }
 
+  public static boolean mayHaveRows(LogEntry entry) {
+    return LocalCommand.isLocal(entry)
+        ? LocalCommand.hasRows(entry)
+        : parseRecords(entry).stream().anyMatch(StreamRecord::mayHaveRows);
+  }
+
   public static List<StreamRecord> parseRecords(LogEntry entry) {
     return entry.type() == LogEntry.Type.COMMAND && !LocalCommand.isLocal(entry)
         ? StreamRecord.parseAll(entry.payload())

@@ -226,6 +226,19 @@ public final class Keyspaces {
     }
   }
 
+  /** Discards the rows of a snapshot from the group's leader that will not be finished, if any. */
+  public void cancelRestore() {
+    if (hasRows(RESTORE_OFFSET)
+        || hasRows(RESTORE_OFFSET + 1)
+        || (increment == null && hasRows(INCREMENT_OFFSET))) {
+      beginRestore();
+    }
+  }
+
+  private boolean hasRows(int offset) {
+    return !rowStore.listTables(getKeyspace(offset)).isEmpty();
+  }
+
   public void restoreRows(boolean staged, int tableId, RowPage page) {
     writePage(RESTORE_OFFSET + (staged ? 1 : 0), tableId, page);
   }

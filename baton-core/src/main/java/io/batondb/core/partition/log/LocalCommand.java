@@ -83,6 +83,11 @@ public sealed interface LocalCommand {
     return entry.type() == LogEntry.Type.COMMAND && entry.payload()[0] >= BEGIN_STAGING;
   }
 
+  /** Returns whether {@code entry}, which {@link #isLocal is local}, stores rows. */
+  static boolean hasRows(LogEntry entry) {
+    return entry.payload()[0] == STAGE_ROWS || entry.payload()[0] == REPLACE_ROWS;
+  }
+
   static LocalCommand decode(byte[] payload) {
     ByteBuf input = Unpooled.wrappedBuffer(payload);
     return switch (input.readByte()) {

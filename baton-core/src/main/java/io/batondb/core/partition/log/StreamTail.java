@@ -438,6 +438,11 @@ public final class StreamTail {
     return raft.getLastIndex() - log.getAppliedIndex() < MAX_PENDING_LOCAL_ENTRIES;
   }
 
+  /** Returns whether each live replica has space for rows that the other cluster has committed. */
+  public boolean hasDiskSpace() {
+    return context.haveAllDisks(log.getPartition(), space -> space.canStoreCopy(false, 0));
+  }
+
   /**
    * Appends records of the other cluster if they continue this stream, and returns whether they do.
    */

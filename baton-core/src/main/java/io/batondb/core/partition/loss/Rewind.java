@@ -77,7 +77,8 @@ final class Rewind {
         || closed
         || call != null
         || !tail.canAppend()
-        || !tail.hasLocalCapacity()) {
+        || !tail.hasLocalCapacity()
+        || !tail.hasDiskSpace()) {
       return;
     }
     if (!keysByTable.isEmpty() && !cursorsReplaced) {

@@ -72,9 +72,11 @@ public final class StreamReceiver {
                   record.getEpoch(),
                   record.getEndPosition()));
     }
-    if (records.isEmpty()
-        || context.isDiskFull(log.getPartition())
-        || context.memory().isLogFull()) {
+    if (!tail.hasDiskSpace()) {
+      // The other records advance the time and the horizons, which frees space.
+      records = records.stream().takeWhile(record -> !record.mayHaveRows()).toList();
+    }
+    if (records.isEmpty() || context.memory().isLogFull()) {
       return;
     }
     if (records.getFirst().getEpoch() == tail.getRole().epoch()) {

@@ -4,11 +4,15 @@ import io.batondb.core.message.MemberIds;
 import io.batondb.core.message.PeerMessage;
 import io.batondb.core.message.Suspension;
 import io.batondb.core.partition.ShardContext;
+import io.batondb.core.partition.log.EntryDecoder;
 import io.batondb.core.partition.log.LocalCommand;
 import io.batondb.protocol.runtime.Lane;
+import io.batondb.raft.LogEntry;
+import io.batondb.raft.Membership;
 import io.batondb.raft.RaftHost;
 import io.batondb.raft.RaftMessage;
 import java.time.Duration;
+import java.util.List;
 import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 
@@ -45,6 +49,15 @@ public record PeerRaftHost(
   @Override
   public boolean isCongested(long toMemberId) {
     return context.peers().isCongested(MemberIds.getServerId(toMemberId), Lane.RAFT);
+  }
+
+  @Override
+  public int countStorableEntries(long toMemberId, Membership membership, List<LogEntry> entries) {
+    int serverId = MemberIds.getServerId(toMemberId);
+    boolean newReplica = !MemberIds.hasVoterOn(membership, serverId);
+    return context.peers().getDiskSpace(serverId).canStoreCopy(newReplica, 0)
+        ? entries.size()
+        : (int) entries.stream().takeWhile(entry -> !EntryDecoder.mayHaveRows(entry)).count();
   }
 
   @Override

@@ -476,6 +476,25 @@ public final class Replica implements PendingCheckpoint.Source {
   /** Adds the problems of this replica, whether it leads, follows or has no leader. */
   public void collectProblems(List<Problem> problems) {
     health.collectProblems(leadership, problems);
+    if (lacksDiskSpace()) {
+      problems.add(
+          new Problem(
+              Problem.Kind.COPY_LACKS_SPACE,
+              context.getCluster(),
+              raft.isLeader() ? null : context.self().name(),
+              partition,
+              "the copy of the partition does not fit on the disk, and is repeated later; free or add disk space, or add a server"));
+    }
+  }
+
+  private boolean lacksDiskSpace() {
+    if (leadership != null) {
+      return leadership.getSnapshotFetcher().lacksDiskSpace();
+    }
+    boolean newReplica = !MemberIds.hasVoterOn(raft.getMembership(), context.self().id());
+    return !health.isCaughtUp()
+        && (snapshotFetcher.lacksDiskSpace()
+            || (newReplica && !context.getDiskSpace().canStoreCopy(true, 0)));
   }
 
   private final class LogListener implements AppliedLog.Listener {

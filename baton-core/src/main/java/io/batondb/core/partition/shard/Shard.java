@@ -28,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Shard implements ReplicaHost {
   private static final long MIN_CACHE_GROWTH_BYTES = 4 << 20;
+  private static final long MIN_EARLY_FLUSH_BYTES = 1 << 20;
   private static final long MAX_CHECKPOINT_TASK_BYTES = 1 << 20;
   private static final Duration CHECKPOINT_TASK_INTERVAL = Duration.ofMillis(2);
 
@@ -193,6 +194,7 @@ public final class Shard implements ReplicaHost {
     if (!checkpointing
         && (!checkpointRequests.isEmpty()
             || context.rowStore().isCheckpointDue()
+            || hasBufferedRowsOnFullDisk()
             || context.getElapsedMillis(checkpointedAtNanos)
                 >= context.settings().checkpointInterval().toMillis())) {
       checkpointing = true;
@@ -201,6 +203,13 @@ public final class Shard implements ReplicaHost {
       checkpointRequests.clear();
       continueCheckpoint(new PendingCheckpoint(), requests);
     }
+  }
+
+  /** Buffered rows count with their uncompressed size, so their flush may end the refusals. */
+  private boolean hasBufferedRowsOnFullDisk() {
+    return context.rowStore().getMetrics().bufferedBytes()
+            > Math.max(MIN_EARLY_FLUSH_BYTES, context.settings().diskReserveBytes() / 16)
+        && context.isDiskFull();
   }
 
   private void continueCheckpoint(PendingCheckpoint checkpoint, List<Runnable> requests) {

@@ -1,13 +1,12 @@
 package io.batondb.core.partition.snapshot;
 
+import io.batondb.core.message.MemberIds;
 import io.batondb.core.partition.ShardContext;
 import io.batondb.core.partition.log.AppliedLog;
 import io.batondb.core.partition.stream.PartitionState;
 import io.batondb.protocol.schema.RowPage;
 import io.batondb.raft.Incarnations;
-import io.batondb.raft.Membership;
 import io.batondb.raft.RaftNode;
-import java.nio.ByteBuffer;
 import java.util.function.Consumer;
 
 /**
@@ -23,6 +22,7 @@ final class FollowerSink implements SnapshotFetcher.Sink {
   private long incarnation;
   private int liveKeyspace;
   private long minPosition;
+  private boolean newReplica;
   private boolean checkpointing;
 
   FollowerSink(
@@ -39,6 +39,7 @@ final class FollowerSink implements SnapshotFetcher.Sink {
     incarnation = Incarnations.getIncarnation(header.point().term());
     liveKeyspace = log.getKeyspaces().getLive();
     minPosition = computeMinPosition(header);
+    newReplica = !MemberIds.hasVoterOn(header.decodeMembership(), context.self().id());
     if (isValid()) {
       log.getKeyspaces().beginRestore();
     } else if (isOwnIncarnation()
@@ -95,6 +96,16 @@ final class FollowerSink implements SnapshotFetcher.Sink {
   }
 
   @Override
+  public boolean hasDiskSpace(long byteCount) {
+    return context.getDiskSpace().canStoreCopy(newReplica, byteCount);
+  }
+
+  @Override
+  public void discardRows() {
+    log.getKeyspaces().cancelRestore();
+  }
+
+  @Override
   public boolean isInstalling() {
     return checkpointing;
   }
@@ -135,8 +146,7 @@ final class FollowerSink implements SnapshotFetcher.Sink {
     checkpointing = true;
     requestCheckpoint.accept(() -> {
       checkpointing = false;
-      raft.restoreSnapshot(
-          header.point(), Membership.readFrom(ByteBuffer.wrap(header.membership())), () -> {});
+      raft.restoreSnapshot(header.point(), header.decodeMembership(), () -> {});
     });
   }
 }

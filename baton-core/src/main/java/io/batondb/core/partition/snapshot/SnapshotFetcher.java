@@ -25,9 +25,17 @@ public final class SnapshotFetcher {
   /** The sender repeats its offer until it has seen that the snapshot is installed. */
   private static final long OFFER_TIMEOUT_MILLIS = 2000;
 
+  /** After this long without an offer, the rows of an unfinished snapshot are discarded. */
+  private static final long ABANDON_TIMEOUT_MILLIS = 60_000;
+
   private final ShardContext context;
   private final int partition;
   private final Sink sink;
+  private final SpaceBackoff backoff;
+
+  /** Whether the sink may have rows of an unfinished snapshot, also from before a restart. */
+  private boolean hasPartialRows = true;
+
   private @Nullable Transfer transfer;
   private @Nullable Transfer finished;
 
@@ -40,6 +48,12 @@ public final class SnapshotFetcher {
     boolean isValid();
 
     boolean hasCapacity();
+
+    /** Returns whether the disks have space for further rows, and for {@code byteCount} more. */
+    boolean hasDiskSpace(long byteCount);
+
+    /** Frees the rows of an unfinished snapshot. */
+    void discardRows();
 
     /** Returns whether a finished snapshot is still being made durable. */
     default boolean isInstalling() {
@@ -70,6 +84,7 @@ public final class SnapshotFetcher {
     long attemptId;
     long pageLimit;
     long offeredAtNanos;
+    long storedBytes;
 
     Transfer(int serverId, long id) {
       this.serverId = serverId;
@@ -81,6 +96,7 @@ public final class SnapshotFetcher {
     this.context = context;
     this.partition = partition;
     this.sink = sink;
+    backoff = new SpaceBackoff(context);
   }
 
   /**
@@ -107,6 +123,11 @@ public final class SnapshotFetcher {
     return sink.isInstalling();
   }
 
+  /** Returns whether the last snapshot did not fit on the disk. */
+  public boolean lacksDiskSpace() {
+    return backoff.hasRecentFailure();
+  }
+
   private boolean isFetching() {
     return transfer != null
         && context.getElapsedMillis(transfer.offeredAtNanos) < OFFER_TIMEOUT_MILLIS;
@@ -116,6 +137,9 @@ public final class SnapshotFetcher {
   public void receiveOffer(int serverId, PeerMessage.SnapshotOffer offer) {
     if (finished != null && finished.id == offer.snapshotId() && !sink.isDamaged()) {
       sendRequest(finished);
+      return;
+    }
+    if (backoff.isWaiting()) {
       return;
     }
     if (transfer == null
@@ -154,9 +178,17 @@ public final class SnapshotFetcher {
     }
     if (current.header == null) {
       current.header = header;
+      hasPartialRows = true;
       // An attempt has one minPosition, which is known only now.
       startAttempt(current);
     } else if (page.page().rows().rowCount() > 0) {
+      // The merge of an increment stores its rows a second time.
+      if (!sink.hasDiskSpace(sink.getMinPosition() > 0 ? current.storedBytes : 0)) {
+        backoff.recordFailure(current.storedBytes > 0);
+        transfer = null;
+        return;
+      }
+      current.storedBytes += page.page().rows().length();
       int segment = current.cursor.segment();
       sink.addRows(header.isStaged(segment), header.getTableId(segment), page.page());
     }
@@ -165,6 +197,8 @@ public final class SnapshotFetcher {
       transfer = null;
       finished = current;
       current.header = null;
+      hasPartialRows = false;
+      backoff.reset();
       sink.finish(header);
       sendRequest(current);
     } else {
@@ -182,8 +216,16 @@ public final class SnapshotFetcher {
     }
   }
 
-  /** Allows more pages if the sink has capacity. */
+  /** Allows more pages if the sink has capacity, and frees the rows of an abandoned snapshot. */
   public void advance() {
+    if (transfer != null
+        && context.getElapsedMillis(transfer.offeredAtNanos) > ABANDON_TIMEOUT_MILLIS) {
+      transfer = null;
+    }
+    if (hasPartialRows && transfer == null) {
+      hasPartialRows = false;
+      sink.discardRows();
+    }
     if (transfer != null && isFetching() && tryExtendWindow(transfer)) {
       sendRequest(transfer);
     }

@@ -7,6 +7,8 @@ import io.batondb.core.partition.log.Keyspaces;
 import io.batondb.core.partition.stream.EncodedState;
 import io.batondb.core.partition.stream.PartitionState;
 import io.batondb.raft.LogPoint;
+import io.batondb.raft.Membership;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -40,6 +42,10 @@ record SnapshotHeader(
   SnapshotHeader withState(EncodedState next) {
     return new SnapshotHeader(
         point, recoveredIndex, copiedPosition, membership, next, tables, stagedTables, suspension);
+  }
+
+  Membership decodeMembership() {
+    return Membership.readFrom(ByteBuffer.wrap(membership));
   }
 
   boolean isStaged(int segment) {

@@ -20,6 +20,7 @@ final class StandbySink implements SnapshotFetcher.Sink {
   private final BooleanSupplier isLostRangeDiscardable;
   private long startPosition;
   private long minPosition;
+  private boolean hasStagedRows;
 
   StandbySink(
       ShardContext context,
@@ -69,7 +70,21 @@ final class StandbySink implements SnapshotFetcher.Sink {
 
   @Override
   public boolean hasCapacity() {
-    return tail.hasLocalCapacity() && !context.isDiskFull(log.getPartition());
+    return tail.hasLocalCapacity();
+  }
+
+  @Override
+  public boolean hasDiskSpace(long byteCount) {
+    return context.haveAllDisks(log.getPartition(), space -> space.canStoreCopy(false, byteCount));
+  }
+
+  /** In any other case, the next snapshot or stream record discards the staged rows. */
+  @Override
+  public void discardRows() {
+    if (hasStagedRows && isValid()) {
+      tail.appendLocal(new LocalCommand.BeginStaging());
+    }
+    hasStagedRows = false;
   }
 
   @Override
@@ -79,11 +94,13 @@ final class StandbySink implements SnapshotFetcher.Sink {
 
   @Override
   public void addRows(boolean staged, int tableId, RowPage page) {
+    hasStagedRows = true;
     tail.appendLocal(new LocalCommand.StageRows(tableId, page.rows()));
   }
 
   @Override
   public void finish(SnapshotHeader header) {
+    hasStagedRows = false;
     tail.appendState(
         header.state(),
         page ->

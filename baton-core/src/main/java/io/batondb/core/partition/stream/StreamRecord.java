@@ -51,6 +51,7 @@ public final class StreamRecord {
 
   private static final Type[] TYPES = Type.values();
   private static final byte COMPRESSED_ROWS_CODE = 0x20;
+  private static final int MAX_INSPECTED_BYTES = 64 << 10;
   private static final int LENGTH_OFFSET = 1;
   private static final int EPOCH_OFFSET = 5;
   private static final int TIME_OFFSET = 13;
@@ -322,6 +323,14 @@ public final class StreamRecord {
   /** Returns the body of a {@link Type#REPAIR} record. */
   public RepairStep getRepairStep() {
     return RepairStep.readFrom(wrapBody());
+  }
+
+  /** Returns false for the empty batches of an idle link too. A long record is not decoded. */
+  public boolean mayHaveRows() {
+    return getType() == Type.REPAIR
+        || (getType() == Type.ROWS
+            && (getLength() > MAX_INSPECTED_BYTES
+                || getBatches().stream().anyMatch(batch -> batch.rows().rowCount() > 0)));
   }
 
   /** Returns whether this record lowers the stream time and the version clock. */

@@ -18,6 +18,7 @@ public final class SimulatedDisk {
   private final EventQueue events;
   private DiskImage image = new DiskImage();
   private long extraLatencyNanos;
+  private long rowBytes;
   private int flushBacklogCount;
   private int trackerCount;
   private int openedSnapshotCount;
@@ -108,8 +109,17 @@ public final class SimulatedDisk {
         });
   }
 
-  long getUsableBytes() {
-    return Collections.min(usableByteLimits);
+  public long getUsableBytes() {
+    return Collections.min(usableByteLimits) - (rowBytes == 0 ? 0 : rowBytes * image.countRows());
+  }
+
+  /** Makes each stored row take {@code byteCount} of the free space. By default, none does. */
+  public void setRowBytes(long byteCount) {
+    rowBytes = byteCount;
+  }
+
+  long getRowBytes() {
+    return rowBytes;
   }
 
   /** Reports at most {@code byteCount} of free space until the result is cancelled. */

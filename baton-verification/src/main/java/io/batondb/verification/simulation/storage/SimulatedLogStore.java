@@ -161,6 +161,11 @@ public final class SimulatedLogStore implements ServerLog {
     return disk.getUsableBytes();
   }
 
+  @Override
+  public long getFreeDiskBytes() {
+    return disk.getUsableBytes();
+  }
+
   /** Every group discards the same share of its entries. */
   @Override
   public Map<Integer, Long> findCompactionTargets(long budgetBytes) {

@@ -40,6 +40,7 @@ public final class SimulatedRowStore implements RowStore {
   private final Queue<UncheckpointedChange> uncheckpointedRows = new ArrayDeque<>();
   private final Set<Integer> detectedKeyspaces = new TreeSet<>();
   private boolean checkpointing;
+  private long bufferedRowCount;
 
   public SimulatedRowStore(SimulatedProcess process, SimulatedDisk disk, Observer observer) {
     this.process = process;
@@ -71,6 +72,7 @@ public final class SimulatedRowStore implements RowStore {
         if (batch.firstPosition() > 0) {
           observer.onRowApplied(keyspace % Limits.MAX_PARTITION_COUNT, row);
         }
+        bufferedRowCount++;
         applyChange(new UncheckpointedChange(keyspace, rows -> rows.mergeRow(row), false));
       }
     }
@@ -195,12 +197,14 @@ public final class SimulatedRowStore implements RowStore {
         .filter(_ -> process.getRandom().nextBoolean())
         .forEach(detectedKeyspaces::add);
     int rowCount = uncheckpointedRows.size();
+    long flushedRowCount = bufferedRowCount;
     disk.startOperation(
         process,
         () -> {
           for (int count = 0; count < rowCount; count++) {
             persistRow(uncheckpointedRows.remove());
           }
+          bufferedRowCount -= flushedRowCount;
           disk.getImage().getStates().putAll(states);
           disk.getImage().getStates().values().removeIf(state -> state.length == 0);
           process.execute(() -> {
@@ -219,10 +223,11 @@ public final class SimulatedRowStore implements RowStore {
     return !checkpointing && uncheckpointedRows.size() >= CHECKPOINT_DUE_ROW_COUNT;
   }
 
-  /** The simulation has no buffers, segments or files. */
+  /** The simulation has no segments or files. */
   @Override
   public RowStoreMetrics getMetrics() {
-    return new RowStoreMetrics(0, 0, 0, 0, RowStoreMetrics.Disk.NONE);
+    return new RowStoreMetrics(
+        bufferedRowCount * disk.getRowBytes(), 0, 0, 0, RowStoreMetrics.Disk.NONE);
   }
 
   @Override
