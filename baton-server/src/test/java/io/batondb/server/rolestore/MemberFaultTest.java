@@ -110,6 +110,17 @@ final class MemberFaultTest {
     callMember(id, this::createNode);
   }
 
+  /** Does not wait for the commit. */
+  private static void proposeNode(ZooKeeper session, String name) {
+    session.create(
+        "/" + name,
+        new byte[0],
+        ZooDefs.Ids.OPEN_ACL_UNSAFE,
+        CreateMode.PERSISTENT,
+        (_, _, _, _) -> {},
+        null);
+  }
+
   /** A new session is a transaction, so its first read is current. */
   private List<String> listNodes(int id) {
     return callMember(id, session -> session.getChildren("/", false));
@@ -304,13 +315,7 @@ final class MemberFaultTest {
                           writer.exists("/", false);
                           ensemble.interceptDisk(thirdId, blockAppends);
                           ensemble.dropRequests(followerId, leaderId);
-                          writer.create(
-                              "/" + name,
-                              new byte[0],
-                              ZooDefs.Ids.OPEN_ACL_UNSAFE,
-                              CreateMode.PERSISTENT,
-                              (_, _, _, _) -> {},
-                              null);
+                          proposeNode(writer, name);
                           return true;
                         });
                 while (proposed.isPresent() && reader.exists("/" + name, false) == null) {
@@ -334,6 +339,29 @@ final class MemberFaultTest {
     ensemble.startMember(thirdId);
 
     assertMembersAgree(followerId, thirdId);
+  }
+
+  /** The followers connect at different times, so the leader always has a connection to one. */
+  @Test
+  @Execution(CONCURRENT)
+  void quorumReturnsWhenBothFollowersRejoinALeaderWithAnUncommittedProposal() throws Exception {
+    ensemble.stopMember(thirdId);
+    // It is not retried: after an unplanned election, the fault would prevent a quorum.
+    var _ =
+        tryCall(
+            leaderId,
+            session -> {
+              session.exists("/", false);
+              ensemble.dropRequests(followerId, leaderId);
+              proposeNode(session, "uncommitted");
+              return true;
+            });
+    ensemble.startMember(thirdId);
+    // Longer than an election. On a slower machine, the test can only miss a bug.
+    Thread.sleep(1500);
+    ensemble.healLinks(followerId, leaderId);
+
+    assertMembersAgree(1, 2, 3);
   }
 
   @Test

@@ -3,6 +3,7 @@ package org.apache.zookeeper.server.quorum;
 import java.io.IOException;
 import java.net.SocketAddress;
 import java.time.Duration;
+import java.util.List;
 import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
 import org.apache.zookeeper.server.util.ZxidUtils;
 import org.jspecify.annotations.NullMarked;
@@ -18,6 +19,15 @@ public final class EarlyCommitLeader extends Leader {
 
   public EarlyCommitLeader(QuorumPeer peer, FileTxnSnapLog log) throws IOException {
     super(peer, new LeaderZooKeeperServer(log, peer, peer.getZkDb()));
+  }
+
+  /**
+   * ZooKeeper keeps leading while these are a quorum. A follower in {@link #waitForEpochAck} must
+   * not count: it receives no proposal, so it would wait for a commit that needs it.
+   */
+  @Override
+  public List<LearnerHandler> getLearners() {
+    return getForwardingFollowers();
   }
 
   /** The leader acknowledges its own proposals, in order and after their fsync. */
