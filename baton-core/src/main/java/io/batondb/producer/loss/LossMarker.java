@@ -141,6 +141,8 @@ final class LossMarker {
       markMissing(key, stored);
     } else if (Arrays.equals(stored.value(), row.value())) {
       markRow(row, MarkedRow.State.RECOVERED, 0);
+    } else if (mayPrecedeLostRepair(row, stored)) {
+      markRow(row, MarkedRow.State.UNDECIDED, 0);
     } else if (stored.version() > key.getSafeVersion()
         && !key.isOutrankedRow(stored.version(), stored.value())
         && !(sameVersion && row.version() < partition.range().activationVersion())) {
@@ -166,6 +168,20 @@ final class LossMarker {
     return stored.version() > repairVersion
         ? MarkedRow.State.SUPERSEDED
         : MarkedRow.State.UNDECIDED;
+  }
+
+  /**
+   * Without a fork, only a time repair in the lost tail gives a client write a version from before
+   * the cut. An older row can then have a higher one.
+   */
+  private boolean mayPrecedeLostRepair(LostRow row, StoredRow stored) {
+    Long cutVersion = partition.range().cutVersion();
+    return cutVersion != null
+        && partition.exportComplete()
+        && partition.range().lastKeptPosition() == null
+        && !row.kind().isBulk()
+        && row.version() <= cutVersion
+        && stored.version() <= Objects.requireNonNullElse(repairVersion, cutVersion);
   }
 
   private boolean precedesCut(StoredRow stored) {

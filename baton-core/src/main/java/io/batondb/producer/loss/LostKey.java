@@ -31,8 +31,10 @@ final class LostKey {
 
   /** Adds the key's next mutation by position, and returns the one that loses. */
   LostRow addRow(LostRow row) {
-    LostRow loser = row.version() >= winner.version() ? winner : row;
-    if (row.version() >= winner.version()) {
+    // A client write wins also with a lower version, which a time repair can have given it.
+    boolean wins = !row.kind().isBulk() || row.version() >= winner.version();
+    LostRow loser = wins ? winner : row;
+    if (wins) {
       winner = row;
     }
     if (loser.kind().isBulk()) {
@@ -41,7 +43,7 @@ final class LostKey {
     return loser;
   }
 
-  /** Returns the mutation with the highest version, and among equal versions the last. */
+  /** Returns the mutation that the old Active stored in the end. */
   LostRow getWinner() {
     return winner;
   }

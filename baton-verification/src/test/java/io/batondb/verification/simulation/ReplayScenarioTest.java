@@ -153,8 +153,7 @@ final class ReplayScenarioTest extends ReplayFixture {
     simulation.getPair().getRoleStore().getMachine().setClockOffset(offset);
   }
 
-  /** Loses a put of each key, whose version is in the future. */
-  private LossReport loseFutureWrites() {
+  private void moveVersionsToTheFuture() {
     setClockOffsets(CLOCK_OFFSET.multipliedBy(2));
     simulation.runUntil(
         "the versions were in the future",
@@ -162,6 +161,10 @@ final class ReplayScenarioTest extends ReplayFixture {
             simulation.awaitResult(client.writeRow(new Mutation(KEY_COUNT, "future"))).version()
                 > client.getTimeMicros() + CLOCK_OFFSET.toNanos() / 1000);
     setClockOffsets(Duration.ZERO);
+  }
+
+  private LossReport loseFutureWrites() {
+    moveVersionsToTheFuture();
     return loseWrites(() -> writeRows("lost"));
   }
 
@@ -175,10 +178,14 @@ final class ReplayScenarioTest extends ReplayFixture {
         .repairing();
   }
 
-  /** Ends once the time has passed the lost versions, which are then accepted again. */
-  private void repairTimeAndWrite() {
+  private void repairTime() {
     simulation.runUntil("the repair had begun", this::requestRepair);
     simulation.runUntil("the repair had ended", () -> !requestRepair());
+  }
+
+  /** Ends once the time has passed the lost versions, which are then accepted again. */
+  private void repairTimeAndWrite() {
+    repairTime();
     writeRow(0, "later");
     writeRow(1, null);
     simulation.runFor(CLOCK_OFFSET.plusSeconds(20));
@@ -213,6 +220,25 @@ final class ReplayScenarioTest extends ReplayFixture {
     interruptReplay(report, LookupResponse.class, this::repairTimeAndWrite);
 
     assertLaterWritesAreKept();
+  }
+
+  @SeededTest
+  void writesAfterALostTimeRepairAreRestoredOrNamed(long seed) {
+    startSinglePartition(seed);
+    moveVersionsToTheFuture();
+    LossReport report =
+        loseWrites(() -> {
+          writeRow(0, "before the repair");
+          repairTime();
+          writeRow(0, "after the repair");
+          writeRow(KEY_COUNT, "over a replicated row");
+        });
+    repairTime();
+
+    assertThat(replayRows(report))
+        .extracting(MarkedRow::state)
+        .containsExactly(State.SUPERSEDED, State.MISSING, State.UNDECIDED);
+    assertThat(readValue(0)).isEqualTo("after the repair");
   }
 
   /** Loses more keys than one write of a replay has. */

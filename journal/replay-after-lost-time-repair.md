@@ -1,0 +1,17 @@
+# A replay misordered the writes that followed a lost time repair
+
+**Found by** a developer (a model), by reading. The simulator then showed it.
+
+**How it showed.** A failover lost a `repair-time` and the client writes after it. The replay restored a key's write from before the repair
+instead of the later one, and called a lost write `superseded` by a row that was older.
+
+**Cause.** The export has no record of the repair, and the replay ordered the mutations by versions that the repair had lowered.
+
+**Fix.** A client write outranks every earlier lost mutation of its key. If its version is not above the cut's, which only a lost repair explains,
+it is `undecided` against any stored row that may precede the cut.
+
+**Left open.** Rows of loads and links, and an incomplete export, show no such sign. They are still ordered by version. That was not tested.
+
+**Cost.** Such rows are named, not restored.
+
+**Test.** `ReplayScenarioTest#writesAfterALostTimeRepairAreRestoredOrNamed`.
