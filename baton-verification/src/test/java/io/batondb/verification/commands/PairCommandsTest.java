@@ -290,15 +290,15 @@ final class PairCommandsTest {
   void verifyNamesADeadServerAndThenTheKeyThatItsDiskChanged() throws Exception {
     int tableId =
         commands
-            .runForJson("table create damaged --columns id:text --partition-key id")
+            .runForJson("table create changed --columns id:text --partition-key id")
             .get("id")
             .asInt();
-    commands.expectSuccess("put damaged id=intact");
+    commands.expectSuccess("put changed id=intact");
     String server = standby + "-3";
     deployment.kill(server);
     try {
       assertThat(
-              commands.expectStatus(ExitStatus.FAILED, "verify --table damaged --timeout 5s").out())
+              commands.expectStatus(ExitStatus.FAILED, "verify --table changed --timeout 5s").out())
           .contains("server=" + server + " was not compared");
       var schema = new TableSchema(List.of(new Column("id", ColumnType.TEXT)), "id", List.of());
       RowStoreEdits.insertRow(
@@ -311,7 +311,7 @@ final class PairCommandsTest {
     }
 
     JsonNode report =
-        commands.expectStatus(ExitStatus.FAILED, "verify --table damaged --json").parseJson();
+        commands.expectStatus(ExitStatus.FAILED, "verify --table changed --json").parseJson();
     assertThat(report.get("errors")).isEmpty();
     assertThat(report.get("differences")).hasSize(1);
     assertThat(report.at("/differences/0/key/id").asString()).isEqualTo("extra");

@@ -42,8 +42,8 @@ import org.junit.jupiter.api.Test;
 
 /** Malformed frames and rows get an error, enter no log, and stop no server. */
 class MalformedInputProcessTest extends ProcessTestBase {
-  /** The magic, version 1 and the client lane; see docs/formats/wire.md. */
-  private static final byte[] PREFACE = {'B', 'A', 'T', 'N', 0, 1, 0, (byte) Lane.CLIENT.ordinal()};
+  /** The magic, version 2 and the client lane; see docs/formats/wire.md. */
+  private static final byte[] PREFACE = {'B', 'A', 'T', 'N', 0, 2, 0, (byte) Lane.CLIENT.ordinal()};
 
   private static final int MUTATION_COUNT = 200;
   private static final TableSchema SCHEMA =
