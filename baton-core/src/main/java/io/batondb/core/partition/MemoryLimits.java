@@ -55,6 +55,11 @@ public final class MemoryLimits {
     return lostRanges;
   }
 
+  /** Returns the limit for the unconfirmed rows of all links from this server's log. */
+  public long getLinkLimitBytes() {
+    return writeLimitBytes;
+  }
+
   public CursorMemory getCursors() {
     return cursors;
   }

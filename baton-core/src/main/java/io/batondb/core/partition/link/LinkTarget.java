@@ -19,13 +19,25 @@ public final class LinkTarget {
   private final Router router;
   private final TableBinder binder;
   private final ActiveProbe probe;
+  private final LinkMemory memory;
+  private final ShardContext context;
   private int backfillCount;
+  private long confirmedAtNanos;
 
   LinkTarget(ShardContext context, InboundLink link) {
     this.link = link;
     router = new Router(link.targetSeeds(), context.scheduler(), context.transport());
     binder = new TableBinder(context, () -> Objects.requireNonNull(router.getView()).catalog());
     probe = new ActiveProbe(context, router);
+    this.context = context;
+    confirmedAtNanos = context.getNanoTime();
+    // Each link has its own share, so that an unreachable target stops no other link.
+    memory =
+        new LinkMemory(
+            context.scheduler(),
+            () ->
+                context.memory().getLinkLimitBytes()
+                    / Math.max(1, context.getView().getLinks().size()));
     router.requirePair(link.targetPairId());
     router.start();
   }
@@ -43,6 +55,20 @@ public final class LinkTarget {
 
   ActiveProbe getProbe() {
     return probe;
+  }
+
+  LinkMemory getMemory() {
+    return memory;
+  }
+
+  /** Takes note that the target has confirmed a batch of any partition and table. */
+  void recordConfirmation() {
+    confirmedAtNanos = context.getNanoTime();
+  }
+
+  /** Returns the time since the last confirmation. A probe waits behind the queued batches. */
+  long getSilenceMillis() {
+    return Math.min(probe.getUnconfirmedMillis(), context.getElapsedMillis(confirmedAtNanos));
   }
 
   public Router getRouter() {

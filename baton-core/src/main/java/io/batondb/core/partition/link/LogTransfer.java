@@ -5,7 +5,6 @@ import io.batondb.core.partition.log.AppliedLog;
 import io.batondb.core.partition.log.StreamReader;
 import io.batondb.core.partition.stream.StreamRecord;
 import io.batondb.protocol.BatonException;
-import java.util.List;
 import java.util.function.Consumer;
 
 /** Follows the source's log, and sends one table's rows. */
@@ -24,6 +23,7 @@ final class LogTransfer implements Transfer {
   private final AppliedLog log;
   private final StreamReader reader;
   private final RowSender sender;
+  private final LinkMemory.Account memory;
   private final Consumer<BatonException> onFailure;
   private final long lingerMillis;
 
@@ -40,12 +40,14 @@ final class LogTransfer implements Transfer {
       AppliedLog log,
       StreamReader reader,
       RowSender sender,
+      LinkMemory.Account memory,
       int pipelineCount,
       Consumer<BatonException> onFailure) {
     this.context = context;
     this.log = log;
     this.reader = reader;
     this.sender = sender;
+    this.memory = memory;
     this.onFailure = onFailure;
     lingerMillis = pipelineCount * 1000L / MAX_BATCHES_PER_SECOND;
     sentAtNanos = context.getNanoTime();
@@ -71,36 +73,58 @@ final class LogTransfer implements Transfer {
 
   @Override
   public void onConfirmed() {
+    memory.recordConfirmation(context.getMonotonicMillis());
+    countPendingBytes();
     if (behind) {
       readRows();
     }
   }
 
   /** Reads on every tick, while the records are in memory. */
-  private void readRows() {
-    if (!closed && reader.canRead() && sender.hasCapacity()) {
+  void readRows() {
+    if (closed || !reader.canRead() || !sender.hasCapacity()) {
+      memory.cancelRequest();
+      return;
+    }
+    Runnable releaseRead = memory.tryReserveRead();
+    if (releaseRead != null) {
       long endPosition = log.getHead().position();
-      reader.read(READ_BYTES, records -> addRecords(records, endPosition));
+      reader.readWhile(
+          READ_BYTES,
+          this::addRecord,
+          () -> {
+            releaseRead.run();
+            finishRead(endPosition);
+          });
     }
   }
 
-  private void addRecords(List<StreamRecord> records, long endPosition) {
-    if (closed || reader.isTruncated()) {
-      return;
+  /** Returns whether another record fits. A read may decode to hundreds of times its size. */
+  private boolean addRecord(StreamRecord record) {
+    if (closed) {
+      return false;
     }
     try {
-      for (StreamRecord record : records) {
-        record.forEachBatch(sender::addLogRows);
-        sender.setProgressTime(record.getTimeMillis());
-      }
-      behind = reader.getPosition() < endPosition;
-      if (behind) {
-        sendRows();
-        context.scheduler().execute(this::readRows);
-      }
+      record.forEachBatch(sender::addLogRows);
     } catch (BatonException exception) {
       onFailure.accept(exception);
+      return false;
     }
+    sender.setProgressTime(record.getTimeMillis());
+    countPendingBytes();
+    return sender.hasCapacity() && memory.hasCapacity();
+  }
+
+  private void finishRead(long endPosition) {
+    behind = !closed && !reader.isTruncated() && reader.getPosition() < endPosition;
+    if (behind) {
+      sendRows();
+      context.scheduler().execute(this::readRows);
+    }
+  }
+
+  private void countPendingBytes() {
+    memory.setHeldBytes(closed ? 0 : sender.getPendingBytes(), context.getMonotonicMillis());
   }
 
   /** Returns the position up to which the target has committed every row. */
@@ -122,5 +146,7 @@ final class LogTransfer implements Transfer {
   public void close() {
     closed = true;
     sender.close();
+    memory.cancelRequest();
+    countPendingBytes();
   }
 }

@@ -159,7 +159,7 @@ final class PartitionLink {
       addedCount = 0L;
     }
     boolean timedOut =
-        Math.min(context.getElapsedMillis(startNanos), target.getProbe().getUnconfirmedMillis())
+        Math.min(context.getElapsedMillis(startNanos), target.getSilenceMillis())
             >= LinkTarget.RESPONSE_TIMEOUT_MILLIS;
     return status.merge(
         createStatus(addedCount, timedOut ? List.of(target.describeTimeout()) : List.of()));

@@ -158,8 +158,12 @@ final class RowSender {
   /** Returns whether more rows may be read. */
   boolean hasCapacity() {
     return partitions.stream().noneMatch(TargetPartition::hasUnsentRanges)
-        && partitions.stream().mapToLong(TargetPartition::getPendingBytes).sum()
-            < MAX_PENDING_BYTES;
+        && getPendingBytes() < MAX_PENDING_BYTES;
+  }
+
+  /** Returns the size of the rows that were added, and are not confirmed. */
+  long getPendingBytes() {
+    return partitions.stream().mapToLong(TargetPartition::getPendingBytes).sum();
   }
 
   /** Returns whether the target has confirmed every batch. */

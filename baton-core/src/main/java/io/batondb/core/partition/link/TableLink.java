@@ -51,6 +51,7 @@ final class TableLink implements RowSender.Listener {
   private final ProducerId producer;
   private final CursorScan activeScan;
   private final CursorScan standbyScan;
+  private final LinkMemory.Account memory;
   private boolean paused;
   private long epoch;
 
@@ -106,6 +107,7 @@ final class TableLink implements RowSender.Listener {
     producer = TableBinder.createProducer(context, binding, log.getPartition());
     activeScan = new CursorScan(target.getRouter(), producer, range);
     standbyScan = new CursorScan(target.getRouter(), producer, range);
+    memory = target.getMemory().createAccount(this::resumeReading);
     activeScanDueNanos = context.getNanoTime();
     standbyScanDueNanos = computeDueNanos(SCAN_INTERVAL_MILLIS);
     respondedAtNanos = context.getNanoTime();
@@ -155,6 +157,7 @@ final class TableLink implements RowSender.Listener {
     if (transfer != null
         && (transfer.isFinished()
             || isAwaitingRepair()
+            || memory.demoteIfStalled(context.getMonotonicMillis())
             || repairPosition != log.getState().getRepair().position()
             || (needsBackfill
                 && context.getElapsedMillis(respondedAtNanos) > BACKFILL_TIMEOUT_MILLIS))) {
@@ -289,6 +292,7 @@ final class TableLink implements RowSender.Listener {
                 log,
                 reader,
                 sender,
+                memory,
                 range.size() * context.getView().getTopology().partitionCount(),
                 this::onFailure);
   }
@@ -324,9 +328,16 @@ final class TableLink implements RowSender.Listener {
 
   @Override
   public void onConfirmed() {
+    target.recordConfirmation();
     respondedAtNanos = context.getNanoTime();
     if (transfer != null) {
       transfer.onConfirmed();
+    }
+  }
+
+  private void resumeReading() {
+    if (transfer instanceof LogTransfer logTransfer) {
+      logTransfer.readRows();
     }
   }
 

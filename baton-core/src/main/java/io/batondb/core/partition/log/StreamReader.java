@@ -3,9 +3,11 @@ package io.batondb.core.partition.log;
 import io.batondb.core.partition.stream.StreamRecord;
 import io.batondb.raft.LogEntry;
 import io.batondb.raft.RaftNode;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /** Reads a partition's applied stream records in order, from memory or from disk. */
 public final class StreamReader {
@@ -47,25 +49,43 @@ public final class StreamReader {
    * {@link #canRead}.
    */
   public void read(int maxBytes, Consumer<List<StreamRecord>> onRead) {
+    var records = new ArrayList<StreamRecord>();
+    readWhile(maxBytes, records::add, () -> onRead.accept(records));
+  }
+
+  /**
+   * Like {@link #read}, one record at a time. Once {@code visitor} has returned false, the later
+   * records are left for the next read.
+   */
+  public void readWhile(int maxBytes, Predicate<StreamRecord> visitor, Runnable onFinished) {
     reading = true;
     raft.readEntries(
         index + 1,
         log.getAppliedIndex(),
         maxBytes,
         entries -> {
-          reading = false;
           truncated = entries.isEmpty();
-          var records = new ArrayList<StreamRecord>();
-          for (LogEntry entry : entries) {
-            index = entry.index();
-            for (StreamRecord record : EntryDecoder.parseRecords(entry)) {
-              if (record.getEndPosition() > position) {
-                records.add(record);
-                position = record.getEndPosition();
-              }
-            }
-          }
-          onRead.accept(records);
+          visitRecords(entries, visitor);
+          reading = false;
+          onFinished.run();
         });
+  }
+
+  private void visitRecords(List<LogEntry> entries, Predicate<StreamRecord> visitor) {
+    for (LogEntry entry : entries) {
+      // A visited record is released, since it keeps its decoded rows.
+      var records = new ArrayDeque<>(EntryDecoder.parseRecords(entry));
+      while (!records.isEmpty()) {
+        StreamRecord record = records.remove();
+        if (record.getEndPosition() > position) {
+          position = record.getEndPosition();
+          if (!visitor.test(record)) {
+            index = records.isEmpty() ? entry.index() : index;
+            return;
+          }
+        }
+      }
+      index = entry.index();
+    }
   }
 }
