@@ -70,6 +70,7 @@ public final class ReplicaHealth {
   public boolean allowsLeaderships() {
     return !members.isPlaced()
         || (raft.getLeaderId() != 0
+            && log.hasAppliedCurrentTerm()
             && isReadable()
             && !applyMonitor.isStalled()
             && !members.hasPredecessor());
@@ -126,11 +127,12 @@ public final class ReplicaHealth {
     return members.findSuccessor(members.getPlacement()).or(members::findIntactVoter);
   }
 
+  /** A replica that has kept up so far stays readable through a change of its leader. */
   boolean isReadable() {
     return members.isVoter()
         && members.isPlaced()
         && !damageRepair.needsSnapshot()
-        && log.hasAppliedCurrentTerm()
+        && (log.hasAppliedCurrentTerm() || lagTracker.isKeepingUp(scheduler.getNanoTime()))
         && raft.getCommitIndex() - log.getAppliedIndex() < MAX_READABLE_APPLY_LAG;
   }
 }
