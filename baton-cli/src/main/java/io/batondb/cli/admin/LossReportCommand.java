@@ -122,7 +122,7 @@ public final class LossReportCommand implements Subcommand {
     for (long otherEpoch : view.otherReportEpochs()) {
       LossReport report =
           LossReportView.fetch(session, Destination.ANY_SERVER, otherEpoch).report();
-      if (!report.isFinal() || (!report.counts().isEmpty() && hasMissingRow(session, report))) {
+      if (!report.isFinal() || (report.mayHaveExportedRows() && hasMissingRow(session, report))) {
         epochs.add(otherEpoch);
       }
     }

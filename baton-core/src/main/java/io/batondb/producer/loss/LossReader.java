@@ -172,7 +172,7 @@ final class LossReader {
               0));
     } else {
       closeKey();
-      openKey = new LostKey(row, partition.range().activationVersion(), storedLoads);
+      openKey = new LostKey(row, partition.range(), storedLoads);
     }
   }
 

@@ -1,5 +1,6 @@
 package io.batondb.producer.loss;
 
+import io.batondb.protocol.cluster.LossReport;
 import io.batondb.protocol.message.LostBatch;
 import io.batondb.protocol.message.LostRow;
 import java.util.Arrays;
@@ -12,17 +13,17 @@ import org.jspecify.annotations.Nullable;
  * missing.
  */
 final class LostKey {
-  private final long activationVersion;
+  private final LossReport.Range range;
   private final Set<Fingerprint> outrankedRows = new HashSet<>();
   private final StoredLoads storedLoads;
   private LostRow winner;
 
   private record Fingerprint(long version, int valueHash) {}
 
-  LostKey(LostRow first, long activationVersion, StoredLoads storedLoads) {
+  LostKey(LostRow first, LossReport.Range range, StoredLoads storedLoads) {
     winner = first;
     this.storedLoads = storedLoads;
-    this.activationVersion = activationVersion;
+    this.range = range;
   }
 
   boolean hasKeyOf(LostRow row) {
@@ -31,8 +32,7 @@ final class LostKey {
 
   /** Adds the key's next mutation by position, and returns the one that loses. */
   LostRow addRow(LostRow row) {
-    // A client write wins also with a lower version, which a time repair can have given it.
-    boolean wins = !row.kind().isBulk() || row.version() >= winner.version();
+    boolean wins = outranks(row, winner, range);
     LostRow loser = wins ? winner : row;
     if (wins) {
       winner = row;
@@ -41,6 +41,15 @@ final class LostKey {
       outrankedRows.add(new Fingerprint(loser.version(), Arrays.hashCode(loser.value())));
     }
     return loser;
+  }
+
+  /**
+   * Returns whether {@code row} replaces {@code previous}, which has a lower position. A client
+   * write does so also with a lower version, which a time repair can have given it. But a
+   * recovery's export may have a deposed leader's uncommitted rows at any position.
+   */
+  static boolean outranks(LostRow row, LostRow previous, LossReport.Range range) {
+    return (!row.kind().isBulk() && !range.isRepair()) || row.version() >= previous.version();
   }
 
   /** Returns the mutation that the old Active stored in the end. */
@@ -59,7 +68,7 @@ final class LostKey {
    * failover.
    */
   long getSafeVersion() {
-    return Math.min(winner.version(), activationVersion - 1) - 1;
+    return Math.min(winner.version(), range.activationVersion() - 1) - 1;
   }
 
   /** Returns whether a stored row is an outranked mutation that its load or link has sent again. */

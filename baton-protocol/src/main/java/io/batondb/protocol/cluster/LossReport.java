@@ -308,6 +308,12 @@ public record LossReport(
     return getLossStatus(receipt) != LossStatus.NOT_LOST;
   }
 
+  /** The counts of an incomplete export omit the rows that replaced replicas add later. */
+  @JsonIgnore
+  public boolean mayHaveExportedRows() {
+    return !counts.isEmpty() || Boolean.FALSE.equals(exportComplete);
+  }
+
   /** Throws CONFLICT unless the lost rows have been exported. */
   public void requireFinal() {
     if (!isFinal) {

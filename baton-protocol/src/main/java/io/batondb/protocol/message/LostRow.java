@@ -175,7 +175,16 @@ public record LostRow(
     rows.add(
         getExportKey(),
         (value == null ? exportValue : exportValue.put(value)).array(),
-        hasUnknownProducer() ? STORED_EXPORT_VERSION : LOG_EXPORT_VERSION);
+        getExportVersion());
+  }
+
+  /**
+   * A deposed leader may export another mutation of the same key and position. The later one stays.
+   * Milliseconds keep the result far below the present, whatever {@code version} is.
+   */
+  private long getExportVersion() {
+    return version / 1000 * LOG_EXPORT_VERSION
+        + (hasUnknownProducer() ? STORED_EXPORT_VERSION : LOG_EXPORT_VERSION);
   }
 
   /** Decodes the row of an export table at {@code reader}. */

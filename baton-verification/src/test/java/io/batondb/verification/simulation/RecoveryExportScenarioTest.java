@@ -5,14 +5,17 @@ import static io.batondb.verification.simulation.ForkScenarioTest.writeHop;
 import static io.batondb.verification.simulation.cluster.Deployment.EAST;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.batondb.producer.loss.MarkedRow;
 import io.batondb.protocol.cluster.LossReport;
 import io.batondb.protocol.runtime.Lane;
 import io.batondb.protocol.runtime.Scheduler;
 import io.batondb.verification.history.Write;
 import io.batondb.verification.simulation.Scenario.SeededTest;
 import io.batondb.verification.simulation.check.Convergence;
+import io.batondb.verification.simulation.cluster.DeploymentSettings;
 import io.batondb.verification.simulation.cluster.SimulatedPair;
 import io.batondb.verification.simulation.cluster.SimulatedServer;
+import io.batondb.verification.simulation.runtime.EventQueue;
 import io.batondb.verification.simulation.runtime.Machine;
 import io.batondb.verification.simulation.runtime.PathFilter;
 import io.batondb.verification.simulation.workload.RowKey;
@@ -91,6 +94,53 @@ class RecoveryExportScenarioTest {
     simulation.getPair().getLossReports().forEach(simulation::replayLoss);
 
     requireRows(simulation, lost);
+  }
+
+  @SeededTest
+  void exportedWriteIsReplayedWithItsOwnVersion(long seed) {
+    var simulation = new Simulation(seed);
+    List<SimulatedServer> east = simulation.getPair().getServers(EAST);
+    Scheduler.Cancellable lag = stopLastServerAndStream(simulation);
+    simulation.runFor(SETTLE_TIME);
+    List<Write> lost = writeHop(simulation, 1);
+    east.subList(0, 2).forEach(SimulatedServer::cutPower);
+    east.getLast().start();
+    recoverAndWrite(simulation, lag);
+    startEast(simulation);
+
+    List<MarkedRow> rows =
+        simulation.awaitResult(
+            simulation.getOperator().scanLoss(simulation.getPair().getStoredLossReport(2), false));
+
+    assertThat(simulation.getPair().getStoredLossReport(2).mayHaveExportedRows()).isTrue();
+    assertThat(rows)
+        .extracting(MarkedRow::replayVersion)
+        .containsExactlyInAnyOrderElementsOf(
+            lost.stream().map(write -> write.getReceipt().version() - 1).toList());
+  }
+
+  @SeededTest
+  void serverOutsideThePlacementIsReadyOnlyAfterItsExport(long seed) {
+    var simulation =
+        new Simulation(new EventQueue(seed), DeploymentSettings.DEFAULT.withServerCount(5));
+    List<SimulatedServer> replicas = simulation.getPair().getReplicas(EAST, 0);
+    SimulatedServer returning = replicas.getFirst();
+    Scenario.writeToEveryPartition(simulation);
+    simulation.runFor(Duration.ofSeconds(1));
+    replicas.getLast().kill();
+    Scheduler.Cancellable lag = Scenario.blockStream(simulation);
+    writeHop(simulation, 1);
+    replicas.subList(0, 2).forEach(SimulatedServer::cutPower);
+    replicas.getLast().start();
+    recoverAndWrite(simulation, lag);
+    simulation.awaitResult(simulation.getOperator().drainServer(returning.getInfo().name()));
+    replicas.get(1).start();
+    simulation.runFor(SETTLE_TIME);
+
+    returning.start();
+    simulation.runUntil("the server was ready", returning::isReady);
+
+    assertThat(returning.findRows(0)).isNull();
   }
 
   /** Returns the block of the stream. */

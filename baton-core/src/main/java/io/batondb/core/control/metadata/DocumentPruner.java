@@ -88,7 +88,7 @@ public final class DocumentPruner {
 
   private static boolean hasRecentExport(LossReport report, long nowMillis) {
     long minVersion = (nowMillis - MIN_EXPORT_RETENTION.toMillis()) * 1000;
-    return !report.counts().isEmpty()
+    return report.mayHaveExportedRows()
         && report.partitions().stream().anyMatch(range -> range.activationVersion() > minVersion);
   }
 

@@ -342,7 +342,7 @@ public final class StreamTail {
     seal();
     StreamRecord record;
     if (type == StreamRecord.Type.ACTIVATE) {
-      long minClock = context.loads().raiseClock(0);
+      long minClock = Math.max(context.loads().raiseClock(0), getReportedVersion());
       record =
           StreamRecord.encodeActivation(head, epoch, advanceTime(), context.getCluster(), minClock);
       clock = PartitionState.raiseClock(getClock(), record);
@@ -356,6 +356,16 @@ public final class StreamTail {
     }
     proposeRecords(List.of(record));
     return true;
+  }
+
+  /** Returns the version that the reports after this stream's epoch promise later writes exceed. */
+  private long getReportedVersion() {
+    return context.getView().getRoles().lossEpochs().stream()
+        .filter(epoch -> epoch > head.role().epoch())
+        .map(context.getView()::findLossReport)
+        .filter(Objects::nonNull)
+        .mapToLong(report -> report.partitions().get(log.getPartition()).activationVersion())
+        .reduce(0, Math::max);
   }
 
   /** Returns whether a horizon record is appended and not yet applied. */

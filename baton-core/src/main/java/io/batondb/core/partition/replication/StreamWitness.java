@@ -313,7 +313,7 @@ public final class StreamWitness {
             suspension == null ? head.position() : suspension.limitCut(head.position()),
             head.timeMillis(),
             Math.max(head.position(), remote.getKnownPosition()),
-            log.getState().getMinActivationVersion(),
+            computeActivationVersion(),
             log.getState().getCursors().getCount(ProducerId.Kind.INBOUND) > 0,
             null,
             // A lost group may have activated the same epoch at a lower position.
@@ -329,6 +329,13 @@ public final class StreamWitness {
         state == State.AWAITING_REPORT && !settled ? State.FETCHING : state,
         context.getView().getRoles().epoch(),
         range);
+  }
+
+  /** The lost writes follow the head, and a replay must be able to keep their own versions. */
+  private long computeActivationVersion() {
+    return Math.max(
+        log.getState().getMinActivationVersion(),
+        context.clock().isSynchronized() ? context.getTimeMillis() * 1000 : 0);
   }
 
   /**

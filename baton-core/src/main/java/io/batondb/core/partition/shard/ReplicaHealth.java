@@ -58,6 +58,10 @@ public final class ReplicaHealth {
    * Returns whether the replica, unless it has left its group, keeps up with a leader's commits.
    */
   public boolean isCaughtUp() {
+    if (raft.hasLeftGroup()) {
+      // A replaced replica may still have to export its rows, also outside the placement.
+      return false;
+    }
     boolean needed = members.isPlaced() || (members.isVoter() && raft.getLeaderId() != 0);
     return !needed || (allowsLeaderships() && lagTracker.isKeepingUp(scheduler.getNanoTime()));
   }

@@ -439,7 +439,7 @@ public final class LossCheck {
       }
       if (row.row().tableId() == LostRow.getExportTableId(report.epoch())
           && ((Boolean.TRUE.equals(report.exportComplete()) && !isReplaced(row, candidates))
-              || lost.position() <= report.partitions().get(row.partition()).cutPosition())) {
+              || !isAboveCut(report.epoch(), row.partition(), lost.position()))) {
         throw new AssertionError(
             "P7: the exported %s does not belong to %s".formatted(row, report));
       }
@@ -460,8 +460,38 @@ public final class LossCheck {
             (recovery.owner() || recovery.epoch() >= report.epoch())
                 && recovery.cluster().equals(report.cluster())
                 && recovery.partition() == partition)
-        && row.position()
-            > pair.getStoredLossReport(report.epoch()).partitions().get(partition).cutPosition();
+        && isAboveCut(report.epoch(), partition, row.position())
+        && hasOrigin(report, partition, row);
+  }
+
+  /** The stored cut of a recovery precedes the records that its seed has kept unverified. */
+  private boolean isAboveCut(long epoch, int partition, long position) {
+    return position > pair.getStoredLossReport(epoch).partitions().get(partition).cutPosition();
+  }
+
+  /**
+   * A committed client write must precede {@code report}, and be in no earlier one. Any other row
+   * must have the key and value of a write: a bulk row can be sent again to the same position.
+   */
+  private boolean hasOrigin(LossReport report, int partition, StoredRow row) {
+    List<StreamRow> originals =
+        rows.getAllRows().stream()
+            .filter(other -> other.partition() == partition && other.row().equals(row))
+            .toList();
+    if (!originals.isEmpty() && !originals.getFirst().kind().isBulk()) {
+      return originals.stream()
+          .anyMatch(original ->
+              original.epoch() < report.epoch()
+                  && pair.getLossReports().stream()
+                      .map(LossReport::epoch)
+                      .filter(epoch -> epoch > original.epoch() && epoch < report.epoch())
+                      .noneMatch(epoch -> isAboveCut(epoch, partition, row.position())));
+    }
+    RowKey.Entry entry = RowKey.decodeEntry(row);
+    return history.getWrites().stream()
+        .filter(write -> write.getKey().equals(entry.key()))
+        .anyMatch(write ->
+            write.isDelete() ? entry.value() == null : write.getValue().equals(entry.value()));
   }
 
   private static boolean isReplaced(StreamRow stored, List<StreamRow> candidates) {
