@@ -20,4 +20,7 @@ receiver makes the leader resend its window at each heartbeat.
 **Cost:** Heartbeats are 23 bytes longer. A copy that never fits is repeated every 2.5 to 5 minutes. The balancer still chooses targets by
 their number of replicas.
 
+**Still open:** Discarded rows are freed late while the server itself offers a snapshot, for up to 2 minutes. In a column family that they share
+with other rows, they need a compaction, for which a nearly full disk may lack the space.
+
 **Tests:** `DiskSpaceScenarioTest#rebuild*`, `#returningServer*` and `#rowsOfAnAbandonedSnapshot*`.

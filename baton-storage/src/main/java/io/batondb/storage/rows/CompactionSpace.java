@@ -25,6 +25,9 @@ final class CompactionSpace {
 
   private static final double SMALL_COMPACTION_SIZE = 0.125;
 
+  /** For the files that RocksDB writes with each flush. */
+  private static final long FLUSH_OVERHEAD_BYTES = 1 << 20;
+
   private final SstFileManager fileManager;
   private final LongSupplier getFreeBytes;
   private final long reserveBytes;
@@ -54,6 +57,15 @@ final class CompactionSpace {
   synchronized void setGarbageCredit(long byteCount) {
     garbageCreditBytes = byteCount;
     updateBudget();
+  }
+
+  /**
+   * Returns false if other files have taken the space for a flush of {@code memoryBytes}. A large
+   * one is tried with less, since it may compress well.
+   */
+  boolean canFlush(long memoryBytes) {
+    return getFreeBytes.getAsLong()
+        >= FLUSH_OVERHEAD_BYTES + Math.min(memoryBytes, reserveBytes / 4);
   }
 
   /** Returns the free space. */

@@ -241,17 +241,20 @@ final class FlushPipeline {
                 flush.buffersByKeyspace.get(segment.getKeyspace()).get(),
                 segment.getRetention()));
       }
-      flushThread.execute(workers.guardTask(() -> writeFiles(inputs, flush.metadata)));
+      flushThread.execute(
+          workers.guardTask(() -> writeFiles(inputs, flush.memoryBytes, flush.metadata)));
     }
     writableBuffers.clear();
     openBytes = 0;
   }
 
-  private void writeFiles(List<FlushWriter.Input> inputs, @Nullable StoreMetadata metadata)
+  private void writeFiles(
+      List<FlushWriter.Input> inputs, long memoryBytes, @Nullable StoreMetadata metadata)
       throws IOException, RocksDBException, InterruptedException {
     files.paceCompaction();
     long startNanos = System.nanoTime();
-    while (System.nanoTime() - startNanos < files.getFlushDelay().toNanos()) {
+    while (System.nanoTime() - startNanos < files.getFlushDelay().toNanos()
+        || !files.getCompactionSpace().canFlush(memoryBytes)) {
       if (workers.isStopped()) {
         return;
       }

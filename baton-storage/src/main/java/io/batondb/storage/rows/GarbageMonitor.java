@@ -1,7 +1,10 @@
 package io.batondb.storage.rows;
 
+import io.batondb.protocol.Limits;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.LongSupplier;
 import org.rocksdb.RocksDBException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -33,14 +36,22 @@ final class GarbageMonitor {
 
   private static final int MAX_ATTEMPTS = 3;
 
+  /**
+   * After this long, each unsampled entry counts as if it had replaced a row of the largest size.
+   */
+  static final Duration MAX_ESTIMATE_AGE = Duration.ofMinutes(5);
+
   private final RowFiles files;
   private final Workers workers;
+  private final LongSupplier nanoClock;
+  private long sampledAtNanos;
   private long sampledIngestedBytes;
   private long sampledIngestedEntries;
   private double bytesPerEntry;
   private boolean sampled;
 
-  GarbageMonitor(RowFiles files, Workers workers) {
+  GarbageMonitor(RowFiles files, Workers workers, LongSupplier nanoClock) {
+    this.nanoClock = nanoClock;
     this.workers = workers;
     this.files = files;
   }
@@ -51,12 +62,16 @@ final class GarbageMonitor {
 
   boolean isSamplingDue() throws RocksDBException {
     long totalBytes = files.getTotalBytes();
-    // A small row or a tombstone may replace a row of the mean size.
+    // A small row or a tombstone replaces a row of the mean size, or rarely a much larger one.
+    double replacedBytes =
+        nanoClock.getAsLong() - sampledAtNanos < MAX_ESTIMATE_AGE.toNanos()
+            ? bytesPerEntry
+            : Limits.MAX_ROW_BYTES;
     double unsampledBytes =
         sampled
             ? Math.max(
                 (double) (files.getIngestedBytes() - sampledIngestedBytes),
-                (files.getIngestedEntries() - sampledIngestedEntries) * bytesPerEntry)
+                (files.getIngestedEntries() - sampledIngestedEntries) * replacedBytes)
             : totalBytes;
     return unsampledBytes >= Math.max(MIN_UNSAMPLED_BYTES, MIN_UNSAMPLED_SHARE * totalBytes)
         && files.getGarbageBytes() + unsampledBytes > MAX_GARBAGE_SHARE * totalBytes;
@@ -78,6 +93,7 @@ final class GarbageMonitor {
     sampledIngestedBytes = files.getIngestedBytes();
     sampledIngestedEntries = files.getIngestedEntries();
     sampled = true;
+    sampledAtNanos = nanoClock.getAsLong();
     int sampleCount = Math.clamp(totalBytes / BYTES_PER_SAMPLE, MIN_SAMPLE_COUNT, MAX_SAMPLE_COUNT);
     long distanceBytes = Math.max(totalBytes, MIN_UNSAMPLED_BYTES) / sampleCount;
     return () -> {

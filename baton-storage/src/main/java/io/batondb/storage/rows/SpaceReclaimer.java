@@ -47,7 +47,7 @@ final class SpaceReclaimer {
     compactions =
         new CompactionScheduler(
             files,
-            new GarbageMonitor(files, workers),
+            new GarbageMonitor(files, workers, System::nanoTime),
             this::runOnReclaimThread,
             this::runAfterOpenViews,
             sweepThreads);

@@ -12,7 +12,11 @@ import java.util.Deque;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -176,5 +180,45 @@ final class BackgroundWorkTest {
     assertThat(
             (double) sampler.estimateGarbage(128 << 10).garbageBytes() / files.getSizeBytes(family))
         .isBetween(0.22, 0.28);
+  }
+
+  @Test
+  void fewDeletesOfLargeRowsAreSampledOnceTheEstimateIsOld() throws Exception {
+    ingestRows(0, 8, 1_000_000);
+    ingestRows(8, 20_000, 20);
+    var nowNanos = new AtomicLong();
+    try (var workers = new Workers(Runnable::run, _ -> {}, new StoreDirectory(directory))) {
+      var monitor = new GarbageMonitor(files, workers, nowNanos::get);
+      monitor.createSamplingTask().run();
+      ingestRows(0, 8, 0);
+
+      nowNanos.addAndGet(GarbageMonitor.MAX_ESTIMATE_AGE.toNanos());
+
+      assertThat(monitor.isSamplingDue()).isTrue();
+      monitor.createSamplingTask().run();
+      assertThat(monitor.hasExcessGarbage()).isTrue();
+      nowNanos.addAndGet(GarbageMonitor.MAX_ESTIMATE_AGE.toNanos());
+      assertThat(monitor.isSamplingDue()).as("without further writes").isFalse();
+    }
+  }
+
+  @Test
+  void flushWaitsWhileOtherFilesFillTheDisk() throws Exception {
+    var failure = new AtomicReference<Throwable>();
+    var ownerTasks = new LinkedBlockingQueue<Runnable>();
+    var durable = new AtomicBoolean();
+    setFreeBytes(0);
+    try (var workers = new Workers(ownerTasks::add, failure::set, new StoreDirectory(directory))) {
+      new FlushPipeline(files, workers, 1 << 20)
+          .checkpointMetadata(files.recoverMetadata(), () -> durable.set(true));
+      assertThat(ownerTasks.poll(300, TimeUnit.MILLISECONDS)).isNull();
+
+      freeBytes.set(1L << 40);
+
+      while (!durable.get()) {
+        ownerTasks.take().run();
+      }
+    }
+    assertThat(failure).hasNullValue();
   }
 }
