@@ -33,6 +33,7 @@ final class LossMarker {
   private static final long MAX_VERSION_LEAD_MILLIS = TimeUnit.DAYS.toMillis(1);
 
   private final ActivePartition partition;
+  private final StoredLoadCache otherLoads;
   private final int tableId;
   private final @Nullable Table table;
   private final @Nullable ExpiryRule expiryRule;
@@ -66,6 +67,7 @@ final class LossMarker {
 
   private LossMarker(ActivePartition partition, List<LostKey> keys, Consumer<Marks> onMarks) {
     this.partition = partition;
+    otherLoads = new StoredLoadCache(partition);
     this.keys = keys;
     this.onMarks = onMarks;
     tableId = keys.getFirst().getWinner().tableId();
@@ -243,6 +245,7 @@ final class LossMarker {
       } else {
         OtherExports.findMutation(
             partition,
+            otherLoads,
             tie.key(),
             tie.stored().value(),
             match ->

@@ -2,11 +2,13 @@ package io.batondb.producer.loss;
 
 import io.batondb.protocol.message.LostBatch;
 import io.batondb.protocol.message.LostRow;
+import io.batondb.protocol.message.ProducerId;
 import io.batondb.protocol.schema.RowRange;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 final class OtherExports {
   private final ActivePartition partition;
   private final LostBatch batch;
+  private final StoredLoadCache storedLoads;
   private final byte @Nullable [] storedValue;
   private final RowRange keyRange;
   private final Consumer<Match> onResult;
@@ -31,11 +34,13 @@ final class OtherExports {
 
   private OtherExports(
       ActivePartition partition,
+      StoredLoadCache storedLoads,
       LostKey key,
       byte @Nullable [] storedValue,
       Consumer<Match> onResult) {
     this.partition = partition;
     batch = key.getBatch();
+    this.storedLoads = storedLoads;
     keyRange = key.getWinner().getExportRange();
     this.storedValue = storedValue;
     this.onResult = onResult;
@@ -48,10 +53,11 @@ final class OtherExports {
   /** Looks for a mutation of {@code key} with {@code storedValue} in the other exports. */
   static void findMutation(
       ActivePartition partition,
+      StoredLoadCache storedLoads,
       LostKey key,
       byte @Nullable [] storedValue,
       Consumer<Match> onResult) {
-    var exports = new OtherExports(partition, key, storedValue, onResult);
+    var exports = new OtherExports(partition, storedLoads, key, storedValue, onResult);
     exports.readMutations(0, exports.keyRange);
   }
 
@@ -65,30 +71,43 @@ final class OtherExports {
         epoch,
         range,
         (mutations, remainingRange) -> {
-          for (LostRow other : mutations) {
-            if (other.isMutation() && Arrays.equals(other.value(), storedValue)) {
-              if (isNewer(other, epoch)) {
-                onResult.accept(Match.NEWER);
-                return;
-              }
-              match = Match.OLDER;
-            }
-          }
-          if (remainingRange != null) {
-            readMutations(epochIndex, remainingRange);
+          List<LostRow> matches =
+              mutations.stream()
+                  .filter(other -> other.isMutation() && Arrays.equals(other.value(), storedValue))
+                  .toList();
+          Consumer<Function<LostRow, LostBatch>> compareMatches =
+              findBatch -> {
+                match = matches.isEmpty() ? match : Match.OLDER;
+                if (matches.stream()
+                    .anyMatch(other -> isNewer(other, findBatch.apply(other), epoch))) {
+                  onResult.accept(Match.NEWER);
+                } else if (remainingRange != null) {
+                  readMutations(epochIndex, remainingRange);
+                } else {
+                  readMutations(epochIndex + 1, keyRange);
+                }
+              };
+          // Only a row from the row store needs the markers of its export.
+          if (matches.stream().anyMatch(LostRow::hasUnknownProducer)) {
+            storedLoads.readLoads(epoch, loads -> compareMatches.accept(loads::findBatch));
           } else {
-            readMutations(epochIndex + 1, keyRange);
+            compareMatches.accept(LostRow::getBatch);
           }
         });
   }
 
   /** A producer sends its lost batches again, so its own order counts before that of the epochs. */
-  private boolean isNewer(LostRow other, long otherEpoch) {
+  private boolean isNewer(LostRow other, LostBatch otherBatch, long otherEpoch) {
     if (other.version() != batch.version()) {
       return other.version() > batch.version();
     }
-    return (other.producer() != null && other.producer().equals(batch.producer()))
-        ? other.sequence() > batch.sequence()
-        : otherEpoch > partition.epoch();
+    ProducerId producer = otherBatch.producer();
+    if (producer == null || !producer.equals(batch.producer())) {
+      return otherEpoch > partition.epoch();
+    }
+    // An attributed row is its key's last mutation up to and including that sequence.
+    boolean attributed = !otherBatch.equals(other.getBatch());
+    return otherBatch.sequence() > batch.sequence()
+        || (attributed && otherBatch.sequence() == batch.sequence());
   }
 }

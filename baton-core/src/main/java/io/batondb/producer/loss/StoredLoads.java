@@ -18,6 +18,7 @@ import java.util.stream.Collectors;
  */
 final class StoredLoads {
   private final ActivePartition partition;
+  private final long epoch;
   private final Map<ProducerId, LostRow> lastMarkers = new LinkedHashMap<>();
   private final Map<TableVersion, List<LostRow>> lastMarkersByVersion = new HashMap<>();
 
@@ -28,12 +29,17 @@ final class StoredLoads {
   }
 
   StoredLoads(ActivePartition partition) {
+    this(partition, partition.epoch());
+  }
+
+  StoredLoads(ActivePartition partition, long epoch) {
     this.partition = partition;
+    this.epoch = epoch;
   }
 
   /** Must complete before any other call. */
   void readMarkers(Runnable onRead) {
-    if (partition.exportComplete()) {
+    if (epoch == partition.epoch() && partition.exportComplete()) {
       onRead.run();
       return;
     }
@@ -45,7 +51,7 @@ final class StoredLoads {
 
   private void readMarkers(RowRange range, Runnable onRead) {
     partition.readExport(
-        partition.epoch(),
+        epoch,
         range,
         (rows, remainingRange) -> {
           // The markers of a load are in the order of their sequences.

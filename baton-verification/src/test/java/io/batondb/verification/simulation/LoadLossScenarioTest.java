@@ -386,6 +386,19 @@ final class LoadLossScenarioTest extends ReplayFixture {
   }
 
   @SeededTest
+  void replayOfAResentChunkKeepsALaterOneThatHadLeftTheLog(long seed) {
+    startWithLogBudget(seed);
+    LossReport earlier = loseChunksThatLeaveTheLog();
+    Scenario.completeRejoin(simulation, false);
+    LossReport later = loseWrites(() -> putChunk(1, "first"));
+    simulation.replayLoss(earlier);
+
+    simulation.replayLoss(later);
+
+    assertValues("second");
+  }
+
+  @SeededTest
   void replayReplacesAResentChunkWithRowsThatHadLeftTheLog(long seed) {
     startWithLogBudget(seed);
     LossReport report = loseChunksThatLeaveTheLog();
