@@ -1,6 +1,7 @@
 package io.batondb.format;
 
 import io.batondb.protocol.BatonException;
+import io.batondb.protocol.Diagnostics;
 import io.batondb.protocol.Timestamps;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
@@ -32,6 +33,13 @@ final class TimestampParser {
 
   private static final Pattern NUMBER = Pattern.compile("-?[0-9]{1,19}(\\.[0-9]{1,9})?");
   private static final Pattern NON_LETTERS = Pattern.compile("\\P{L}+");
+  private static final int MAX_PATTERN_LENGTH = 256;
+
+  /** Each zone name of a pattern builds its own tree of all names, which takes milliseconds. */
+  private static final int MAX_ZONE_NAME_COUNT = 4;
+
+  private static final Pattern ZONE_NAME = Pattern.compile("z+|v+");
+  private static final Pattern QUOTED_TEXT = Pattern.compile("'[^']*'");
   private static final String UTC_TEMPLATE = "0000-00-00T00:00:00";
   private static final DateTimeFormatter ISO_8601 =
       new DateTimeFormatterBuilder()
@@ -59,6 +67,13 @@ final class TimestampParser {
   }
 
   private static DateTimeFormatter compilePattern(String pattern) {
+    if (pattern.length() > MAX_PATTERN_LENGTH
+        || ZONE_NAME.matcher(QUOTED_TEXT.matcher(pattern).replaceAll(" ")).results().count()
+            > MAX_ZONE_NAME_COUNT) {
+      throw BatonException.invalid(
+          "invalid timeFormat %s: expected at most %d characters, and at most %d zone names",
+          Diagnostics.describeValue(pattern), MAX_PATTERN_LENGTH, MAX_ZONE_NAME_COUNT);
+    }
     try {
       return new DateTimeFormatterBuilder()
           .parseCaseInsensitive()

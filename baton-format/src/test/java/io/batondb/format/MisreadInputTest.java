@@ -86,6 +86,16 @@ class MisreadInputTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({"[z], 4000, 256 characters", "[, 15000, 256 characters", "zv, 3, 4 zone names"})
+  void expensiveTimeFormatIsRefused(String part, int partCount, String expectedLimit) {
+    var options = new ValueOptions(null, part.repeat(partCount), false, false);
+    assertThatThrownBy(() -> new ValueText(options))
+        .hasMessageContainingAll("invalid timeFormat", "at most " + expectedLimit)
+        .message()
+        .hasSizeLessThan(400);
+  }
+
   @Test
   void epochTimesBefore2030NeedNoOption() {
     for (int trial = 0; trial < 20_000; trial++) {

@@ -1,7 +1,6 @@
 package io.batondb.cli.data;
 
 import io.batondb.cli.PairSession;
-import io.batondb.format.ValueText;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -20,6 +19,6 @@ final class KeyArguments {
   List<String> values = new ArrayList<>();
 
   Map<String, Object> resolveKey(PairSession session) throws InterruptedException {
-    return ValueText.DEFAULT.parseKey(session.resolveTable(table).codec(), values);
+    return RowArguments.parseKey(session.resolveTable(table).codec(), values);
   }
 }

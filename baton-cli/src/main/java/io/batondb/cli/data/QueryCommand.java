@@ -9,7 +9,6 @@ import io.batondb.client.KeyRange;
 import io.batondb.client.Page;
 import io.batondb.client.ReadOptions;
 import io.batondb.format.TextFormat;
-import io.batondb.format.ValueText;
 import io.batondb.protocol.Limits;
 import io.batondb.protocol.schema.Column;
 import io.batondb.protocol.schema.RowCodec;
@@ -81,9 +80,9 @@ public final class QueryCommand implements Subcommand {
   private KeyRange parseRange(List<Column> keyColumns) {
     List<Column> sortColumns = keyColumns.subList(1, keyColumns.size());
     return new KeyRange(
-        ValueText.DEFAULT.parse(keyColumns.getFirst(), partitionKey),
-        ValueText.DEFAULT.parseAll(sortColumns, fromInclusive),
-        ValueText.DEFAULT.parseAll(sortColumns, toExclusive),
+        RowArguments.parseKeyValues(keyColumns, List.of(partitionKey)).getFirst(),
+        RowArguments.parseKeyValues(sortColumns, fromInclusive),
+        RowArguments.parseKeyValues(sortColumns, toExclusive),
         reverse);
   }
 

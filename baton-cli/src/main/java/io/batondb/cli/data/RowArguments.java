@@ -13,15 +13,13 @@ import org.jspecify.annotations.Nullable;
 
 /** Converts command-line arguments to rows and keys. Failures are {@link BatonException}s. */
 final class RowArguments {
+  private static final String KEY_ALTERNATIVE = "use the HTTP API for a key with that character";
+
   private RowArguments() {}
 
   /** Parses one JSON object, or {@code COLUMN=VALUE} assignments. */
   static Map<String, @Nullable Object> parseRow(RowCodec codec, List<String> arguments) {
-    if (String.join("", arguments).contains("\ufffd")) {
-      // The JVM puts this character in place of the bytes that it cannot decode.
-      throw BatonException.invalid(
-          "an argument is not valid UTF-8, or has U+FFFD; convert it to UTF-8, or write that character as \\ufffd in a JSON object");
-    }
+    validateEncoding(arguments, "write that character as \\ufffd in a JSON object");
     if (arguments.size() == 1 && arguments.getFirst().stripLeading().startsWith("{")) {
       return new RowJson(codec).parseRow(arguments.getFirst());
     }
@@ -39,5 +37,25 @@ final class RowArguments {
       }
     }
     return row;
+  }
+
+  /** Parses the values of the leading key {@code columns}. */
+  static List<Object> parseKeyValues(List<Column> columns, List<String> arguments) {
+    validateEncoding(arguments, KEY_ALTERNATIVE);
+    return ValueText.DEFAULT.parseAll(columns, arguments);
+  }
+
+  /** Parses one value for each key column, the partition key first. */
+  static Map<String, Object> parseKey(RowCodec codec, List<String> arguments) {
+    validateEncoding(arguments, KEY_ALTERNATIVE);
+    return ValueText.DEFAULT.parseKey(codec, arguments);
+  }
+
+  /** The JVM puts U+FFFD in place of the bytes that it cannot decode. */
+  private static void validateEncoding(List<String> arguments, String alternative) {
+    if (String.join("", arguments).contains("\ufffd")) {
+      throw BatonException.invalid(
+          "an argument is not valid UTF-8, or has U+FFFD; convert it to UTF-8, or %s", alternative);
+    }
   }
 }

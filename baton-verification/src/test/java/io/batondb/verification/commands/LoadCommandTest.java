@@ -197,6 +197,21 @@ final class LoadCommandTest {
   }
 
   @Test
+  void refusesAKeyThatIsNotValidUtf8() {
+    commands.expectSuccess(
+        "table create named --columns id:text,name:text --partition-key id --sort-key name");
+    for (String command :
+        List.of(
+            "delete named a \ufffd",
+            "get named \ufffd a",
+            "query named \ufffd",
+            "query named a --from \ufffd",
+            "query named a --to \ufffd")) {
+      assertThat(expectFailure(command)).contains("not valid UTF-8");
+    }
+  }
+
+  @Test
   void keepsRowsWrittenAfterTheAsOfTime() throws IOException {
     createTable("versioned");
     commands.expectSuccess("put versioned id=0 note=new");
