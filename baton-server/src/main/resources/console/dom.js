@@ -12,7 +12,12 @@ export function createBadge(tone, text) {
 }
 
 export function createTable(headers, rows) {
-  const createRow = (tag, cells) => createElement('tr', '', ...cells.map(cell => createElement(tag, '', cell ?? '')));
+  const createCell = (tag, cell, index) => {
+    const element = createElement(tag, '', cell ?? '');
+    element.dataset.header = headers[index];
+    return element;
+  };
+  const createRow = (tag, cells) => createElement('tr', '', ...cells.map((cell, index) => createCell(tag, cell, index)));
   return createElement('table', '', createRow('th', headers), ...rows.map(row => createRow('td', row)));
 }
 

@@ -139,7 +139,7 @@ export function createProducers({loads, links}) {
 
 export function createHistory({changes}) {
   if (changes.length === 0) {
-    return createElement('p', 'muted', 'The roles have never changed.');
+    return createElement('p', 'muted', 'The role store has no record of a role change.');
   }
   return createTable(['Finished', 'Change', 'By', 'Outcome', 'Epoch', 'Pause', 'Reason'], changes.map(change => [
     formatTime(change.finishedAtMillis),

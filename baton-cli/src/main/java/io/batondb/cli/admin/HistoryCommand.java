@@ -78,7 +78,8 @@ public final class HistoryCommand implements Subcommand {
           ErrorCode.UNAVAILABLE, "no server reaches the role store, which has the history");
     }
     Router router = session.getRouter();
-    RoleRecord roles = session.getView().roles();
+    RoleRecord roles =
+        new TransitionRunner(session, output::printProgress).confirmRoles(Destination.ANY_SERVER);
     return session
         .call(_ ->
             RoleHistory.fetchChanges(

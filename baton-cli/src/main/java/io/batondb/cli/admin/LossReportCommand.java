@@ -93,6 +93,12 @@ public final class LossReportCommand implements Subcommand {
   private long selectEpoch(PairSession session) throws InterruptedException {
     session.getStatus();
     List<Long> epochs = session.getView().roles().lossEpochs();
+    if (epochs.isEmpty() || (epoch != null && !epochs.contains(epoch))) {
+      epochs =
+          new TransitionRunner(session, output::printProgress)
+              .confirmRoles(Destination.ANY_SERVER)
+              .lossEpochs();
+    }
     if (epochs.isEmpty()) {
       throw new BatonException(
           ErrorCode.NOT_FOUND, "there is no loss report, because no failover has completed");

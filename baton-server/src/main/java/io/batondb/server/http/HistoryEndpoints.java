@@ -10,7 +10,9 @@ import io.batondb.protocol.cluster.PairView;
 import io.batondb.protocol.cluster.RoleChange;
 import io.batondb.protocol.cluster.RoleRecord;
 import io.batondb.protocol.message.AdminRequest;
+import io.batondb.protocol.schema.Catalog;
 import io.netty.handler.codec.http.HttpMethod;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -21,15 +23,24 @@ import java.util.concurrent.CompletableFuture;
 record HistoryEndpoints(Router router) {
   private static final int MAX_ENTRY_COUNT = 20;
 
+  /** Shorter than the console's timeout, so that it can show the reason. */
+  private static final Duration CONFIRMATION_TIMEOUT = Duration.ofSeconds(3);
+
   void addRoutes(Routes routes) {
     routes.addRoute(
         HttpMethod.GET,
         "/v1/history",
-        _ -> fetchChanges().thenApply(changes -> Response.ofJson(Map.of("changes", changes))));
+        _ ->
+            confirmRoles()
+                .thenCompose(this::fetchChanges)
+                .thenApply(changes -> Response.ofJson(Map.of("changes", changes))));
     routes.addRoute(
         HttpMethod.GET,
         "/v1/loss-reports",
-        _ -> fetchLossReports().thenApply(reports -> Response.ofJson(Map.of("reports", reports))));
+        _ ->
+            fetchLossRoles()
+                .thenCompose(this::fetchLossReports)
+                .thenApply(reports -> Response.ofJson(Map.of("reports", reports))));
   }
 
   private RoleRecord getRoles() {
@@ -41,15 +52,36 @@ record HistoryEndpoints(Router router) {
     return view.roles();
   }
 
-  private CompletableFuture<List<RoleChange>> fetchChanges() {
-    long deadlineNanos = router.computeDeadline(Gateway.REQUEST_TIMEOUT);
-    return RoleHistory.fetchChanges(router, getRoles(), MAX_ENTRY_COUNT, () -> deadlineNanos);
+  /**
+   * A server answers for its catalog only after the role store or a lease has confirmed its roles.
+   */
+  private CompletableFuture<RoleRecord> confirmRoles() {
+    return Futures.callAdmin(
+            router,
+            new AdminRequest.GetCatalog(),
+            Catalog.class,
+            router.computeDeadline(CONFIRMATION_TIMEOUT))
+        .thenApply(_ -> getRoles());
   }
 
-  private CompletableFuture<List<LossReport>> fetchLossReports() {
+  /**
+   * The known reports stay available in an outage, but only confirmed roles show that there is
+   * none.
+   */
+  private CompletableFuture<RoleRecord> fetchLossRoles() {
+    RoleRecord roles = getRoles();
+    return roles.lossEpochs().isEmpty() ? confirmRoles() : CompletableFuture.completedFuture(roles);
+  }
+
+  private CompletableFuture<List<RoleChange>> fetchChanges(RoleRecord roles) {
+    long deadlineNanos = router.computeDeadline(Gateway.REQUEST_TIMEOUT);
+    return RoleHistory.fetchChanges(router, roles, MAX_ENTRY_COUNT, () -> deadlineNanos);
+  }
+
+  private CompletableFuture<List<LossReport>> fetchLossReports(RoleRecord roles) {
     long deadlineNanos = router.computeDeadline(Gateway.REQUEST_TIMEOUT);
     List<CompletableFuture<LossReport>> reports =
-        getRoles().lossEpochs().reversed().stream()
+        roles.lossEpochs().reversed().stream()
             .limit(MAX_ENTRY_COUNT)
             .map(epoch ->
                 Futures.callAdmin(

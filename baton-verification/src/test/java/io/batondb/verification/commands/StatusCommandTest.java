@@ -57,6 +57,7 @@ final class StatusCommandTest {
       commands = new CommandRunner(directory);
       verifyDeadMember();
       verifyLostQuorum();
+      verifyUnconfirmedRoles();
     }
   }
 
@@ -96,5 +97,14 @@ final class StatusCommandTest {
         .contains("not writable", "Problem NO_QUORUM");
     assertThat(sendGet("/metrics").body())
         .contains("baton_readiness{action=\"write\",verdict=\"blocked\"} 1");
+  }
+
+  /** A failover may have happened without the last server. */
+  private void verifyUnconfirmedRoles() throws IOException, InterruptedException {
+    assertThat(sendGet("/v1/loss-reports").body()).isEqualToIgnoringWhitespace("{\"reports\":[]}");
+    local.kill("west-1", "west-2", "west-3", "west-4", "east-store", "west-store", "third-store");
+    TlsDeployment.waitUntil(
+        "the loss reports are unknown", () -> sendGet("/v1/loss-reports").statusCode() == 503);
+    assertThat(sendGet("/v1/history").statusCode()).isEqualTo(503);
   }
 }

@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.regex.Pattern;
 import org.openqa.selenium.OutputType;
 import org.openqa.selenium.chrome.ChromeDriver;
@@ -55,6 +56,19 @@ record Browser(ChromeDriver driver) implements AutoCloseable {
             "return [...document.querySelectorAll(arguments[0])].map(each => each.innerText).join(' ')",
             selector);
     return text.toString().replaceAll("\\s+", " ");
+  }
+
+  /**
+   * Returns the headings of the sections whose content is cut in a window of {@code widthPixels}.
+   */
+  String findCutSections(int widthPixels) {
+    driver.executeCdpCommand(
+        "Emulation.setDeviceMetricsOverride",
+        Map.of("width", widthPixels, "height", 2400, "deviceScaleFactor", 1, "mobile", false));
+    return driver
+        .executeScript(
+            "return [...document.querySelectorAll('section')].filter(each => each.scrollWidth > each.clientWidth).map(each => each.firstElementChild.innerText).join()")
+        .toString();
   }
 
   /** Returns the script errors, policy violations and failed requests since the last call. */

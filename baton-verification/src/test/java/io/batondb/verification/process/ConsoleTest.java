@@ -30,7 +30,7 @@ final class ConsoleTest extends ProcessTestBase {
   void consoleShowsDrainHistoryLossAndItsOwnOutage() throws Exception {
     browser = deployment.addResource(Browser.open(deployment.getServer("east-1").httpUrl()));
     waitForText("#summary", "Active east Epoch 1");
-    waitForText("#history", "never changed");
+    waitForText("#history", "no record of a role change");
     waitForText("#throughput .legend", "east: [1-9]");
 
     lag.build(Site.EAST, Duration.ofSeconds(1));
@@ -67,6 +67,8 @@ final class ConsoleTest extends ProcessTestBase {
     waitForText("#loss-reports", "3 west final");
     waitForText("#clusters h2", "east Active west Offline");
     browser.saveScreenshot("console-failover");
+    assertThat(browser.findCutSections(390)).isEmpty();
+    browser.saveScreenshot("console-narrow");
     assertThat(browser.takeLog())
         .as("browser log without retryable responses")
         .allMatch(line -> line.contains("status of 503"));
