@@ -3,6 +3,7 @@ package io.batondb.client;
 import io.batondb.producer.Router;
 import io.batondb.producer.WriteTracer;
 import io.batondb.protocol.BatonException;
+import io.batondb.protocol.ErrorCode;
 import io.batondb.protocol.Receipt;
 import io.batondb.protocol.cluster.LossReport;
 import io.batondb.protocol.cluster.LossStatus;
@@ -50,6 +51,10 @@ public final class ClientCore {
   private final TableResolver tables;
   private final LossTracker losses;
   private final Map<Integer, PartitionWriter> writers;
+
+  /** By table name. A writer exists only while it has a call. */
+  private final Map<String, TableWriter> tableWriters;
+
   private final LongConsumer reservePageBytes;
   private final @Nullable WriteTracer tracer;
 
@@ -66,6 +71,7 @@ public final class ClientCore {
     tables = new TableResolver(router);
     losses = new LossTracker(router);
     writers = new HashMap<>();
+    tableWriters = new HashMap<>();
     reservePageBytes = byteCount -> {};
   }
 
@@ -75,6 +81,7 @@ public final class ClientCore {
     tables = source.tables;
     losses = source.losses;
     writers = source.writers;
+    tableWriters = source.tableWriters;
     tracer = source.tracer;
     this.reservePageBytes = reservePageBytes;
   }
@@ -114,21 +121,32 @@ public final class ClientCore {
       List<? extends Map<String, ?>> rows,
       BiFunction<TableHandle, Map<String, ?>, Mutation> encodeRow) {
     List<CompletableFuture<Receipt>> results = createResults(rows.size());
-    long startNanos = readStartNanos();
-    long deadlineNanos = router.computeDeadline(timeout);
-    tables.resolveInOrder(
-        new TableResolver.Lookup(
-            table,
+    var call =
+        new TableWriter.Call(
+            rows,
             collectColumns(rows),
-            deadlineNanos,
-            handle ->
-                submitMutations(
-                    index -> encodeRow.apply(handle, rows.get(index)),
-                    results,
-                    startNanos,
-                    deadlineNanos),
-            exception -> results.forEach(result -> result.completeExceptionally(exception))));
+            encodeRow,
+            results,
+            readStartNanos(),
+            router.computeDeadline(timeout));
+    tableWriters
+        .computeIfAbsent(
+            table,
+            name -> new TableWriter(name, tables, this::sendRows, () -> tableWriters.remove(name)))
+        .writeRows(call);
     return results;
+  }
+
+  private void sendRows(
+      TableWriter.Call call,
+      TableHandle table,
+      int[] rowIndexes,
+      List<CompletableFuture<Receipt>> results) {
+    submitMutations(
+        index -> call.encodeRow().apply(table, call.rows().get(rowIndexes[index])),
+        results,
+        call.startNanos(),
+        call.deadlineNanos());
   }
 
   /** Only the tracer needs the start of a write. */
@@ -210,8 +228,8 @@ public final class ClientCore {
       Function<RowCodec, RowRange> createRange,
       ReadOptions options) {
     long deadlineNanos = router.computeDeadline(timeout);
-    return resolveTable(table, columns)
-        .thenCompose(handle ->
+    Function<TableHandle, CompletableFuture<Page>> readTable =
+        handle ->
             new PageReader(
                     router,
                     tables,
@@ -220,7 +238,19 @@ public final class ClientCore {
                     options,
                     deadlineNanos,
                     reservePageBytes)
-                .readPage());
+                .readPage();
+    return resolveTable(table, columns)
+        .thenCompose(handle ->
+            readTable
+                .apply(handle)
+                .exceptionallyCompose(failure ->
+                    // The table may have been created again. A page token is only for the old one.
+                    failure instanceof BatonException refusal
+                            && refusal.getCode() == ErrorCode.NOT_FOUND
+                            && options.pageToken() == null
+                        ? resolveTable(table, columns, handle.table().id(), deadlineNanos)
+                            .thenCompose(readTable)
+                        : CompletableFuture.failedFuture(failure)));
   }
 
   /**
@@ -228,12 +258,18 @@ public final class ClientCore {
    * columns}. The result may still lack a column. Fails with NOT_FOUND.
    */
   public CompletableFuture<TableHandle> resolveTable(String table, Collection<String> columns) {
+    return resolveTable(table, columns, TableResolver.NO_TABLE_ID, router.computeDeadline(timeout));
+  }
+
+  private CompletableFuture<TableHandle> resolveTable(
+      String table, Collection<String> columns, int refusedTableId, long deadlineNanos) {
     var result = new CompletableFuture<TableHandle>();
     tables.resolve(
         new TableResolver.Lookup(
             table,
             columns,
-            router.computeDeadline(timeout),
+            refusedTableId,
+            deadlineNanos,
             result::complete,
             result::completeExceptionally));
     return result;

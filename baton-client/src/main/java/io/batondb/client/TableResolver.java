@@ -3,6 +3,7 @@ package io.batondb.client;
 import io.batondb.producer.Destination;
 import io.batondb.producer.Router;
 import io.batondb.protocol.BatonException;
+import io.batondb.protocol.ErrorCode;
 import io.batondb.protocol.cluster.PairView;
 import io.batondb.protocol.message.AdminRequest;
 import io.batondb.protocol.schema.Catalog;
@@ -24,10 +25,18 @@ import org.jspecify.annotations.Nullable;
  * the catalog is fetched once before a request fails.
  */
 final class TableResolver {
-  /** A request for {@code table}, which should have {@code columns}. */
+  static final int NO_TABLE_ID = Integer.MIN_VALUE;
+
+  /**
+   * A request for {@code table}, which should have {@code columns}.
+   *
+   * @param refusedTableId an id of {@code table} that a server has not found, or {@link
+   *     #NO_TABLE_ID}
+   */
   record Lookup(
       String table,
       Collection<String> columns,
+      int refusedTableId,
       long deadlineNanos,
       Consumer<TableHandle> onResolved,
       Consumer<BatonException> onFailure) {}
@@ -76,9 +85,14 @@ final class TableResolver {
     return newest != null && newest.table().id() == handle.table().id() ? newest : handle;
   }
 
+  static BatonException createDroppedException(String table, int tableId) {
+    return new BatonException(
+        ErrorCode.NOT_FOUND, "table=%s with tableId=%d has been dropped".formatted(table, tableId));
+  }
+
   private boolean tryResolve(Lookup lookup) {
     TableHandle handle = findHandle(lookup.table());
-    if (handle == null) {
+    if (handle == null || handle.table().id() == lookup.refusedTableId()) {
       return false;
     }
     for (String column : lookup.columns()) {
@@ -165,6 +179,8 @@ final class TableResolver {
         TableHandle handle = findHandle(table);
         if (handle == null) {
           lookup.onFailure().accept(Catalog.createNotFound(table));
+        } else if (handle.table().id() == lookup.refusedTableId()) {
+          lookup.onFailure().accept(createDroppedException(table, lookup.refusedTableId()));
         } else {
           lookup.onResolved().accept(handle);
         }

@@ -12,6 +12,7 @@ import io.batondb.protocol.Receipt;
 import io.batondb.protocol.cluster.LossReport;
 import io.batondb.protocol.cluster.RoleRecord;
 import io.batondb.protocol.message.AdminRequest;
+import io.batondb.protocol.message.ReadRequest;
 import io.batondb.protocol.message.WriteRequest;
 import io.batondb.protocol.schema.Catalog;
 import io.batondb.protocol.schema.Column;
@@ -26,6 +27,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ClientCoreTest {
   private final ClientFixture fixture = ClientFixture.createConnected(32, null);
@@ -173,6 +176,46 @@ class ClientCoreTest {
     CompletableFuture<Receipt> second = fixture.putValue(2);
     assertThat(fixture.awaitResult(first).position())
         .isLessThan(fixture.awaitResult(second).position());
+  }
+
+  @Test
+  void readFindsATableThatWasCreatedAgain() {
+    recreateTable();
+    assertThat(fixture.awaitResult(core.scan(TABLE, ReadOptions.STRONG)).rows()).isEmpty();
+    assertThat(fixture.pair.getRequests(ReadRequest.class))
+        .extracting(ReadRequest::tableId)
+        .containsOnly(FakePair.TABLE_ID, fixture.pair.catalog.getTable(TABLE).id());
+  }
+
+  @ParameterizedTest(name = "pushIndex={0}")
+  @ValueSource(ints = {-1, 0, 1, 2, 3, 5, 8})
+  void writesToATableThatWasCreatedAgainKeepTheirOrder(int pushIndex) {
+    recreateTable();
+    var results = new ArrayList<CompletableFuture<Receipt>>();
+    for (int index = 0; index < 40; index++) {
+      results.add(fixture.putValue(index));
+      if (index == pushIndex) {
+        fixture.pair.getServer(1).pushMessage(fixture.pair.catalog);
+      }
+      fixture.scheduler.runFor(Duration.ofNanos(300_000));
+    }
+    assertThat(results.stream().map(fixture::awaitResult).toList())
+        .extracting(Receipt::position)
+        .doesNotHaveDuplicates()
+        .isSorted();
+  }
+
+  @Test
+  void droppedTableFailsAfterOneCatalogFetch() {
+    fixture.pair.changeCatalog(new AdminRequest.DropTable(FakePair.TABLE_ID));
+    assertThat(fixture.awaitFailure(fixture.putValue(1)).getCode()).isEqualTo(ErrorCode.NOT_FOUND);
+    assertThat(fixture.pair.getRequests(AdminRequest.GetCatalog.class)).hasSize(1);
+  }
+
+  /** The client does not learn of the change. */
+  private void recreateTable() {
+    fixture.pair.changeCatalog(new AdminRequest.DropTable(FakePair.TABLE_ID));
+    fixture.pair.changeCatalog(new AdminRequest.CreateTable(TABLE, FakePair.SCHEMA));
   }
 
   @Test

@@ -241,6 +241,9 @@ final class FakeServer {
         return createFailure(ErrorCode.NOT_LEADER, leaderId);
       }
     }
+    if (pair.catalog.tables().stream().noneMatch(table -> table.id() == read.tableId())) {
+      return createFailure(ErrorCode.NOT_FOUND, 0);
+    }
     return pair.partitions.get(read.partition()).readRows(read);
   }
 
