@@ -24,10 +24,29 @@ public final class TransportSecurity {
   private final @Nullable TlsHandlers handlers;
   private final boolean insecure;
 
+  /** The host that a dialed server's certificate must name; null for that of the dialed address. */
+  private final @Nullable String expectedHost;
+
   private TransportSecurity(@Nullable TlsDirectory directory, boolean insecure) {
     this.directory = directory;
     this.insecure = insecure;
     handlers = directory == null ? null : new TlsHandlers(directory);
+    expectedHost = null;
+  }
+
+  private TransportSecurity(TransportSecurity source, String expectedHost) {
+    directory = source.directory;
+    insecure = source.insecure;
+    handlers = source.handlers;
+    this.expectedHost = expectedHost;
+  }
+
+  /**
+   * Returns a copy for dialing this process itself, whose certificate names {@code host}, on
+   * loopback.
+   */
+  public TransportSecurity withExpectedHost(String host) {
+    return new TransportSecurity(this, host);
   }
 
   /**
@@ -94,7 +113,9 @@ public final class TransportSecurity {
   void secureDialed(Channel socket, String address) {
     if (handlers != null) {
       // A malformed address fails later, before it is dialed, unless the address map replaces it.
-      handlers.addClientHandler(socket, Address.find(address).orElse(new Address(address, 0)));
+      Address dialed = Address.find(address).orElse(new Address(address, 0));
+      handlers.addClientHandler(
+          socket, expectedHost == null ? dialed : new Address(expectedHost, dialed.port()));
     }
   }
 

@@ -8,6 +8,7 @@ import io.batondb.core.message.PeerMessages;
 import io.batondb.core.node.Node;
 import io.batondb.core.node.NodeEnvironment;
 import io.batondb.core.port.ServerLog;
+import io.batondb.protocol.Address;
 import io.batondb.protocol.BatonException;
 import io.batondb.protocol.cluster.PairView;
 import io.batondb.protocol.cluster.ServerInfo;
@@ -140,12 +141,15 @@ final class ServerInstance implements Disk {
   private void prepareSwitchovers(PairView view, ServerLog log) {
     ServerInfo self = view.topology().findServer(config.name());
     active = self != null && view.roles().getRole(self.cluster()).isOwner();
-    if (warmUpThread == null && view.roles().roles().size() > 1) {
+    if (warmUpThread == null && self != null && view.roles().roles().size() > 1) {
       Path scratchDirectory = directory.getWarmUpDirectory();
       warmUpThread =
           WarmUpTrigger.start(
               log,
               () -> active,
+              runtime
+                  .getSecurity()
+                  .withExpectedHost(Address.parse("address", self.address()).host()),
               scratchDirectory,
               () -> DataDirectory.tryDeleteTree(scratchDirectory));
     }

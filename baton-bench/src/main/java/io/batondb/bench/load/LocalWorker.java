@@ -8,6 +8,7 @@ import io.batondb.client.TableHandle;
 import io.batondb.protocol.cluster.LossReport;
 import io.batondb.server.warmup.WarmUp;
 import io.batondb.storage.files.FileTrees;
+import io.batondb.transport.TransportSecurity;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -86,7 +87,7 @@ public final class LocalWorker implements Worker {
   private static void rehearseSwitchovers() throws IOException, InterruptedException {
     Path directory = Files.createTempDirectory("baton-bench-");
     try {
-      WarmUp.runWorkload(directory, REHEARSAL_WRITE_COUNT);
+      WarmUp.runWorkload(directory, REHEARSAL_WRITE_COUNT, TransportSecurity.LOOPBACK_ONLY);
     } catch (ExecutionException | TimeoutException exception) {
       throw new IOException("the generator's rehearsal failed", exception);
     } finally {

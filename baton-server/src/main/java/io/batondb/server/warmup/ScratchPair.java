@@ -14,6 +14,7 @@ import io.batondb.storage.log.WriteAheadLog;
 import io.batondb.storage.rows.RocksRowStore;
 import io.batondb.storage.rows.RowStoreSettings;
 import io.batondb.transport.NettyRuntime;
+import io.batondb.transport.TransportSecurity;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -23,7 +24,7 @@ import java.util.function.Consumer;
 
 /**
  * A pair of two one-server clusters inside this process, on loopback ports and scratch files. It
- * shares no state with the real server.
+ * shares only the certificate with the real server.
  */
 final class ScratchPair implements AutoCloseable, Disk {
   static final List<String> CLUSTERS = List.of("warm-up-a", "warm-up-b");
@@ -32,12 +33,12 @@ final class ScratchPair implements AutoCloseable, Disk {
   private static final long MEMORY_BYTES = 128 << 20;
   private static final int SEGMENT_BYTES = 8 << 20;
 
-  private final NettyRuntime runtime =
-      NettyRuntime.create("warm-up-owner", PeerMessages.CODEC, 1, Map.of());
+  private final NettyRuntime runtime;
   private final List<Runnable> closeActions = new ArrayList<>();
   private final Consumer<Throwable> onFailure;
 
-  ScratchPair(Consumer<Throwable> onFailure) {
+  ScratchPair(TransportSecurity security, Consumer<Throwable> onFailure) {
+    runtime = NettyRuntime.create("warm-up-owner", PeerMessages.CODEC, 1, Map.of(), security);
     this.onFailure = onFailure;
     runtime.setFatalHandler(onFailure);
   }

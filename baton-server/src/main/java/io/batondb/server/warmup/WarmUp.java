@@ -13,6 +13,7 @@ import io.batondb.protocol.schema.ColumnType;
 import io.batondb.protocol.schema.TableSchema;
 import io.batondb.protocol.wire.MessageCodec;
 import io.batondb.transport.NettyRuntime;
+import io.batondb.transport.TransportSecurity;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -82,12 +83,14 @@ public final class WarmUp {
    * epoch.
    *
    * @param directory an empty directory, which the caller deletes
+   * @param security protects the scratch pair's loopback ports, and dials them
    */
-  public static long runWorkload(Path directory, int writeCount)
+  public static long runWorkload(Path directory, int writeCount, TransportSecurity security)
       throws IOException, InterruptedException, ExecutionException, TimeoutException {
     var failure = new CompletableFuture<Long>();
-    try (var pair = new ScratchPair(failure::completeExceptionally);
-        var runtime = NettyRuntime.create("warm-up-client", MessageCodec.CLIENT, 0, Map.of())) {
+    try (var pair = new ScratchPair(security, failure::completeExceptionally);
+        var runtime =
+            NettyRuntime.create("warm-up-client", MessageCodec.CLIENT, 0, Map.of(), security)) {
       var warmUp = new WarmUp(runtime, pair.start(directory), writeCount);
       return failure
           .applyToEither(warmUp.result, epoch -> epoch)

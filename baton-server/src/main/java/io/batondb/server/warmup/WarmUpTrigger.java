@@ -1,6 +1,7 @@
 package io.batondb.server.warmup;
 
 import io.batondb.core.port.ServerLog;
+import io.batondb.transport.TransportSecurity;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -36,7 +37,11 @@ public final class WarmUpTrigger {
    * directory}.
    */
   public static Thread start(
-      ServerLog log, BooleanSupplier isActive, Path directory, Runnable deleteDirectory) {
+      ServerLog log,
+      BooleanSupplier isActive,
+      TransportSecurity security,
+      Path directory,
+      Runnable deleteDirectory) {
     return Thread.ofPlatform()
         .name("warm-up")
         .daemon()
@@ -54,7 +59,8 @@ public final class WarmUpTrigger {
                 directory);
             WarmUp.runWorkload(
                 Files.createDirectories(directory),
-                isActive.getAsBoolean() ? ACTIVE_WRITE_COUNT : STANDBY_WRITE_COUNT);
+                isActive.getAsBoolean() ? ACTIVE_WRITE_COUNT : STANDBY_WRITE_COUNT,
+                security);
           } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
           } catch (IOException | ExecutionException | TimeoutException e) {

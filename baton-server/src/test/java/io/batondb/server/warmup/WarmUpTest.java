@@ -2,6 +2,7 @@ package io.batondb.server.warmup;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.batondb.transport.TransportSecurity;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -9,6 +10,6 @@ import org.junit.jupiter.api.io.TempDir;
 class WarmUpTest {
   @Test
   void warmUpSwitchesOverTwice(@TempDir Path directory) throws Exception {
-    assertThat(WarmUp.runWorkload(directory, 3000)).isEqualTo(3);
+    assertThat(WarmUp.runWorkload(directory, 3000, TransportSecurity.LOOPBACK_ONLY)).isEqualTo(3);
   }
 }
