@@ -73,3 +73,17 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning, instance: a}
             exp_annotations: {summary: The log of a reaches its budget in 10m 0s. Whoever is behind then needs a snapshot.}
+  - name: a disk that loses 1 GiB a minute is reported long before its reserve, and a level one is not
+    interval: 1m
+    input_series:
+      - {series: 'baton_disk_free_bytes{instance="a"}', values: 64424509440-1073741824x59}
+      - {series: 'baton_disk_free_bytes{instance="b"}', values: 4294967296x59}
+      - {series: 'baton_disk_reserve_bytes{instance="a"}', values: 536870912x59}
+      - {series: 'baton_disk_reserve_bytes{instance="b"}', values: 536870912x59}
+    alert_rule_test:
+      - {eval_time: 25m, alertname: BatonDiskLow, exp_alerts: []}
+      - eval_time: 35m
+        alertname: BatonDiskLow
+        exp_alerts:
+          - exp_labels: {severity: critical, instance: a}
+            exp_annotations: {summary: 'a has 25GiB free, and refuses writes at its reserve.'}

@@ -69,8 +69,10 @@ groups:
         annotations:
           summary: 'The log of {{ $labels.instance }} reaches its budget in {{ $value | humanizeDuration }}. Whoever is behind then needs a snapshot.'
       - alert: BatonDiskLow
-        expr: baton_disk_free_bytes < 4 * baton_disk_reserve_bytes
-        for: 2m
+        expr: >-
+          baton_disk_free_bytes < 4 * baton_disk_reserve_bytes
+          or (baton_disk_free_bytes and predict_linear(baton_disk_free_bytes[10m], 1800) < baton_disk_reserve_bytes)
+        for: 1m
         labels: {severity: critical}
         annotations:
           summary: '{{ $labels.instance }} has {{ $value | humanize1024 }}B free, and refuses writes at its reserve.'

@@ -19,6 +19,7 @@
         <include>bin/baton</include>
         <include>docs/**</include>
         <include>examples/**</include>
+        <include>journal/**</include>
         <include>monitoring/**</include>
       </includes>
       <excludes>

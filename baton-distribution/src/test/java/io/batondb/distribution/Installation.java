@@ -46,6 +46,7 @@ final class Installation implements AutoCloseable {
     Files.createDirectory(directory.resolve("etc"));
     release.runBaton("certs init --dir etc/certs");
     issueCertificate("operator --grant orders:read,write,load,admin");
+    issueCertificate("tracker --grant orders:read,write");
     for (int id = 1; id <= NODES_PER_GROUP; id++) {
       startMember(id);
     }

@@ -47,13 +47,11 @@ class InstallationIT {
         Objects.requireNonNull(System.getenv("JAVA17_HOME"), "JAVA17_HOME is not set");
     assertThat(Path.of(javaHome, "release")).content().contains("JAVA_VERSION=\"17");
     buildParcelTracker(javaHome);
-    ProcessBuilder command =
-        release.createCommand(
-            "java -jar batondb/examples/parcel-tracker/target/parcel-tracker.jar",
-            installation.mapAddresses("10.0.1.11:7000,10.0.2.11:7000"),
-            Installation.TLS_DIRECTORY);
-    command.command().set(0, Path.of(javaHome, "bin", "java").toString());
-    try (Program tracker = Program.start("tracker", command)) {
+    // The first run creates the table, which the tracker's own certificate may not.
+    try (Program tracker = startParcelTracker(javaHome, Installation.TLS_DIRECTORY)) {
+      tracker.waitForExit(0);
+    }
+    try (Program tracker = startParcelTracker(javaHome, "etc/certs/tracker")) {
       tracker.writeInput("scan P1 Leeds\n");
       tracker.waitForOutput("saved P1 at Leeds");
       long epoch = installation.switchOver();
@@ -61,6 +59,16 @@ class InstallationIT {
       assertThat(tracker.waitForExit(0))
           .contains("saved P1 at York in epoch " + epoch, "P1: Leeds -> York");
     }
+  }
+
+  private static Program startParcelTracker(String javaHome, String tlsDirectory) throws Exception {
+    ProcessBuilder command =
+        release.createCommand(
+            "java -jar batondb/examples/parcel-tracker/target/parcel-tracker.jar",
+            installation.mapAddresses("10.0.1.11:7000,10.0.2.11:7000"),
+            tlsDirectory);
+    command.command().set(0, Path.of(javaHome, "bin", "java").toString());
+    return Program.start("tracker", command);
   }
 
   /** Uses a local repository of its own, so that the user's never holds this build's client. */

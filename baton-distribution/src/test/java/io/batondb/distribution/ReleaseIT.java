@@ -91,6 +91,14 @@ class ReleaseIT {
   }
 
   @Test
+  void journalThatTheManualLinksToIsIncluded() {
+    assertThat(release.home().resolve("docs/security.md"))
+        .content()
+        .contains("](../journal/security.md)");
+    assertThat(release.home().resolve("journal/security.md")).isRegularFile();
+  }
+
+  @Test
   void clientHasJavadoc() throws IOException {
     try (Stream<Path> files = Files.walk(release.home().resolve("maven/io/batondb/baton-client"))) {
       Path jar =

@@ -243,12 +243,10 @@ record NodeCollector(NodeMetrics node, MetricFamilies families) {
   }
 
   private void collectReplication() {
-    RoleRecord roles = node.roles();
-    boolean source =
-        roles.getOwner().equals(node.cluster()) && roles.getPeer(node.cluster()) != null;
+    boolean source = node.roles().hasStandby(node.cluster());
     addPartitionCount(
         "unknown_lag_partitions",
-        "Led partitions of the Active that do not hear from the other cluster.",
+        "Led partitions of the Active that do not hear from the Standby.",
         status -> source && status.lagMillis() == null);
     addPartitionCount(
         "stalled_partitions",

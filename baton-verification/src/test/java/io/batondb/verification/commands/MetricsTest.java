@@ -141,6 +141,22 @@ final class MetricsTest {
   }
 
   @Test
+  void offlineClusterIsNoSilentStandby() throws Exception {
+    deployment.commands.expectSuccess("offline west");
+    try {
+      TlsDeployment.waitUntil(
+          "no partition has a lag",
+          () ->
+              scrapeClusters("east").keySet().stream()
+                  .noneMatch(series -> series.startsWith("baton_partition_lag_seconds")));
+      assertThat(scrapeClusters("east")).containsEntry("baton_unknown_lag_partitions", 0.0);
+    } finally {
+      deployment.commands.expectSuccess("rejoin west");
+      deployment.commands.waitUntilHealthy();
+    }
+  }
+
+  @Test
   void monitorPermissionAllowsTheConsole() throws Exception {
     for (String path :
         List.of("/", "/console/main.js", "/v1/status", "/v1/history", "/v1/loss-reports")) {

@@ -50,7 +50,10 @@ public final class ParcelTracker {
     }
     try (BatonClient client = builder.build();
         var input = new BufferedReader(new InputStreamReader(System.in, StandardCharsets.UTF_8))) {
-      client.createTable(TABLE, SCHEMA);
+      // Only this needs the admin permission.
+      if (client.listTables().stream().noneMatch(table -> table.name().equals(TABLE))) {
+        client.createTable(TABLE, SCHEMA);
+      }
       input.lines().forEach(new ParcelTracker(client)::runCommand);
     }
   }

@@ -151,7 +151,9 @@ final class ClusterEvaluation {
           null,
           "too many replicas are down or have an untrusted disk in "
               + describePartitions(affected)
-              + "; start their servers on their own disks, or if those are lost, run 'baton recover'");
+              + "; start their servers on their own disks, or if those are lost, run 'baton recover --cluster "
+              + name
+              + "'");
     }
   }
 

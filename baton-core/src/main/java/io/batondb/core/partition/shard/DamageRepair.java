@@ -138,7 +138,9 @@ final class DamageRepair implements ProblemSource {
     String remedy =
         hasIntactPeer()
             ? "it keeps voting, and is repaired from an intact replica; check the server's disk"
-            : "the cluster has no intact replica, so nothing is deleted; restore the partition with `baton recover`";
+            : "the cluster has no intact replica, so nothing is deleted; restore the partition with 'baton recover --cluster "
+                + context.getCluster()
+                + "'";
     problems.add(
         new Problem(
             Problem.Kind.DAMAGED_REPLICA,

@@ -203,6 +203,10 @@ final class PairEvaluationTest {
     assertThat(assertVerdicts(BLOCKED, BLOCKED, READY).problems())
         .extracting(Problem::kind)
         .containsExactly(Problem.Kind.NO_QUORUM);
+    assertThat(evaluateStatus(_ -> true).problems())
+        .allSatisfy(problem ->
+            assertThat(problem.message())
+                .endsWith("'baton recover --cluster " + problem.cluster() + "'"));
   }
 
   @Test
