@@ -212,6 +212,19 @@ class ClientCoreTest {
     assertThat(fixture.pair.getRequests(AdminRequest.GetCatalog.class)).hasSize(1);
   }
 
+  @Test
+  void connectionThatLacksAPermissionIsReplaced() {
+    FakeServer leader =
+        fixture.pair.getLeader("east", fixture.awaitResult(fixture.putValue(1)).partition());
+    leader.forcedError = ErrorCode.FORBIDDEN;
+    for (int index = 0; index < 12; index++) {
+      assertThat(fixture.awaitFailure(fixture.putValue(2)).getCode())
+          .isEqualTo(ErrorCode.FORBIDDEN);
+      fixture.scheduler.runFor(Duration.ofMillis(500));
+    }
+    assertThat(leader.connectCount).isEqualTo(2);
+  }
+
   /** The client does not learn of the change. */
   private void recreateTable() {
     fixture.pair.changeCatalog(new AdminRequest.DropTable(FakePair.TABLE_ID));

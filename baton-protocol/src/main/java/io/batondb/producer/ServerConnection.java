@@ -43,6 +43,7 @@ final class ServerConnection implements ConnectionListener {
   private static final Duration STALL_TIMEOUT = Duration.ofSeconds(8);
   private static final Duration MIN_RECONNECT_DELAY = Duration.ofMillis(100);
   private static final Duration MAX_RECONNECT_DELAY = Duration.ofSeconds(2);
+  private static final long FORBIDDEN_REDIAL_INTERVAL_NANOS = Duration.ofSeconds(5).toNanos();
   private static final long MIN_DIAL_INTERVAL_NANOS = Duration.ofMillis(200).toNanos();
   private static final long OVERLOAD_RETRY_INTERVAL_NANOS = Duration.ofMillis(50).toNanos();
   private static final long MAX_OVERLOAD_DELAY_NANOS = Duration.ofSeconds(1).toNanos();
@@ -85,6 +86,10 @@ final class ServerConnection implements ConnectionListener {
   private long messageCount;
   private long overloadRetryNanos;
   private boolean bypassed;
+
+  /** A connection keeps the permissions of its handshake, so only a new one can have more. */
+  private boolean forbidden;
+
   private boolean pingInFlight;
   private int unresponsiveTicks;
   private int pingUnresponsiveTicks;
@@ -178,6 +183,7 @@ final class ServerConnection implements ConnectionListener {
   void connect() {
     reconnectBackoff.cancel();
     dialNanos = scheduler.getNanoTime();
+    forbidden = false;
     unresponsiveTicks = 0;
     pingUnresponsiveTicks = 0;
     stallDetector.restartTimeout();
@@ -251,6 +257,12 @@ final class ServerConnection implements ConnectionListener {
     if (connection == null) {
       return;
     }
+    if (forbidden
+        && attempts.isEmpty()
+        && scheduler.getNanoTime() - dialNanos >= FORBIDDEN_REDIAL_INTERVAL_NANOS) {
+      disconnect("has refused a permission, and is dialed again with the current certificate");
+      return;
+    }
     unresponsiveTicks++;
     if (established && !pingInFlight) {
       reconnectBackoff.reset();
@@ -312,6 +324,8 @@ final class ServerConnection implements ConnectionListener {
       // The view must have the catalog before the caller acts on the response.
       receivePush(envelope.body());
     }
+    forbidden |=
+        envelope.body() instanceof Failure failure && failure.code() == ErrorCode.FORBIDDEN;
     Consumer<Message> attempt = attempts.remove(envelope.requestId());
     if (attempt != null) {
       attempt.accept(envelope.body());
