@@ -133,7 +133,10 @@ final class TlsHandlers {
               @Override
               protected SslHandler newSslHandler(
                   ChannelHandlerContext context, SslContext sslContext) {
-                return sslContext.newHandler(context.alloc(), HANDSHAKE_POOL);
+                // Only HTTP allows anonymous callers, and only it answers after a half-close.
+                return certificateRequired
+                    ? sslContext.newHandler(context.alloc(), HANDSHAKE_POOL)
+                    : new PausableSslHandler(context, sslContext, HANDSHAKE_POOL);
               }
             });
   }

@@ -4,6 +4,7 @@ import io.batondb.protocol.BatonException;
 import io.batondb.protocol.Diagnostics;
 import io.batondb.transport.BufferBudget;
 import io.batondb.transport.LimitedReadAllocator;
+import io.batondb.transport.PausableSslHandler;
 import io.batondb.transport.security.RefusalLog;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -148,8 +149,25 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
   private void updateAutoRead() {
     // After the end of the stream, Netty's epoll transport fails a read by closing the socket.
-    if (!decoder.hasInputEnded()) {
-      channel.config().setAutoRead(isInputAccepted() || !decoder.hasUndecodedInput());
+    PausableSslHandler tls = findTlsHandler();
+    if (!decoder.hasInputEnded() && (tls == null || !tls.hasInputEnded())) {
+      boolean hasUndecodedInput =
+          decoder.hasUndecodedInput() || (tls != null && tls.hasUndecodedInput());
+      channel.config().setAutoRead(isInputAccepted() || !hasUndecodedInput);
+    }
+  }
+
+  private @Nullable PausableSslHandler findTlsHandler() {
+    return channel.pipeline().get(PausableSslHandler.class);
+  }
+
+  /** Ends the current request's input. Later input waits until its response is written. */
+  private void pauseInput(State next) {
+    buffer = null;
+    state = next;
+    PausableSslHandler tls = findTlsHandler();
+    if (tls != null) {
+      tls.setPaused(true);
     }
   }
 
@@ -205,8 +223,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   }
 
   private void executeRequest(Request request) {
-    buffer = null;
-    state = State.EXECUTING;
+    pauseInput(State.EXECUTING);
     services
         .handler()
         .apply(request)
@@ -231,8 +248,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
   }
 
   private void writeResponse(Response response) {
-    buffer = null;
-    state = State.WRITING;
+    pauseInput(State.WRITING);
     reservation.setBytes(response.countRetainedBytes());
     channel.write(encodeHead(response));
     writeParts(omitBody ? Collections.emptyIterator() : response.parts().iterator());
@@ -284,7 +300,19 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     }
     if (channel.isOpen()) {
       decoder.resumeDecoding(channel.pipeline().context(decoder));
+      resumeTls();
       limitInput();
+    }
+  }
+
+  private void resumeTls() {
+    PausableSslHandler tls = findTlsHandler();
+    if (tls != null) {
+      tls.setPaused(!isInputAccepted());
+      // The decoder's remaining requests come first, and its caller continues with the next record.
+      if (!decoder.isDecoding()) {
+        tls.resumeDecoding(channel.pipeline().context(tls));
+      }
     }
   }
 

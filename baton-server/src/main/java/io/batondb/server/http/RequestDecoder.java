@@ -75,6 +75,10 @@ final class RequestDecoder extends HttpRequestDecoder {
         + (long) fields.count * FIELD_OVERHEAD_BYTES;
   }
 
+  boolean isDecoding() {
+    return decoding;
+  }
+
   boolean hasUndecodedInput() {
     return actualReadableBytes() > 0;
   }

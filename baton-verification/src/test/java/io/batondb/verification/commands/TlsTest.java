@@ -93,6 +93,29 @@ final class TlsTest {
         member.clientAddress(), member.electionAddress(), deployment.findQuorumAddress());
   }
 
+  /** In TLS 1.3, {@code shutdownOutput} sends a {@code close_notify} for one direction. */
+  @Test
+  void halfClosedHttpConnectionGetsItsResponses() throws Exception {
+    TlsProbe probe = TlsProbe.create(deployment.issueCertificate("half", "--grant local:write"));
+    for (int requestCount : List.of(1, 3, 40)) {
+      try (SSLSocket socket = probe.connect(server.httpAddress())) {
+        for (int index = 0; index < requestCount; index++) {
+          socket
+              .getOutputStream()
+              .write(
+                  TlsProbe.formatHttp("POST /v1/tables/items/rows", "{\"id\":\"half\"}")
+                      .replace("Connection: close\r\n", "")
+                      .getBytes(StandardCharsets.UTF_8));
+        }
+        socket.shutdownOutput();
+        assertThat(
+                new String(socket.getInputStream().readAllBytes(), StandardCharsets.UTF_8)
+                    .split("HTTP/1.1 200"))
+            .hasSize(requestCount + 1);
+      }
+    }
+  }
+
   @Test
   void everyPortRefusesForeignAndExpiredCertificates(@TempDir Path foreignAuthority)
       throws Exception {
