@@ -143,6 +143,7 @@ final class MetricsTest {
   @Test
   void offlineClusterIsNoSilentStandby() throws Exception {
     deployment.commands.expectSuccess("offline west");
+    deployment.commands.expectSuccess("local link east west --cut");
     try {
       TlsDeployment.waitUntil(
           "no partition has a lag",
@@ -151,6 +152,14 @@ final class MetricsTest {
                   .noneMatch(series -> series.startsWith("baton_partition_lag_seconds")));
       assertThat(scrapeClusters("east")).containsEntry("baton_unknown_lag_partitions", 0.0);
     } finally {
+      deployment.commands.expectSuccess("local link east west --heal");
+      TlsDeployment.waitUntil(
+          "the stream flows",
+          () ->
+              scrapeClusters("east").keySet().stream()
+                      .filter(series -> series.startsWith("baton_partition_lag_seconds"))
+                      .count()
+                  == 2);
       deployment.commands.expectSuccess("rejoin west");
       deployment.commands.waitUntilHealthy();
     }

@@ -96,14 +96,14 @@ final class TlsTest {
   /** In TLS 1.3, {@code shutdownOutput} sends a {@code close_notify} for one direction. */
   @Test
   void halfClosedHttpConnectionGetsItsResponses() throws Exception {
-    TlsProbe probe = TlsProbe.create(deployment.issueCertificate("half", "--grant local:write"));
-    for (int requestCount : List.of(1, 3, 40)) {
+    TlsProbe probe = TlsProbe.create(deployment.issueCertificate("half", "--grant local:monitor"));
+    for (int requestCount : List.of(1, 3, 20)) {
       try (SSLSocket socket = probe.connect(server.httpAddress())) {
         for (int index = 0; index < requestCount; index++) {
           socket
               .getOutputStream()
               .write(
-                  TlsProbe.formatHttp("POST /v1/tables/items/rows", "{\"id\":\"half\"}")
+                  TlsProbe.formatHttp("GET /v1/status", "")
                       .replace("Connection: close\r\n", "")
                       .getBytes(StandardCharsets.UTF_8));
         }

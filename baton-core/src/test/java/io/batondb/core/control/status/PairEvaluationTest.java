@@ -200,13 +200,9 @@ final class PairEvaluationTest {
   void serversThatNobodyHearsCostTheQuorum() {
     unresponsiveIds.addAll(List.of(2, 3));
     followerIds.add(1);
-    assertThat(assertVerdicts(BLOCKED, BLOCKED, READY).problems())
-        .extracting(Problem::kind)
-        .containsExactly(Problem.Kind.NO_QUORUM);
-    assertThat(evaluateStatus(_ -> true).problems())
-        .allSatisfy(problem ->
-            assertThat(problem.message())
-                .endsWith("'baton recover --cluster " + problem.cluster() + "'"));
+    List<Problem> problems = assertVerdicts(BLOCKED, BLOCKED, READY).problems();
+    assertThat(problems).extracting(Problem::kind).containsExactly(Problem.Kind.NO_QUORUM);
+    assertThat(problems.getFirst().message()).endsWith("'baton recover --cluster east'");
   }
 
   @Test
