@@ -26,8 +26,12 @@ import org.jspecify.annotations.Nullable;
  * any but leader         -> candidate      TimeoutNow, or its nominee has a shorter log
  * follower               -> candidate      a quorum of nominations
  * candidate              -> leader         a quorum of durable votes
+ * pre-candidate          -> leader         a quorum of votes for its election that has timed out
  * leader                 -> idle           no recent quorum, or its removal is committed
  * </pre>
+ *
+ * <p>An election takes the candidate's sync and then a voter's, which may exceed any timeout. So a
+ * node that stores a vote neither times out nor grants a pre-vote, and late votes count.
  */
 final class RoleMachine {
   private final RaftContext context;
@@ -37,6 +41,10 @@ final class RoleMachine {
   private final ElectionTimer timer;
   private @Nullable Follower follower;
   private @Nullable Election election;
+
+  /** A pre-candidate's election of the current term. It sends no requests, but accepts votes. */
+  private @Nullable Election expiredElection;
+
   private @Nullable Leader leader;
   private @Nullable Uncertainty uncertainty;
   private boolean candidacy = true;
@@ -146,12 +154,24 @@ final class RoleMachine {
       if (timeoutsEnabled && !leader.hasRecentQuorum()) {
         becomeIdle();
       }
+    } else if (isStoringVote()) {
+      timer.restart();
     } else if (timeoutsEnabled && timer.isExpired()) {
+      Election expired = isCandidate() ? election : expiredElection;
       becomeIdle();
       startElection(VoteKind.PRE_VOTE);
+      expiredElection = election == null ? null : expired;
     } else if (election != null) {
       election.tick();
     }
+  }
+
+  private boolean isCandidate() {
+    return election != null && !election.isPreVote();
+  }
+
+  private boolean isStoringVote() {
+    return follower == null && (voteResponseDue || isCandidate()) && !log.isStateDurable();
   }
 
   void receive(long fromMemberId, RaftMessage message) {
@@ -187,7 +207,7 @@ final class RoleMachine {
           handlePreVoteRequest(fromMemberId, request);
       case VoteRequest request -> handleVoteRequest(fromMemberId, request);
       case VoteResponse response when election != null ->
-          election.handleResponse(fromMemberId, response);
+          handleVoteResponse(election, fromMemberId, response);
       case VoteResponse response
           when response.preVote() && response.granted() && response.term() == state.getTerm() + 1 ->
           handleNomination(fromMemberId);
@@ -213,6 +233,18 @@ final class RoleMachine {
           TimeoutNow _,
           LogReport _,
           LogMissing _ -> {}
+    }
+  }
+
+  private void handleVoteResponse(Election current, long voterId, VoteResponse response) {
+    current.handleResponse(voterId, response);
+    if (expiredElection != null) {
+      expiredElection.handleResponse(voterId, response);
+      if (expiredElection.isWon()) {
+        election = expiredElection;
+        expiredElection = null;
+        timer.restart();
+      }
     }
   }
 
@@ -281,7 +313,10 @@ final class RoleMachine {
 
   private void handlePreVoteRequest(long candidateId, VoteRequest request) {
     boolean granted =
-        request.term() > state.getTerm() && !hasLiveLeader() && isUpToDate(request.lastPoint());
+        request.term() > state.getTerm()
+            && !hasLiveLeader()
+            && !isStoringVote()
+            && isUpToDate(request.lastPoint());
     context.sendMessage(
         candidateId, new VoteResponse(granted ? request.term() : state.getTerm(), true, granted));
     // Two pre-candidates that grant each other would split the vote. Withdrawing only once per
@@ -331,6 +366,7 @@ final class RoleMachine {
     }
     follower = null;
     election = null;
+    expiredElection = null;
     voteResponseDue = false;
     withdrewInTerm = false;
     state.setVote(term, 0);
@@ -341,6 +377,7 @@ final class RoleMachine {
     announcedCompactableIndex = getCompactableIndex();
     follower = null;
     election = null;
+    expiredElection = null;
     leader = null;
     reads.failAllReads();
     timer.restartWithNewTimeout();

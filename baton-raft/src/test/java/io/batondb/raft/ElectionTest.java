@@ -14,6 +14,8 @@ import io.batondb.raft.RaftMessage.VoteResponse;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 final class ElectionTest {
   private static final LogPoint FIRST_POINT = new LogPoint(1, 1);
@@ -118,6 +120,66 @@ final class ElectionTest {
       group.runFor(100);
       assertThat(group.getLeaders()).as("leaders with seed=%d", seed).hasSize(1);
     }
+  }
+
+  /**
+   * The members up to {@code slowCount} have slow disks, and those above {@code liveCount} crash.
+   */
+  @ParameterizedTest(name = "voterCount={0}, liveCount={1}, slowCount={2}")
+  @CsvSource({"1,1,1", "3,2,1", "3,2,2", "3,3,2", "3,3,3", "5,3,1", "5,3,3", "5,4,2", "5,5,5"})
+  void electionEndsAlthoughItsSyncsExceedTheTimeout(int voterCount, int liveCount, int slowCount) {
+    for (int syncMillis : List.of(600, voterCount < 5 ? 5000 : 1000)) {
+      for (int seed = 0; seed < 20; seed++) {
+        var group = new SimulatedGroup(seed, voterCount);
+        group.runFor(3000);
+        SimulatedMember oldLeader = group.getLeaders().getFirst();
+        long oldCommitIndex = oldLeader.getRaft().getCommitIndex();
+        oldLeader.crash();
+        oldLeader.recover();
+        group.members.subList(liveCount, voterCount).forEach(SimulatedMember::crash);
+        group.members.subList(0, slowCount).forEach(member -> member.extraDiskMillis = syncMillis);
+
+        group.runUntil(
+            "a commit with syncMillis=%d and seed=%d".formatted(syncMillis, seed),
+            30L * syncMillis,
+            () ->
+                group.getLeaders().stream()
+                    .anyMatch(leader -> leader.getRaft().getCommitIndex() > oldCommitIndex));
+      }
+    }
+  }
+
+  @Test
+  void voteThatArrivesAfterTheTimeoutElectsTheCandidate() {
+    var node = createFollower(1);
+    node.receive(2, new TimeoutNow(1));
+    node.syncDisk();
+    node.runTicks(20);
+    node.takeMessages();
+    node.runTicks(100);
+    // A repeated vote request would keep the voters from starting their own election.
+    assertThat(node.takeMessagesTo(3))
+        .containsOnly(new VoteRequest(3, VoteKind.PRE_VOTE, FIRST_POINT));
+
+    node.receive(3, new VoteResponse(2, false, true));
+
+    assertThat(node.raft.isLeader()).isTrue();
+    assertThat(node.raft.getTerm()).isEqualTo(2);
+  }
+
+  @Test
+  void lateVoteDoesNotCountInALaterTerm() {
+    var node = createFollower(1);
+    node.receive(2, new TimeoutNow(1));
+    node.syncDisk();
+    node.runTicks(20);
+    node.receive(2, new VoteResponse(3, true, false));
+    node.syncDisk();
+    node.runTicks(20);
+
+    node.receive(3, new VoteResponse(2, false, true));
+
+    assertThat(node.raft.isLeader()).isFalse();
   }
 
   @Test

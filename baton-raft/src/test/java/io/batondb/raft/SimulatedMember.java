@@ -16,6 +16,10 @@ final class SimulatedMember implements RaftHost {
 
   final long id;
   final MemoryLogStore store = new MemoryLogStore();
+
+  /** Added to the duration of each disk operation. */
+  int extraDiskMillis;
+
   private final SimulatedGroup group;
   private final Membership initial;
 
@@ -90,7 +94,7 @@ final class SimulatedMember implements RaftHost {
       diskScheduled = true;
       int writeCount = store.getPendingWriteCount();
       schedule(
-          group.random.nextInt(group.conditions.maxDiskMillis() + 1),
+          extraDiskMillis + group.random.nextInt(group.conditions.maxDiskMillis() + 1),
           () -> {
             diskScheduled = false;
             store.completeWrites(writeCount);
