@@ -45,7 +45,7 @@ public final class RoleStoreMember implements AutoCloseable {
   private static final int LOG_PREALLOCATION_BYTES = 4 << 20;
 
   private static final Duration FIRST_ELECTION_DELAY = Duration.ofMillis(500);
-  private static final Duration DISK_TIMEOUT = Duration.ofSeconds(20);
+  static final Duration DISK_TIMEOUT = Duration.ofSeconds(20);
   private static final Duration STOP_TIMEOUT = Duration.ofSeconds(10);
 
   /** ZooKeeper reads these settings only from system properties. */

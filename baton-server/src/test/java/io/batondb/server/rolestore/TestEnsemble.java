@@ -1,12 +1,13 @@
 package io.batondb.server.rolestore;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.batondb.server.Conditions;
 import io.batondb.server.TestAddresses;
 import io.batondb.server.config.RoleStoreAccess;
 import io.batondb.server.config.RoleStoreConfig;
 import io.batondb.server.rolestore.MemberFailureGuard.DiskInterceptor;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -15,6 +16,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -28,12 +30,11 @@ public final class TestEnsemble implements AutoCloseable {
       CompletableFuture<Boolean> stopRequest,
       CompletableFuture<Void> stop) {}
 
-  private static final Duration DISK_TIMEOUT = Duration.ofMinutes(2);
-
   private final Map<Integer, RoleStoreConfig> configs = new TreeMap<>();
   private final Map<Integer, Run> running = new HashMap<>();
   private final Map<Integer, DiskInterceptor> interceptors = new ConcurrentHashMap<>();
   private final List<Link> links = new ArrayList<>();
+  private final List<RuntimeException> unexpectedFailures = new CopyOnWriteArrayList<>();
 
   public TestEnsemble(Path directory, int memberCount) {
     List<RoleStoreConfig.Member> members =
@@ -80,14 +81,22 @@ public final class TestEnsemble implements AutoCloseable {
         Arrays.stream(ids).mapToObj(this::getClientAddress).toList(), List.of(), "/baton/test");
   }
 
-  /** A member that fails is closed in the background, instead of halting this process. */
+  /**
+   * A member that fails is closed in the background, instead of halting this process. Unless its
+   * disk was intercepted, {@link #close} then fails.
+   */
   void startMember(int id) {
     var stopRequest = new CompletableFuture<Boolean>();
     var guard =
         new MemberFailureGuard(
-            DISK_TIMEOUT,
+            RoleStoreMember.DISK_TIMEOUT,
             operation -> interceptors.getOrDefault(id, _ -> {}).interceptOperation(operation),
-            _ -> stopRequest.complete(true));
+            failure -> {
+              if (!interceptors.containsKey(id)) {
+                unexpectedFailures.add(failure);
+              }
+              stopRequest.complete(true);
+            });
     var member = RoleStoreMember.start(getConfig(id), false, guard);
     running.put(
         id,
@@ -163,5 +172,6 @@ public final class TestEnsemble implements AutoCloseable {
   public void close() {
     List.copyOf(running.keySet()).forEach(this::stopMember);
     links.forEach(link -> link.proxy().close());
+    assertThat(unexpectedFailures).as("failures of members without a disk fault").isEmpty();
   }
 }

@@ -31,6 +31,7 @@ class DamageProcessTest extends ProcessTestBase {
     lag.fillLog(Site.EAST, 1);
     flipRowBitsOnTwoServersAndVerify();
     loseTheRowsOfTheOnlyServerThatHasTheLog();
+    loseRowsInACrashWhileAnotherServerIsDown();
     finishAndAudit();
   }
 
@@ -144,5 +145,20 @@ class DamageProcessTest extends ProcessTestBase {
     assertThat(readLog("east-2")).contains("moving the data");
     faults.start("east-1");
     deployment.waitUntilHealthy();
+  }
+
+  /** After its crash, east-2 cannot know that its log is complete until east-1 has returned. */
+  private void loseRowsInACrashWhileAnotherServerIsDown() throws Exception {
+    faults.kill("east-3");
+    writeToEveryPartition();
+    faults.kill("east-1", "east-2");
+    new Disk(deployment, "east-2").corrupt("rows");
+
+    faults.start("east-2", "east-3");
+
+    waitUntilAwaited("east-1");
+    requireNoAnswers(1, "east-2", "east-3");
+    faults.start("east-1");
+    assertThat(deployment.waitUntilHealthy().epoch()).isEqualTo(1);
   }
 }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.batondb.cli.local.Site;
 import io.batondb.protocol.ErrorCode;
+import io.batondb.protocol.cluster.Problem;
 import io.batondb.protocol.message.Failure;
 import io.batondb.verification.process.workload.RecordingClient;
 import io.batondb.verification.process.workload.ServerProbe;
@@ -47,6 +48,14 @@ class DiskProcessTest extends ProcessTestBase {
         case CORRUPT_LOG -> disk.corrupt("log");
       }
       faults.start("east-2", "east-3");
+      // The wait after a crash would refuse the requests below for a trusted disk too.
+      deployment.waitForStatus(
+          "east-2 distrusted its disk with damage=" + damage,
+          status ->
+              status.problems().stream()
+                  .anyMatch(problem ->
+                      problem.kind() == Problem.Kind.UNTRUSTED_DISK
+                          && "east-2".equals(problem.server())));
       // Allows for several elections.
       Thread.sleep(Duration.ofSeconds(4));
       requireNoAnswers(1, "east-2", "east-3");

@@ -85,6 +85,7 @@ final class CatalogScenarioTest {
     simulation.awaitResult(
         probe.startChange(new Destination.Server(servers.getLast().getInfo().id())),
         Scenario.LONG_TIMEOUT);
+    assertThat(probe.hasPausedLink()).isTrue();
     assertThat(probe.getWriteCount()).isPositive();
     cut.cancel();
     simulation.finishAndVerify();

@@ -111,6 +111,28 @@ class DamageScenarioTest {
   }
 
   @SeededTest
+  void serverThatLosesItsRowsInACrashWaitsForTheServerThatIsDownAndLosesNothing(long seed) {
+    Simulation simulation = createSimulation(seed);
+    Scenario.startLoad(simulation);
+    simulation.runFor(Duration.ofSeconds(10));
+    List<SimulatedServer> servers = simulation.getPair().getServers(EAST);
+    var members = getMembers(servers.get(1));
+
+    servers.get(2).kill();
+    servers.get(1).kill();
+    servers.get(1).getDisk().getImage().removeRows();
+    servers.get(1).start();
+    Scenario.requireWaitForServer(simulation, servers.get(2));
+    servers.get(2).start();
+    Scenario.writeToEveryPartition(simulation);
+    waitUntilRepaired(simulation);
+
+    simulation.finishAndVerify();
+    assertThat(simulation.getPair().getLossReports()).isEmpty();
+    assertThat(getMembers(servers.get(1))).isEqualTo(members);
+  }
+
+  @SeededTest
   void standbyWithoutAnIntactReplicaBlocksOnlyASwitchover(long seed) {
     Simulation simulation = createDamagedStandby(seed);
 

@@ -135,6 +135,10 @@ public final class Deployment {
     sideWorkloads.add(workload);
   }
 
+  public <T extends SideWorkload> List<T> listSideWorkloads(Class<T> type) {
+    return sideWorkloads.stream().filter(type::isInstance).map(type::cast).toList();
+  }
+
   /** Returns the side workloads that have been added since the last call. */
   public List<SideWorkload> removeSideWorkloads() {
     List<SideWorkload> removed = List.copyOf(sideWorkloads);

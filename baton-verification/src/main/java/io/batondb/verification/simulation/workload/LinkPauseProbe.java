@@ -9,8 +9,11 @@ import io.batondb.verification.simulation.cluster.SideWorkload;
 import io.batondb.verification.simulation.cluster.SimulatedPair;
 import io.batondb.verification.simulation.workload.SideTableClient.Mutation;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.ToIntFunction;
 
 /**
  * Pauses the deployment's inbound link, and from the moment that returns writes to a table that
@@ -26,6 +29,9 @@ public final class LinkPauseProbe implements SideWorkload {
   private CompletableFuture<?> lastStep = CompletableFuture.completedFuture(true);
   private boolean stopped;
   private int writeCount;
+  private final List<LinkPauseProbe> otherProbes;
+  private int startedResumeCount;
+  private int completedResumeCount;
 
   /** The version of the links with which the pause has returned, or 0. */
   private long pausedVersion;
@@ -46,6 +52,8 @@ public final class LinkPauseProbe implements SideWorkload {
                     .formatted(server, row));
           }
         });
+    otherProbes = new ArrayList<>(deployment.listSideWorkloads(LinkPauseProbe.class));
+    otherProbes.forEach(other -> other.otherProbes.add(this));
     deployment.addSideWorkload(this);
   }
 
@@ -62,18 +70,37 @@ public final class LinkPauseProbe implements SideWorkload {
   public CompletableFuture<?> startChange(Destination destination) {
     lastStep =
         lastStep
-            .thenCompose(_ -> updateLink(destination, true))
-            .thenCompose(links -> {
-              // The response to a retry has the current links, which another probe may have
-              // resumed.
-              pausedVersion =
-                  Objects.requireNonNull(links.findLink(Deployment.LINK)).paused()
-                      ? links.version()
-                      : 0;
-              return writeRows();
-            })
-            .thenCompose(_ -> updateLink(Destination.ANY_SERVER, false));
+            .thenCompose(_ -> pauseLink(destination))
+            .thenCompose(_ -> writeRows())
+            .thenCompose(_ -> resumeLink());
     return lastStep;
+  }
+
+  /** The response to a retry has the current links, which another probe may have resumed. */
+  private CompletableFuture<?> pauseLink(Destination destination) {
+    int earlierResumeCount = sumOtherProbes(other -> other.completedResumeCount);
+    return updateLink(destination, true)
+        .thenAccept(links -> {
+          if (Objects.requireNonNull(links.findLink(Deployment.LINK)).paused()) {
+            pausedVersion = links.version();
+          } else if (sumOtherProbes(other -> other.startedResumeCount) == earlierResumeCount) {
+            sourceClient.reportViolation("a pause has returned the running links=" + links);
+          }
+        });
+  }
+
+  private CompletableFuture<?> resumeLink() {
+    startedResumeCount++;
+    return updateLink(Destination.ANY_SERVER, false).thenRun(() -> completedResumeCount++);
+  }
+
+  private int sumOtherProbes(ToIntFunction<LinkPauseProbe> getCount) {
+    return otherProbes.stream().mapToInt(getCount).sum();
+  }
+
+  /** Returns whether the pause has returned a paused link, so that later rows are checked. */
+  public boolean hasPausedLink() {
+    return pausedVersion > 0;
   }
 
   /** Returns how many rows the source has acknowledged. */
