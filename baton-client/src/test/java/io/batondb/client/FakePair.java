@@ -162,7 +162,8 @@ final class FakePair implements Transport {
             List.of(epoch),
             List.of(),
             0,
-            0);
+            0,
+            false);
     servers.subList(3, 6).forEach(server -> server.learnRoles(roles));
   }
 

@@ -115,7 +115,8 @@ final class StatusRenderingTest {
             List.of(),
             List.of(new RoleRecord.Grantors("east", List.of(1, 2, 3))),
             0,
-            0);
+            0,
+            false);
     var inventory =
         new ServerInventory(
             new PairView(roles, topology, new Catalog("id", 1, 1, List.of())),

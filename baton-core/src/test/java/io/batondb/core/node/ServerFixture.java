@@ -185,6 +185,7 @@ public final class ServerFixture {
         List.of(),
         roles.grantors(),
         0,
-        0);
+        0,
+        false);
   }
 }

@@ -25,6 +25,8 @@ import org.jspecify.annotations.Nullable;
  * @param recoveryVersion the version of the operator's recoveries that a server must have before it
  *     takes this record
  * @param retiredLossEpoch the epoch of the latest report that has been deleted, or 0
+ * @param rejoinCompleting whether a rejoin is in its last step, in which the Active's leases need
+ *     the target's grantors again
  */
 public record RoleRecord(
     String pairId,
@@ -38,7 +40,8 @@ public record RoleRecord(
     List<Long> lossEpochs,
     List<Grantors> grantors,
     long recoveryVersion,
-    long retiredLossEpoch)
+    long retiredLossEpoch,
+    boolean rejoinCompleting)
     implements PairDocument {
   public RoleRecord {
     roles = Unmodifiable.copyMap(roles);
@@ -66,7 +69,8 @@ public record RoleRecord(
         List.of(),
         List.of(),
         0,
-        0);
+        0,
+        false);
   }
 
   /**
@@ -168,23 +172,30 @@ public record RoleRecord(
 
   /** Returns the next version, with other grantors. */
   public RoleRecord withGrantors(List<Grantors> next) {
-    return copyWith(version + 1, List.copyOf(next), recoveryVersion, retiredLossEpoch);
+    return copyWith(
+        version + 1, List.copyOf(next), recoveryVersion, retiredLossEpoch, rejoinCompleting);
   }
 
   /** Returns the next version, in which the oldest loss report is retired. */
   public RoleRecord withoutOldestLoss() {
-    return copyWith(version + 1, grantors, recoveryVersion, lossEpochs.get(0));
+    return copyWith(version + 1, grantors, recoveryVersion, lossEpochs.get(0), rejoinCompleting);
+  }
+
+  /** Returns the next version, which begins or undoes the last step of a rejoin. */
+  public RoleRecord withRejoinCompleting(boolean next) {
+    return copyWith(version + 1, grantors, recoveryVersion, retiredLossEpoch, next);
   }
 
   public RoleRecord withVersions(long nextVersion, long nextRecoveryVersion) {
-    return copyWith(nextVersion, grantors, nextRecoveryVersion, retiredLossEpoch);
+    return copyWith(nextVersion, grantors, nextRecoveryVersion, retiredLossEpoch, rejoinCompleting);
   }
 
   private RoleRecord copyWith(
       long nextVersion,
       List<Grantors> nextGrantors,
       long nextRecoveryVersion,
-      long nextRetiredEpoch) {
+      long nextRetiredEpoch,
+      boolean nextRejoinCompleting) {
     return new RoleRecord(
         pairId,
         pairName,
@@ -197,6 +208,7 @@ public record RoleRecord(
         lossEpochs.stream().filter(lossEpoch -> lossEpoch > nextRetiredEpoch).toList(),
         nextGrantors,
         nextRecoveryVersion,
-        nextRetiredEpoch);
+        nextRetiredEpoch,
+        nextRejoinCompleting);
   }
 }

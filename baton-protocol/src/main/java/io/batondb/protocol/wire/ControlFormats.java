@@ -90,6 +90,7 @@ final class ControlFormats {
           writeList(grantors.serverIds(), out, (id, ids) -> ids.writeInt(id));
         });
     buffer.writeLong(record.recoveryVersion()).writeLong(record.retiredLossEpoch());
+    buffer.writeBoolean(record.rejoinCompleting());
   }
 
   static RoleRecord readRoleRecord(ByteBuf buffer) {
@@ -115,7 +116,8 @@ final class ControlFormats {
         readList(
             buffer, in -> new RoleRecord.Grantors(readString(in), readList(in, ByteBuf::readInt))),
         buffer.readLong(),
-        buffer.readLong());
+        buffer.readLong(),
+        buffer.readBoolean());
   }
 
   private static void writeTransition(Transition transition, ByteBuf buffer) {

@@ -182,7 +182,8 @@ final class ScriptedPair {
             List.of(),
             List.of(),
             0,
-            0);
+            0,
+            false);
     pushRoles();
   }
 

@@ -114,7 +114,8 @@ class LossRetirementScenarioTest {
             Stream.concat(roles.lossEpochs().stream(), Stream.of(epoch)).toList(),
             roles.grantors(),
             roles.recoveryVersion(),
-            roles.retiredLossEpoch());
+            roles.retiredLossEpoch(),
+            false);
     List<LossReport.Range> ranges =
         IntStream.range(0, pair.getPartitionCount())
             .mapToObj(LossReport.Range::forUnaffected)

@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The role record needs the other cluster's grantors, which a failover to it reaches. The
  * definitions need those of both clusters, so that either cluster can change them alone.
+ * grantor_model.py checks the rules for an Offline cluster.
  */
 public final class Lease {
 
@@ -47,11 +48,9 @@ public final class Lease {
   private final RoleStoreAudit storeAudit;
   private long rolesProvenNanos = -LeaseGrant.DURATION_NANOS;
   private long definitionsProvenNanos = -LeaseGrant.DURATION_NANOS;
-  private GrantorSet grantorSet = new GrantorSet(List.of(), null);
-
-  /** The version of the role record in which this server first saw {@link #grantorSet}. */
-  private long grantorSetRoleVersion;
-
+  private final DefinitionSource allClusters = new DefinitionSource();
+  private final DefinitionSource ownCluster = new DefinitionSource();
+  private long usableRoleVersion;
   private long requestedAtNanos = -LeaseGrant.DURATION_NANOS;
 
   /** A proof that dates from before this time does not count. */
@@ -66,6 +65,12 @@ public final class Lease {
    */
   private record GrantorSet(
       List<RoleRecord.Grantors> lists, @Nullable String offlineTransitionId) {}
+
+  /** A set of grantors, and the version of the role record in which this server first saw it. */
+  private static final class DefinitionSource {
+    @Nullable GrantorSet grantorSet;
+    long firstRoleVersion;
+  }
 
   public Lease(
       String cluster,
@@ -122,23 +127,17 @@ public final class Lease {
     RoleRecord roles = metadata.getRoles();
     String otherCluster = roles.getPeer(cluster);
     // No failover can start while the other cluster is Offline, and a rejoin ends only once these
-    // grantors know of it.
+    // grantors know of its last step.
     boolean alone =
         otherCluster == null
             || (roles.getRole(cluster) == Role.ACTIVE
                 && roles.getRole(otherCluster) == Role.OFFLINE
-                && !roles.hasTransition(Transition.Kind.REJOIN));
+                && !roles.rejoinCompleting());
     String grantorCluster = alone ? cluster : Objects.requireNonNull(otherCluster);
     if (!grantors.isRoleRecordDisputed()) {
       rolesProvenNanos = Math.max(rolesProvenNanos, grantors.getGrantNanos(grantorCluster));
     }
-    boolean synced =
-        renewDefinitions(
-            new GrantorSet(
-                List.of(
-                    roles.getGrantors(cluster).getLast(),
-                    roles.getGrantors(grantorCluster).getLast()),
-                alone ? roles.lastTransitionId() : null));
+    boolean synced = renewDefinitions(roles, alone);
     long nowNanos = updateGrant();
     long startNanos = getStartNanos();
     if ((!synced || startNanos < resumedAtNanos || nowNanos - startNanos >= STORE_RENEWAL_AGE_NANOS)
@@ -152,16 +151,47 @@ public final class Lease {
     }
   }
 
+  /** Returns the latest version of the role record all of whose grantors count for this server. */
+  public long getUsableRoleVersion() {
+    return usableRoleVersion;
+  }
+
+  /**
+   * The grantors of both clusters count under any roles, so they bridge the time until this
+   * cluster's own count. Returns whether all count.
+   */
+  private boolean renewDefinitions(RoleRecord roles, boolean alone) {
+    List<RoleRecord.Grantors> lists =
+        roles.roles().keySet().stream().map(name -> roles.getGrantors(name).getLast()).toList();
+    boolean synced = renewFromSource(allClusters, new GrantorSet(lists, null));
+    if (alone) {
+      String transitionId =
+          roles.hasTransition(Transition.Kind.REJOIN)
+              ? roles.lastTransitionId()
+              : roles.getLatestTransitionId();
+      synced &=
+          renewFromSource(
+              ownCluster,
+              new GrantorSet(List.of(roles.getGrantors(cluster).getLast()), transitionId));
+    } else {
+      ownCluster.grantorSet = null;
+    }
+    if (synced) {
+      usableRoleVersion = roles.version();
+    }
+    return synced;
+  }
+
   /**
    * New grantors may lack a change that only their predecessors have confirmed. They count once
    * this server has every change that preceded them. Returns whether it has.
    */
-  private boolean renewDefinitions(GrantorSet current) {
-    if (!current.equals(grantorSet)) {
-      grantorSet = current;
-      grantorSetRoleVersion = metadata.getRoles().version();
+  private boolean renewFromSource(DefinitionSource source, GrantorSet current) {
+    if (!current.equals(source.grantorSet)) {
+      source.grantorSet = current;
+      source.firstRoleVersion = metadata.getRoles().version();
     }
-    if (definitions.getSyncedRoleVersion() < grantorSetRoleVersion) {
+    if (definitions.getSyncedRoleVersion() < source.firstRoleVersion) {
       return false;
     }
     definitionsProvenNanos =

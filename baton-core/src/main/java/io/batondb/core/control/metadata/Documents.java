@@ -73,7 +73,8 @@ public final class Documents {
                     .map(name -> new RoleRecord.Grantors(name, topology.getReplicas(name, 0)))
                     .toList(),
                 0,
-                0)),
+                0,
+                false)),
         put(TOPOLOGY, 0, topology),
         put(CATALOG, 0, new Catalog(pairId, 1, 1, List.of())),
         put(LINKS, 0, new InboundLinks(pairId, 1, List.of(), List.of())),

@@ -182,8 +182,16 @@ public final class Controller {
               hasSeenRoles && context.election().isController());
       case FAILOVER -> new FailoverSteps(context, this);
       case REJOIN -> new RejoinSteps(context, this, transition.target());
-      case OFFLINE -> roles -> complete(roles, RoleTransitions.end(roles), List.of(), List.of());
+      case OFFLINE -> this::completeOffline;
     };
+  }
+
+  /** The Active needs the role store once more before its own grantors can renew its leases. */
+  private void completeOffline(RoleRecord roles) {
+    if (!roles.getOwner().equals(context.getCluster())
+        || context.lease().getUsableRoleVersion() >= roles.version()) {
+      complete(roles, RoleTransitions.end(roles), List.of(), List.of());
+    }
   }
 
   /**

@@ -12,9 +12,13 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A rejoin: wait until every partition of the Offline cluster has rewound and caught up, then make
- * it the Standby.
+ * it the Standby. A {@linkplain RoleRecord#rejoinCompleting last step} between the two ends the
+ * Active's leases from its own grantors, which a failover would not reach.
  */
 final class RejoinSteps implements TransitionSteps {
+  /** Lets another controller, which may still reach the target, complete the rejoin first. */
+  private static final long LAST_STEP_TIMEOUT_MILLIS = 3000;
+
   private final ControlContext context;
   private final Controller controller;
   private final String target;
@@ -28,10 +32,16 @@ final class RejoinSteps implements TransitionSteps {
    */
   private @Nullable List<PairStatus.PartitionStatus> goals;
 
+  /**
+   * When the role record was last seen before the last step, or the target with all its leaders.
+   */
+  private long timeoutStartMillis;
+
   RejoinSteps(ControlContext context, Controller controller, String target) {
     this.context = context;
     this.controller = controller;
     this.target = target;
+    timeoutStartMillis = context.getMonotonicMillis();
   }
 
   @Override
@@ -50,6 +60,11 @@ final class RejoinSteps implements TransitionSteps {
     int partitionCount = context.metadata().getTopology().partitionCount();
     List<PairStatus.PartitionStatus> sources = status.getCluster(context.getCluster()).partitions();
     List<PairStatus.PartitionStatus> targets = status.getCluster(target).partitions();
+    if (!roles.rejoinCompleting() || targets.size() == partitionCount) {
+      timeoutStartMillis = context.getMonotonicMillis();
+    } else if (context.getMonotonicMillis() - timeoutStartMillis >= LAST_STEP_TIMEOUT_MILLIS) {
+      controller.commit(roles.withRejoinCompleting(false), List.of());
+    }
     if (sources.size() < partitionCount
         || targets.size() < partitionCount
         || sources.stream().anyMatch(partition -> partition.suspension() != null)
@@ -69,11 +84,19 @@ final class RejoinSteps implements TransitionSteps {
                 partition.position() >= positions.get(partition.partition()).position())
         && (roles.findAbandonmentReportEpoch() == null || (report != null && report.isFinal()))
         && context.grantors().haveGrantorsConfirmed(context.getCluster(), roles.version())) {
+      takeNextStep(roles, topologyVersion);
+    }
+  }
+
+  private void takeNextStep(RoleRecord roles, long topologyVersion) {
+    if (roles.rejoinCompleting()) {
       controller.complete(
           roles,
           RoleTransitions.rejoin(roles, target),
           List.of(),
           List.of(new RoleStore.Check(Documents.TOPOLOGY, topologyVersion)));
+    } else {
+      controller.commit(roles.withRejoinCompleting(true), List.of());
     }
   }
 }

@@ -23,6 +23,7 @@ final class RoleTransitions {
   private @Nullable Transition transition;
   private @Nullable String lastTransitionId;
   private RoleRecord.@Nullable Abandonment abandonment;
+  private boolean rejoinCompleting;
 
   private RoleTransitions(RoleRecord current) {
     this.current = current;
@@ -32,6 +33,7 @@ final class RoleTransitions {
     transition = current.transition();
     lastTransitionId = current.lastTransitionId();
     abandonment = current.abandonment();
+    rejoinCompleting = current.rejoinCompleting();
   }
 
   /**
@@ -127,6 +129,7 @@ final class RoleTransitions {
     if (transition != null) {
       lastTransitionId = transition.id();
       transition = null;
+      rejoinCompleting = false;
     }
     return this;
   }
@@ -144,6 +147,7 @@ final class RoleTransitions {
         List.copyOf(lossEpochs),
         current.grantors(),
         current.recoveryVersion(),
-        current.retiredLossEpoch());
+        current.retiredLossEpoch(),
+        rejoinCompleting);
   }
 }

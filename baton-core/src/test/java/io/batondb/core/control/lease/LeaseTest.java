@@ -90,6 +90,9 @@ class LeaseTest {
 
     var rejoin = new Transition("id", Transition.Kind.REJOIN, WEST, false, "operator", 0);
     server.metadata.offer(server.createRoles(1, Role.ACTIVE, Role.OFFLINE, rejoin));
+    assertThat(tryRenewalBy(EAST_PEER_IDS)).isTrue();
+
+    server.metadata.offer(server.metadata.getRoles().withRejoinCompleting(true));
     assertThat(tryRenewalBy(EAST_PEER_IDS)).isFalse();
   }
 

@@ -158,7 +158,8 @@ class ControllerTest {
             List.of(),
             current.grantors(),
             current.recoveryVersion(),
-            0));
+            0,
+            false));
     return readRoles();
   }
 

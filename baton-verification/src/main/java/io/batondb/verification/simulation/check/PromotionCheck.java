@@ -109,6 +109,11 @@ public final class PromotionCheck {
    */
   private void checkRejoin(RoleRecord roles) {
     String cluster = Objects.requireNonNull(roles.transition()).target();
+    if (!roles.rejoinCompleting()) {
+      throw new AssertionError(
+          "P7: cluster=%s has rejoined while the Active's own grantors renewed its leases"
+              .formatted(cluster));
+    }
     for (int partition = 0; partition < pair.getPartitionCount(); partition++) {
       if (pair.getLogs().getLastEpoch(pair.getGroup(cluster, partition)) != roles.epoch()) {
         throw new AssertionError(
