@@ -5,6 +5,7 @@ import io.batondb.core.common.Responder;
 import io.batondb.core.control.clock.AgreedClock;
 import io.batondb.core.control.disk.DiskCheck;
 import io.batondb.core.control.disk.DiskRegistration;
+import io.batondb.core.control.disk.StartGuard;
 import io.batondb.core.control.metadata.CachedDocument;
 import io.batondb.core.control.metadata.MetadataCache;
 import io.batondb.core.control.metadata.SavedDocuments;
@@ -61,7 +62,7 @@ public final class Node implements ConnectionListener {
   private final ResponseBudget responseBudget;
   private SavedDocuments savedDocuments = SavedDocuments.NONE;
   private @Nullable RunningNode running;
-  private @Nullable DiskCheck diskCheck;
+  private @Nullable StartGuard startGuard;
   private @Nullable DiskRegistration diskRegistration;
 
   public Node(String serverName, NodeSettings settings, NodeEnvironment environment) {
@@ -113,13 +114,13 @@ public final class Node implements ConnectionListener {
   private void onViewChanged(PairView view) {
     if (running != null) {
       running.onViewChanged(view);
-    } else if (diskCheck == null) {
+    } else if (startGuard == null) {
       ServerInfo self =
           Optional.ofNullable(view.topology().findServer(serverName))
               .orElseThrow(() ->
                   BatonException.invalid(
                       "name=%s is not a server of pair=%s", serverName, view.roles().pairName()));
-      diskCheck =
+      var diskCheck =
           new DiskCheck(
               self,
               environment.toControlEnvironment(),
@@ -127,6 +128,7 @@ public final class Node implements ConnectionListener {
               registration ->
                   savedDocuments.offerTo(
                       metadata, environment.roleStore(), () -> startRunning(self, registration)));
+      startGuard = diskCheck.getGuard();
       diskCheck.start();
     }
   }
@@ -297,8 +299,8 @@ public final class Node implements ConnectionListener {
       if (request instanceof Ping) {
         responder.respond(request);
       } else if (request instanceof PeerMessage.DiskQuery query
-          && diskCheck != null
-          && diskCheck.getGuard().receiveQuery(query)) {
+          && startGuard != null
+          && startGuard.receiveQuery(query)) {
         responder.respond(new PeerMessage.DiskResponse(true, List.of(), List.of()));
       } else if (running == null) {
         responder.fail(
@@ -319,8 +321,8 @@ public final class Node implements ConnectionListener {
 
   private void acceptPeer(Connection connection, PeerMessage.Hello hello) {
     if (running == null) {
-      if (diskCheck != null) {
-        diskCheck.getGuard().recordContact(hello.pairId(), hello.recipient());
+      if (startGuard != null) {
+        startGuard.recordContact(hello.pairId(), hello.recipient());
       }
       connection.close();
     } else if (running.isKnownPeer(hello)) {

@@ -1,6 +1,7 @@
 package io.batondb.core.control.peer;
 
 import io.batondb.core.common.DiskIdentity;
+import io.batondb.core.message.DiskHistory;
 import io.batondb.core.message.DiskObservation;
 import io.batondb.core.message.PeerMessage;
 import io.batondb.protocol.cluster.ServerInfo;
@@ -10,21 +11,24 @@ import java.util.function.Consumer;
 final class Handshake {
   private final String pairId;
   private final Consumer<DiskObservation> onObjection;
-  private DiskIdentity disk;
+  private final int serverId;
+  private final long generation;
+  private DiskHistory history;
 
   Handshake(String pairId, DiskIdentity disk, Consumer<DiskObservation> onObjection) {
     this.pairId = pairId;
-    this.disk = disk;
+    serverId = disk.serverId();
+    generation = disk.generation();
+    history = disk.toHistory();
     this.onObjection = onObjection;
   }
 
   void setDisk(DiskIdentity renewedDisk) {
-    disk = renewedDisk;
+    history = renewedDisk.toHistory();
   }
 
   PeerMessage.Hello createHello(ServerInfo recipient) {
-    return new PeerMessage.Hello(
-        pairId, disk.serverId(), disk.toHistory(), disk.generation(), recipient);
+    return new PeerMessage.Hello(pairId, serverId, history, generation, recipient);
   }
 
   void handleObjection(PeerMessage.DiskObjection objection) {
