@@ -17,4 +17,4 @@ after 10 s.
 space from an operator. Reclaiming ahead of the stream would need a new log record, and would make the replicas differ at a checkpoint. I
 did not try it.
 
-**Tests:** `DiskSpaceScenarioTest#standby*`.
+**Tests:** `DiskSpaceScenarioTest#standby*`. `#standbyWithoutSpaceForTheNextRows*` is expected to fail.

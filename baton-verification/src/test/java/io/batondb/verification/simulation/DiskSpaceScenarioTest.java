@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -175,6 +176,24 @@ final class DiskSpaceScenarioTest extends RetentionFixture {
     putRows(8);
 
     requireFreeSpace(standby, 0, Duration.ofSeconds(5));
+  }
+
+  @Test
+  @ExpectedFailure("the Standby had freed its rows")
+  void standbyWithoutSpaceForTheNextRowsFreesExpiredOnes() {
+    startSimulation(1, 3, createSettings(Duration.ofSeconds(1)));
+    awaitResult(client.createTable(TABLE, SCHEMA.withTtl(TTL)));
+    putRows(40);
+    simulation.runFor(Duration.ofSeconds(2));
+    List<SimulatedServer> standby = simulation.getPair().getServers(WEST);
+    limitFreeSpace(standby, 0);
+    simulation.runFor(Duration.ofSeconds(1));
+
+    putRows(8);
+
+    simulation.runUntil(
+        "the Standby had freed its rows",
+        () -> standby.stream().allMatch(server -> countRows(server) == 0));
   }
 
   @SeededTest
