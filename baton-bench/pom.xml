@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.batondb</groupId>
     <artifactId>baton-parent</artifactId>
-    <version>0.1.0-SNAPSHOT</version>
+    <version>0.2.0-SNAPSHOT</version>
   </parent>
   <artifactId>baton-bench</artifactId>
   <description>The load generator and the demo.</description>

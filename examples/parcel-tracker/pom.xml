@@ -28,7 +28,7 @@
     <dependency>
       <groupId>io.batondb</groupId>
       <artifactId>baton-client</artifactId>
-      <version>0.1.0-SNAPSHOT</version>
+      <version>0.2.0-SNAPSHOT</version>
     </dependency>
     <dependency>
       <groupId>org.slf4j</groupId>
