@@ -47,4 +47,4 @@ The block had also kept the simulated operator from running any command. Without
 - The first version ended the wait by comparing the stream's time with the clock, and two seeds had stale reads. It now needs a new record.
 - Three further bugs failed 12 of 1,200 seeds: [a Standby that goes Offline first](standby-offline-skips-wait.md),
   [a new member](new-member-skips-standby-wait.md), and [the seal](seal-takes-erased-position.md).
-- `rejoin --discard` removes the only witness. The simulated operator still omits it, and `offline`, until the report exists.
+- `rejoin --discard` [removes the only witness](discard-ends-standby-wait.md). One of the simulated operators still omits it, and `offline`, until the report exists.

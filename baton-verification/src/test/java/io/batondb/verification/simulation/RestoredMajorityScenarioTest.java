@@ -62,6 +62,23 @@ class RestoredMajorityScenarioTest {
   }
 
   @SeededTest
+  void discardOfTheOnlyWitnessEndsTheWaitWithAReport(long seed) {
+    var simulation = new Simulation(seed);
+    List<Write> lost = restoreWithoutStandby(simulation);
+    Scenario.requireCompleted(simulation.awaitResult(simulation.getOperator().startOffline()));
+    var rejoin = simulation.getOperator().startRejoin(true);
+    simulation.runUntil(
+        "the data was discarded", () -> simulation.getPair().getTopology().getGeneration(WEST) > 1);
+
+    simulation.getPair().getServers(WEST).forEach(SimulatedServer::start);
+
+    simulation.awaitResult(rejoin);
+    List<Write> kept = writeHop(simulation, 2);
+    assertThat(lost).allMatch(write -> isLost(simulation, write));
+    assertThat(kept).noneMatch(write -> isLost(simulation, write));
+  }
+
+  @SeededTest
   void newServerDoesNotEndTheWait(long seed) {
     var simulation = new Simulation(seed);
     List<Write> writes = restoreWithoutStandby(simulation);

@@ -18,6 +18,7 @@ public final class RemoteLeader {
   private PeerMessage.@Nullable StreamProgress progress;
   private int serverId;
   private boolean confirmationRequired;
+  private long unwitnessedEpoch;
   private long heardAtNanos;
   private final long startNanos;
   private @Nullable Long firstLeadershipNanos;
@@ -36,6 +37,9 @@ public final class RemoteLeader {
    */
   public boolean recordProgress(int fromServerId, PeerMessage.StreamProgress next) {
     witnessed = witnessed.selectLater(next.applied());
+    if (isConfirmationMissing() && next.applied().position() == 0 && hasDiscardedData()) {
+      unwitnessedEpoch = context.getView().getRoles().epoch();
+    }
     if (progress != null && next.term() < progress.term() && !isUnresponsive()) {
       return false;
     }
@@ -43,6 +47,19 @@ public final class RemoteLeader {
     serverId = fromServerId;
     heardAtNanos = context.getNanoTime();
     return true;
+  }
+
+  private boolean hasDiscardedData() {
+    String otherCluster = context.getView().getRoles().getPeer(context.getCluster());
+    return otherCluster != null && context.getView().getTopology().getGeneration(otherCluster) > 1;
+  }
+
+  /**
+   * Returns the epoch in which the other cluster was to confirm this stream, but had discarded its
+   * data, or 0.
+   */
+  long getUnwitnessedEpoch() {
+    return unwitnessedEpoch;
   }
 
   /** Returns the position that the other cluster last reported as applied, or null. */

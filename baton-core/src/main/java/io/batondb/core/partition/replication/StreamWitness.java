@@ -71,13 +71,14 @@ public final class StreamWitness {
     StreamPoint missing = findMissingPoint();
     Suspension suspension = tail.findSuspension();
     // A deposed leader sees the commits of its successor, but cannot commit this entry.
-    if (missing != null && (suspension == null || suspension.epoch() < missing.epoch())) {
+    if ((missing != null && (suspension == null || suspension.epoch() < missing.epoch()))
+        || (suspension == null && isUnwitnessed())) {
       suspend(Suspension.Kind.POSSIBLE_LOSS, 0, Objects.requireNonNull(remote.findPosition()), 0);
       suspension = tail.findSuspension();
     }
     if (suspension != null && !isRefutedByFence(suspension)) {
       state = findState(suspension);
-    } else if (missing != null) {
+    } else if (missing != null || isUnwitnessed()) {
       state = State.FETCHING;
     } else if (isAwaitingStandby()) {
       state = State.AWAITING_STANDBY;
@@ -94,6 +95,15 @@ public final class StreamWitness {
         && role.fence()
         && role.cluster().equals(otherCluster)
         && role.epoch() >= suspension.epoch();
+  }
+
+  /** The operator has discarded the only witness, so a report and a new epoch must follow. */
+  private boolean isUnwitnessed() {
+    long epoch = remote.getUnwitnessedEpoch();
+    return epoch > 0
+        && epoch >= tail.getRole().epoch()
+        && context.getRole().isOwner()
+        && !coverage.isReported(Suspension.forPossibleLoss(epoch));
   }
 
   /** Returns a committed point beyond this log, if this cluster owns the stream. */

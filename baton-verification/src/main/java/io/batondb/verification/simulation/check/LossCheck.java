@@ -221,10 +221,19 @@ public final class LossCheck {
     return List.of(RowKey.decodeEntry(row), row.version());
   }
 
+  /** After a crash of the Active, {@code rejoin --discard} removes its only witness. */
+  private boolean hasDiscardedWitness(LossReport report) {
+    String offline = pair.findOfflineCluster();
+    return offline != null
+        && !offline.equals(report.cluster())
+        && pair.getTopology().getGeneration(offline) > 1;
+  }
+
   /** P3: without a failover, only a last resort or the loss of every copy justifies a report. */
   private void requireCause(LossReport report, int partition) {
     if (pair.getClusters().stream().flatMap(pair::streamRestores).findAny().isEmpty()
         && pair.getReplicas(report.cluster(), partition).size() > 1
+        && !hasDiscardedWitness(report)
         && !pair.hasRecovery(recovery -> recovery.partition() == partition)) {
       throw new AssertionError(
           "P3: partition=%d has had no failover, recovery or restore, but is in %s"
