@@ -18,6 +18,7 @@ import io.batondb.core.message.TimeQuality;
 import io.batondb.core.partition.ShardContext;
 import io.batondb.core.port.CodecPool;
 import io.batondb.core.port.RowStore;
+import io.batondb.core.port.RowStoreMetrics;
 import io.batondb.core.port.ServerLog;
 import io.batondb.protocol.cluster.Role;
 import io.batondb.protocol.cluster.RoleRecord;
@@ -71,6 +72,7 @@ public final class ServerFixture {
     roleStore.commit(Documents.createPair("pair-id", "pair", EAST, servers, 1), _ -> {});
     metadata.watch(roleStore);
 
+    portResults.put("getMetrics", new RowStoreMetrics(0, 0, 0, 0, RowStoreMetrics.Disk.NONE));
     var environment =
         new NodeEnvironment(
             scheduler,
