@@ -13,4 +13,4 @@ apply.
 **Tests:** `CursorExpiryScenarioTest.timeStepBeyondTheRetentionDuringWritesEndsNoServer`,
 `CursorTableTest.storedBatchMayContinueAnExpiredCursorButNotSkipALiveOne`.
 
-**What failed:** The first two versions of the scenario passed without the fix, because no batch was pending across the step.
+**What failed:** The first three versions of the scenario passed without the fix, because no batch was pending across the step.

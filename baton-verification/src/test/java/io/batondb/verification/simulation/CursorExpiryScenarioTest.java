@@ -47,7 +47,8 @@ class CursorExpiryScenarioTest extends ClockFixture {
   @SeededTest
   void timeStepBeyondTheRetentionDuringWritesEndsNoServer(long seed) {
     startWithRows(seed);
-    getServers(EAST).forEach(server -> server.getDisk().addLatency(Duration.ofMillis(5)));
+    // A batch must stay pending while the servers compare their clocks after the step.
+    getServers(EAST).forEach(server -> server.getDisk().addLatency(Duration.ofMillis(250)));
     writeUntil(() -> writes.size() > 20);
 
     stepPairClocks();
