@@ -175,7 +175,7 @@ class DamageScenarioTest {
     assertThat(listProblems(simulation, Problem.Kind.DAMAGED_REPLICA))
         .hasSize(servers.size())
         .allMatch(problem -> Objects.equals(problem.partition(), 0))
-        .allMatch(problem -> problem.message().contains("`baton recover"));
+        .allMatch(problem -> problem.message().contains("'baton recover --cluster east'"));
     assertThat(servers).allMatch(server -> server.getDisk().getImage().hasDamage(0));
     List<RowKey> keys = RowKey.listKeysByPartition(simulation.getPair().getPartitionCount());
     Scenario.writeKeys(simulation, keys.subList(1, keys.size()), ClientWorkload::put);
