@@ -16,24 +16,29 @@ repeats, the report is exact, and the Standby exports its rows when it returns.
 
 **What it costs.** After a power loss of the whole Active, writes need the Standby or an operator. A clean restart, and a crash that a server outlives, need neither.
 
+## A new epoch without a report
+
+The Active still restarts alone beside an Offline cluster, and from disks with a stop marker. If those were old copies, it reused their epoch. A failover then called
+lost writes `NOT_LOST` if the clocks were behind too, and `recover fork` reported surviving ones. Now a leader waits for a new epoch (`RestartEpoch`) if no server of its cluster has
+outlived the restart, and the other cluster has not reported. That raises no alarm. The receipts of the two branches differ by their epochs, which depend on no clock.
+
+**What it costs.** Such a restart needs one more commit in the role store, and changes the epoch. So does a clean start of a pair whose Standby is over 2 s late.
+
+**Wrong guess.** That a role change owns the next epoch. Only a failover does; a loss report could already begin one during the others.
+
 ## What remains
 
-It takes two faulty disks of a partition's three, of which one is an old copy that no witness contradicts.
+Two of a partition's three disks are faulty, one is an old copy that no witness contradicts, and the lost writes had not reached the Standby. Nothing reports them, and their
+positions are used again if the Standby confirms the restart. Every disk and record is then byte for byte what a power loss at the time of the copy leaves. No rule can report the one and not the other.
 
-| case | why it stays |
-| --- | --- |
-| The lost writes had not reached the Standby. Nothing reports them, and their positions are used again. | Every disk and record is then byte for byte what a power loss at the time of the copy leaves. No rule can report the one and not the other. |
-| The other cluster is Offline at the restart, or the role store is from the same backup. The streams fork, and the [report covers surviving writes](stream-forks.md#the-writes-that-a-resolution-keeps). | An Active beside an Offline cluster is meant to restart without it. |
-
-**A new epoch after every crash of the whole Active was tried, and not kept.** The leader committed a possible loss once the Standby had answered, so the usual
-report began a new epoch, with its cut at the end of the log. The first case then passed. But each plain power loss raised `POSSIBLE_LOSS` and called every loss listener,
+**A report after every crash of the whole Active was tried, and not kept.** The leader committed a possible loss once the Standby had answered, with its cut at the
+end of the log. The case then passed. But each plain power loss raised `POSSIBLE_LOSS` and called every loss listener,
 and 6 of the 13 scenarios of restarts and disks that were run failed on that report. A tester had filed the same false report [as a bug](standby-torn-batch-reports-loss.md).
-The second case did not change, since its servers see a clean stop.
 
-A new epoch without a report would keep the receipts apart, but `isLost` would stay false for the lost writes. Neither is possible during a role change, which owns the next epoch.
+If the role store is from the same backup of a stopped cluster, a start without the Standby looks like any clean one, and serves old rows until the streams meet.
+Waiting would make every restart depend on the Standby.
 
-Not tried: the lost write's receipt is the only trace. A server could compare its version with the time of the stream's gap at that position. That needs a new request,
-since clients judge receipts from the reports alone.
+The lost write's receipt is the only trace. A server could compare its version with the time of the stream's gap at that position, but without a report no application would ask.
 
 **Tests.** `RestoredMajorityScenarioTest`, which has both remaining cases as expected failures. The `ROLLBACK` seeds no longer block their clients.
 `ForkScenarioTest` now adds a stop marker to its copies, since it would otherwise get no fork.

@@ -25,6 +25,7 @@ import io.batondb.core.control.transition.AutomaticFailover;
 import io.batondb.core.control.transition.Controller;
 import io.batondb.core.control.transition.DrainTracker;
 import io.batondb.core.control.transition.LossReporter;
+import io.batondb.core.control.transition.RestartEpoch;
 import io.batondb.core.control.transition.SuspensionReporter;
 import io.batondb.core.control.transition.TransitionRequests;
 import io.batondb.core.message.DiskObservation;
@@ -51,6 +52,7 @@ import io.batondb.protocol.cluster.PairView;
 import io.batondb.protocol.cluster.Problem;
 import io.batondb.protocol.cluster.Role;
 import io.batondb.protocol.cluster.ServerInfo;
+import io.batondb.protocol.cluster.SuspensionStatus;
 import io.batondb.protocol.message.AdminRequest;
 import io.batondb.protocol.message.LeaderUpdate;
 import io.batondb.protocol.message.PartitionRequest;
@@ -87,6 +89,7 @@ final class RunningNode {
   private final Controller controller;
   private final LossReporter lossReporter;
   private final SuspensionReporter suspensionReporter;
+  private final RestartEpoch restartEpoch;
   private final Balancer balancer;
   private final QuarantineCleaner quarantineCleaner;
   private final DocumentPruner documentPruner;
@@ -170,7 +173,9 @@ final class RunningNode {
         new SuspensionReporter(
             context,
             statusCollector,
-            () -> shard.getReplicas().stream().anyMatch(Replica::isAwaitingLossReport));
+            () -> leadsPartitionIn(SuspensionStatus.State.AWAITING_REPORT));
+    restartEpoch =
+        new RestartEpoch(context, () -> leadsPartitionIn(SuspensionStatus.State.AWAITING_EPOCH));
     problemSources.add(suspensionReporter);
     documentPruner =
         new DocumentPruner(environment.roleStore(), metadata, context.election()::isController);
@@ -227,6 +232,7 @@ final class RunningNode {
     lossReporter.advance();
     recovery.advance();
     suspensionReporter.advance();
+    restartEpoch.advance();
     shard.runMaintenance();
     restartGuard.updateExclusions();
   }
@@ -494,5 +500,9 @@ final class RunningNode {
 
   private void haltAfterRemoval() {
     throw new RemovedServerException(context.self().name());
+  }
+
+  private boolean leadsPartitionIn(SuspensionStatus.State state) {
+    return shard.getReplicas().stream().anyMatch(replica -> replica.isSuspendedIn(state));
   }
 }

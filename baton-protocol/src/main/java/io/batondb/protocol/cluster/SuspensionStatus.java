@@ -16,6 +16,8 @@ public record SuspensionStatus(State state, long roleEpoch, LossReport.Range ran
     AWAITING_STANDBY,
     /** The same without a timeout, after a crash that no server of the cluster has outlived. */
     UNCONFIRMED,
+    /** A new epoch, after a restart that the other cluster has not confirmed. */
+    AWAITING_EPOCH,
     /** The committed records that only the other cluster has. */
     FETCHING,
     /** The loss report and the new epoch that follow a repair. */

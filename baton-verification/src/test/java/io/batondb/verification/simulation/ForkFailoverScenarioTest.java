@@ -17,7 +17,6 @@ import io.batondb.verification.simulation.workload.RowKey;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import org.junit.jupiter.api.Test;
 
 /** What the report of a failover over a fork says about the receipts of each stream. */
 class ForkFailoverScenarioTest {
@@ -58,10 +57,9 @@ class ForkFailoverScenarioTest {
     assertThat(values).doesNotContainKey(deletedKey.getName());
   }
 
-  @Test
-  @ExpectedFailure("the lost writes of the restored cluster")
-  void undetectedRestoreWithClocksBehindIsReportedBeforeTheOldClusterReturns() {
-    var simulation = new Simulation(1);
+  @SeededTest
+  void undetectedRestoreWithClocksBehindIsReportedBeforeTheOldClusterReturns(long seed) {
+    var simulation = new Simulation(seed);
     SimulatedPair pair = simulation.getPair();
     ClusterBackup backup = ForkScenarioTest.createBackup(simulation, EAST);
     simulation.runFor(Duration.ofSeconds(60));

@@ -195,9 +195,18 @@ class RestoredMajorityScenarioTest {
 
   /** See journal/restored-majority.md. */
   @Test
-  @ExpectedFailure("surviving writes")
-  void reportOfAForkWithinOneEpochCoversNoSurvivingWrite() {
+  @ExpectedFailure("P5")
+  void activeOnCopiesOfAStoppedClusterServesNoOldRow() {
     var simulation = new Simulation(1);
+    ForkScenarioTest.divergeWithoutWest(simulation, createBackup(simulation, EAST));
+
+    Scenario.readEveryKey(simulation);
+    simulation.getHistory().verify();
+  }
+
+  @SeededTest
+  void reportOfAForkCoversNoSurvivingWrite(long seed) {
+    var simulation = new Simulation(seed);
     ForkScenarioTest.Fork fork =
         ForkScenarioTest.divergeWithoutWest(simulation, createBackup(simulation, EAST));
     simulation.getPair().getServers(WEST).forEach(SimulatedServer::start);
@@ -206,9 +215,36 @@ class RestoredMajorityScenarioTest {
     simulation.awaitResult(simulation.getOperator().resolveFork(EAST));
     Scenario.awaitFinalReport(simulation);
 
+    assertThat(fork.westWrites()).allMatch(write -> isLost(simulation, write));
     assertThat(fork.eastWrites())
         .as("surviving writes")
         .noneMatch(write -> isLost(simulation, write));
+  }
+
+  @SeededTest
+  void onlyARestartWithoutAnyWitnessBeginsAnEpoch(long seed) {
+    var simulation = new Simulation(seed);
+    List<SimulatedServer> east = simulation.getPair().getServers(EAST);
+    Scenario.stopGracefully(simulation, east);
+    east.forEach(SimulatedServer::start);
+    assertThat(writeHop(simulation, 0)).allMatch(write -> write.getReceipt().epoch() == 1);
+
+    Scenario.requireCompleted(simulation.awaitResult(simulation.getOperator().startOffline()));
+    simulation.getPair().getServers(WEST).forEach(SimulatedServer::cutPower);
+    for (SimulatedServer server : east) {
+      server.cutPower();
+      server.start();
+      simulation.runFor(Duration.ofSeconds(10));
+    }
+    assertThat(writeHop(simulation, 1)).allMatch(write -> write.getReceipt().epoch() == 1);
+
+    east.forEach(SimulatedServer::cutPower);
+    east.forEach(SimulatedServer::start);
+    assertThat(writeHop(simulation, 2)).allMatch(write -> write.getReceipt().epoch() > 1);
+    assertThat(simulation.getPair().getLossReports()).isEmpty();
+    simulation.getPair().getServers(WEST).forEach(SimulatedServer::start);
+    Scenario.completeRejoin(simulation, false);
+    simulation.finishAndVerify();
   }
 
   /** Returns the writes that only west, which is down, has. */

@@ -47,7 +47,7 @@ final class ClusterRecords {
   /**
    * {@code observations} include the last run that has registered on {@code disk}.
    *
-   * @param standbyIsOnlyWitness whether there is a Standby, and no peer has outlived that run
+   * @param hasLocalWitness whether a server of the cluster has outlived that run
    */
   RestartEvidence createEvidence(
       DiskIdentity disk,
@@ -55,7 +55,8 @@ final class ClusterRecords {
       List<VoterExclusion> ownExclusions,
       ServerLog log,
       long recoveredSequence,
-      boolean standbyIsOnlyWitness) {
+      boolean hadStandby,
+      boolean hasLocalWitness) {
     DiskObservation lastRun =
         observations.stream()
             .filter(observation -> observation.diskId() == disk.diskId())
@@ -66,12 +67,12 @@ final class ClusterRecords {
     boolean knowsLastRun = ownRecord == null || !ownRecord.isRestored();
     boolean stoppedCleanly =
         knowsLastRun && lastRun != null && StopMarker.isWritten(log, lastRun.runId());
+    boolean unwitnessed = !hasLocalWitness && hasStarted(disk.serverId(), disk.generation());
     return new RestartEvidence(
         (knowsLastRun && lastRun == null) || stoppedCleanly,
         log.hasRecoveredState(ServerLog.UNCONFIRMED_STREAMS_GROUP_ID)
-            || (standbyIsOnlyWitness
-                && !stoppedCleanly
-                && hasStarted(disk.serverId(), disk.generation())),
+            || (hadStandby && unwitnessed && !stoppedCleanly),
+        unwitnessed,
         collectKeys(ownExclusions.stream()),
         collectKeys(
             recordsByServerId.values().stream()

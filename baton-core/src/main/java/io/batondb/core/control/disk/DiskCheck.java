@@ -197,7 +197,8 @@ public final class DiskCheck {
                 exclusions,
                 environment.logStore(),
                 recoveredSequence,
-                hadStandby() && !witnesses.hasLocalWitness());
+                hadStandby(),
+                witnesses.hasLocalWitness());
     evidence = proven;
     // The run is durable before any witness can observe it.
     current.write(

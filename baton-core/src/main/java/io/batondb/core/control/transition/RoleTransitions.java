@@ -96,6 +96,13 @@ final class RoleTransitions {
     return new RoleTransitions(current).addLossEpoch().build();
   }
 
+  /** Active @e to Active @e+1, after a restart that the other cluster has not confirmed. */
+  static RoleRecord beginEpochAfterRestart(RoleRecord current) {
+    var next = new RoleTransitions(current);
+    next.epoch++;
+    return next.build();
+  }
+
   /** Active, Standby @e to Active, Offline @e+1, which gives up the Standby's side of a fork. */
   static RoleRecord abandonStandby(RoleRecord current, Topology topology) {
     String standby = Objects.requireNonNull(current.getPeer(current.getOwner()));

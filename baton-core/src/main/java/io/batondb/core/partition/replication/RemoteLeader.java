@@ -19,6 +19,7 @@ public final class RemoteLeader {
   private int serverId;
   private boolean confirmationRequired;
   private long unwitnessedEpoch;
+  private long restartEpoch;
   private long heardAtNanos;
   private final long startNanos;
   private @Nullable Long firstLeadershipNanos;
@@ -104,6 +105,16 @@ public final class RemoteLeader {
   /** Returns whether the stream must not continue without the other cluster. */
   public boolean isConfirmationMissing() {
     return confirmationRequired && progress == null;
+  }
+
+  /** Sets the epoch in which an unwitnessed server has started, or 0. */
+  public void setRestartEpoch(long epoch) {
+    restartEpoch = epoch;
+  }
+
+  /** Returns whether a later copy of this disk may have issued receipts in the current epoch. */
+  boolean isEpochUnconfirmed() {
+    return progress == null && context.getView().getRoles().epoch() <= restartEpoch;
   }
 
   /** A record from after this replica's start shows that an earlier leader has done the waiting. */

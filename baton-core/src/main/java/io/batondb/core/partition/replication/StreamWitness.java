@@ -82,8 +82,10 @@ public final class StreamWitness {
       state = State.FETCHING;
     } else if (isAwaitingStandby()) {
       state = State.AWAITING_STANDBY;
+    } else if (isUnconfirmed()) {
+      state = State.UNCONFIRMED;
     } else {
-      state = isUnconfirmed() ? State.UNCONFIRMED : null;
+      state = needsNewEpoch() ? State.AWAITING_EPOCH : null;
     }
     tail.setStopReason(state == null ? null : describeState(state));
   }
@@ -208,10 +210,18 @@ public final class StreamWitness {
   }
 
   private boolean isAwaitingStandby() {
-    return remote.isUnreported(log.getHead())
+    return (remote.isUnreported(log.getHead()) || needsNewEpoch())
         && context.getRole().isOwner()
         && hasStandby()
         && remote.getMillisSinceFirstLeadership() <= STANDBY_TIMEOUT_MILLIS;
+  }
+
+  /** If the disks are old copies, the new epoch keeps the receipts of both branches apart. */
+  private boolean needsNewEpoch() {
+    return remote.isEpochUnconfirmed()
+        && otherCluster != null
+        && context.getRole() == Role.ACTIVE
+        && !context.getView().getRoles().hasTransition(Transition.Kind.FAILOVER);
   }
 
   /** Only the other cluster ends this wait, or an operator who has accepted a loss. */
@@ -288,8 +298,8 @@ public final class StreamWitness {
     return state == State.FETCHING && !eraDue;
   }
 
-  public boolean isAwaitingReport() {
-    return state == State.AWAITING_REPORT;
+  public boolean isInState(State expected) {
+    return state == expected;
   }
 
   /** Returns whether only a snapshot can replace this Standby's stream. */
@@ -358,37 +368,45 @@ public final class StreamWitness {
     if (branchMicros == 0) {
       return null;
     }
-    // A load, an inbound row and one wrong clock can each put the versions ahead of the time.
-    long maxEarlierVersion =
-        Math.clamp(
-                context.loads().getMaxRowVersion(),
-                branchMicros,
-                branchMicros + TimeSource.MAX_CLOCK_SKEW_MICROS)
-            + 2 * TimeSource.MAX_SKEW_MICROS;
     return new LossReport.KeptWrites(
         head.role().epoch(),
         head.position(),
-        isOnlyBranchOfEpoch(head) ? 0 : maxEarlierVersion + 1,
+        computeMinKeptVersion(head, branchMicros),
         log.getState().getClock());
   }
 
-  /**
-   * Returns whether the last branch began the epoch of a repair that the other cluster's stream has
-   * not reached.
-   */
-  private boolean isOnlyBranchOfEpoch(StreamHead head) {
-    LossReport report = context.getView().findLossReport(head.role().epoch());
+  private long computeMinKeptVersion(StreamHead head, long branchMicros) {
+    if (isFirstBranchOfUnreplicatedEpoch(head)) {
+      // A branch that a restore has erased has an earlier epoch, or else an earlier time.
+      return isEpochOfRepair(head) ? 0 : branchMicros;
+    }
+    // A load, an inbound row and one wrong clock can each put the versions ahead of the time.
+    return Math.clamp(
+            context.loads().getMaxRowVersion(),
+            branchMicros,
+            branchMicros + TimeSource.MAX_CLOCK_SKEW_MICROS)
+        + 2 * TimeSource.MAX_SKEW_MICROS
+        + 1;
+  }
+
+  /** Returns whether the last branch began an epoch that the other cluster has not reached. */
+  private boolean isFirstBranchOfUnreplicatedEpoch(StreamHead head) {
     PeerMessage.StreamProgress progress = remote.findProgress();
+    BranchHistory branches = log.getState().getBranches();
+    return progress != null
+        && progress.applied().epoch() < head.role().epoch()
+        && branches.getBranchId(head.position()) == branches.getBranchId(head.role().position());
+  }
+
+  /** Returns whether the epoch began with a repair, at the position of this stream's activation. */
+  private boolean isEpochOfRepair(StreamHead head) {
+    LossReport report = context.getView().findLossReport(head.role().epoch());
     PartitionRecovery recovery =
         context.getView().findRecovery(context.getCluster(), log.getPartition());
-    BranchHistory branches = log.getState().getBranches();
     return report != null
         // A recovery's cut may be lower, but no disk from before it can have activated the epoch.
         && (report.partitions().get(log.getPartition()).cutPosition() == head.role().position() - 1
-            || (recovery != null && recovery.epoch() == report.epoch() - 1))
-        && progress != null
-        && progress.applied().epoch() < report.epoch()
-        && branches.getBranchId(head.position()) == branches.getBranchId(head.role().position());
+            || (recovery != null && recovery.epoch() == report.epoch() - 1));
   }
 
   /** A suspension that is not committed may be the mistake of a deposed leader. */
@@ -415,6 +433,9 @@ public final class StreamWitness {
       case UNCONFIRMED ->
           "%s has restarted after a crash, and only cluster=%s can confirm that its disks are no old copies. Start that cluster or repair the link. If it is gone, run 'baton recover fork --keep %s --accept-data-loss'"
               .formatted(subject, otherCluster, context.getCluster());
+      case AWAITING_EPOCH ->
+          "%s has restarted without cluster=%s, and continues once the role store has a new epoch"
+              .formatted(subject, otherCluster);
       case FETCHING ->
           "%s may have lost committed records, as after a restore from a backup: its log ends at position=%d, and position=%d was committed. It fetches what cluster=%s has, and then continues. If that cluster is gone, run 'baton recover fork --keep %s'"
               .formatted(

@@ -17,6 +17,7 @@ import io.batondb.core.partition.snapshot.SnapshotFetcher;
 import io.batondb.core.partition.snapshot.SnapshotSender;
 import io.batondb.protocol.cluster.PairStatus;
 import io.batondb.protocol.cluster.Problem;
+import io.batondb.protocol.cluster.SuspensionStatus;
 import io.batondb.protocol.message.PartitionRequest;
 import io.batondb.raft.Membership;
 import io.batondb.raft.RaftNode;
@@ -453,9 +454,9 @@ public final class Replica implements PendingCheckpoint.Source {
     return leadership == null ? null : leadership.getTail().findStopReason();
   }
 
-  /** Returns whether this replica leads a repaired partition that needs its loss report. */
-  public boolean isAwaitingLossReport() {
-    return leadership != null && leadership.getWitness().isAwaitingReport();
+  /** Returns whether this replica leads a partition that is suspended in {@code state}. */
+  public boolean isSuspendedIn(SuspensionStatus.State state) {
+    return leadership != null && leadership.getWitness().isInState(state);
   }
 
   public boolean leadsWithQuorum() {

@@ -66,12 +66,9 @@ final class ReplicaDirectory {
 
   /** Records that the next start need not wait for the Standby, once no replica does. */
   void recordConfirmation() {
-    if (!awaitingStandby) {
-      return;
-    }
     List<RestartCheck> checks = replicas.stream().map(Replica::getRestartCheck).toList();
     checks.forEach(RestartCheck::checkProgress);
-    if (checks.stream().noneMatch(RestartCheck::isAwaitingStandby)) {
+    if (awaitingStandby && checks.stream().noneMatch(RestartCheck::isAwaitingStandby)) {
       setAwaitingStandby(false);
     }
   }

@@ -37,19 +37,21 @@ public final class RestartCheck {
     raft.exemptVoters(
         voterId -> evidence.coversVoter(log.getPartition(), selfId, voterId, wasUncertain));
     remote.setConfirmationRequired(evidence.needsStandby());
+    remote.setRestartEpoch(evidence.unwitnessed() ? context.getView().getRoles().epoch() : 0);
   }
 
   public boolean isAwaitingStandby() {
     return remote.isConfirmationMissing();
   }
 
-  /** Ends the wait for the Standby once a leader has continued the stream. */
+  /** Ends the wait for the Standby, or for a new epoch, once a leader has continued the stream. */
   void checkProgress() {
     if (isCurrent()) {
       long position = log.getHead().position();
       firstCurrentPosition = Math.min(firstCurrentPosition, position);
       if (position > firstCurrentPosition) {
         remote.setConfirmationRequired(false);
+        remote.setRestartEpoch(0);
       }
     }
   }

@@ -2,6 +2,7 @@ package io.batondb.verification.simulation.check;
 
 import io.batondb.protocol.cluster.Role;
 import io.batondb.protocol.cluster.RoleRecord;
+import io.batondb.protocol.cluster.Transition;
 import io.batondb.verification.history.History;
 import io.batondb.verification.simulation.cluster.SimulatedPair;
 import java.util.Objects;
@@ -49,6 +50,13 @@ public final class RoleTransitionCheck {
           && next.lossEpochs().getLast() == next.epoch()
           && previous.getActive().equals(next.getActive())
           && (next.roles().equals(previous.roles()) || next.roles().containsValue(Role.OFFLINE));
+    }
+    if (previous.getActive() != null
+        && next.epoch() == previous.epoch() + 1
+        && next.roles().equals(previous.roles())) {
+      // The Active has restarted without the other cluster.
+      return !previous.hasTransition(Transition.Kind.FAILOVER)
+          && Objects.equals(next.transition(), previous.transition());
     }
     boolean lastResort = next.recoveryVersion() > previous.recoveryVersion();
     if (next.roles().equals(previous.roles())) {
