@@ -195,7 +195,7 @@ class RestoredMajorityScenarioTest {
 
   /** See journal/restored-majority.md. */
   @Test
-  @ExpectedFailure("P5")
+  @ExpectedFailure("LINEARIZABILITY: STRONG read")
   void activeOnCopiesOfAStoppedClusterServesNoOldRow() {
     var simulation = new Simulation(1);
     ForkScenarioTest.divergeWithoutWest(simulation, createBackup(simulation, EAST));
