@@ -33,6 +33,11 @@ public record DiskSpace(long freeBytes, long spareBytes, long reserveBytes) {
         : freeBytes >= getFloorBytes() + byteCount;
   }
 
+  /** Returns whether a voter may catch up below the floor, if no majority exists without it. */
+  public boolean canStoreCopyForQuorum() {
+    return freeBytes >= getFloorBytes() / 2;
+  }
+
   /** Returns whether a merge may continue. It frees its input, so it may go below the floor. */
   public boolean canStoreMergedRows() {
     return freeBytes >= getFloorBytes() / 4;

@@ -126,6 +126,24 @@ final class DiskSpaceScenarioTest extends RetentionFixture {
   }
 
   @SeededTest
+  void voterBelowTheFloorCatchesUpOnceTheQuorumNeedsIt(long seed) {
+    startWithTable(seed, 3, Duration.ofSeconds(30));
+    List<SimulatedServer> east = simulation.getPair().getServers(EAST);
+    SimulatedServer returning = east.getLast();
+    Scenario.stopGracefully(simulation, List.of(returning));
+    putRows(4);
+    limitFreeSpace(List.of(returning), RESERVE_BYTES / 4 - ROW_BYTES);
+    returning.start();
+    simulation.runFor(Duration.ofSeconds(10));
+    assertThat(listProblemKinds()).contains(Problem.Kind.COPY_LACKS_SPACE);
+
+    east.get(1).kill();
+
+    simulation.runFor(Duration.ofSeconds(5));
+    Scenario.requireCompleted(Scenario.runSwitchover(simulation, true, Duration.ofSeconds(10)));
+  }
+
+  @SeededTest
   void unflushedRowsCountAgainstTheReserve(long seed) {
     startWithTable(seed, 3, Duration.ofSeconds(30));
     List<SimulatedServer> servers = simulation.getPair().getServers(EAST);

@@ -1,4 +1,5 @@
 package io.batondb.core.partition.shard;
+import io.batondb.core.message.DiskSpace;
 
 import io.batondb.core.message.MemberIds;
 import io.batondb.core.message.PeerMessage;
@@ -55,9 +56,24 @@ public record PeerRaftHost(
   public int countStorableEntries(long toMemberId, Membership membership, List<LogEntry> entries) {
     int serverId = MemberIds.getServerId(toMemberId);
     boolean newReplica = !MemberIds.hasVoterOn(membership, serverId);
-    return context.peers().getDiskSpace(serverId).canStoreCopy(newReplica, 0)
+    DiskSpace space = context.peers().getDiskSpace(serverId);
+    return space.canStoreCopy(newReplica, 0)
+            || (!newReplica && space.canStoreCopyForQuorum() && !hasQuorumWithSpace(membership))
         ? entries.size()
         : (int) entries.stream().takeWhile(entry -> !EntryDecoder.mayHaveRows(entry)).count();
+  }
+
+  /** Returns whether the leader and the live voters that may still catch up are a majority. */
+  private boolean hasQuorumWithSpace(Membership membership) {
+    long voterCount =
+        membership.voters().stream()
+            .map(MemberIds::getServerId)
+            .filter(serverId ->
+                serverId == context.self().id()
+                    || (context.peers().isAlive(serverId)
+                        && context.peers().getDiskSpace(serverId).canStoreCopy(false, 0)))
+            .count();
+    return voterCount > membership.voters().size() / 2;
   }
 
   @Override

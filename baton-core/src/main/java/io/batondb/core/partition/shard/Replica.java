@@ -494,8 +494,7 @@ public final class Replica implements PendingCheckpoint.Source {
     }
     boolean newReplica = !MemberIds.hasVoterOn(raft.getMembership(), context.self().id());
     return !health.isCaughtUp()
-        && (snapshotFetcher.lacksDiskSpace()
-            || (newReplica && !context.getDiskSpace().canStoreCopy(true, 0)));
+        && (snapshotFetcher.lacksDiskSpace() || !context.getDiskSpace().canStoreCopy(newReplica, 0));
   }
 
   private final class LogListener implements AppliedLog.Listener {
