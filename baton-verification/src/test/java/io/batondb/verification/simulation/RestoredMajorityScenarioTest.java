@@ -38,6 +38,30 @@ class RestoredMajorityScenarioTest {
   }
 
   @SeededTest
+  void reportThatNoLeaderHasSeenDoesNotEndTheWait(long seed) {
+    var simulation = new Simulation(seed);
+    ClusterBackup backup = createBackup(simulation, EAST);
+    List<Write> writes = writeHop(simulation, 1);
+    simulation.runFor(Duration.ofSeconds(3));
+    backup.restoreCopies();
+    List<SimulatedServer> east = simulation.getPair().getServers(EAST);
+    List<SimulatedServer> west = simulation.getPair().getServers(WEST);
+    west.forEach(SimulatedServer::start);
+    east.subList(0, 2).forEach(SimulatedServer::start);
+    simulation.runFor(Duration.ofSeconds(10));
+    Scenario.stopGracefully(simulation, east.subList(0, 2));
+    west.forEach(SimulatedServer::cutPower);
+    simulation.runFor(Duration.ofSeconds(5));
+
+    east.forEach(SimulatedServer::start);
+
+    Scenario.requireNoAnswers(simulation, Duration.ofSeconds(20));
+    west.forEach(SimulatedServer::start);
+    simulation.finishAndVerify();
+    assertThat(writes).noneMatch(write -> isLost(simulation, write));
+  }
+
+  @SeededTest
   void activeWaitsForAStandbyThatWasTakenOfflineAfterTheCrash(long seed) {
     var simulation = new Simulation(seed);
     ClusterBackup backup = createBackup(simulation, EAST);

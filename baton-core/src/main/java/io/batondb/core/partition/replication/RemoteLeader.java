@@ -102,6 +102,10 @@ public final class RemoteLeader {
     confirmationRequired = required;
   }
 
+  public boolean isConfirmationRequired() {
+    return confirmationRequired;
+  }
+
   /** Returns whether the stream must not continue without the other cluster. */
   public boolean isConfirmationMissing() {
     return confirmationRequired && progress == null;

@@ -64,11 +64,11 @@ final class ReplicaDirectory {
     reconcile();
   }
 
-  /** Records that the next start need not wait for the Standby, once no replica does. */
+  /** Records that the next start need not wait for the Standby, once every stream has continued. */
   void recordConfirmation() {
     List<RestartCheck> checks = replicas.stream().map(Replica::getRestartCheck).toList();
     checks.forEach(RestartCheck::checkProgress);
-    if (awaitingStandby && checks.stream().noneMatch(RestartCheck::isAwaitingStandby)) {
+    if (awaitingStandby && checks.stream().allMatch(RestartCheck::isConfirmed)) {
       setAwaitingStandby(false);
     }
   }

@@ -44,6 +44,11 @@ public final class RestartCheck {
     return remote.isConfirmationMissing();
   }
 
+  /** A report of the Standby is only in memory, and counts once a leader has acted on it. */
+  boolean isConfirmed() {
+    return !remote.isConfirmationRequired();
+  }
+
   /** Ends the wait for the Standby, or for a new epoch, once a leader has continued the stream. */
   void checkProgress() {
     if (isCurrent()) {
