@@ -1,4 +1,6 @@
 package io.batondb.verification.simulation;
+import java.util.Map;
+import io.batondb.protocol.cluster.PairStatus;
 
 import static io.batondb.verification.simulation.cluster.Deployment.EAST;
 import static io.batondb.verification.simulation.cluster.Deployment.WEST;
@@ -123,6 +125,58 @@ final class DiskSpaceScenarioTest extends RetentionFixture {
     requireFreeSpace(List.of(returning), 0, Duration.ofSeconds(10));
     limit.cancel();
     simulation.runUntil("the server had all rows", () -> countRows(returning) == nextParcel);
+  }
+
+  @SeededTest
+  void incrementNeedsOnlyTheSpaceOfItsCompressedRows(long seed) {
+    startSimulation(
+        seed, 3, createSettings(Duration.ofSeconds(1)).withDiskLimits(1024, RESERVE_BYTES));
+    awaitResult(client.createTable(TABLE, SCHEMA));
+    putRows(20);
+    simulation.runFor(Duration.ofSeconds(3));
+    SimulatedServer returning = simulation.getPair().getServers(EAST).getLast();
+    returning.kill();
+    for (int count = 0; count < 100; count++) {
+      Map<String, Object> row = createRow(nextParcel++, Instant.EPOCH, getTime());
+      row.put("note", "n".repeat(20_000));
+      awaitResult(client.put(TABLE, row));
+    }
+    simulation.runFor(Duration.ofSeconds(5));
+    returning.getDisk().setRowBytes(1000);
+    var _ = returning.getDisk().limitUsableBytes(RESERVE_BYTES / 4 + 500_000);
+
+    returning.start();
+
+    simulation.runUntil(
+        "the server had caught up",
+        () ->
+            Scenario.getStatus(simulation).getCluster(EAST).servers().stream()
+                .allMatch(PairStatus.ServerStatus::ready));
+    assertThat(countRows(returning)).isGreaterThanOrEqualTo(nextParcel);
+  }
+
+  @SeededTest
+  void rebuildThatDoesNotFitMovesToAnAddedServer(long seed) {
+    startWithTable(seed, 4, Duration.ofSeconds(1));
+    putRows(200);
+    simulation.runFor(Duration.ofSeconds(5));
+    SimulatedServer dead = simulation.getPair().getReplicas(EAST, 0).getLast();
+    var survivors = new ArrayList<>(simulation.getPair().getServers(EAST));
+    survivors.remove(dead);
+    limitFreeSpace(survivors, RESERVE_BYTES + 40 * ROW_BYTES);
+    dead.kill();
+    simulation.runUntil(
+        "a copy did not fit", () -> listProblemKinds().contains(Problem.Kind.COPY_LACKS_SPACE));
+
+    simulation.awaitResult(simulation.getOperator().addServer(EAST));
+
+    simulation.runUntil(
+        "the dead server had no vote",
+        () ->
+            Scenario.getStatus(simulation).getCluster(EAST).partitions().stream()
+                .allMatch(partition ->
+                    partition.voterIds().size() == 3
+                        && !partition.voterIds().contains(dead.getInfo().id())));
   }
 
   @SeededTest

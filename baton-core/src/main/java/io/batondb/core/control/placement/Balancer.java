@@ -1,4 +1,7 @@
 package io.batondb.core.control.placement;
+import java.util.Map;
+import java.util.TreeMap;
+import io.batondb.protocol.cluster.Problem;
 
 import io.batondb.core.control.ControlContext;
 import io.batondb.core.control.ControllerMandate;
@@ -31,10 +34,14 @@ import org.slf4j.LoggerFactory;
 public final class Balancer {
   private static final Logger LOGGER = LoggerFactory.getLogger(Balancer.class);
 
+  /** A discarded copy frees its space again, so the free space does not show that it failed. */
+  private static final long FULL_SERVER_MILLIS = 300_000;
+
   private final ControlContext context;
   private final StatusCollector statusCollector;
   private final ControllerMandate mandate;
   private final HotPartitionDetector detector = new HotPartitionDetector();
+  private final Map<Integer, Long> fullAtMillisByServerId = new TreeMap<>();
   private List<Object> settledInputs = List.of();
   private boolean running;
 
@@ -66,7 +73,11 @@ public final class Balancer {
                 topology,
                 serverId -> topology.drainingServerIds().contains(serverId) || isDead(serverId)));
     List<RoleRecord.Grantors> grantors = planGrantors(roles, usableIds, vacatedIds);
-    List<Object> inputs = List.of(topology.version(), usableIds, vacatedIds);
+    fullAtMillisByServerId
+        .values()
+        .removeIf(millis -> context.getMonotonicMillis() - millis > FULL_SERVER_MILLIS);
+    List<Object> inputs =
+        List.of(topology.version(), usableIds, vacatedIds, fullAtMillisByServerId.size());
     if (!grantors.equals(roles.grantors())) {
       // With an old topology, a server that has been removed could become a grantor.
       commit(
@@ -78,6 +89,7 @@ public final class Balancer {
       running = true;
       statusCollector.collectStatus(status -> {
         running = false;
+        recordFullServers(topology, status);
         settledInputs =
             planMoves(
                     topology,
@@ -87,6 +99,17 @@ public final class Balancer {
                 ? List.of()
                 : inputs;
       });
+    }
+  }
+
+  private void recordFullServers(Topology topology, PairStatus status) {
+    for (ServerInfo server : topology.getServers(context.getCluster())) {
+      if (status.problems().stream()
+          .anyMatch(problem ->
+              problem.kind() == Problem.Kind.COPY_LACKS_SPACE
+                  && server.name().equals(problem.server()))) {
+        fullAtMillisByServerId.put(server.id(), context.getMonotonicMillis());
+      }
     }
   }
 
@@ -196,7 +219,8 @@ public final class Balancer {
                 vacatedIds,
                 joining,
                 hotPartitions,
-                detector.findPersistentlyHotPartitions()));
+                detector.findPersistentlyHotPartitions(),
+ Set.copyOf(fullAtMillisByServerId.keySet())));
     if (!placement.equals(topology.getPlacement(context.getCluster()))) {
       LOGGER.info(
           "changing the placement of cluster={}; vacated serverIds={}, hot partitions={}",

@@ -53,13 +53,31 @@ public final class MovePlanner {
    *     that have yet to join
    * @param hotPartitions those whose leaders are separated
    * @param persistentlyHotPartitions those whose replicas are separated too
+   * @param fullServerIds the servers on whose disks a copy has recently not fitted
    */
   public record Conditions(
       List<Integer> usableServerIds,
       Set<Integer> vacatedServerIds,
       Map<Integer, List<Integer>> joiningServerIds,
       Set<Integer> hotPartitions,
-      Set<Integer> persistentlyHotPartitions) {}
+      Set<Integer> persistentlyHotPartitions,
+      Set<Integer> fullServerIds) {
+    /** Creates the state of a cluster in which every disk has space. */
+    public Conditions(
+        List<Integer> usableServerIds,
+        Set<Integer> vacatedServerIds,
+        Map<Integer, List<Integer>> joiningServerIds,
+        Set<Integer> hotPartitions,
+        Set<Integer> persistentlyHotPartitions) {
+      this(
+          usableServerIds,
+          vacatedServerIds,
+          joiningServerIds,
+          hotPartitions,
+          persistentlyHotPartitions,
+          Set.of());
+    }
+  }
 
   private MovePlanner(Topology topology, String cluster, Conditions conditions) {
     this.conditions = conditions;
@@ -110,14 +128,16 @@ public final class MovePlanner {
       int partition = index;
       for (int source : List.copyOf(placement.get(partition)).reversed()) {
         boolean vacated = conditions.vacatedServerIds().contains(source);
-        boolean abandonsMove =
-            vacated
-                && conditions
-                    .joiningServerIds()
-                    .getOrDefault(partition, List.of())
-                    .contains(source);
+        boolean joining =
+            conditions.joiningServerIds().getOrDefault(partition, List.of()).contains(source);
+        if (joining && !vacated && isFull(source)) {
+          findTarget(partition, source)
+              .filter(target -> !isFull(target))
+              .ifPresent(target -> moveReplica(partition, source, target));
+          continue;
+        }
         if (movingPartitions.contains(partition)
-            && !abandonsMove
+            && !(vacated && joining)
             && !(vacated && shrinkingPartitions.contains(partition))) {
           continue;
         }
@@ -153,7 +173,7 @@ public final class MovePlanner {
         serverId -> getPartitions(serverId).stream().filter(counted).count();
     for (int target : sortServers(count)) {
       for (int source : sortServers(count).reversed()) {
-        while (hasCapacity(target) && count.applyAsLong(source) > count.applyAsLong(target) + 1) {
+        while (hasCapacity(target) && !isFull(target) && count.applyAsLong(source) > count.applyAsLong(target) + 1) {
           // Preferring the target's existing peers keeps their number small, so that batches form
           // on each connection.
           Optional<Integer> partition =
@@ -219,6 +239,7 @@ public final class MovePlanner {
         .filter(target -> !placement.get(partition).contains(target))
         .min(
             Comparator.comparing((Integer target) -> isZoneShared(partition, source, target))
+                .thenComparing(this::isFull)
                 .thenComparing(target -> !hasCapacity(target))
                 .thenComparingInt(target -> getPartitions(target).size()))
         .filter(this::hasCapacity);
@@ -226,6 +247,10 @@ public final class MovePlanner {
 
   private boolean isHealthy(int partition) {
     return conditions.usableServerIds().containsAll(placement.get(partition));
+  }
+
+  private boolean isFull(int serverId) {
+    return conditions.fullServerIds().contains(serverId);
   }
 
   private boolean hasCapacity(int target) {

@@ -1,4 +1,5 @@
 package io.batondb.core.partition.snapshot;
+import io.batondb.core.partition.stream.RecordCompression;
 
 import io.batondb.core.message.PeerMessage;
 import io.batondb.core.message.SnapshotCursor;
@@ -188,7 +189,7 @@ public final class SnapshotFetcher {
         transfer = null;
         return;
       }
-      current.storedBytes += page.page().rows().length();
+      current.storedBytes += RecordCompression.estimateStoredBytes(page.page().rows());
       int segment = current.cursor.segment();
       sink.addRows(header.isStaged(segment), header.getTableId(segment), page.page());
     }

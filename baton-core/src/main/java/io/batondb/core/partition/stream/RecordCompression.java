@@ -1,4 +1,5 @@
 package io.batondb.core.partition.stream;
+import io.batondb.protocol.schema.RowBlock;
 
 import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdCompressCtx;
@@ -25,6 +26,7 @@ public final class RecordCompression {
    */
   private static final int MAX_EXPANSION = 4;
 
+  private static final int SAMPLE_BYTES = 8 << 10;
   private static final int HEADER_BYTES = 2 * Integer.BYTES;
   private static final ThreadLocal<ZstdCompressCtx> COMPRESSOR =
       ThreadLocal.withInitial(ZstdCompressCtx::new);
@@ -63,6 +65,18 @@ public final class RecordCompression {
     Arrays.fill(output, frameOffset + frameBytes, length, (byte) 0);
     ByteBuffer.wrap(output).put(data, 0, bodyOffset).putInt(bodyBytes).putInt(frameBytes);
     return Arrays.copyOf(output, length);
+  }
+
+  /** Estimates the size of {@code rows} in row files, from a sample of the size of their blocks. */
+  public static long estimateStoredBytes(RowBlock rows) {
+    int sampleBytes = Math.min(rows.length(), SAMPLE_BYTES);
+    var output = new byte[(int) Zstd.compressBound(sampleBytes)];
+    long frameBytes =
+        COMPRESSOR
+            .get()
+            .setLevel(1)
+            .compressByteArray(output, 0, output.length, rows.data(), rows.offset(), sampleBytes);
+    return Math.ceilDiv(frameBytes * rows.length(), Math.max(1, sampleBytes));
   }
 
   /** Returns the original of the compressed body at {@code offset}. */
