@@ -55,6 +55,10 @@ final class ServerObserver {
     return new ServerConditions(
         obstacles,
         shardContext.isDiskFull() && shard.getReplicas().stream().anyMatch(Replica::isPlaced),
+        shard.getReplicas().stream()
+            .filter(replica -> replica.getHealth().hasLeftGroup())
+            .map(Replica::getPartition)
+            .toList(),
         context.peers().listUnresponsiveServerIds(),
         context.roleStore().getMembers(),
         ownerHeartbeatAgeMillis);

@@ -1,4 +1,5 @@
 package io.batondb.verification.simulation;
+import io.batondb.protocol.cluster.Problem;
 
 import static io.batondb.verification.simulation.ForkScenarioTest.isLost;
 import static io.batondb.verification.simulation.ForkScenarioTest.writeHop;
@@ -31,6 +32,22 @@ class RecoveryExportScenarioTest {
   @SeededTest
   void replicaThatReturnsAfterARecoveryExportsItsRows(long seed) {
     requireExport(new Simulation(seed), 0);
+  }
+
+  @SeededTest
+  void replacedReplicasAreNoQuorum(long seed) {
+    var simulation = new Simulation(seed);
+    List<SimulatedServer> east = simulation.getPair().getServers(EAST);
+    Scenario.writeToEveryPartition(simulation);
+    east.subList(0, 2).forEach(SimulatedServer::kill);
+    recoverAndWrite(simulation, () -> {});
+    east.getLast().kill();
+
+    east.subList(0, 2).forEach(SimulatedServer::start);
+
+    simulation.runFor(SETTLE_TIME);
+    assertThat(Scenario.getStatus(simulation).problems())
+        .anyMatch(problem -> problem.kind() == Problem.Kind.NO_QUORUM);
   }
 
   @SeededTest

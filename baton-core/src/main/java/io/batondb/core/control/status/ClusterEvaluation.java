@@ -143,18 +143,25 @@ final class ClusterEvaluation {
             .filter(partition ->
                 !hasMajority(
                     partition,
-                    id -> !downServerIds.contains(id) && !untrustedServerIds.contains(id)))
+                    id -> mayVote(id, partition)))
             .toList();
     if (!affected.isEmpty()) {
       addProblem(
           Problem.Kind.NO_QUORUM,
           null,
-          "too many replicas are down or have an untrusted disk in "
+          "too many replicas are down, replaced by a recovery, or have an untrusted disk in "
               + describePartitions(affected)
               + "; start their servers on their own disks, or if those are lost, run 'baton recover --cluster "
               + name
               + "'");
     }
+  }
+
+  private boolean mayVote(int serverId, int partition) {
+    PeerMessage.Report report = observation.reports().get(serverId);
+    return !downServerIds.contains(serverId)
+        && !untrustedServerIds.contains(serverId)
+        && (report == null || !report.conditions().replacedPartitions().contains(partition));
   }
 
   private void addProblem(Problem.Kind kind, @Nullable String server, String message) {

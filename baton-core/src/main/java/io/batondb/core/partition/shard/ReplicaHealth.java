@@ -139,4 +139,8 @@ public final class ReplicaHealth {
         && (log.hasAppliedCurrentTerm() || lagTracker.isKeepingUp(scheduler.getNanoTime()))
         && raft.getCommitIndex() - log.getAppliedIndex() < MAX_READABLE_APPLY_LAG;
   }
+
+  public boolean hasLeftGroup() {
+    return raft.hasLeftGroup();
+  }
 }

@@ -118,6 +118,7 @@ final class PairEvaluationTest {
         new ServerConditions(
             obstacles,
             obstacles.containsValue(WriteObstacle.DISK_FULL),
+            List.of(),
             List.copyOf(unresponsiveIds),
             members,
             ownerHeartbeatAgeMillis),
