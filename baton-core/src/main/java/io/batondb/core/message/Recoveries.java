@@ -14,15 +14,18 @@ import org.jspecify.annotations.Nullable;
  * @param roleVersion the version of the role record that was committed with this one
  * @param partitions the latest recovery of each cluster's partition
  * @param promotionId the latest failover whose target was Offline; it cannot be aborted
+ * @param poweredOffFailoverId the latest failover at some moment of which each server of its target
+ *     either had its role record or, by the operator's assurance, did not run
  */
 public record Recoveries(
     String pairId,
     long version,
     long roleVersion,
     List<PartitionRecovery> partitions,
-    @Nullable String promotionId)
+    @Nullable String promotionId,
+    @Nullable String poweredOffFailoverId)
     implements PairDocument {
-  public static final Recoveries NONE = new Recoveries("", 0, 0, List.of(), null);
+  public static final Recoveries NONE = new Recoveries("", 0, 0, List.of(), null, null);
 
   /** Returns the latest recovery of {@code partition} in that generation of {@code cluster}. */
   public @Nullable PartitionRecovery findRecovery(String cluster, int partition, long generation) {
@@ -48,12 +51,27 @@ public record Recoveries(
     merged.addAll(changed);
     merged.addAll(partitions);
     return new Recoveries(
-        roles.pairId(), version + 1, roles.version() + 1, List.copyOf(merged), promotionId);
+        roles.pairId(),
+        version + 1,
+        roles.version() + 1,
+        List.copyOf(merged),
+        promotionId,
+        poweredOffFailoverId);
+  }
+
+  /** Returns the same version, with {@code transitionId} as its {@link #poweredOffFailoverId}. */
+  public Recoveries withPoweredOffFailover(String transitionId) {
+    return new Recoveries(pairId, version, roleVersion, partitions, promotionId, transitionId);
   }
 
   /** Returns the version that follows {@code roles}, with {@code transitionId} as its promotion. */
   public Recoveries withPromotion(RoleRecord roles, String transitionId) {
     return new Recoveries(
-        roles.pairId(), version + 1, roles.version() + 1, partitions, transitionId);
+        roles.pairId(),
+        version + 1,
+        roles.version() + 1,
+        partitions,
+        transitionId,
+        poweredOffFailoverId);
   }
 }

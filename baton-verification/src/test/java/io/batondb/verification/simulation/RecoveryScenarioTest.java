@@ -253,6 +253,33 @@ class RecoveryScenarioTest {
   }
 
   @SeededTest
+  void failoverWhoseGrantorsAreLostCompletesOnlyOnceTheyAreDeclaredPoweredOff(long seed) {
+    Simulation simulation = startUnderLoad(seed);
+    SimulatedPair pair = simulation.getPair();
+    CompletableFuture<RoleChange> failover = simulation.getOperator().startFailover(true);
+    simulation.runUntil("the failover had begun", () -> pair.getRoles().getActive() == null);
+    List<SimulatedServer> lost = pair.getServers(WEST).subList(0, 2);
+    pair.getServers(WEST).forEach(SimulatedServer::cutPower);
+    pair.getServers(WEST).getLast().start();
+    simulation.runFor(Duration.ofSeconds(10));
+
+    assertThat(requestRecovery(simulation, WEST).blockers())
+        .singleElement()
+        .asString()
+        .contains("the failover waits for servers=" + lost, "--powered-off");
+    assertThat(Scenario.getStatus(simulation).readiness().writeBlockers())
+        .anyMatch(blocker -> blocker.startsWith("a majority of the grantors"));
+    assertThat(pair.getRoles().getActive()).isNull();
+    simulation.awaitResult(simulation.getOperator().recoverPartitions(WEST, null, true));
+    Scenario.requireCompleted(simulation.awaitResult(failover));
+    Scenario.writeToEveryPartition(simulation);
+
+    lost.forEach(SimulatedServer::start);
+    Scenario.completeRejoin(simulation, false);
+    simulation.finishAndVerify();
+  }
+
+  @SeededTest
   void exportOfARecoveredOldActiveIsIncomplete(long seed) {
     Simulation simulation = startUnderLoad(seed);
     List<SimulatedServer> servers = simulation.getPair().getServers(EAST);

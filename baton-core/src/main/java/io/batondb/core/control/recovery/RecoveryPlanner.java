@@ -63,13 +63,21 @@ final class RecoveryPlanner {
     return decisions;
   }
 
-  /** Returns the servers that have not responded, and on which a partition to recover is placed. */
+  /** Returns whether too few grantors respond for a running failover to promote this cluster. */
+  boolean isFailoverAwaitingGrantors() {
+    return roles.hasTransition(Transition.Kind.FAILOVER)
+        && roles.getRole(cluster) == Role.STANDBY_TO_ACTIVE
+        && !survey.haveGrantorsResponded(roles, cluster);
+  }
+
+  /** Returns the servers that have not responded, and that the plan assumes to have stopped. */
   List<ServerInfo> listMissingServers() {
     return survey.listUnresponsiveServers(cluster).stream()
         .filter(server ->
-            decisions.stream()
-                .anyMatch(decision ->
-                    topology.getReplicas(cluster, decision.partition()).contains(server.id())))
+            isFailoverAwaitingGrantors()
+                || decisions.stream()
+                    .anyMatch(decision ->
+                        topology.getReplicas(cluster, decision.partition()).contains(server.id())))
         .toList();
   }
 
@@ -353,6 +361,13 @@ final class RecoveryPlanner {
         && !request.poweredOff()
         && !survey.canEndLeases(roles, cluster)) {
       blockers.addUnfencedServers(unresponsiveServers);
+    }
+    if (isFailoverAwaitingGrantors() && !request.poweredOff()) {
+      blockers.add(
+          ("the failover waits for servers=%s, which could still renew the leases of cluster=%s;"
+                  + " start them, or make sure that they do not run and add --powered-off")
+              .formatted(
+                  unresponsiveServers.stream().map(ServerInfo::name).toList(), otherCluster));
     }
   }
 }

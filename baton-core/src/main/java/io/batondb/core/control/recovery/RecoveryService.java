@@ -8,6 +8,7 @@ import io.batondb.core.control.metadata.Documents;
 import io.batondb.core.control.port.RoleStore;
 import io.batondb.core.control.transition.TransitionRequests;
 import io.batondb.core.message.PeerMessage;
+import io.batondb.core.message.Recoveries;
 import io.batondb.core.message.ReplicaCopy;
 import io.batondb.protocol.BatonException;
 import io.batondb.protocol.Diagnostics;
@@ -22,6 +23,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -107,7 +109,7 @@ public final class RecoveryService {
                 if (request.confirmed()
                     && plan.blockers().isEmpty()
                     && !planner.getDecisions().isEmpty()) {
-                  commitDecisions(planner, cutLimit, topology, responder);
+                  commitDecisions(planner, cutLimit, survey, topology, responder);
                 } else {
                   responder.respond(plan);
                 }
@@ -285,11 +287,32 @@ public final class RecoveryService {
   }
 
   private void commitDecisions(
-      RecoveryPlanner planner, CutLimit cutLimit, Topology topology, Responder responder) {
+      RecoveryPlanner planner,
+      CutLimit cutLimit,
+      Survey survey,
+      Topology topology,
+      Responder responder) {
+    RoleRecord roles = cutLimit.roles();
+    Recoveries recoveries = cutLimit.recoveries().withPartitions(roles, planner.getDecisions());
+    if (planner.isFailoverAwaitingGrantors()) {
+      // The operator's assurance does not cover a server that responds.
+      if (!context
+          .peers()
+          .getPeers(context.getCluster())
+          .filter(peer ->
+              survey.hasResponded(peer.getServer().id())
+                  || context.peers().isAlive(peer.getServer().id()))
+          .allMatch(peer -> peer.getRoleVersion() >= roles.version())) {
+        failAsOutdated(responder);
+        return;
+      }
+      recoveries =
+          recoveries.withPoweredOffFailover(Objects.requireNonNull(roles.transition()).id());
+    }
     Topology placed = planner.placeSeeds();
     steps.commitRecoveries(
-        cutLimit,
-        planner.getDecisions(),
+        roles,
+        recoveries,
         List.of(
             placed.version() != topology.version()
                 ? Documents.put(Documents.TOPOLOGY, topology.version(), placed)

@@ -69,20 +69,23 @@ final class RecoverySteps {
             .toList();
     if (!changed.isEmpty()) {
       running = true;
-      commitRecoveries(cutLimit, changed, List.of(), _ -> running = false);
+      commitRecoveries(
+          roles,
+          cutLimit.recoveries().withPartitions(roles, changed),
+          List.of(),
+          _ -> running = false);
     }
   }
 
   /**
-   * Makes one attempt to commit {@code changed}, the next role record and {@code otherOperations}.
+   * Makes one attempt to commit {@code recoveries}, the role record after {@code roles} and {@code
+   * otherOperations}.
    */
   void commitRecoveries(
-      CutLimit cutLimit,
-      List<PartitionRecovery> changed,
+      RoleRecord roles,
+      Recoveries recoveries,
       List<RoleStore.Operation> otherOperations,
       Consumer<RoleStore.Outcome> onOutcome) {
-    RoleRecord roles = cutLimit.roles();
-    Recoveries recoveries = cutLimit.recoveries().withPartitions(roles, changed);
     RoleRecord next = roles.withVersions(recoveries.roleVersion(), recoveries.version());
     var operations = new ArrayList<>(otherOperations);
     operations.add(Documents.put(Documents.RECOVERIES, recoveries.version() - 1, recoveries));

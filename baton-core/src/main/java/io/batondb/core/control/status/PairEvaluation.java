@@ -8,6 +8,7 @@ import io.batondb.protocol.cluster.Readiness;
 import io.batondb.protocol.cluster.Readiness.Verdict;
 import io.batondb.protocol.cluster.Role;
 import io.batondb.protocol.cluster.RoleRecord;
+import io.batondb.protocol.cluster.Transition;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -113,7 +114,12 @@ public final class PairEvaluation {
 
   private List<String> findWriteBlockers() {
     if (roles.getActive() == null) {
-      return List.of("no cluster is Active");
+      return peer != null
+              && roles.hasTransition(Transition.Kind.FAILOVER)
+              && peer.isReachable()
+              && !hasGrantorMajority(peer, _ -> true)
+          ? List.of("no cluster is Active", describeMissingGrantors(peer))
+          : List.of("no cluster is Active");
     }
     var blockers = new ArrayList<>(owner.describeMissingLeaders());
     blockers.addAll(owner.describeObstacles());
@@ -199,10 +205,14 @@ public final class PairEvaluation {
     var blockers = new ArrayList<>(peer.findRoleChangeBlockers());
     blockers.addAll(describeProblems(Problem.Action.FAILOVER, peer));
     if (blockers.isEmpty() && !hasGrantorMajority(peer, _ -> true)) {
-      blockers.add(
-          "a majority of the grantors " + roles.getGrantors(peer.getName()) + " is not reachable");
+      blockers.add(describeMissingGrantors(peer));
     }
     return blockers;
+  }
+
+  private String describeMissingGrantors(ClusterEvaluation standby) {
+    return "a majority of the grantors %s is not reachable; start them, with empty disks if need be"
+        .formatted(roles.getGrantors(standby.getName()));
   }
 
   /** A failover is the last resort, so none of these makes the command refuse. */

@@ -21,7 +21,8 @@ import org.jspecify.annotations.Nullable;
  * <p>No lease can be renewed once the role store and a majority of the grantors have the failover's
  * record, so one lease duration after that is always enough. It is sooner if both sources show that
  * their last renewal was earlier: the grantors by their silence, and the role store by the old
- * Active's {@link ServerRecord}s.
+ * Active's {@link ServerRecord}s. A grantor that the operator has declared powered off during the
+ * failover counts as having the record, because it reads the role store when it starts.
  */
 final class LeaseExpiry {
   private static final long UNKNOWN = Long.MAX_VALUE;
@@ -46,7 +47,10 @@ final class LeaseExpiry {
       readRenewals(roles);
     }
     if (confirmedAtMillis == UNKNOWN) {
-      if (!context.grantors().haveGrantorsConfirmed(context.getCluster(), roles.version())) {
+      if (!context.grantors().haveGrantorsConfirmed(context.getCluster(), roles.version())
+          && !Objects.requireNonNull(roles.transition())
+              .id()
+              .equals(context.metadata().getRecoveries().poweredOffFailoverId())) {
         return false;
       }
       confirmedAtMillis = context.waitClock().getMillis();
