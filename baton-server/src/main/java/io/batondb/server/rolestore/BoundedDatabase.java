@@ -95,7 +95,7 @@ final class BoundedDatabase extends ZKDatabase {
     }
     // ZooKeeper sends a cached response while the node's stat is unchanged.
     stat.setMtime(System.currentTimeMillis());
-    return Json.encode(MemberUsage.measureProcess(snapLog.getSnapDir()));
+    return Json.encode(MemberUsage.measureProcess(snapLog.getSnapDir(), files.isDiskStalled()));
   }
 
   private void trimProposals() {

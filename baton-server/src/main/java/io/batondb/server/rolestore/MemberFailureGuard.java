@@ -3,6 +3,8 @@ package io.batondb.server.rolestore;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
@@ -34,6 +36,8 @@ final class MemberFailureGuard {
   /** The timeout is counted in ticks, so that a pause of the whole process counts as one. */
   private static final int TIMEOUT_TICK_COUNT = 20;
 
+  private static final int STALL_TICK_COUNT = 3;
+
   private static final ScheduledThreadPoolExecutor TIMER =
       new ScheduledThreadPoolExecutor(
           1, Thread.ofPlatform().name("role-store-disk-timeout").daemon().factory());
@@ -46,6 +50,7 @@ final class MemberFailureGuard {
   private final DiskInterceptor interceptor;
   private final Consumer<RuntimeException> onFailure;
   private final AtomicReference<@Nullable RuntimeException> firstFailure = new AtomicReference<>();
+  private final Set<AtomicInteger> pendingTickCounts = ConcurrentHashMap.newKeySet();
   private volatile boolean running;
 
   MemberFailureGuard(
@@ -66,6 +71,11 @@ final class MemberFailureGuard {
       onFailure.accept(failure);
     }
     return failure;
+  }
+
+  /** Returns whether a disk operation has lasted so long that an election may fail. */
+  boolean isDiskStalled() {
+    return pendingTickCounts.stream().anyMatch(tickCount -> tickCount.get() >= STALL_TICK_COUNT);
   }
 
   void requireNoFailure() {
@@ -107,10 +117,12 @@ final class MemberFailureGuard {
         };
     Future<?> timeout =
         TIMER.scheduleWithFixedDelay(tick, tickNanos, tickNanos, TimeUnit.NANOSECONDS);
+    pendingTickCounts.add(tickCount);
     try {
       interceptor.interceptOperation(operation);
       return call.call();
     } finally {
+      pendingTickCounts.remove(tickCount);
       timeout.cancel(false);
     }
   }

@@ -12,7 +12,7 @@ final class MemberProbe implements MemberSession.Listener {
   /** 3 s. An election ends every session, so a shorter gap says nothing about this member. */
   private static final int UNREACHABLE_TICK_COUNT = 12;
 
-  private static final int USAGE_INTERVAL_TICKS = 40;
+  private static final int USAGE_INTERVAL_TICKS = 4;
 
   private final String member;
   private final boolean near;
@@ -31,11 +31,6 @@ final class MemberProbe implements MemberSession.Listener {
 
   /** Runs every 250 ms. */
   void tick() {
-    if (usage.hasExpiredCertificate()) {
-      // An open connection outlives its certificate, but an election needs new handshakes.
-      usage = MemberUsage.UNKNOWN;
-      close();
-    }
     if (session == null) {
       session = openSession.apply(this);
     }
@@ -52,7 +47,7 @@ final class MemberProbe implements MemberSession.Listener {
   RoleStoreContact getMember() {
     boolean connected = session != null && session.isConnected();
     boolean known = connected || disconnectedTickCount >= UNREACHABLE_TICK_COUNT;
-    return new RoleStoreContact(member, near, known ? connected : null);
+    return new RoleStoreContact(member, near, known ? connected && usage.canJoinElection() : null);
   }
 
   void close() {
@@ -63,7 +58,10 @@ final class MemberProbe implements MemberSession.Listener {
   }
 
   @Override
-  public void onConnected(MemberSession connected) {}
+  public void onConnected(MemberSession connected) {
+    usage = MemberUsage.UNKNOWN;
+    connectedTickCount = 0;
+  }
 
   @Override
   public void onLost(MemberSession lost, String cause) {

@@ -17,16 +17,16 @@ import java.util.stream.Stream;
  * The heap, disk and certificate age of one member. It has no HTTP port, so the servers read this
  * from {@link #NODE_PATH} and export it.
  */
-record MemberUsage(List<ResourceUsage> resources) {
+record MemberUsage(List<ResourceUsage> resources, boolean diskStalled) {
   /** Every ZooKeeper has this node, without data and readable by any session. */
   static final String NODE_PATH = "/zookeeper";
 
   static final String CERTIFICATE_RESOURCE = "role_store_certificate_seconds";
 
-  static final MemberUsage UNKNOWN = new MemberUsage(List.of());
+  static final MemberUsage UNKNOWN = new MemberUsage(List.of(), false);
 
   /** The heap is that after the latest collections. */
-  static MemberUsage measureProcess(File dataDirectory) {
+  static MemberUsage measureProcess(File dataDirectory, boolean diskStalled) {
     long heapBytes =
         ManagementFactory.getMemoryPoolMXBeans().stream()
             .map(MemoryPoolMXBean::getCollectionUsage)
@@ -40,13 +40,16 @@ record MemberUsage(List<ResourceUsage> resources) {
             new ResourceUsage(
                 "role_store_disk_bytes", diskBytes - dataDirectory.getUsableSpace(), diskBytes));
     return new MemberUsage(
-        Stream.concat(capacities, RoleStoreTls.measureCertificate().stream()).toList());
+        Stream.concat(capacities, RoleStoreTls.measureCertificate().stream()).toList(),
+        diskStalled);
   }
 
-  boolean hasExpiredCertificate() {
-    return resources.stream()
-        .anyMatch(
-            usage -> usage.name().equals(CERTIFICATE_RESOURCE) && usage.used() > usage.limit());
+  /** A session outlives both the disk and the certificate, but an election needs them. */
+  boolean canJoinElection() {
+    return !diskStalled
+        && resources.stream()
+            .noneMatch(usage ->
+                usage.name().equals(CERTIFICATE_RESOURCE) && usage.used() >= usage.limit());
   }
 
   /** Returns each resource of the member that has used the largest share of it. */

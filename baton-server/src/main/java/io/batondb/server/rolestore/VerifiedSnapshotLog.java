@@ -61,6 +61,10 @@ final class VerifiedSnapshotLog extends SyncedSnapshotLog {
     files = new MemberFiles(this);
   }
 
+  boolean isDiskStalled() {
+    return guard.isDiskStalled();
+  }
+
   MemberManifest getManifest() {
     return manifest;
   }

@@ -12,6 +12,7 @@ import io.batondb.core.control.port.RoleStore.Document;
 import io.batondb.core.control.port.RoleStore.Operation;
 import io.batondb.core.control.port.RoleStore.Outcome;
 import io.batondb.core.control.port.RoleStore.Put;
+import io.batondb.core.message.RoleStoreContact;
 import io.batondb.protocol.Json;
 import io.batondb.protocol.Limits;
 import io.batondb.protocol.cluster.InboundLink;
@@ -429,5 +430,36 @@ class ZooKeeperRoleStoreTest {
 
     assertThat(oversized.join()).isEqualTo(Outcome.UNKNOWN);
     assertThat(next).isEqualTo(Outcome.COMMITTED);
+  }
+
+  @Test
+  void leaderWithAHungDiskIsUnreachableBeforeItHalts() {
+    startEnsemble(3);
+    int leaderId = ensemble.waitForLeader();
+    ZooKeeperRoleStore store = openStore(Map.of(), leaderId);
+    waitForReachability(store, true);
+    var repair = new CompletableFuture<Boolean>();
+    ensemble.interceptDisk(leaderId, _ -> repair.join());
+    try {
+      runtime.getScheduler().execute(() -> store.readClock(_ -> {}));
+
+      waitForReachability(store, false);
+
+      assertThat(ensemble.hasFailed(leaderId)).isFalse();
+    } finally {
+      repair.complete(true);
+    }
+    waitForReachability(store, true);
+  }
+
+  private void waitForReachability(RoleStore store, Boolean expected) {
+    waitUntil(
+        "the member has reachable=" + expected,
+        () ->
+            expected.equals(
+                this.<List<RoleStoreContact>>callOnOwner(
+                        onResult -> onResult.accept(store.getMembers()))
+                    .getFirst()
+                    .reachable()));
   }
 }

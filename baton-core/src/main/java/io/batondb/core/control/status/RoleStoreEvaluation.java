@@ -67,9 +67,9 @@ final class RoleStoreEvaluation {
                 Objects.requireNonNullElse(member.cluster(), defaultCluster),
                 null,
                 null,
-                "no responding server has a session with member="
+                "no responding server has a working session with member="
                     + member.address()
-                    + "; start it, renew its certificate, or restore its connections to the servers and the other members"))
+                    + "; start it, check its disk, renew its certificate, or restore its connections to the servers and the other members"))
         .toList();
   }
 
