@@ -19,12 +19,14 @@ final class FrameBudget {
   private final long capacityBytes;
   private final Set<Reservation> waiting = new LinkedHashSet<>();
   private long usedBytes;
+  private long extendedBytes;
   private volatile boolean hasWaiters;
 
   /** One frame's share. It is granted at most once. */
   static final class Reservation {
     private final long byteCount;
     private final Runnable onGranted;
+    private boolean extended;
 
     /** {@code onGranted} runs on any thread, and only if the reservation had to wait. */
     Reservation(long byteCount, Runnable onGranted) {
@@ -49,8 +51,26 @@ final class FrameBudget {
     return true;
   }
 
+  /**
+   * Returns whether the granted {@code reservation} may outlast its timeout. About half of the
+   * capacity may, so that slow senders finish in turn, and never all, so that they block no fast
+   * one.
+   */
+  synchronized boolean tryExtend(Reservation reservation) {
+    if (!reservation.extended
+        && extendedBytes < capacityBytes / 2
+        && extendedBytes + reservation.byteCount < capacityBytes) {
+      reservation.extended = true;
+      extendedBytes += reservation.byteCount;
+    }
+    return reservation.extended;
+  }
+
   /** Ends {@code reservation}, whether it is granted or still waits. */
   synchronized void release(Reservation reservation) {
+    if (reservation.extended) {
+      extendedBytes -= reservation.byteCount;
+    }
     if (!waiting.remove(reservation)) {
       usedBytes -= reservation.byteCount;
     }

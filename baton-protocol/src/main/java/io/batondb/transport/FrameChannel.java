@@ -71,6 +71,7 @@ final class FrameChannel extends ByteToMessageDecoder {
     gate =
         new FrameGate(
             frameBytes -> worker.getInbox().findFrameBudget(lane, frameBytes),
+            readCount::get,
             worker.getLoop(),
             this::updateAutoRead,
             this::handleError);

@@ -8,14 +8,19 @@ import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** One socket's use of the {@link FrameBudget}. Confined to the socket's loop. */
 final class FrameGate {
-  /** How long a frame may take to arrive while other sockets wait for its reservation. */
+  /**
+   * How long a frame may take to arrive while other sockets wait for its reservation, unless it is
+   * still arriving and the budget extends it.
+   */
   private static final Duration TIMEOUT = Duration.ofSeconds(5);
 
   private final LongFunction<@Nullable FrameBudget> findBudget;
+  private final LongSupplier getReadCount;
   private final Loop loop;
   private final Runnable onOpened;
   private final Consumer<BatonException> onTimeout;
@@ -28,10 +33,12 @@ final class FrameGate {
   /** {@code findBudget} returns the budget for a frame's length, or null if it needs none. */
   FrameGate(
       LongFunction<@Nullable FrameBudget> findBudget,
+      LongSupplier getReadCount,
       Loop loop,
       Runnable onOpened,
       Consumer<BatonException> onTimeout) {
     this.findBudget = findBudget;
+    this.getReadCount = getReadCount;
     this.loop = loop;
     this.onOpened = onOpened;
     this.onTimeout = onTimeout;
@@ -73,12 +80,17 @@ final class FrameGate {
   }
 
   private void startTimer(long frameBytes) {
+    long readCount = getReadCount.getAsLong();
     timer =
-        loop.schedule(() -> checkTimeout(frameBytes), TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
+        loop.schedule(
+            () -> checkTimeout(frameBytes, readCount), TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
   }
 
-  private void checkTimeout(long frameBytes) {
-    if (Objects.requireNonNull(budget).hasWaiters()) {
+  private void checkTimeout(long frameBytes, long previousReadCount) {
+    // The count rises once more for the read that has delivered the frame's header.
+    boolean arriving = getReadCount.getAsLong() > previousReadCount + 1;
+    if (Objects.requireNonNull(budget).hasWaiters()
+        && !(arriving && budget.tryExtend(Objects.requireNonNull(reservation)))) {
       onTimeout.accept(
           new BatonException(
               ErrorCode.OVERLOADED,

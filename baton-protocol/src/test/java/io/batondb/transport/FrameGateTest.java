@@ -2,9 +2,13 @@ package io.batondb.transport;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -47,10 +51,27 @@ class FrameGateTest {
     assertThat(events.take()).isEqualTo("stalled OVERLOADED");
   }
 
+  @Test
+  void arrivingFramesKeepHalfOfTheBudgetBeyondTheTimeout() throws InterruptedException {
+    var readCount = new AtomicLong();
+    for (String name : List.of("first", "second", "third", "fourth")) {
+      reserveFrame(name, FRAME_BYTES / 4, () -> readCount.addAndGet(2));
+    }
+    IntStream.range(0, 4).forEach(index -> reserveFrame("waiting", FRAME_BYTES));
+
+    assertThat(List.of(events.take(), events.take()))
+        .containsExactly("third OVERLOADED", "fourth OVERLOADED");
+  }
+
   private FrameGate reserveFrame(String name, int frameBytes) {
+    return reserveFrame(name, frameBytes, () -> 0);
+  }
+
+  private FrameGate reserveFrame(String name, int frameBytes, LongSupplier getReadCount) {
     var gate =
         new FrameGate(
             frameLength -> budget,
+            getReadCount,
             loop,
             () -> events.add(name + " opened"),
             failure -> events.add(name + " " + failure.getCode()));
