@@ -218,6 +218,26 @@ class MaintenanceScenarioTest {
   }
 
   @SeededTest
+  void replicaThatIsElectedDuringAMergePassesTheLeadershipOn(long seed) {
+    startSimulation(seed, 1, 4 * SMALL_BUDGET_BYTES, Long.MAX_VALUE);
+    List<SimulatedServer> replicas = simulation.getPair().getReplicas(EAST, 0);
+    SimulatedServer successor = replicas.get(1);
+    successor.kill();
+    changeColdRowsAndExceedBudget();
+    simulation.stopWorkloads();
+    Scheduler.Cancellable slowMerge = startSlowMerge(List.of(successor));
+    simulation.runFor(Duration.ofSeconds(3));
+
+    replicas.getFirst().kill();
+    Scenario.writeToEveryPartition(simulation);
+
+    assertThat(getLog(successor).isMerging()).isTrue();
+    slowMerge.cancel();
+    replicas.getFirst().start();
+    simulation.finishAndVerify();
+  }
+
+  @SeededTest
   void failoverDuringAMergeServesEveryRowOfTheIncrement(long seed) {
     startSimulation(seed, 1, 4 * SMALL_BUDGET_BYTES, Long.MAX_VALUE);
     getServers(WEST).forEach(SimulatedServer::kill);

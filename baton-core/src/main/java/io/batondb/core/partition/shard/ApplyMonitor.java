@@ -16,7 +16,11 @@ final class ApplyMonitor {
   /** Lets the followers of a group that stalls as a whole refuse the leadership first. */
   private static final int TRANSFER_TICK_COUNT = 2 * STALL_TICK_COUNT;
 
+  /** 1 s, which lets the followers that merge the same increment refuse the leadership first. */
+  private static final int MERGE_TRANSFER_TICK_COUNT = 20;
+
   private long lastProgress;
+  private long mergingTickCount;
   private long waitingTickCount;
 
   /**
@@ -32,10 +36,12 @@ final class ApplyMonitor {
     boolean waiting = progress == lastProgress && hasPendingEntries;
     waitingTickCount = waiting ? waitingTickCount + 1 : 0;
     lastProgress = progress;
+    mergingTickCount = log.isMerging() ? mergingTickCount + 1 : 0;
   }
 
+  /** A merge is no stall, but its replica serves nothing meanwhile. */
   boolean isTransferDue() {
-    return waitingTickCount >= TRANSFER_TICK_COUNT;
+    return waitingTickCount >= TRANSFER_TICK_COUNT || mergingTickCount >= MERGE_TRANSFER_TICK_COUNT;
   }
 
   boolean isStalled() {
