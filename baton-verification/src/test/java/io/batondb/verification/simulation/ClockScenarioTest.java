@@ -20,6 +20,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -70,6 +71,40 @@ final class ClockScenarioTest extends ClockFixture {
 
     assertThat(haveTime(simulation.getPair().getServers(), Duration.ZERO)).isTrue();
     assertThat(listSubjects(Problem.Kind.SITE_CLOCK_OFFSET)).containsExactly(EAST);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void smallForwardStepOfOneSiteIsIgnoredWhileAWitnessHasNotStepped(boolean roleStoreSteps) {
+    startWithRows(1);
+    Duration step = Duration.ofSeconds(4);
+    if (roleStoreSteps) {
+      stepRoleStoreClock(step);
+    } else {
+      getServers(WEST).forEach(SimulatedServer::kill);
+    }
+    simulation.runFor(FAULT_DURATION);
+
+    stepClocks(getServers(EAST), step);
+    simulation.runFor(FAULT_DURATION);
+
+    assertThat(haveTime(getServers(EAST), Duration.ZERO)).isTrue();
+    assertRowsSurvive();
+  }
+
+  @Test
+  @ExpectedFailure("the agreed time is the true time")
+  void siteThatDriftsWithTheRoleStoreWhileTheOtherIsDownDoesNotDragTheTime() {
+    startWithRows(1);
+    getServers(WEST).forEach(SimulatedServer::kill);
+    getServers(EAST).forEach(server -> server.getMachine().addClockError(Duration.ZERO, 0.1));
+    simulation.getPair().getRoleStore().getMachine().addClockError(Duration.ZERO, 0.1);
+
+    simulation.runFor(Duration.ofSeconds(40));
+
+    assertThat(haveTime(getServers(EAST), Duration.ZERO))
+        .as("the agreed time is the true time")
+        .isTrue();
   }
 
   @SeededTest

@@ -78,7 +78,9 @@ final class TimeRules {
     }
     if (base != null) {
       ClockReading site = findNearSite(base, evidence);
-      return site == null ? base : base.follow(site, base.quality());
+      return site == null || isForwardStepDisputed(base, site, evidence)
+          ? base
+          : base.follow(site, base.quality());
     }
     return evidence.complete() ? choosePlausibleTime(evidence, lastStreamOffsetMicros) : null;
   }
@@ -134,6 +136,21 @@ final class TimeRules {
     return base.quality() == TimeQuality.CONFIRMED
         && !isCorrection(base, target)
         && (!evidence.roleStoreProbed() || isCorrection(base, evidence.roleStore()));
+  }
+
+  /**
+   * A time that is ahead expires rows, so any witness of a confirmed time holds it against one
+   * site.
+   */
+  private static boolean isForwardStepDisputed(
+      TimeEstimate base, ClockReading site, ClockEvidence evidence) {
+    long offsetMicros = base.getOffsetMicros();
+    return base.quality() == TimeQuality.CONFIRMED
+        && site.clampOffset(offsetMicros) - offsetMicros > TOLERANCE_MICROS
+        && (!evidence.roleStoreProbed()
+            || listPresent(evidence.localSite(), evidence.remoteSite(), evidence.roleStore())
+                .stream()
+                .anyMatch(witness -> witness.isNear(offsetMicros, TOLERANCE_MICROS)));
   }
 
   private static boolean isCorrection(TimeEstimate base, @Nullable ClockReading source) {
