@@ -13,6 +13,7 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongFunction;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,6 +33,7 @@ public final class PeerPoll<T extends Message, R> {
   private static final int MAX_TIMEOUT_COUNT = 4;
 
   private final ControlContext context;
+  private final Predicate<ServerInfo> isPolled;
   private final LongFunction<Message> createRequest;
   private final LongFunction<T> createResponse;
   private final Function<SortedMap<Integer, T>, R> combine;
@@ -53,7 +55,18 @@ public final class PeerPoll<T extends Message, R> {
       LongFunction<Message> createRequest,
       LongFunction<T> createResponse,
       Function<SortedMap<Integer, T>, R> combine) {
+    this(context, _ -> true, createRequest, createResponse, combine);
+  }
+
+  /** Asks only the servers that match {@code isPolled}. */
+  public PeerPoll(
+      ControlContext context,
+      Predicate<ServerInfo> isPolled,
+      LongFunction<Message> createRequest,
+      LongFunction<T> createResponse,
+      Function<SortedMap<Integer, T>, R> combine) {
     this.context = context;
+    this.isPolled = isPolled;
     this.createRequest = createRequest;
     this.createResponse = createResponse;
     this.combine = combine;
@@ -75,7 +88,9 @@ public final class PeerPoll<T extends Message, R> {
     round = next;
     waiters = new ArrayList<>();
     for (ServerInfo server : context.metadata().getTopology().servers()) {
-      if (server.id() != context.self().id() && context.peers().isAlive(server.id())) {
+      if (server.id() != context.self().id()
+          && isPolled.test(server)
+          && context.peers().isAlive(server.id())) {
         next.pendingServerIds().add(server.id());
         context.peers().send(server.id(), Lane.CONTROL, createRequest.apply(next.id()));
       }

@@ -4,14 +4,21 @@ import static io.batondb.verification.simulation.cluster.Deployment.EAST;
 import static io.batondb.verification.simulation.cluster.Deployment.WEST;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.batondb.core.common.NodeSettings;
 import io.batondb.core.message.LoadChangeLog;
 import io.batondb.protocol.cluster.PairStatus;
+import io.batondb.protocol.cluster.RoleChange;
 import io.batondb.protocol.runtime.Lane;
 import io.batondb.protocol.runtime.Scheduler;
+import io.batondb.verification.simulation.cluster.DeploymentSettings;
+import io.batondb.verification.simulation.cluster.SimulatedServer;
+import io.batondb.verification.simulation.runtime.EventQueue;
+import io.batondb.verification.simulation.runtime.Machine;
 import io.batondb.verification.simulation.runtime.PathFilter;
 import io.batondb.verification.simulation.workload.LoadWorkload;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 /** A link between the sites that leaves each connection little bandwidth, or queues its packets. */
@@ -48,6 +55,48 @@ class SaturatedLinkScenarioTest {
     simulation.runFor(Duration.ofSeconds(5));
 
     assertAllServersReachable();
+  }
+
+  @Test
+  void forcedFailoverDoesNotWaitForTheActivesReports() {
+    List<Machine> servers =
+        simulation.getPair().getServers().stream().map(SimulatedServer::getMachine).toList();
+    simulation
+        .getNetwork()
+        .addDelay(
+            (source, destination, _) ->
+                servers.containsAll(List.of(source, destination))
+                    && !source.getSite().equals(destination.getSite()),
+            Duration.ofSeconds(2));
+    simulation.runFor(Duration.ofSeconds(10));
+
+    var _ = simulation.getOperator().startFailover(true);
+    simulation.runFor(Duration.ofSeconds(7));
+
+    assertThat(simulation.getPair().getRoles().getActive()).isEqualTo(WEST);
+  }
+
+  @Test
+  void activationDoesNotWaitForTheOldActivesBacklog() {
+    var backlogged =
+        new Simulation(
+            new EventQueue(1),
+            DeploymentSettings.DEFAULT.withNode(
+                Scenario.createSettings(NodeSettings.DEFAULT.checkpointInterval(), 512)));
+    Scenario.startLoad(backlogged);
+    Scheduler.Cancellable cut = Scenario.blockStream(backlogged);
+    backlogged.runFor(Duration.ofSeconds(20));
+    backlogged.getNetwork().limitBandwidth(Scenario.selectStreamLane(backlogged), 3000);
+    backlogged
+        .getPair()
+        .getServers(WEST)
+        .forEach(server -> server.getDisk().addLatency(Duration.ofMillis(300)));
+    cut.cancel();
+
+    CompletableFuture<RoleChange> failover = backlogged.getOperator().startFailover(true);
+    backlogged.runFor(Duration.ofSeconds(9));
+
+    assertThat(failover).isCompleted();
   }
 
   private void completeLoad(LoadWorkload loader) {

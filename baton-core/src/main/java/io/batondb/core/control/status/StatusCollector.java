@@ -4,9 +4,11 @@ import io.batondb.core.control.ControlContext;
 import io.batondb.core.control.PeerPoll;
 import io.batondb.core.message.PeerMessage;
 import io.batondb.protocol.cluster.PairStatus;
+import io.batondb.protocol.cluster.ServerInfo;
 import java.time.Duration;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
+import java.util.function.Predicate;
 
 /**
  * Gathers a {@link PairStatus} from all servers that are alive. Callers that arrive during a round
@@ -17,24 +19,36 @@ public final class StatusCollector {
 
   private final ControlContext context;
   private final PeerPoll<PeerMessage.Report, PairStatus> poll;
+  private final PeerPoll<PeerMessage.Report, PairStatus> clusterPoll;
 
   /** {@code createReport} returns this server's report for a request id. */
   public StatusCollector(ControlContext context, LongFunction<PeerMessage.Report> createReport) {
     this.context = context;
-    poll =
-        new PeerPoll<>(
-            context,
-            PeerMessage.ReportRequest::new,
-            createReport,
-            reports ->
-                PairEvaluation.evaluateStatus(
-                    PairObservation.fromMetadata(
-                        context.metadata(), context.getTimeMillis(), reports)));
+    poll = createPoll(_ -> true, createReport);
+    clusterPoll = createPoll(server -> server.cluster().equals(context.getCluster()), createReport);
+  }
+
+  private PeerPoll<PeerMessage.Report, PairStatus> createPoll(
+      Predicate<ServerInfo> isPolled, LongFunction<PeerMessage.Report> createReport) {
+    return new PeerPoll<>(
+        context,
+        isPolled,
+        PeerMessage.ReportRequest::new,
+        createReport,
+        reports ->
+            PairEvaluation.evaluateStatus(
+                PairObservation.fromMetadata(
+                    context.metadata(), context.getTimeMillis(), reports)));
   }
 
   /** Passes a status that was gathered after this call to {@code onStatus}. */
   public void collectStatus(Consumer<PairStatus> onStatus) {
     poll.collectResult(onStatus);
+  }
+
+  /** Like {@link #collectStatus}, but without the reports of the other cluster. */
+  public void collectClusterStatus(Consumer<PairStatus> onStatus) {
+    clusterPoll.collectResult(onStatus);
   }
 
   /**
@@ -56,5 +70,6 @@ public final class StatusCollector {
   public void receiveReport(int serverId, PeerMessage.Report report) {
     context.grantors().recordHeartbeatAge(serverId, report.heartbeatAge());
     poll.receiveResponse(serverId, report.requestId(), report);
+    clusterPoll.receiveResponse(serverId, report.requestId(), report);
   }
 }

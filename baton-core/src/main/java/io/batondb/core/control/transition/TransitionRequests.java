@@ -23,6 +23,7 @@ import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.function.BiFunction;
+import java.util.function.Consumer;
 
 /** Answers the operator's requests to start, await and abort a role change. */
 public final class TransitionRequests {
@@ -52,7 +53,14 @@ public final class TransitionRequests {
   public void startTransition(AdminRequest.StartTransition request, Responder responder) {
     TransitionRules.validate(request.transition(), context.metadata().getRoles().roles().keySet());
     if (request.transition().kind() == Transition.Kind.FAILOVER) {
-      statusCollector.collectStatus(status -> startFailover(request, status, List.of(), responder));
+      Consumer<PairStatus> start = status -> startFailover(request, status, List.of(), responder);
+      // The Active's reports may take seconds, and only tell whether the failover needs --force.
+      if (request.transition().forced()
+          && request.transition().target().equals(context.getCluster())) {
+        statusCollector.collectClusterStatus(start);
+      } else {
+        statusCollector.collectStatus(start);
+      }
     } else {
       recordTransition(
           request.transition(),

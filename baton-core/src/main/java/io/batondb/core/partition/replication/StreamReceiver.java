@@ -6,7 +6,9 @@ import io.batondb.core.partition.log.AppliedLog;
 import io.batondb.core.partition.log.StreamTail;
 import io.batondb.core.partition.stream.StreamHead;
 import io.batondb.core.partition.stream.StreamRecord;
+import io.batondb.protocol.cluster.Role;
 import io.batondb.protocol.cluster.RoleRecord;
+import io.batondb.protocol.cluster.Transition;
 import io.batondb.protocol.runtime.Lane;
 import java.util.List;
 import java.util.function.BooleanSupplier;
@@ -49,7 +51,7 @@ public final class StreamReceiver {
   }
 
   public void receivePush(int fromServerId, PeerMessage.StreamPush push) {
-    if (!tail.canAppend() || witness.isForked()) {
+    if (!tail.canAppend() || witness.isForked() || isActivationDue()) {
       return;
     }
     sourceServerId = fromServerId;
@@ -91,6 +93,19 @@ public final class StreamReceiver {
               .formatted(records.getFirst().getPreviousPosition(), tail.getPosition());
       LOGGER.error("replication of partition={} has stopped: {}", log.getPartition(), error);
     }
+  }
+
+  /**
+   * A failover's activation waits until all received records are applied, so further ones would
+   * delay it.
+   */
+  private boolean isActivationDue() {
+    RoleRecord roles = context.getView().getRoles();
+    return roles.hasTransition(Transition.Kind.FAILOVER)
+        && context.getRole() == Role.ACTIVE
+        && tail.getRole().epoch() < roles.epoch()
+        && tail.findStopReason() == null
+        && tail.findSuspension() == null;
   }
 
   /** Confirms newly applied records to their sender. */
