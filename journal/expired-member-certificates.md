@@ -7,9 +7,10 @@
 **Cause.** A member counted as reachable while one old session lasted. Connections outlive a certificate, but an election needs new ones.
 
 **Fix.** A member reports the used part of its validity period as the resource `role_store_certificate_seconds`, so `BatonResourceNearLimit` fires at 90%.
-After the expiry, each server closes its probe's session, and the member is unreachable until a new handshake succeeds. Reopening all probes
+Each server reads that every second, and counts the member as unreachable once the period is used up. The first fix read it every 10 s and then
+closed the session, which left `status` at `ready` for up to 14 s. Reopening all probes
 periodically would cover more causes, but takes two transactions for each server and member each time.
 
-**Cost.** `status` can say `ready` for up to about 14 s after the expiry.
+**Cost.** `status` can say `ready` for about a second after the expiry.
 
 **Test.** `TlsTest#memberIsReportedWhileItsCertificateIsExpired`.

@@ -9,6 +9,8 @@
 **Fix.** `MemberFailureGuard` halts a member whose write or fsync has lasted 20 s, and `status` then reports it as unreachable. The time is counted in 20 ticks, because a
 plain deadline would also halt a process that was only paused. A shorter timeout would halt all members on a shared disk that stalls.
 
-**Cost.** For those 20 s, and the 3 s until a member counts as unreachable, `status` still says `ready`.
+That left `status` at `ready` for 23 s. So a member also reports an operation that has lasted 3 s, and then counts as unreachable.
 
-**Test.** `VerifiedSnapshotLogTest#hungOperationEndsTheMember`.
+**Cost.** Each server reads each member's usage every second, instead of every 10 s. The read needs no transaction.
+
+**Tests.** `VerifiedSnapshotLogTest#hungOperationEndsTheMember` and `ZooKeeperRoleStoreTest#leaderWithAHungDisk*`.
