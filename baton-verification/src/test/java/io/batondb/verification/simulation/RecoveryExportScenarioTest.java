@@ -1,5 +1,4 @@
 package io.batondb.verification.simulation;
-import io.batondb.protocol.cluster.Problem;
 
 import static io.batondb.verification.simulation.ForkScenarioTest.isLost;
 import static io.batondb.verification.simulation.ForkScenarioTest.writeHop;
@@ -8,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.batondb.producer.loss.MarkedRow;
 import io.batondb.protocol.cluster.LossReport;
+import io.batondb.protocol.cluster.Problem;
 import io.batondb.protocol.runtime.Lane;
 import io.batondb.protocol.runtime.Scheduler;
 import io.batondb.verification.history.Write;

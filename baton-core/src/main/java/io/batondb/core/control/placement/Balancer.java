@@ -1,7 +1,4 @@
 package io.batondb.core.control.placement;
-import java.util.Map;
-import java.util.TreeMap;
-import io.batondb.protocol.cluster.Problem;
 
 import io.batondb.core.control.ControlContext;
 import io.batondb.core.control.ControllerMandate;
@@ -13,6 +10,7 @@ import io.batondb.core.control.topology.Placement;
 import io.batondb.core.message.PartitionRecovery;
 import io.batondb.protocol.Message;
 import io.batondb.protocol.cluster.PairStatus;
+import io.batondb.protocol.cluster.Problem;
 import io.batondb.protocol.cluster.RoleRecord;
 import io.batondb.protocol.cluster.ServerInfo;
 import io.batondb.protocol.cluster.Topology;
@@ -20,8 +18,10 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
@@ -220,7 +220,7 @@ public final class Balancer {
                 joining,
                 hotPartitions,
                 detector.findPersistentlyHotPartitions(),
- Set.copyOf(fullAtMillisByServerId.keySet())));
+                Set.copyOf(fullAtMillisByServerId.keySet())));
     if (!placement.equals(topology.getPlacement(context.getCluster()))) {
       LOGGER.info(
           "changing the placement of cluster={}; vacated serverIds={}, hot partitions={}",

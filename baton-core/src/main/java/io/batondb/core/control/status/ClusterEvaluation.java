@@ -140,10 +140,7 @@ final class ClusterEvaluation {
   private void addQuorumProblem() {
     List<Integer> affected =
         leaderlessPartitions.stream()
-            .filter(partition ->
-                !hasMajority(
-                    partition,
-                    id -> mayVote(id, partition)))
+            .filter(partition -> !hasMajority(partition, id -> mayVote(id, partition)))
             .toList();
     if (!affected.isEmpty()) {
       addProblem(

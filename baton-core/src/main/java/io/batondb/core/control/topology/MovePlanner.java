@@ -173,7 +173,9 @@ public final class MovePlanner {
         serverId -> getPartitions(serverId).stream().filter(counted).count();
     for (int target : sortServers(count)) {
       for (int source : sortServers(count).reversed()) {
-        while (hasCapacity(target) && !isFull(target) && count.applyAsLong(source) > count.applyAsLong(target) + 1) {
+        while (hasCapacity(target)
+            && !isFull(target)
+            && count.applyAsLong(source) > count.applyAsLong(target) + 1) {
           // Preferring the target's existing peers keeps their number small, so that batches form
           // on each connection.
           Optional<Integer> partition =

@@ -1,6 +1,6 @@
 package io.batondb.core.partition.shard;
-import io.batondb.core.message.DiskSpace;
 
+import io.batondb.core.message.DiskSpace;
 import io.batondb.core.message.MemberIds;
 import io.batondb.core.message.PeerMessage;
 import io.batondb.core.message.Suspension;

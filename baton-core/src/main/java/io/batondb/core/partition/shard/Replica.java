@@ -494,7 +494,8 @@ public final class Replica implements PendingCheckpoint.Source {
     }
     boolean newReplica = !MemberIds.hasVoterOn(raft.getMembership(), context.self().id());
     return !health.isCaughtUp()
-        && (snapshotFetcher.lacksDiskSpace() || !context.getDiskSpace().canStoreCopy(newReplica, 0));
+        && (snapshotFetcher.lacksDiskSpace()
+            || !context.getDiskSpace().canStoreCopy(newReplica, 0));
   }
 
   private final class LogListener implements AppliedLog.Listener {

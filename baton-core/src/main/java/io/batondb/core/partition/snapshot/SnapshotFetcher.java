@@ -1,5 +1,4 @@
 package io.batondb.core.partition.snapshot;
-import io.batondb.core.partition.stream.RecordCompression;
 
 import io.batondb.core.message.PeerMessage;
 import io.batondb.core.message.SnapshotCursor;
@@ -7,6 +6,7 @@ import io.batondb.core.partition.ShardContext;
 import io.batondb.core.partition.log.AppliedLog;
 import io.batondb.core.partition.log.StreamTail;
 import io.batondb.core.partition.stream.EncodedState;
+import io.batondb.core.partition.stream.RecordCompression;
 import io.batondb.protocol.Json;
 import io.batondb.protocol.Limits;
 import io.batondb.protocol.runtime.Lane;
