@@ -1,4 +1,6 @@
 package io.batondb.storage.rows;
+import org.junit.jupiter.api.Tag;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -88,6 +90,22 @@ final class BackgroundWorkTest {
 
     assertThat(files.getManualCompactions().compactFamily(family, 3_000_000, urgent)).isTrue();
     assertThat(files.getSizeBytes(family)).isLessThan(1_100_000);
+  }
+
+  /** An open bug: see journal/dropped-table-frees-no-full-disk.md. */
+  @Test
+  @Tag("expected-failure")
+  void deletedHalfOfAFamilyIsFreedAtTheReserve() throws Exception {
+    ingestRows(0, 2000, 1000);
+    ingestRows(0, 1000, 0);
+    setFreeBytes(RESERVE_BYTES);
+
+    var _ = files.getManualCompactions().compactFamily(family, 1_000_000, true);
+
+    long sizeBytes = files.getSizeBytes(family);
+    assertThatThrownBy(() -> assertThat(sizeBytes).as("sizeBytes").isLessThan(1_100_000))
+        .as("an expected failure; remove the mark if the bug is fixed")
+        .hasMessageContaining("sizeBytes");
   }
 
   @Test

@@ -1,0 +1,13 @@
+# A dropped table frees no space on a full disk
+
+**Found by:** An independent tester (a model) of the operator's tools.
+
+**How it showed:** Writes had filled the disks to their reserve. Dropping one of two equal tables freed nothing in two minutes, and writes
+stayed refused.
+
+**Cause:** Tables share files. The rows are freed by rewriting a whole column family, whose live rows must fit into the free space.
+
+**Open:** No fix was tried. It needs a compaction of one file at a time, and RocksDB's universal compaction drops the rows only together
+with the newer file that has their range tombstone. Adding disk space ends the state, and no row is lost.
+
+**Test:** `BackgroundWorkTest#deletedHalfOfAFamily*`, an expected failure.
