@@ -26,6 +26,15 @@ Seconds from the loss of the leader to the next commit, as the mean and the maxi
 Five voters on disks that slow can need many rounds, probably because three candidates that split the vote are themselves a quorum for the next pre-vote.
 Refusing pre-votes during every write of the term, and not only of a vote, did not help (389 s).
 
-**Cost.** A pre-vote that meets a vote's fsync is repeated 100 ms later.
+A partition never has five voters, but it has four during a move, and those took 14 s, and 197 s at worst. So until it knows of a leader, a node now spreads its timeout
+by three times the sync of its last vote, which counts up to 5 s. With 2.5 s per fsync:
 
-**Tests.** `ElectionTest#electionEndsAlthoughItsSyncs*`, whose nine cases all fail without the fix, `#voteThatArrivesAfterTheTimeout*` and `#lateVote*`.
+| voters | before | once the sync | three times (chosen) |
+| --- | --- | --- | --- |
+| 3 | 9.3, 17 | 9.5, 19 | 9.1, 13 |
+| 4 | 14, 197 | 9.4, 31 | 8.7, 19 |
+| 5 | 19, 320 | 10, 25 | 9.2, 23 |
+
+**Cost.** A pre-vote that meets a vote's fsync is repeated 100 ms later. After a vote on a slow disk and a failed election, the next can start up to 12 s later.
+
+**Tests.** `ElectionTest#electionEndsAlthoughItsSyncs*`, whose nine cases all fail without the fix, `#voteThatArrivesAfterTheTimeout*`, `#lateVote*` and `#fourVoters*`.

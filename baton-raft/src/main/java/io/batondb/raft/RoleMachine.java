@@ -54,6 +54,7 @@ final class RoleMachine {
   private boolean voteResponseDue;
   private boolean withdrewInTerm;
   private long announcedCompactableIndex;
+  private long termStartNanos;
 
   /** The term for which this node has last nominated another one. */
   private long nominationTerm;
@@ -149,13 +150,16 @@ final class RoleMachine {
       adoptTerm(eraStartTerm);
     }
     boolean timeoutsEnabled = timer.recordTick();
+    if (getLeaderId() != 0) {
+      timer.recordLeader();
+    }
     if (leader != null) {
       leader.tick();
       if (timeoutsEnabled && !leader.hasRecentQuorum()) {
         becomeIdle();
       }
     } else if (isStoringVote()) {
-      timer.restart();
+      timer.restartDuringVoteSync(context.getNanos() - termStartNanos);
     } else if (timeoutsEnabled && timer.isExpired()) {
       Election expired = isCandidate() ? election : expiredElection;
       becomeIdle();
@@ -369,6 +373,7 @@ final class RoleMachine {
     expiredElection = null;
     voteResponseDue = false;
     withdrewInTerm = false;
+    termStartNanos = context.getNanos();
     state.setVote(term, 0);
     context.requestFlush();
   }

@@ -130,23 +130,36 @@ final class ElectionTest {
   void electionEndsAlthoughItsSyncsExceedTheTimeout(int voterCount, int liveCount, int slowCount) {
     for (int syncMillis : List.of(600, voterCount < 5 ? 5000 : 1000)) {
       for (int seed = 0; seed < 20; seed++) {
-        var group = new SimulatedGroup(seed, voterCount);
-        group.runFor(3000);
-        SimulatedMember oldLeader = group.getLeaders().getFirst();
-        long oldCommitIndex = oldLeader.getRaft().getCommitIndex();
-        oldLeader.crash();
-        oldLeader.recover();
-        group.members.subList(liveCount, voterCount).forEach(SimulatedMember::crash);
-        group.members.subList(0, slowCount).forEach(member -> member.extraDiskMillis = syncMillis);
-
-        group.runUntil(
-            "a commit with syncMillis=%d and seed=%d".formatted(syncMillis, seed),
-            30L * syncMillis,
-            () ->
-                group.getLeaders().stream()
-                    .anyMatch(leader -> leader.getRaft().getCommitIndex() > oldCommitIndex));
+        verifyElection(seed, voterCount, liveCount, slowCount, syncMillis, 30L * syncMillis);
       }
     }
+  }
+
+  /** A group has four voters during a move. */
+  @Test
+  void fourVotersWithSlowDisksDoNotSplitTheVoteRepeatedly() {
+    for (int seed = 0; seed < 200; seed++) {
+      verifyElection(seed, 4, 4, 4, 2500, 30_000);
+    }
+  }
+
+  private static void verifyElection(
+      int seed, int voterCount, int liveCount, int slowCount, int syncMillis, long timeoutMillis) {
+    var group = new SimulatedGroup(seed, voterCount);
+    group.runFor(3000);
+    SimulatedMember oldLeader = group.getLeaders().getFirst();
+    long oldCommitIndex = oldLeader.getRaft().getCommitIndex();
+    oldLeader.crash();
+    oldLeader.recover();
+    group.members.subList(liveCount, voterCount).forEach(SimulatedMember::crash);
+    group.members.subList(0, slowCount).forEach(member -> member.extraDiskMillis = syncMillis);
+
+    group.runUntil(
+        "a commit with syncMillis=%d and seed=%d".formatted(syncMillis, seed),
+        timeoutMillis,
+        () ->
+            group.getLeaders().stream()
+                .anyMatch(leader -> leader.getRaft().getCommitIndex() > oldCommitIndex));
   }
 
   @Test
