@@ -1,4 +1,12 @@
 package io.batondb.verification.simulation;
+import io.batondb.verification.simulation.cluster.SimulatedPair;
+import io.batondb.producer.Router;
+import io.batondb.producer.Destination;
+import io.batondb.protocol.message.ReadRequest;
+import io.batondb.protocol.message.Consistency;
+import io.batondb.protocol.schema.RowRange;
+import io.batondb.protocol.Message;
+import io.batondb.protocol.message.Failure;
 
 import static io.batondb.verification.simulation.Scenario.LONG_TIMEOUT;
 import static io.batondb.verification.simulation.cluster.Deployment.EAST;
@@ -235,6 +243,32 @@ class MaintenanceScenarioTest {
     slowMerge.cancel();
     replicas.getFirst().start();
     simulation.finishAndVerify();
+  }
+
+  @SeededTest
+  void staleReadThatBeginsDuringAMergeIsRefused(long seed) {
+    startSimulation(seed, 1, 4 * SMALL_BUDGET_BYTES, Long.MAX_VALUE);
+    SimulatedPair pair = simulation.getPair();
+    Router router =
+        pair.startRouter(
+            simulation.getDeployment().addClientMachine("reader", WEST).startProcess(), null);
+    getServers(WEST).forEach(SimulatedServer::kill);
+    changeColdRowsAndExceedBudget();
+    Scheduler.Cancellable slowReads = startSlowMerge(getServers(WEST));
+    SimulatedServer leader = pair.getReplicas(WEST, 0).getFirst();
+    simulation.runFor(Duration.ofMillis(500));
+    int tableId = leader.findView().catalog().getTable(RowKey.TABLE).id();
+    var response = new CompletableFuture<Message>();
+
+    router.send(
+        new Destination.Server(leader.getInfo().id()),
+        new ReadRequest(0, 0, tableId, Consistency.STALE, RowRange.ALL, 1),
+        response::complete);
+    simulation.runFor(Duration.ofMillis(100));
+
+    assertThat(getLog(leader).isMerging()).isTrue();
+    slowReads.cancel();
+    assertThat(simulation.awaitResult(response)).isInstanceOf(Failure.class);
   }
 
   @SeededTest

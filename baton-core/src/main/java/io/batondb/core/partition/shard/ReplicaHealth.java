@@ -136,6 +136,7 @@ public final class ReplicaHealth {
     return members.isVoter()
         && members.isPlaced()
         && !damageRepair.needsSnapshot()
+        && !log.isMerging()
         && (log.hasAppliedCurrentTerm() || lagTracker.isKeepingUp(scheduler.getNanoTime()))
         && raft.getCommitIndex() - log.getAppliedIndex() < MAX_READABLE_APPLY_LAG;
   }
