@@ -3,6 +3,7 @@ package io.batondb.producer.loss;
 import io.batondb.protocol.message.LookupRequest;
 import io.batondb.protocol.message.LookupResponse;
 import io.batondb.protocol.message.LostBatch;
+import io.batondb.protocol.message.LostRepair;
 import io.batondb.protocol.message.LostRow;
 import io.batondb.protocol.message.ProducerId;
 import io.batondb.protocol.message.ReplayCheckRequest;
@@ -139,6 +140,8 @@ final class LossMarker {
     boolean sameVersion = stored.version() == row.version();
     if (repairVersion != null && stored.version() <= key.getSafeVersion() && !precedesCut(stored)) {
       markRow(row, orderAcrossRepair(row, stored, repairVersion), 0);
+    } else if (isUnorderedByLostRepair(key, stored)) {
+      markRow(row, MarkedRow.State.UNDECIDED, 0);
     } else if (stored.version() < key.getSafeVersion()) {
       markMissing(key, stored);
     } else if (Arrays.equals(stored.value(), row.value())) {
@@ -173,8 +176,30 @@ final class LossMarker {
   }
 
   /**
+   * Returns whether the row with the higher version may precede a time repair in the lost tail, and
+   * the other one follow it.
+   */
+  private boolean isUnorderedByLostRepair(LostKey key, StoredRow stored) {
+    LostRow row = key.getWinner();
+    LostRepair repair = row.repair();
+    if (repair == null
+        || Math.min(row.version(), stored.version()) < repair.version()
+        || Arrays.equals(stored.value(), row.value())) {
+      return false;
+    }
+    if (stored.version() < key.getSafeVersion()) {
+      return !repair.precedesRow() && !precedesCut(stored);
+    }
+    long maxKeptVersion =
+        Objects.requireNonNullElse(repairVersion, partition.range().activationVersion());
+    return stored.version() > row.version()
+        && (precedesCut(stored) || (!stored.positionExact() && stored.version() <= maxKeptVersion));
+  }
+
+  /**
    * Without a fork, only a time repair in the lost tail gives a client write a version from before
-   * the cut. An older row can then have a higher one.
+   * the cut. An older row can then have a higher one. An export of an earlier release has no other
+   * sign of the repair.
    */
   private boolean mayPrecedeLostRepair(LostRow row, StoredRow stored) {
     Long cutVersion = partition.range().cutVersion();

@@ -2,9 +2,11 @@ package io.batondb.producer.loss;
 
 import io.batondb.protocol.cluster.LossReport;
 import io.batondb.protocol.message.LostBatch;
+import io.batondb.protocol.message.LostRepair;
 import io.batondb.protocol.message.LostRow;
 import java.util.Arrays;
 import java.util.HashSet;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -46,10 +48,16 @@ final class LostKey {
   /**
    * Returns whether {@code row} replaces {@code previous}, which has a lower position. A client
    * write does so also with a lower version, which a time repair can have given it. But a
-   * recovery's export may have a deposed leader's uncommitted rows at any position.
+   * recovery's export may have a deposed leader's uncommitted rows at any position. Any other row
+   * must reach the version of {@code previous}, or that to which a repair has lowered it.
    */
   static boolean outranks(LostRow row, LostRow previous, LossReport.Range range) {
-    return (!row.kind().isBulk() && !range.isRepair()) || row.version() >= previous.version();
+    LostRepair repair = row.repair();
+    boolean repairedBetween =
+        repair != null && repair.precedesRow() && !repair.equals(previous.repair());
+    return (!row.kind().isBulk() && !range.isRepair())
+        || row.version() >= previous.version()
+        || (repairedBetween && row.version() >= Objects.requireNonNull(repair).version());
   }
 
   /** Returns the mutation that the old Active stored in the end. */

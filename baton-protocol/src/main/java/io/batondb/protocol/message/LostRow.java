@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param producer the load or link; null for other kinds, and in an export of release 0.1.0
  * @param sequence the sequence of the batch of {@code producer}, or 0
  * @param chunk null except in the first row of a load's batch
+ * @param repair null if the tail has no time repair, and in an export of an earlier release
  */
 public record LostRow(
     int tableId,
@@ -30,7 +31,8 @@ public record LostRow(
     byte @Nullable [] value,
     @Nullable ProducerId producer,
     long sequence,
-    @Nullable LostChunk chunk) {
+    @Nullable LostChunk chunk,
+    @Nullable LostRepair repair) {
   private static final int FIRST_TABLE_ID = 1 << 30;
 
   /**
@@ -46,10 +48,26 @@ public record LostRow(
   private static final int DELETE_FLAG = 1;
   private static final int PRODUCER_FLAG = 2;
   private static final int CHUNK_FLAG = 4;
+  private static final int REPAIR_FLAG = 8;
   private static final ProducerId UNKNOWN_PRODUCER = new ProducerId(ProducerId.Kind.INBOUND, 0, 0);
 
+  /** Creates a row of a tail without a time repair. */
+  public LostRow(
+      int tableId,
+      ProducerId.Kind kind,
+      long position,
+      long version,
+      byte[] key,
+      byte @Nullable [] value,
+      @Nullable ProducerId producer,
+      long sequence,
+      @Nullable LostChunk chunk) {
+    this(tableId, kind, position, version, key, value, producer, sequence, chunk, null);
+  }
+
   /** Returns the mutation at {@code row}, which is from the row store and so has no producer. */
-  public static LostRow forStoredRow(int tableId, long position, RowBlock.Reader row) {
+  public static LostRow forStoredRow(
+      int tableId, long position, RowBlock.Reader row, @Nullable LostRepair repair) {
     return new LostRow(
         tableId,
         UNKNOWN_PRODUCER.kind(),
@@ -59,7 +77,8 @@ public record LostRow(
         row.copyValue(),
         UNKNOWN_PRODUCER,
         Long.MAX_VALUE,
-        null);
+        null,
+        repair);
   }
 
   /**
@@ -158,19 +177,24 @@ public record LostRow(
                 VALUE_FIELD_BYTES
                     + (producer == null ? 0 : PRODUCER_FIELD_BYTES)
                     + (chunk == null ? 0 : LostChunk.BYTES)
+                    + (repair == null ? 0 : LostRepair.BYTES)
                     + (value == null ? 0 : value.length))
             .put((byte) kind.ordinal())
             .put(
                 (byte)
                     ((value == null ? DELETE_FLAG : 0)
                         | (producer == null ? 0 : PRODUCER_FLAG)
-                        | (chunk == null ? 0 : CHUNK_FLAG)))
+                        | (chunk == null ? 0 : CHUNK_FLAG)
+                        | (repair == null ? 0 : REPAIR_FLAG)))
             .putLong(version);
     if (producer != null) {
       exportValue.putLong(producer.high()).putLong(producer.low()).putLong(sequence);
     }
     if (chunk != null) {
       chunk.writeTo(exportValue);
+    }
+    if (repair != null) {
+      repair.writeTo(exportValue);
     }
     rows.add(
         getExportKey(),
@@ -208,12 +232,14 @@ public record LostRow(
             : new ProducerId(kind, exportValue.getLong(), exportValue.getLong());
     long sequence = producer == null ? 0 : exportValue.getLong();
     LostChunk chunk = (flags & CHUNK_FLAG) == 0 ? null : LostChunk.readFrom(exportValue);
+    LostRepair repair = (flags & REPAIR_FLAG) == 0 ? null : LostRepair.readFrom(exportValue);
     byte[] value =
         (flags & DELETE_FLAG) != 0
             ? null
             : Arrays.copyOfRange(
                 exportValue.array(), exportValue.position(), exportValue.capacity());
-    return new LostRow(tableId, kind, position, version, key, value, producer, sequence, chunk);
+    return new LostRow(
+        tableId, kind, position, version, key, value, producer, sequence, chunk, repair);
   }
 
   /**

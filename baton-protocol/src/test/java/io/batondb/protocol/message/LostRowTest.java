@@ -24,7 +24,8 @@ final class LostRowTest {
     var storedRows = new RowBlock.Builder();
     storedRows.add(key, null, 7);
 
-    RowBlock.Reader fromStore = exportRow(LostRow.forStoredRow(1, 24, readFirstRow(storedRows)));
+    RowBlock.Reader fromStore =
+        exportRow(LostRow.forStoredRow(1, 24, readFirstRow(storedRows), null));
     RowBlock.Reader fromLog =
         exportRow(new LostRow(1, ProducerId.Kind.CLIENT, 24, 7, key, null, null, 0, null));
 

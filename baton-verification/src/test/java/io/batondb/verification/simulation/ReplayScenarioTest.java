@@ -241,6 +241,44 @@ final class ReplayScenarioTest extends ReplayFixture {
     assertThat(readValue(0)).isEqualTo("after the repair");
   }
 
+  @SeededTest
+  void rowsOfALoadAfterALostTimeRepairAreRestoredOrNamed(long seed) {
+    startSinglePartition(seed);
+    moveVersionsToTheFuture();
+    LossReport report =
+        loseWrites(() -> {
+          writeRow(0, "before the repair");
+          repairTime();
+          openLoad(Duration.ZERO);
+          simulation.awaitResult(
+              client.putChunk(
+                  LOAD_ID,
+                  1,
+                  List.of(new Mutation(0, "loaded"), new Mutation(KEY_COUNT, "loaded"))));
+        });
+
+    assertThat(replayRows(report))
+        .extracting(MarkedRow::state)
+        .containsExactly(State.SUPERSEDED, State.MISSING, State.UNDECIDED);
+    assertThat(readValue(0)).isEqualTo("loaded");
+  }
+
+  @SeededTest
+  void rowFromBeforeALostTimeRepairDoesNotReplaceALaterLoad(long seed) {
+    startSinglePartition(seed);
+    moveVersionsToTheFuture();
+    LossReport report =
+        loseWrites(() -> {
+          writeRow(0, "before the repair");
+          repairTime();
+          openLoad(Duration.ZERO);
+        });
+    simulation.awaitResult(client.putChunk(LOAD_ID, 1, List.of(new Mutation(0, "loaded"))));
+
+    assertThat(replayRows(report)).extracting(MarkedRow::state).containsExactly(State.UNDECIDED);
+    assertThat(readValue(0)).isEqualTo("loaded");
+  }
+
   /** Loses more keys than one write of a replay has. */
   private LossReport loseTwoGroupsOfKeys() {
     openLoad(Duration.ZERO);

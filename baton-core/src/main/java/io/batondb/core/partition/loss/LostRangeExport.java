@@ -59,13 +59,16 @@ final class LostRangeExport {
     this.context = context;
     this.log = log;
     this.router = router;
-    extractor =
-        new LostRowExtractor(log.getPartition(), context.getView().getTopology().partitionCount());
     tableId = LostRow.getExportTableId(report.epoch());
     cutPosition =
         forkPosition != null
             ? forkPosition
             : report.partitions().get(log.getPartition()).cutPosition();
+    extractor =
+        new LostRowExtractor(
+            log.getPartition(),
+            context.getView().getTopology().partitionCount(),
+            log.getState().getRepair().findLostRepair(cutPosition));
     // A stream that has gone back has lost rows that no log has any longer.
     rolledBack =
         forkPosition != null

@@ -3,6 +3,7 @@ package io.batondb.core.partition.loss;
 import io.batondb.core.partition.stream.StreamRecord;
 import io.batondb.protocol.message.Batch;
 import io.batondb.protocol.message.LostChunk;
+import io.batondb.protocol.message.LostRepair;
 import io.batondb.protocol.message.LostRow;
 import io.batondb.protocol.message.ProducerId;
 import io.batondb.protocol.schema.RowBlock;
@@ -19,8 +20,11 @@ final class LostRowExtractor {
 
   private final int partition;
   private final int partitionCount;
+  private @Nullable LostRepair repair;
 
-  LostRowExtractor(int partition, int partitionCount) {
+  /** {@code repair} is that of the rows before the first record that begins one. */
+  LostRowExtractor(int partition, int partitionCount, @Nullable LostRepair repair) {
+    this.repair = repair;
     this.partition = partition;
     this.partitionCount = partitionCount;
   }
@@ -28,8 +32,12 @@ final class LostRowExtractor {
   /** Returns the mutations and markers of {@code records}, in order. */
   List<LostRow> extractRows(List<StreamRecord> records) {
     var rows = new ArrayList<LostRow>();
-    records.forEach(
-        record -> record.forEachBatch((batch, position) -> addRows(batch, position, rows)));
+    for (StreamRecord record : records) {
+      if (record.beginsRepair()) {
+        repair = new LostRepair(record.getTimeMillis() * 1000, true);
+      }
+      record.forEachBatch((batch, position) -> addRows(batch, position, rows));
+    }
     return rows;
   }
 
@@ -49,7 +57,8 @@ final class LostRowExtractor {
               row.copyValue(),
               kind.isBulk() ? batch.producer() : null,
               kind.isBulk() ? batch.sequence() : 0,
-              position == firstPosition ? chunk : null));
+              position == firstPosition ? chunk : null,
+              repair));
     }
   }
 

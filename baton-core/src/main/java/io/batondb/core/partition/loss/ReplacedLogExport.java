@@ -54,7 +54,11 @@ public final class ReplacedLogExport {
     this.report = report;
     int partition = log.getPartition();
     Topology topology = context.getView().getTopology();
-    extractor = new LostRowExtractor(partition, topology.partitionCount());
+    extractor =
+        new LostRowExtractor(
+            partition,
+            topology.partitionCount(),
+            log.getState().getRepair().findLostRepair(getCutPosition()));
     storedRows = new StoredTailScan(context, log, getCutPosition(), log.getFirstPosition());
     nextIndex = raft.getBaseIndex() + 1;
     this.router = router;

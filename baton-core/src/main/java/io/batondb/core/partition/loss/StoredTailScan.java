@@ -4,6 +4,7 @@ import io.batondb.core.partition.ShardContext;
 import io.batondb.core.partition.log.AppliedLog;
 import io.batondb.core.port.RowQuery;
 import io.batondb.protocol.Limits;
+import io.batondb.protocol.message.LostRepair;
 import io.batondb.protocol.message.LostRow;
 import io.batondb.protocol.schema.RowBlock;
 import io.batondb.protocol.schema.RowPage;
@@ -89,11 +90,12 @@ final class StoredTailScan {
 
   private List<LostRow> selectRows(int tableId, RowPage page) {
     var rows = new ArrayList<LostRow>();
+    LostRepair repair = log.getState().getRepair().findLostRepair(cutPosition);
     Iterator<Long> positions = page.positions().iterator();
     for (RowBlock.Reader row = page.rows().createReader(); row.advance(); ) {
       long position = positions.next();
       if (position <= lastPosition) {
-        rows.add(LostRow.forStoredRow(tableId, position, row));
+        rows.add(LostRow.forStoredRow(tableId, position, row, repair));
       }
     }
     return rows;

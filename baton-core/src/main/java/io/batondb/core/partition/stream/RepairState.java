@@ -1,5 +1,6 @@
 package io.batondb.core.partition.stream;
 
+import io.batondb.protocol.message.LostRepair;
 import io.netty.buffer.ByteBuf;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +26,11 @@ public record RepairState(long version, long position, boolean running) {
   /** Returns {@link #position}, or null if there has been no repair. */
   public @Nullable Long findPosition() {
     return position == 0 ? null : position;
+  }
+
+  /** Returns the last repair if a cut at {@code cutPosition} loses a step of it, else null. */
+  public @Nullable LostRepair findLostRepair(long cutPosition) {
+    return position > cutPosition ? new LostRepair(version, false) : null;
   }
 
   /** Returns the state after {@code step}, which is the last record of {@code head}. */
