@@ -29,6 +29,12 @@ public interface PeerChannels {
   boolean isAlive(int serverId);
 
   /**
+   * Returns the wait clock's time since a peer's last heartbeat, or since this server learned of
+   * it.
+   */
+  long getHeartbeatAgeMillis(int serverId);
+
+  /**
    * Orders the other {@code serverIds} as successors of this server, by health and then by load.
    */
   List<Integer> rankSuccessors(int partition, List<Integer> serverIds);

@@ -71,10 +71,7 @@ final class LinkLogScenarioTest {
                 .anyMatch(partition -> !partition.leader().equals(servers.getLast().toString())));
   }
 
-  @SeededTest
-  void lastReplicaWithTheLogOfAPausedLinkIsDrainedOnlyAfterItHasResumed(long seed) {
-    startWithTruncatedLog(seed);
-    pauseWithBacklog();
+  private void replaceAllServers() {
     for (SimulatedServer server : servers) {
       changeServers(
           new AdminRequest.AddServer(
@@ -83,6 +80,30 @@ final class LinkLogScenarioTest {
       changeServers(new AdminRequest.DrainServer(server.toString()));
     }
     fixture.events.runFor(Duration.ofSeconds(30));
+  }
+
+  @SeededTest
+  void drainingServerKeepsTheLogOfAPausedLinkThroughARestart(long seed) {
+    startWithTruncatedLog(seed);
+    pauseWithBacklog();
+    replaceAllServers();
+
+    for (SimulatedServer server : servers) {
+      server.kill();
+      fixture.events.runFor(Duration.ofSeconds(10));
+      server.start();
+      fixture.events.runFor(Duration.ofSeconds(5));
+    }
+
+    fixture.setPaused(false);
+    verifyTargetWithoutBackfill();
+  }
+
+  @SeededTest
+  void lastReplicaWithTheLogOfAPausedLinkIsDrainedOnlyAfterItHasResumed(long seed) {
+    startWithTruncatedLog(seed);
+    pauseWithBacklog();
+    replaceAllServers();
     replaceDisk(fixture.source.pair().getServers().getLast());
     List<Long> terms = getPartitions().stream().map(PairStatus.PartitionStatus::term).toList();
     fixture.putRows(70, 10);

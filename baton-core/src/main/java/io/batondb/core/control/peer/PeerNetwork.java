@@ -296,10 +296,7 @@ public final class PeerNetwork implements PeerChannels, ProblemSource {
     return findRecentHeartbeat(serverId) != null;
   }
 
-  /**
-   * Returns the wait clock's time since a peer's last heartbeat, or since this server learned of
-   * it.
-   */
+  @Override
   public long getHeartbeatAgeMillis(int serverId) {
     // A server whose data has been discarded adds no peers until its restart.
     Peer peer = peers.get(serverId);

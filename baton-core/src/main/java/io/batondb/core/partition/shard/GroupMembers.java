@@ -218,7 +218,8 @@ final class GroupMembers {
 
   /**
    * A voter outside the placement leaves once every placed server votes, and a majority of those
-   * has caught up. It stays while it runs, and only it has log that an inbound link needs.
+   * has caught up. It stays while only it has log that an inbound link needs, unless its server is
+   * gone.
    */
   private boolean isSurplus(long memberId) {
     List<Integer> placement = getPlacement();
@@ -229,10 +230,17 @@ final class GroupMembers {
                 .filter(serverId -> getVoters(serverId).anyMatch(this::isCaughtUp))
                 .count()
             > placement.size() / 2
-        && (!context.peers().isAlive(MemberIds.getServerId(memberId))
+        && (isGone(MemberIds.getServerId(memberId))
             || placement.stream()
                 .flatMap(this::getVoters)
                 .anyMatch(placedId -> logStarts.canReplace(placedId, memberId)));
+  }
+
+  /** Returns whether {@code serverId} is removed, or has been silent for longer than a restart. */
+  private boolean isGone(int serverId) {
+    return context.getView().getTopology().findServer(serverId) == null
+        || context.peers().getHeartbeatAgeMillis(serverId)
+            > context.settings().rebuildDelay().toMillis();
   }
 
   /** Returns the server of each voter, or with {@code caughtUp}, of each one that has caught up. */
