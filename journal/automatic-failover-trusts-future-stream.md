@@ -18,4 +18,5 @@ The tester had also got a staleness of 9 s from a Standby that was 45 s behind.
 
 **Wrong guess:** That it suffices to refuse while the time is ahead. The tester showed that the bound looks right once that time has come.
 
-**What remains:** A Standby that lags by more than the step, or that restarts after the wrong time has come, never sees that time ahead.
+**What remained:** A Standby that lags by more than the step, or that restarts after the wrong time has come, never sees that time ahead.
+See [its fix](standby-misses-clock-correction.md).

@@ -96,8 +96,8 @@ final class NodeCommandTest {
   private static PairStatus createStatus() {
     var partition =
         new PairStatus.PartitionStatus(
-            0, "east-1", 1, 1, 1, CLUSTER, false, null, null, null, 0, false, null, false, null,
-            null, VOTER_IDS, VOTER_IDS, null);
+            0, "east-1", 1, 1, 1, CLUSTER, false, null, null, null, 0, false, null, null, false,
+            null, null, VOTER_IDS, VOTER_IDS, null);
     var cluster = new PairStatus.ClusterStatus(Role.ACTIVE, List.of(), List.of(partition));
     return new PairStatus(
         PAIR,

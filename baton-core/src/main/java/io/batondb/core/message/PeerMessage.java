@@ -171,6 +171,10 @@ public sealed interface PeerMessage extends Message {
    * @param needsSnapshot whether the stream ends with a lost tail that cannot be rewound
    * @param fetching whether the sender owns the stream, and needs the records that it has lost
    * @param forked whether the sender has stopped at a fork
+   * @param sentAtNanos the sender's monotonic time
+   * @param echoedTerm the term of the last report that the sender has received, or 0
+   * @param echoedNanos the {@code sentAtNanos} of that report
+   * @param lastFuturePoint the last point whose time the sender knows to have been in the future
    */
   record StreamProgress(
       int partition,
@@ -184,7 +188,11 @@ public sealed interface PeerMessage extends Message {
       long roleEpoch,
       boolean needsSnapshot,
       boolean fetching,
-      boolean forked)
+      boolean forked,
+      long sentAtNanos,
+      long echoedTerm,
+      long echoedNanos,
+      StreamPoint lastFuturePoint)
       implements ForPartition {}
 
   /** Asks the other cluster's leader for a {@link StreamSummary}. */

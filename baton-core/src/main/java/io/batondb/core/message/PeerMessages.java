@@ -174,7 +174,11 @@ public final class PeerMessages {
         .writeLong(progress.roleEpoch())
         .writeBoolean(progress.needsSnapshot())
         .writeBoolean(progress.fetching())
-        .writeBoolean(progress.forked());
+        .writeBoolean(progress.forked())
+        .writeLong(progress.sentAtNanos())
+        .writeLong(progress.echoedTerm())
+        .writeLong(progress.echoedNanos());
+    progress.lastFuturePoint().writeTo(output);
   }
 
   private static StreamProgress readProgress(ByteBuf input) {
@@ -190,7 +194,11 @@ public final class PeerMessages {
         input.readLong(),
         input.readBoolean(),
         input.readBoolean(),
-        input.readBoolean());
+        input.readBoolean(),
+        input.readLong(),
+        input.readLong(),
+        input.readLong(),
+        StreamPoint.readFrom(input));
   }
 
   private static void writeSnapshotPage(SnapshotPage page, ByteBuf output) {

@@ -110,6 +110,8 @@ public record PairStatus(
    * @param timeMillis the time of the last record
    * @param timeAhead whether {@code timeMillis} is or was ahead of the agreed time, so that the
    *     record may be older
+   * @param caughtUpTimeMillis the partition has every write that the other cluster had acknowledged
+   *     by this time; null until this leader has had a round trip to it
    * @param remotePosition the position that the other cluster last reported
    * @param awaitsSnapshot whether the other cluster needs a snapshot from this one
    * @param cut on the new Active during a failover, where the stream was cut
@@ -131,6 +133,7 @@ public record PairStatus(
       @Nullable String error,
       long timeMillis,
       boolean timeAhead,
+      @Nullable Long caughtUpTimeMillis,
       @Nullable Long remotePosition,
       boolean awaitsSnapshot,
       LossReport.@Nullable Range cut,

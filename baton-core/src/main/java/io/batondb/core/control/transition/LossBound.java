@@ -5,6 +5,7 @@ import io.batondb.core.control.ControlContext;
 import io.batondb.core.control.ServerActivity;
 import io.batondb.protocol.cluster.PairStatus;
 import java.util.List;
+import java.util.Objects;
 import java.util.OptionalLong;
 
 /**
@@ -35,7 +36,8 @@ final class LossBound {
     if (grantAgeMillis.isEmpty()
         || !activity.isKnown()
         || !context.clock().isSynchronized()
-        || partitions.stream().anyMatch(PairStatus.PartitionStatus::timeAhead)
+        || partitions.stream()
+            .anyMatch(partition -> partition.timeAhead() || partition.caughtUpTimeMillis() == null)
         || partitions.size() < context.metadata().getTopology().partitionCount()) {
       return OptionalLong.empty();
     }
@@ -45,10 +47,14 @@ final class LossBound {
             activity.getLastUpdateTimeMillis() + RECORD_INTERVAL_MILLIS,
             nowMillis - grantAgeMillis.getAsLong());
     long lastWriteMillis = Math.min(nowMillis, lastRenewalMillis) + LeaseGrant.EXPIRY_WAIT_MILLIS;
+    // A record's time may be from clocks that were corrected before this cluster received it.
     return OptionalLong.of(
         lastWriteMillis
             - partitions.stream()
-                .mapToLong(PairStatus.PartitionStatus::timeMillis)
+                .mapToLong(partition ->
+                    Math.min(
+                        partition.timeMillis(),
+                        Objects.requireNonNull(partition.caughtUpTimeMillis())))
                 .min()
                 .orElseThrow());
   }

@@ -27,6 +27,12 @@ public final class RemoteLeader {
   /** The latest point that the other cluster has ever reported as applied. */
   private StreamPoint witnessed = StreamPoint.ORIGIN;
 
+  /** The last point whose time this replica has seen in the future. */
+  private StreamPoint ownFuturePoint = StreamPoint.ORIGIN;
+
+  /** The same, as reported by the other cluster. This replica may not have reached it. */
+  private StreamPoint reportedFuturePoint = StreamPoint.ORIGIN;
+
   public RemoteLeader(ShardContext context) {
     this.context = context;
     startNanos = context.getNanoTime();
@@ -38,6 +44,9 @@ public final class RemoteLeader {
    */
   public boolean recordProgress(int fromServerId, PeerMessage.StreamProgress next) {
     witnessed = witnessed.selectLater(next.applied());
+    if (!context.getRole().isOwner()) {
+      reportedFuturePoint = reportedFuturePoint.selectLater(next.lastFuturePoint());
+    }
     if (isConfirmationMissing() && next.applied().position() == 0 && hasDiscardedData()) {
       unwitnessedEpoch = context.getView().getRoles().epoch();
     }
@@ -81,6 +90,19 @@ public final class RemoteLeader {
     return progress == null
         ? 0
         : Math.max(progress.applied().position(), progress.witnessed().position());
+  }
+
+  /** Records, for the other cluster too, that the time of {@code point} is in the future. */
+  public void setOwnFuturePoint(StreamPoint point) {
+    ownFuturePoint = point;
+  }
+
+  StreamPoint getOwnFuturePoint() {
+    return ownFuturePoint;
+  }
+
+  public StreamPoint getReportedFuturePoint() {
+    return reportedFuturePoint;
   }
 
   StreamPoint getWitnessedPoint() {

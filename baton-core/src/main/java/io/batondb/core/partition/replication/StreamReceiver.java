@@ -132,6 +132,7 @@ public final class StreamReceiver {
 
   private void sendProgress(int serverId) {
     StreamHead head = log.getHead();
+    PeerMessage.StreamProgress received = remote.findProgress();
     context
         .peers()
         .send(
@@ -149,7 +150,11 @@ public final class StreamReceiver {
                 tail.getRole().epoch(),
                 needsSnapshot.getAsBoolean(),
                 witness.isFetching(),
-                witness.isForked()));
+                witness.isForked(),
+                context.getNanoTime(),
+                received == null ? 0 : received.term(),
+                received == null ? 0 : received.sentAtNanos(),
+                remote.getOwnFuturePoint()));
   }
 
   /** Returns why replication has stopped, or null. A promotion ends the error of a fork. */

@@ -80,7 +80,7 @@ public final class Replica implements PendingCheckpoint.Source {
 
     checkpoints = new CheckpointSnapshots(context, log);
     remoteLeader = new RemoteLeader(context);
-    futureTime = new FutureTimeMark(context, log);
+    futureTime = new FutureTimeMark(context, log, remoteLeader);
     restartCheck = new RestartCheck(context, raft, log, remoteLeader);
     members = new GroupMembers(context, raft, log);
     damageRepair = new DamageRepair(context, raft, log, members, host);

@@ -60,6 +60,7 @@ class HotPartitionDetectorTest {
                 0,
                 false,
                 null,
+                null,
                 false,
                 null,
                 null,
