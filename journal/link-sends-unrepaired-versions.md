@@ -16,7 +16,7 @@ repair.
 the bug, because a source takes its time from the target unless the link is cut. Lowering the versions in the link to the present was
 rejected: they would still outrank the writes since the repair.
 
-**Cost:** One backfill of each linked table after a repair, and up to 6 s before a repair of a single cluster begins.
+**Cost:** One backfill of each linked table after a repair, [since removed](repaired-link-stalls-at-horizon.md), and up to 6 s before a repair of a single cluster begins.
 
 **Tests:** `LinkTimeRepairScenarioTest`. It checks the 6 s wait, but does not show the wrong row that the wait prevents: in the simulator, the source
 always had the target's time before it could deliver a row from the future.

@@ -17,7 +17,7 @@ the loss report, whose `activationVersion` is 3 for an empty stream. The test fi
 sends its log, and a short one rebuilds every row.
 
 **Remaining:** Tombstones that were collected before the damage are gone, and the emptied partition accepts a link's backfill of any age.
-`salvage` prints the old horizon, and the runbook resumes links with `--skip-before`. Nothing enforces that step.
+`salvage` prints the old horizon, and the runbook resumes links with `--skip-before`. [A link now stalls without it](link-revives-rows-after-salvage.md).
 
 **Cost:** The restore sends one batch at a time, after a look-up. Its cursor holds the horizon for 30 days. The response to a salvage
 request has another field.

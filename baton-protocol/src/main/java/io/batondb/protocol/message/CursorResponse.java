@@ -10,8 +10,11 @@ import io.batondb.protocol.Message;
  *     clock
  * @param digest for a load, the digest of all its chunks; for an inbound link, the {@link
  *     Batch#contentHash} of its last batch; 0 if unknown
+ * @param maxLostHorizon if a recovery has emptied the partition, the highest horizon that a table
+ *     can have had before, else 0
  */
-public record CursorResponse(long sequence, long clock, long digest, Load load) implements Message {
+public record CursorResponse(long sequence, long clock, long digest, long maxLostHorizon, Load load)
+    implements Message {
   /**
    * What only a load's cursor has.
    *
@@ -25,6 +28,6 @@ public record CursorResponse(long sequence, long clock, long digest, Load load) 
   }
 
   public CursorResponse(long sequence, long clock) {
-    this(sequence, clock, 0, Load.NONE);
+    this(sequence, clock, 0, 0, Load.NONE);
   }
 }

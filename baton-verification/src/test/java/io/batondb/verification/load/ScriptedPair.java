@@ -312,6 +312,7 @@ final class ScriptedPair {
           stream.size(),
           process.getWallMicros() + partition,
           computeDigest(stream),
+          0,
           stream.isEmpty()
               ? CursorResponse.Load.NONE
               : new CursorResponse.Load(

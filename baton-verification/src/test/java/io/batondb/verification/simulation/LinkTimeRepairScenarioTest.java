@@ -4,12 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.batondb.core.common.NodeSettings;
 import io.batondb.producer.Destination;
+import io.batondb.producer.Router;
 import io.batondb.protocol.message.TimeRepairRequest;
 import io.batondb.protocol.runtime.Scheduler;
 import io.batondb.verification.simulation.Scenario.SeededTest;
 import io.batondb.verification.simulation.cluster.SimulatedPair;
 import io.batondb.verification.simulation.cluster.SimulatedServer;
 import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 
 /** A link whose source was written while its clocks were ahead, and is then repaired. */
 final class LinkTimeRepairScenarioTest {
@@ -34,6 +37,7 @@ final class LinkTimeRepairScenarioTest {
     startLink(seed);
     fixture.putRows(3, 10);
     restartSource(Duration.ZERO);
+    cut.cancel();
     long correctedAtNanos = fixture.events.getNanoTime();
 
     assertThat(requestRepair()).as("the source needs a repair").isTrue();
@@ -42,12 +46,73 @@ final class LinkTimeRepairScenarioTest {
         .isGreaterThan(Duration.ofSeconds(5));
   }
 
+  @SeededTest
+  void rowsBelowTheHorizonOfTheTargetDoNotStallARepairedLink(long seed) {
+    createLink(seed, NodeSettings.DEFAULT.withTombstoneGrace(Duration.ofSeconds(2)));
+    fixture.deleteRow(2);
+    fixture.events.runFor(Duration.ofSeconds(25));
+    moveSourceToTheFuture();
+    fixture.putRows(2, 10);
+    restartSource(Duration.ZERO);
+    cut.cancel();
+
+    repairAndVerify();
+  }
+
+  @SeededTest
+  void sourceIsRepairedOnlyAfterItsTarget(long seed) {
+    createLink(seed, NodeSettings.DEFAULT);
+    setClockOffsets(OFFSET.multipliedBy(2));
+    fixture.events.runFor(Duration.ofSeconds(10));
+    fixture.putRows(3, 10);
+    fixture.verifyTarget();
+    setClockOffsets(Duration.ZERO);
+    fixture.events.runFor(Duration.ofSeconds(10));
+    var response = new CompletableFuture<Object>();
+    Router router = fixture.source.router();
+
+    router.call(
+        Destination.OWNER_LEADER,
+        new TimeRepairRequest(0),
+        TimeRepairRequest.Response.class,
+        router.computeDeadline(Duration.ofSeconds(10)),
+        response::complete,
+        response::complete);
+
+    assertThat(fixture.awaitResult(response).toString())
+        .contains("'baton repair-time' there first");
+    fixture.runUntil(
+        "the target was repaired",
+        () -> !requestRepair(fixture.target, 0) && !requestRepair(fixture.target, 1));
+    fixture.awaitResult(
+        fixture
+            .target
+            .client()
+            .put(LinkFixture.TABLE, Map.of("parcel", "p2", "hop", 0L, "value", "direct")));
+    fixture.expectedValues.put("p2", "direct");
+    repairAndVerify();
+  }
+
+  private void setClockOffsets(Duration offset) {
+    fixture.deployment.getServers().forEach(server -> server.getMachine().setClockOffset(offset));
+    fixture.source.pair().getRoleStore().getMachine().setClockOffset(offset);
+    fixture.target.pair().getRoleStore().getMachine().setClockOffset(offset);
+  }
+
   private void startLink(long seed) {
-    fixture = new LinkFixture(seed, 1, 2, NodeSettings.DEFAULT);
+    createLink(seed, NodeSettings.DEFAULT);
+    moveSourceToTheFuture();
+  }
+
+  private void createLink(long seed, NodeSettings settings) {
+    fixture = new LinkFixture(seed, 1, 2, settings);
     fixture.createTargetTable();
     fixture.createLink();
-    fixture.putRows(4, 10);
+    fixture.putRows(20, 10);
     fixture.verifyTarget();
+  }
+
+  private void moveSourceToTheFuture() {
     // The source would take its time from the target.
     cut = fixture.deployment.getNetwork().block(fixture.selectLinkTraffic());
     restartSource(OFFSET);
@@ -71,11 +136,15 @@ final class LinkTimeRepairScenarioTest {
   }
 
   private boolean requestRepair() {
+    return requestRepair(fixture.source, 0);
+  }
+
+  private boolean requestRepair(LinkFixture.Side side, int partition) {
     return fixture
         .call(
-            fixture.source,
+            side,
             Destination.OWNER_LEADER,
-            new TimeRepairRequest(0),
+            new TimeRepairRequest(partition),
             TimeRepairRequest.Response.class)
         .repairing();
   }

@@ -74,12 +74,16 @@ public final class TimeRepair implements ProblemSource {
     linksRanAtNanos = context.getNanoTime();
   }
 
-  /** Needs an open partition. */
-  public void handleStart(Responder responder) {
+  /**
+   * Needs an open partition. {@code requirePastTargetVersions} throws while the target of a link
+   * may have a version from the future.
+   */
+  public void handleStart(Responder responder, Runnable requirePastTargetVersions) {
     boolean damaged = log.isInFuture();
     if (damaged) {
       requireRepairedLoads();
       requireLinkPause();
+      requirePastTargetVersions.run();
       // A read that began before this record must not be used after it.
       cancelRead();
       tail.appendRepair(new RepairStep.Begin());

@@ -24,13 +24,16 @@ final class CursorScan {
   private final TargetRange range;
   private final List<Scheduler.Cancellable> calls = new ArrayList<>();
   private final long[] branchIds;
+  private final long[] maxLostHorizons;
   private int pendingCount;
+  private long maxClock;
 
   CursorScan(Router router, ProducerId producer, TargetRange range) {
     this.router = router;
     this.producer = producer;
     this.range = range;
     branchIds = new long[range.size()];
+    maxLostHorizons = new long[range.size()];
   }
 
   boolean isRunning() {
@@ -46,6 +49,7 @@ final class CursorScan {
     cancel();
     var cursors = new long[range.size()];
     pendingCount = cursors.length;
+    maxClock = 0;
     for (int index = 0; index < cursors.length; index++) {
       int cursorIndex = index;
       calls.add(
@@ -57,6 +61,8 @@ final class CursorScan {
               response -> {
                 cursors[cursorIndex] = response.sequence();
                 branchIds[cursorIndex] = response.digest();
+                maxLostHorizons[cursorIndex] = response.maxLostHorizon();
+                maxClock = Math.max(maxClock, response.clock());
                 if (--pendingCount == 0) {
                   onCursors.accept(cursors);
                 }
@@ -78,6 +84,16 @@ final class CursorScan {
             branches.isOnOtherBranch(LinkSequence.getPosition(cursors[index]), branchIds[index]))
         .mapToLong(index -> LinkSequence.getPosition(cursors[index]))
         .findFirst();
+  }
+
+  /** Returns the {@link CursorResponse#maxLostHorizon} of each partition at the last scan. */
+  long[] copyMaxLostHorizons() {
+    return maxLostHorizons.clone();
+  }
+
+  /** Returns the highest {@link CursorResponse#clock} of the last scan. */
+  long getMaxClock() {
+    return maxClock;
   }
 
   /** Returns the lowest source position of {@code cursors}. */

@@ -27,6 +27,12 @@ final class LogTransfer implements Transfer {
   private final Consumer<BatonException> onFailure;
   private final long lingerMillis;
 
+  /** The position of the last record of the source's last time repair, or 0. */
+  private final long repairPosition;
+
+  /** Has rows only during a read. */
+  private final UnrepairedRows unrepairedRows;
+
   /** Whether the last read stopped short of the end. Otherwise new rows wait for the next tick. */
   private boolean behind;
 
@@ -49,6 +55,8 @@ final class LogTransfer implements Transfer {
     this.sender = sender;
     this.memory = memory;
     this.onFailure = onFailure;
+    repairPosition = log.getState().getRepair().position();
+    unrepairedRows = new UnrepairedRows(context, log, sender.getSourceTableId(), sender, onFailure);
     lingerMillis = pipelineCount * 1000L / MAX_BATCHES_PER_SECOND;
     sentAtNanos = context.getNanoTime();
     advancedAtNanos = sentAtNanos;
@@ -68,7 +76,12 @@ final class LogTransfer implements Transfer {
     if (advanceIdle) {
       advancedAtNanos = sentAtNanos;
     }
-    sender.sendUpTo(reader.getPosition(), advanceIdle);
+    sender.sendUpTo(getAddedPosition(), advanceIdle);
+  }
+
+  /** Returns the position up to which the sender has every row. */
+  private long getAddedPosition() {
+    return Math.min(reader.getPosition(), unrepairedRows.getPrecedingPosition());
   }
 
   @Override
@@ -82,7 +95,7 @@ final class LogTransfer implements Transfer {
 
   /** Reads on every tick, while the records are in memory. */
   void readRows() {
-    if (closed || !reader.canRead() || !sender.hasCapacity()) {
+    if (closed || !reader.canRead() || !unrepairedRows.isEmpty() || !sender.hasCapacity()) {
       memory.cancelRequest();
       return;
     }
@@ -92,10 +105,12 @@ final class LogTransfer implements Transfer {
       reader.readWhile(
           READ_BYTES,
           this::addRecord,
-          () -> {
-            releaseRead.run();
-            finishRead(endPosition);
-          });
+          () ->
+              unrepairedRows.forwardRows(() -> {
+                countPendingBytes();
+                releaseRead.run();
+                finishRead(endPosition);
+              }));
     }
   }
 
@@ -103,6 +118,11 @@ final class LogTransfer implements Transfer {
   private boolean addRecord(StreamRecord record) {
     if (closed) {
       return false;
+    }
+    if (record.getEndPosition() <= repairPosition) {
+      // The record's time may be in the future, so it does not move the target's horizon.
+      record.forEachBatch(unrepairedRows::addBatch);
+      return record.getEndPosition() < repairPosition && unrepairedRows.getByteCount() < READ_BYTES;
     }
     try {
       record.forEachBatch(sender::addLogRows);
@@ -129,7 +149,7 @@ final class LogTransfer implements Transfer {
 
   /** Returns the position up to which the target has committed every row. */
   long getConfirmedPosition() {
-    return Math.min(reader.getPosition(), sender.getConfirmedPosition());
+    return Math.min(getAddedPosition(), sender.getConfirmedPosition());
   }
 
   @Override
@@ -145,6 +165,7 @@ final class LogTransfer implements Transfer {
   @Override
   public void close() {
     closed = true;
+    unrepairedRows.close();
     sender.close();
     memory.cancelRequest();
     countPendingBytes();

@@ -2,6 +2,9 @@ package io.batondb.core.partition.link;
 
 import io.batondb.core.partition.ShardContext;
 import io.batondb.core.partition.log.AppliedLog;
+import io.batondb.protocol.BatonException;
+import io.batondb.protocol.ErrorCode;
+import io.batondb.protocol.Timestamps;
 import io.batondb.protocol.cluster.InboundLink;
 import io.batondb.protocol.cluster.PairStatus;
 import io.batondb.protocol.cluster.PairView;
@@ -121,6 +124,31 @@ final class PartitionLink {
       currentViewPosition = log.getHead().position();
     }
     tables.values().forEach(TableLink::tick);
+  }
+
+  /**
+   * The writes after a time repair must outrank every version that the link has delivered, also
+   * once a repair of the target has changed it.
+   *
+   * @throws BatonException UNAVAILABLE unless all versions in the target are known to be past
+   */
+  void requirePastTargetVersions() {
+    long clock =
+        targetCatalogVersion == 0
+            ? Long.MAX_VALUE
+            : tables.values().stream().mapToLong(TableLink::getTargetClock).max().orElse(0);
+    if (clock >= context.getTimeMillis() * 1000) {
+      throw new BatonException(
+          ErrorCode.UNAVAILABLE,
+          "the repair of partition=%d waits for the target of link=%s, whose rows could outrank later writes: %s"
+              .formatted(
+                  log.getPartition(),
+                  link.name(),
+                  clock == Long.MAX_VALUE
+                      ? "its Active and its Standby have not both answered; reconnect them, or take the Standby offline"
+                      : "its versions reach time=%s; correct its clocks, and run 'baton repair-time' there first"
+                          .formatted(Timestamps.toInstant(clock))));
+    }
   }
 
   LongStream streamAwaitedPositions() {

@@ -95,6 +95,11 @@ public final class PartitionLinks {
             .orElse(log.getHead().position());
   }
 
+  /** See {@link PartitionLink#requirePastTargetVersions}. */
+  public void requirePastTargetVersions() {
+    updateLinks().forEach(PartitionLink::requirePastTargetVersions);
+  }
+
   public List<PairStatus.LinkStatus> getStatuses() {
     return updateLinks().stream().map(PartitionLink::getStatus).toList();
   }

@@ -4,6 +4,7 @@ import io.batondb.producer.PartitionWrite;
 import io.batondb.producer.ProducerPipeline;
 import io.batondb.producer.Router;
 import io.batondb.protocol.BatonException;
+import io.batondb.protocol.Timestamps;
 import io.batondb.protocol.message.Batch;
 import io.batondb.protocol.message.LinkSequence;
 import io.batondb.protocol.message.ProducerId;
@@ -21,6 +22,7 @@ final class RowSender {
   private static final long MAX_PENDING_BYTES = 4 << 20;
 
   private final TargetRange range;
+  private final long[] maxLostHorizons;
   private final Listener listener;
   private final LongUnaryOperator getBranchId;
   private final List<TargetPartition> partitions = new ArrayList<>();
@@ -42,11 +44,13 @@ final class RowSender {
       ProducerId producer,
       TargetRange range,
       long[] cursors,
+      long[] maxLostHorizons,
       TableMapping mapping,
       LongUnaryOperator getBranchId,
       Listener listener) {
     this.getBranchId = getBranchId;
     this.range = range;
+    this.maxLostHorizons = maxLostHorizons;
     this.mapping = mapping;
     this.listener = listener;
     for (int index = 0; index < cursors.length; index++) {
@@ -91,16 +95,25 @@ final class RowSender {
   /** Adds the rows of a batch of the log, if it is of this table. */
   void addLogRows(Batch batch, long firstPosition) {
     if (batch.tableId() == mapping.source().id()) {
-      long position = firstPosition;
-      for (RowBlock.Reader row = batch.rows().createReader(); row.advance(); position++) {
-        addRow(
-            getPartition(batch.rows(), row),
-            LinkSequence.forPosition(position),
-            batch.rows(),
-            row,
-            row.getVersion(batch.version()));
-      }
+      addLogRows(batch.rows(), batch.version(), firstPosition);
     }
+  }
+
+  /** Adds {@code rows} of this table. Those without a version have {@code batchVersion}. */
+  void addLogRows(RowBlock rows, long batchVersion, long firstPosition) {
+    long position = firstPosition;
+    for (RowBlock.Reader row = rows.createReader(); row.advance(); position++) {
+      addRow(
+          getPartition(rows, row),
+          LinkSequence.forPosition(position),
+          rows,
+          row,
+          row.getVersion(batchVersion));
+    }
+  }
+
+  int getSourceTableId() {
+    return mapping.source().id();
   }
 
   /** Sends one page of the snapshot at {@code position}. */
@@ -126,6 +139,12 @@ final class RowSender {
 
   private void addRow(
       TargetPartition partition, long sequence, RowBlock rows, RowBlock.Reader row, long version) {
+    int index = range.getIndex(rows.data(), row.getKeyOffset());
+    if (mapping.minVersion() == 0 && version < maxLostHorizons[index]) {
+      throw BatonException.conflict(
+          "a recovery has emptied partition=%d of the target, which lost its horizon, so rows before time=%s could undo a delete; continue with 'baton inbound resume --skip-before TIME', where TIME is the horizon that 'baton salvage' printed, that time if you do not know it, or 1970-01-02T00:00:00Z if the table had none",
+          range.firstPartition() + index, Timestamps.toInstant(maxLostHorizons[index]));
+    }
     if (version >= mapping.minVersion()) {
       partition.addRow(
           sequence, output -> mapping.mapper().addMapped(rows.data(), row, version, output));

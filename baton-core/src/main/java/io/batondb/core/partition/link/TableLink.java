@@ -72,6 +72,14 @@ final class TableLink implements RowSender.Listener {
   /** The position of the source's last time repair when {@link #transfer} began. */
   private long repairPosition;
 
+  /**
+   * The lowest version clocks that the target's clusters have reported since the source's stream is
+   * in the future, or {@link Long#MAX_VALUE}. They bound the versions that were delivered.
+   */
+  private long activeClock = Long.MAX_VALUE;
+
+  private long standbyClock = Long.MAX_VALUE;
+
   private boolean needsBackfill;
   private long snapshotPosition;
   private long replicatedPosition;
@@ -177,6 +185,12 @@ final class TableLink implements RowSender.Listener {
     } else if (transfer instanceof LogTransfer logTransfer) {
       confirmPosition(logTransfer.getConfirmedPosition());
     }
+    if (!log.isInFuture()) {
+      activeClock = Long.MAX_VALUE;
+      standbyClock = Long.MAX_VALUE;
+    } else if (!standbyScan.isRunning()) {
+      standbyScanDueNanos = Math.min(standbyScanDueNanos, computeDueNanos(MIN_RETRY_MILLIS));
+    }
     if (context.getNanoTime() >= standbyScanDueNanos) {
       readReplicatedPosition();
     }
@@ -215,9 +229,11 @@ final class TableLink implements RowSender.Listener {
         new Destination.Leader(
             peer == null || roles.getRole(peer) == Role.OFFLINE ? roles.getOwner() : peer),
         Consistency.STALE,
-        cursors ->
-            replicatedPosition =
-                CursorScan.isComplete(cursors) ? CursorScan.getMinimumPosition(cursors) : 0,
+        cursors -> {
+          standbyClock = Math.min(standbyClock, standbyScan.getMaxClock());
+          replicatedPosition =
+              CursorScan.isComplete(cursors) ? CursorScan.getMinimumPosition(cursors) : 0;
+        },
         failure ->
             LOGGER.warn(
                 "cannot read the cursors of table={}: {}", source.name(), failure.getMessage()));
@@ -225,6 +241,7 @@ final class TableLink implements RowSender.Listener {
 
   private void resumeAt(long[] cursors) {
     respondedAtNanos = context.getNanoTime();
+    activeClock = Math.min(activeClock, activeScan.getMaxClock());
     long waitStartNanos = logWait == null ? respondedAtNanos : logWait.startNanos();
     logWait = null;
     long highestCursor = Arrays.stream(cursors).max().orElseThrow();
@@ -247,8 +264,7 @@ final class TableLink implements RowSender.Listener {
     }
     long position = Math.max(CursorScan.getMinimumPosition(cursors), getPositionBeforeFirstRow());
     repairPosition = log.getState().getRepair().position();
-    // The log before a time repair has versions that outrank later writes. The rows do not.
-    boolean canUseLog = CursorScan.isComplete(cursors) && position >= repairPosition;
+    boolean canUseLog = CursorScan.isComplete(cursors);
     StreamReader reader = canUseLog ? log.openReader(position) : null;
     if (reader == null && position < replicatedPosition) {
       // Late writes may have advanced the cursors during the scan. Another scan costs less than a
@@ -281,6 +297,7 @@ final class TableLink implements RowSender.Listener {
             producer,
             range,
             cursors,
+            activeScan.copyMaxLostHorizons(),
             mapping,
             endPosition -> log.getState().getBranches().getBranchId(endPosition),
             this);
@@ -300,6 +317,16 @@ final class TableLink implements RowSender.Listener {
   /** A repair lowers the source's versions, but not those that the target has received. */
   private boolean isAwaitingRepair() {
     return log.getState().getRepair().running() || log.isInFuture();
+  }
+
+  /**
+   * Returns a bound of the versions in the target, while the source's stream is in the future, or
+   * {@link Long#MAX_VALUE}. The Standby counts, because a failover may lose the target's repair.
+   */
+  long getTargetClock() {
+    return getTargetView().roles().hasTransition(Transition.Kind.REJOIN)
+        ? activeClock
+        : Math.max(activeClock, standbyClock);
   }
 
   private void reportRollback(BatonException cause) {

@@ -125,10 +125,8 @@ public final class HorizonPlanner {
    * period, so that its salvaged rows can return with their versions.
    */
   private boolean isAwaitingSalvagedRows() {
-    long minTimeMillis = state.getHead().timeMillis() - graceMillis;
-    return state.getSharedLimit(1) == 0
-        && state.getBranches().branches().stream()
-            .anyMatch(branch -> branch.position() == 0 && branch.timeMillis() > minTimeMillis);
+    long restartMillis = state.getRestartTimeMillis();
+    return restartMillis > 0 && restartMillis > state.getHead().timeMillis() - graceMillis;
   }
 
   private long subtractGrace(long timeMillis) {

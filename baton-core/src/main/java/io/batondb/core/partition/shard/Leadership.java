@@ -331,6 +331,11 @@ final class Leadership {
     return paired ? sender.getReleasedPosition() : log.getHead().position();
   }
 
+  /** See {@link PartitionLinks#requirePastTargetVersions}. */
+  void requirePastTargetVersions() {
+    links.requirePastTargetVersions();
+  }
+
   List<PairStatus.LinkStatus> getLinkStatuses() {
     return links.getStatuses();
   }
@@ -352,12 +357,12 @@ final class Leadership {
         receiver.findError() != null ? receiver.findError() : sender.findError(),
         head.timeMillis(),
         timeAhead,
+        catchUpProof.findTimeMillis(),
         remote.findPosition(),
         sender.getSnapshotReceiverId() != 0,
         findCut(),
         recovery.findLostRange(),
         members.getVoterServerIds(false),
-        catchUpProof.findTimeMillis(),
         members.getVoterServerIds(true),
         witness.findStatus());
   }

@@ -23,6 +23,7 @@ import io.batondb.raft.Membership;
 import io.batondb.raft.RaftNode;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -95,7 +96,14 @@ public final class Replica implements PendingCheckpoint.Source {
             host.getRoleRecordCheck(),
             () -> health.isReadable() && !futureTime.isMisleading(),
             this::findStopReason);
-    dispatcher = new RequestDispatcher(context, log, writePath, readPath, checkpoints);
+    dispatcher =
+        new RequestDispatcher(
+            context,
+            log,
+            writePath,
+            readPath,
+            checkpoints,
+            () -> Objects.requireNonNull(leadership).requirePastTargetVersions());
     snapshotSender =
         new SnapshotSender(context, raft, log, host.getSnapshotSlots(), members.getDamaged());
     snapshotFetcher = SnapshotFetcher.forFollower(context, raft, log, host::requestCheckpoint);

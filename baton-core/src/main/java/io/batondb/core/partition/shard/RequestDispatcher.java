@@ -30,14 +30,16 @@ record RequestDispatcher(
     AppliedLog log,
     WritePath writePath,
     ReadPath readPath,
-    CheckpointSnapshots checkpoints) {
+    CheckpointSnapshots checkpoints,
+    Runnable requirePastTargetVersions) {
   void dispatchRequest(PartitionRequest request, Responder responder) {
     switch (request) {
       case WriteRequest write ->
           writePath.handleWrite(ChunkSkips.requireNoSkip(write), responder, context.getNanoTime());
       case CheckpointRequest checkpoint -> writePath.handleCheckpoint(checkpoint, responder);
       case TimeRepairRequest _ ->
-          writePath.handleRepair(responder, repair -> repair.handleStart(responder));
+          writePath.handleRepair(
+              responder, repair -> repair.handleStart(responder, requirePastTargetVersions));
       case RestoreRowsRequest restore ->
           writePath.handleRepair(responder, repair -> repair.handleRestore(restore, responder));
       case ReadRequest read -> readPath.handleRead(read, responder);

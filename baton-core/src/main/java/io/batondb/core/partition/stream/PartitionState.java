@@ -160,6 +160,11 @@ public final class PartitionState {
     return otherEpoch > head.role().epoch() ? -1 : Long.MAX_VALUE;
   }
 
+  /** Returns the time at which a recovery has begun this stream again, after epoch 1, or 0. */
+  public long getRestartTimeMillis() {
+    return getSharedLimit(1) == 0 ? branches.getBranchTimeMillis(1) : 0;
+  }
+
   /**
    * Returns whether this stream is longer than that of {@code other}, and has the same role records
    * up to its end.

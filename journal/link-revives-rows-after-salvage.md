@@ -1,0 +1,23 @@
+# After a salvage, a link brought back deleted rows
+
+**Found by:** A developer (a model) of `salvage`, by reading. The simulator then showed it.
+
+**How it showed:** The pair had deleted a row of a link, and `recover --allow-empty` emptied its partition. The link sent its table again,
+with that row.
+
+**Cause:** The emptied partition has neither the tombstones nor the horizon. It [accepts rows of any age](salvage-overrides-link-rows.md)
+for the salvage file, and only the runbook told the operator to resume links with `--skip-before`.
+
+**Fix:** The lost horizon was at most one grace period before the recovery, and the target reports that time with each cursor. A link
+without `--skip-before` stalls at an older row for that partition, and its error names the choices.
+
+**Rejected:** A refusal by the target. The true horizon is often far lower, or the table had none, and the operator must be able to let the
+link restore those rows.
+
+**Cost:** The partition does not know which tables had deletes, or existed. So every link with such old rows needs `--skip-before` once,
+also a later one, until the stream has had 128 further role changes or gaps. One more field in `CursorResponse`.
+
+**Remaining:** A `--skip-before` from before the recovery counts as the operator's choice. Later deletes come back only with the salvage
+file, so until it is loaded, a running link's rows are visible.
+
+**Test:** `LinkRecoveryScenarioTest`.
