@@ -19,4 +19,7 @@ renewed a lease later. Using the recovery's own `poweredOff`: it may date from b
 **Cost:** An optional field in the `recoveries` document. If the grantors are lost and every partition keeps its quorum, they must be
 started, with empty disks if need be.
 
+**Rerun:** On real processes, the failover had not ended 40 s after `recover`; with the fix it ended, and the pair rejoined and verified.
+The plan had also promised that no write is lost, which is untrue during a failover. All of 40 random timings now pass.
+
 **Test:** `RecoveryScenarioTest#failoverWhoseGrantorsAreLost*`.

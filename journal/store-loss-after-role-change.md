@@ -19,6 +19,7 @@ Taking the old grantors' word once, in place of the refresh, is unsafe: they can
 
 **Still open.** A new list of grantors counts only after a refresh too. If the role store is lost within those few round trips, writes stop until it returns. The same holds after a failover's promotion or `rejoin --abort`
 while the other cluster is down. For a list, the retiring one could serve meanwhile, if its retirement waited for the refresh. That was not tried, because the model does not change lists.
+Letting it serve without that wait is unsafe, by reasoning: a list is retired once it has the record that names its successor, so it still grants under that record, while a barrier no longer asks it.
 
 **Tests.** `LeaseScenarioTest#writesContinueIfTheRoleStoreIsLost*`, which both fail without the fix, and `grantor_model.py`, which finds old definitions without any one of three rules.
 `LeaseScenarioTest#leasesContinueIfTheRoleStoreIsLostAsAGrantorIsReplaced` is expected to fail.

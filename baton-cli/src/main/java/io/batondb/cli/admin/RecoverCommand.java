@@ -215,7 +215,8 @@ public final class RecoverCommand implements Subcommand {
     return table
         + (plan.mayLoseWrites()
             ? "Acknowledged writes above a partition's safe position may be lost.\n"
-            : plan.cluster() + " is not the Active, so no write that the Active has is lost.\n");
+            : plan.cluster()
+                + " is not the Active, so no write that the Active has is lost, unless a failover is running.\n");
   }
 
   static String formatRefusal(List<String> blockers) {
