@@ -5,11 +5,13 @@ import io.batondb.protocol.BatonException;
 import io.batondb.server.command.AsyncLogStream;
 import io.batondb.server.config.ListenAddresses;
 import io.batondb.server.config.ServerConfig;
+import io.batondb.storage.files.FullDiskRetry;
 import io.batondb.storage.log.CorruptLogException;
 import io.batondb.storage.rows.CorruptRowStoreException;
 import io.batondb.transport.TransportSecurity;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.time.Duration;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -17,7 +19,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * One storage server. It starts again on empty stores, inside the same process, if its disk turns
- * out to be unusable.
+ * out to be unusable, and on the same stores if one has failed for lack of space.
  */
 public final class BatonServer implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(BatonServer.class);
@@ -26,15 +28,18 @@ public final class BatonServer implements AutoCloseable {
   /** Is not a failure, so that a supervisor does not start the server again. */
   private static final int REMOVED_EXIT_STATUS = 0;
 
+  private static final Duration FULL_DISK_RETRY_INTERVAL = Duration.ofSeconds(1);
+
   private final ServerConfig config;
   private final TransportSecurity security;
   private final Consumer<Throwable> onFatal;
   private final DataDirectory directory;
+  private final StartSpace startSpace;
   private @Nullable ServerInstance instance;
 
   /**
-   * Opens the data directory and listens. Does not wait for the role store. From then on, a fatal
-   * error halts the process.
+   * Opens the data directory and listens. Waits while the disk is full, but not for the role store.
+   * From then on, a fatal error halts the process.
    *
    * @param insecure whether plaintext may leave loopback
    * @throws BatonException if an address or the data directory is refused
@@ -54,7 +59,9 @@ public final class BatonServer implements AutoCloseable {
     ListenAddresses.requireAllowed("httpAddress", config.httpAddress(), security);
     try {
       var server = new BatonServer(config, security, onFatal);
-      server.startInstance();
+      server.startInstance(null);
+      server.startSpace.maintainBallast(
+          config.createNodeSettings(Runtime.getRuntime().maxMemory()).diskReserveBytes());
       return server;
     } catch (IOException e) {
       throw new UncheckedIOException(
@@ -68,9 +75,18 @@ public final class BatonServer implements AutoCloseable {
     this.config = config;
     this.onFatal = onFatal;
     directory = DataDirectory.open(config.dataDirectory(), config.name());
+    startSpace = new StartSpace(directory, FULL_DISK_RETRY_INTERVAL);
   }
 
-  private synchronized void startInstance() throws IOException {
+  /** The stores are set aside first unless {@code quarantineReason} is null. */
+  private synchronized void startInstance(@Nullable String quarantineReason) throws IOException {
+    if (quarantineReason != null) {
+      startSpace.runStart(() -> directory.quarantineData(quarantineReason));
+    }
+    startSpace.runStart(this::openStores);
+  }
+
+  private void openStores() throws IOException {
     try {
       instance = createInstance();
     } catch (CorruptLogException e) {
@@ -87,9 +103,16 @@ public final class BatonServer implements AutoCloseable {
         config, security, directory, this::requestRestart, this::handleFailure);
   }
 
-  /** The row store has recorded the damage of its metadata, and reports it when it is reopened. */
-  private void handleFailure(Throwable error) {
+  /**
+   * The row store has recorded the damage of its metadata, and reports it when it is reopened. A
+   * full disk fails only the operations that cannot be repeated, from which an open recovers. The
+   * failed store runs no more callbacks, unlike the owner thread after an unchecked exception.
+   */
+  void handleFailure(Throwable error) {
     if (error instanceof CorruptRowStoreException) {
+      requestRestart(null);
+    } else if (error instanceof IOException && FullDiskRetry.isCausedByFullDisk(error)) {
+      LOGGER.error("reopening the stores, since the disk is full: {}", error.toString());
       requestRestart(null);
     } else {
       onFatal.accept(error);
@@ -111,10 +134,7 @@ public final class BatonServer implements AutoCloseable {
     instance.stopAbruptly();
     instance = null;
     try {
-      if (reason != null) {
-        directory.quarantineData(reason);
-      }
-      startInstance();
+      startInstance(reason);
     } catch (IOException e) {
       onFatal.accept(e);
     }
@@ -136,7 +156,12 @@ public final class BatonServer implements AutoCloseable {
 
   /** Transfers this server's leaderships, waiting for a limited time, and then stops. */
   @Override
-  public synchronized void close() {
+  public void close() {
+    startSpace.close();
+    stopInstance();
+  }
+
+  private synchronized void stopInstance() {
     if (instance != null) {
       instance.stopGracefully();
       instance = null;

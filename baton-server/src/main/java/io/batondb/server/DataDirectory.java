@@ -228,6 +228,10 @@ final class DataDirectory {
     LOGGER.warn("moved the files of the linked or mounted directory={} to {}", store, target);
   }
 
+  Path getBallastFile() {
+    return path.resolve("ballast");
+  }
+
   Path getWarmUpDirectory() {
     return path.resolve("warm-up");
   }

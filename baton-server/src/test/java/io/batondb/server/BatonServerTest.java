@@ -10,7 +10,9 @@ import io.batondb.protocol.schema.ColumnType;
 import io.batondb.protocol.schema.TableSchema;
 import io.batondb.server.config.RoleStoreAccess;
 import io.batondb.server.config.ServerConfig;
+import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -80,6 +82,21 @@ class BatonServerTest {
     }
     Stream.of(names).forEach(pair::stopServer);
     Stream.of(names).forEach(pair::startServer);
+    assertAllRowsReadable();
+  }
+
+  @Test
+  void storeThatFailsOnAFullDiskIsReopened() throws IOException {
+    startPair("east-1");
+    writeRows("before");
+    Path currentFile = pair.getServerConfig("east-1").dataDirectory().resolve("rows/CURRENT");
+    Path manifest = currentFile.resolveSibling(Files.readString(currentFile).trim());
+
+    pair.getServer("east-1").handleFailure(new IOException("fsync: No space left on device"));
+
+    assertThat(pair.getFatalErrors()).isEmpty();
+    Conditions.waitUntil("the row store was reopened", () -> Files.notExists(manifest));
+    writeRows("after");
     assertAllRowsReadable();
   }
 

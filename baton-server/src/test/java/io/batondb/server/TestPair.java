@@ -156,4 +156,9 @@ final class TestPair implements AutoCloseable {
     running.values().parallelStream().forEach(BatonServer::close);
     ensemble.close();
   }
+
+  /** Returns a running server. */
+  BatonServer getServer(String name) {
+    return running.get(name);
+  }
 }

@@ -1,5 +1,6 @@
 package io.batondb.storage.log;
 
+import io.batondb.storage.files.FullDiskRetry;
 import io.batondb.storage.log.LogDirectory.LogFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -131,7 +132,7 @@ final class SparePool implements AutoCloseable {
     } catch (IOException e) {
       // A spare is optional, so losing a race for the last disk space is not fatal.
       refreshUsableBytes();
-      if (!isDiskNearlyFull()) {
+      if (!FullDiskRetry.isCausedByFullDisk(e)) {
         throw e;
       }
       directory.delete(name);

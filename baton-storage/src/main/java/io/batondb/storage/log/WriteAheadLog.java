@@ -5,6 +5,7 @@ import io.batondb.raft.LogEntry;
 import io.batondb.raft.LogStore;
 import io.batondb.raft.LogWrite;
 import io.batondb.raft.RecoveredLog;
+import io.batondb.storage.files.FullDiskRetry;
 import io.batondb.storage.log.CommitQueue.QueuedWrite;
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -23,7 +24,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The {@link LogStore} of a server: one sequence of segment files for all Raft groups, written by
- * one thread with group commit.
+ * one thread with group commit. Writes wait while the disk is full.
  *
  * <p>The methods of {@link LogStore} belong to the owner thread. The others may be called on any
  * thread. After a failure or {@link #close}, requests are ignored and no callback runs.
@@ -37,6 +38,7 @@ public final class WriteAheadLog implements ServerLog, AutoCloseable {
   private final LogDirectory directory;
   private final Executor owner;
   private final FailureLatch failureLatch;
+  private final FullDiskRetry fullDiskRetry = new FullDiskRetry();
   private final SparePool spares;
   private final SegmentWriter writer;
   private final LogCatalog catalog;
@@ -68,7 +70,12 @@ public final class WriteAheadLog implements ServerLog, AutoCloseable {
     LogCatalog recovered = new LogRecovery(directory).recoverCatalog();
     spares = new SparePool(directory, settings.segmentBytes(), failureLatch);
     spares.loadSpares();
-    writer = new SegmentWriter(directory, spares, settings.segmentBytes(), recovered);
+    writer =
+        new SegmentWriter(
+            new RetryingLogDirectory(directory, fullDiskRetry),
+            spares,
+            settings.segmentBytes(),
+            recovered);
     catalog = writer.getCatalog();
     reader = new EntryReader(directory, catalog);
     queue = new CommitQueue(settings.minSyncInterval());
@@ -107,6 +114,7 @@ public final class WriteAheadLog implements ServerLog, AutoCloseable {
       directory.close();
       throw e;
     }
+    log.fullDiskRetry.setEnabled(true);
     log.writer.releaseUnusedSegments();
     log.spares.startRefreshing();
     log.writerThread.execute(() -> log.failureLatch.runTask(log::commitBatches));
@@ -181,6 +189,10 @@ public final class WriteAheadLog implements ServerLog, AutoCloseable {
       }
     } catch (InterruptedException e) {
       throw new InterruptedIOException("the writer thread was interrupted");
+    } catch (IOException e) {
+      if (!closed || !FullDiskRetry.isCausedByFullDisk(e)) {
+        throw e;
+      }
     }
   }
 
@@ -311,13 +323,17 @@ public final class WriteAheadLog implements ServerLog, AutoCloseable {
     return catalog.findCompactionTargets(budgetBytes);
   }
 
-  /** Syncs the pending writes without running their callbacks, and unlocks the directory. */
+  /**
+   * Syncs the pending writes that the disk has space for, without running their callbacks, and
+   * unlocks the directory.
+   */
   @Override
   public synchronized void close() {
     if (closed) {
       return;
     }
     closed = true;
+    fullDiskRetry.setEnabled(false);
     queue.close();
     writerThread.close();
     readerThread.close();

@@ -56,6 +56,7 @@ public final class RocksRowStore implements RowStore, AutoCloseable {
     this.files = files;
     this.workers = workers;
     this.recovered = recovered;
+    files.setFullDiskRetryEnabled(true);
     pipeline = new FlushPipeline(files, workers, settings.bufferBytes());
     catalog = new SegmentCatalog(recovered, pipeline::deleteSegment);
     lookups =
@@ -321,6 +322,8 @@ public final class RocksRowStore implements RowStore, AutoCloseable {
     if (closed.compareAndSet(false, true)) {
       workers.stop();
       files.getManualCompactions().cancelFullCompaction();
+      workers.stop();
+      files.setFullDiskRetryEnabled(false);
       workers.close();
       files.close();
     }

@@ -1,6 +1,7 @@
 package io.batondb.storage.rows;
 
 import io.batondb.core.port.RowStoreMetrics;
+import io.batondb.storage.files.FullDiskRetry;
 import io.batondb.storage.rows.table.TableWriter;
 import java.io.IOException;
 import java.lang.reflect.Field;
@@ -62,6 +63,7 @@ final class RowFiles implements AutoCloseable {
   private final AtomicLong ingestedBytes = new AtomicLong();
   private final AtomicLong ingestedEntries = new AtomicLong();
   private final AtomicLong stagingFileCount = new AtomicLong();
+  private final FullDiskRetry fullDiskRetry = new FullDiskRetry();
 
   RowFiles(StoreDirectory directory, RowStoreSettings settings) throws RocksDBException {
     this(directory, settings, directory.path().toFile()::getUsableSpace);
@@ -289,9 +291,18 @@ final class RowFiles implements AutoCloseable {
     family.getHandle().close();
   }
 
+  /**
+   * Sets whether the writers of {@link #createFile} wait while the disk is full. Any thread may
+   * call this.
+   */
+  void setFullDiskRetryEnabled(boolean enabled) {
+    fullDiskRetry.setEnabled(enabled);
+  }
+
   /** Starts a file for {@link #ingestFile}. */
   TableWriter createFile() throws IOException {
-    return new TableWriter(directory.getStagingFile(stagingFileCount.getAndIncrement()));
+    return new TableWriter(
+        directory.getStagingFile(stagingFileCount.getAndIncrement()), fullDiskRetry);
   }
 
   /** Makes {@code file} a durable part of {@code family}, atomically. */

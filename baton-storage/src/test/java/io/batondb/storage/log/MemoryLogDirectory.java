@@ -34,6 +34,7 @@ final class MemoryLogDirectory implements LogDirectory {
   private boolean failNextFileSync;
   private long readBytes;
   private long writtenBytes;
+  private int refusedWriteCount;
 
   private static final class Inode {
     byte[] cached = new byte[0];
@@ -136,6 +137,10 @@ final class MemoryLogDirectory implements LogDirectory {
   /** Reports no usable space, but accepts writes. */
   synchronized void reportFullDisk() {
     reportsFullDisk = true;
+  }
+
+  synchronized int getRefusedWriteCount() {
+    return refusedWriteCount;
   }
 
   synchronized long getReadBytes() {
@@ -285,6 +290,7 @@ final class MemoryLogDirectory implements LogDirectory {
         beginModification();
         int end = (int) offset + source.remaining();
         if (end - inode.cached.length > computeFreeBytes()) {
+          refusedWriteCount++;
           throw new IOException("No space left on device");
         }
         if (end > inode.cached.length) {

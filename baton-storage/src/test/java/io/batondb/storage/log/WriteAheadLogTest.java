@@ -245,14 +245,44 @@ class WriteAheadLogTest {
   }
 
   @Test
-  void fullDiskIsFatalAndLosesNoAcknowledgedWrite() throws IOException {
-    directory.limitFreeSpace(3 * SEGMENT_BYTES);
-    LogDriver driver = new LogDriver(directory);
-    for (long index = 1; driver.awaitWrites(); index++) {
-      driver.submitWrite(createAppend(0, index, 3000));
+  void fullDiskDelaysWritesUntilThereIsSpace() throws IOException {
+    long lastIndex;
+    try (LogDriver driver = new LogDriver(directory)) {
+      lastIndex = writeUntilDiskIsFull(driver);
+
+      directory.limitFreeSpace(SEGMENT_BYTES);
+
+      assertThat(driver.awaitWrites()).isTrue();
     }
+    directory.losePower(0);
+    try (LogDriver restarted = new LogDriver(directory)) {
+      assertThat(restarted.readRecoveredEntries(0)).hasSize((int) lastIndex);
+    }
+  }
+
+  /** Returns the index of the entry whose write the disk has refused repeatedly. */
+  private long writeUntilDiskIsFull(LogDriver driver) {
+    directory.limitFreeSpace(3 * SEGMENT_BYTES);
+    // This prevents spares, whose writes would be refused too.
+    directory.reportFullDisk();
+    driver.runUntil(() -> driver.log.getFreeDiskBytes() == 0);
+    int index = 0;
+    while (driver.getDurableCount() == index) {
+      int nextIndex = ++index;
+      driver.submitWrite(createAppend(0, nextIndex, 3000));
+      driver.runUntil(
+          () -> driver.getDurableCount() == nextIndex || directory.getRefusedWriteCount() > 1);
+    }
+    assertThat(driver.getFailure()).isNull();
+    return index;
+  }
+
+  @Test
+  void closeOnAFullDiskLosesNoAcknowledgedWrite() throws IOException {
+    LogDriver driver = new LogDriver(directory);
+    writeUntilDiskIsFull(driver);
     driver.close();
-    assertThat(driver.getFailure()).hasMessageContaining("No space left");
+    assertThat(driver.getFailure()).isNull();
     directory.losePower(0.5);
     directory.limitFreeSpace(SEGMENT_BYTES);
     try (LogDriver restarted = new LogDriver(directory)) {

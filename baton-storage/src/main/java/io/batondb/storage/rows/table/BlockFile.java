@@ -1,5 +1,6 @@
 package io.batondb.storage.rows.table;
 
+import io.batondb.storage.files.FullDiskRetry;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -29,6 +30,8 @@ final class BlockFile implements AutoCloseable {
   /** The portable build of RocksDB computes CRC32C without the processor's instruction for it. */
   private static final XXHash64 CHECKSUM = XXHashFactory.fastestInstance().hash64();
 
+  private final String pathName;
+  private final FullDiskRetry retry;
   private final FileChannel channel;
 
   private final ByteSink unwritten = new ByteSink();
@@ -42,8 +45,13 @@ final class BlockFile implements AutoCloseable {
     }
   }
 
-  BlockFile(Path path) throws IOException {
-    channel = FileChannel.open(path, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE);
+  BlockFile(Path path, FullDiskRetry retry) throws IOException {
+    pathName = path.toString();
+    this.retry = retry;
+    channel =
+        retry.runOperation(
+            pathName,
+            () -> FileChannel.open(path, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE));
   }
 
   long getLength() {
@@ -107,7 +115,7 @@ final class BlockFile implements AutoCloseable {
   private void writeBuffer() throws IOException {
     ByteBuffer buffer = ByteBuffer.wrap(unwritten.getData(), 0, unwritten.getLength());
     while (buffer.hasRemaining()) {
-      writtenBytes += channel.write(buffer);
+      writtenBytes += retry.runOperation(pathName, () -> channel.write(buffer));
     }
     if (writtenBytes - syncedBytes >= SYNC_BYTES) {
       channel.force(false);

@@ -1,5 +1,6 @@
 package io.batondb.storage.rows.table;
 
+import io.batondb.storage.files.FullDiskRetry;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -60,9 +61,9 @@ public final class TableWriter implements AutoCloseable {
   }
 
   /** Creates a file at {@code path}, which must not exist. */
-  public TableWriter(Path path) throws IOException {
+  public TableWriter(Path path, FullDiskRetry retry) throws IOException {
     this.path = path;
-    file = new BlockFile(path);
+    file = new BlockFile(path, retry);
   }
 
   /** Appends bytes to the key of the next entry. */

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.batondb.protocol.schema.RowKeys;
+import io.batondb.storage.files.FullDiskRetry;
 import io.batondb.storage.rows.table.TableWriter.Operation;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -118,7 +119,7 @@ final class TableWriterTest {
   @Test
   void checksumDetectsADamagedBlock() throws Exception {
     Path path = directory.resolve("damaged.tmp");
-    try (var writer = new TableWriter(path)) {
+    try (var writer = new TableWriter(path, new FullDiskRetry())) {
       writer.addEntry(Operation.PUT, createPrefix(1), new byte[100]);
       writer.finishFile();
     }
@@ -134,7 +135,7 @@ final class TableWriterTest {
   @ParameterizedTest
   @ValueSource(strings = {"0123456789abcdef-5", "0123456789abcdef-4", "0123456789abcdef-", "short"})
   void keyThatIsShortOrNotAscendingIsRejected(String key) throws IOException {
-    try (var writer = new TableWriter(directory.resolve("unordered.tmp"))) {
+    try (var writer = new TableWriter(directory.resolve("unordered.tmp"), new FullDiskRetry())) {
       writer.addDelete("0123456789abcdef-5".getBytes(StandardCharsets.US_ASCII));
       assertThatThrownBy(() -> writer.addDelete(key.getBytes(StandardCharsets.US_ASCII)))
           .isInstanceOf(IllegalArgumentException.class)
@@ -144,7 +145,7 @@ final class TableWriterTest {
 
   @Test
   void emptyFileIsRejected() throws IOException {
-    try (var writer = new TableWriter(directory.resolve("empty.tmp"))) {
+    try (var writer = new TableWriter(directory.resolve("empty.tmp"), new FullDiskRetry())) {
       assertThatThrownBy(writer::finishFile).hasMessageContaining("has no entry");
     }
   }
@@ -158,7 +159,7 @@ final class TableWriterTest {
   }
 
   private void ingestFile(SortedSet<byte[]> keys, SplittableRandom random) throws Exception {
-    try (var writer = new TableWriter(directory.resolve("next.tmp"));
+    try (var writer = new TableWriter(directory.resolve("next.tmp"), new FullDiskRetry());
         var ingestion = new IngestExternalFileOptions()) {
       boolean compressible = random.nextBoolean();
       for (byte[] key : keys) {
