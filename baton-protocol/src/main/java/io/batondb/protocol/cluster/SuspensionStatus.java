@@ -14,7 +14,7 @@ public record SuspensionStatus(State state, long roleEpoch, LossReport.Range ran
   public enum State {
     /** The first report of the Standby since the server started, for two seconds at most. */
     AWAITING_STANDBY,
-    /** The same without a timeout, after a crash that no server of the cluster has outlived. */
+    /** The same without a timeout, after a crash of most replicas. */
     UNCONFIRMED,
     /** A new epoch, after a restart that the other cluster has not confirmed. */
     AWAITING_EPOCH,

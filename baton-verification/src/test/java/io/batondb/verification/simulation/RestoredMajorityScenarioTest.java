@@ -1,4 +1,7 @@
 package io.batondb.verification.simulation;
+import io.batondb.verification.simulation.cluster.SimulatedPair;
+import io.batondb.verification.simulation.runtime.Machine;
+import io.batondb.verification.simulation.runtime.PathFilter;
 
 import static io.batondb.verification.simulation.ForkScenarioTest.createBackup;
 import static io.batondb.verification.simulation.ForkScenarioTest.isLost;
@@ -57,6 +60,35 @@ class RestoredMajorityScenarioTest {
 
     Scenario.requireNoAnswers(simulation, Duration.ofSeconds(20));
     west.forEach(SimulatedServer::start);
+    simulation.finishAndVerify();
+    assertThat(writes).noneMatch(write -> isLost(simulation, write));
+  }
+
+  @SeededTest
+  void survivorThatWasCutOffDoesNotReplaceTheStandby(long seed) {
+    var simulation = new Simulation(seed);
+    SimulatedPair pair = simulation.getPair();
+    List<SimulatedServer> restored = pair.getServers(EAST).subList(0, 2);
+    Machine survivor = pair.getServers(EAST).getLast().getMachine();
+    Scenario.writeToEveryPartition(simulation);
+    simulation.runFor(Duration.ofSeconds(1));
+    Scheduler.Cancellable cut = simulation.getNetwork().block(PathFilter.around(survivor::equals));
+    Scheduler.Cancellable loss =
+        simulation.getNetwork().dropMessages((machine, _) -> machine.equals(survivor));
+    simulation.runFor(Duration.ofSeconds(5));
+    var backup = new ClusterBackup(simulation.getDeployment(), pair, restored);
+    simulation.runFor(ClusterBackup.COPY_DELAY);
+    List<Write> writes = writeHop(simulation, 1);
+    simulation.runFor(Duration.ofSeconds(3));
+    backup.restoreCopiesBeside(pair.getServers(EAST).getLast());
+    cut.cancel();
+    simulation.runFor(Duration.ofSeconds(10));
+    loss.cancel();
+
+    restored.forEach(SimulatedServer::start);
+
+    Scenario.requireNoAnswers(simulation, Duration.ofSeconds(20));
+    pair.getServers(WEST).forEach(SimulatedServer::start);
     simulation.finishAndVerify();
     assertThat(writes).noneMatch(write -> isLost(simulation, write));
   }

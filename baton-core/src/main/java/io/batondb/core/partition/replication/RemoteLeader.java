@@ -124,6 +124,13 @@ public final class RemoteLeader {
     confirmationRequired = required;
   }
 
+  /** Requires a confirmation, for which the reports so far are too old. */
+  public void requireNewReport() {
+    confirmationRequired = true;
+    progress = null;
+    unwitnessedEpoch = 0;
+  }
+
   public boolean isConfirmationRequired() {
     return confirmationRequired;
   }

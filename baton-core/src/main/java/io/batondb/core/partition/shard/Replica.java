@@ -133,6 +133,7 @@ public final class Replica implements PendingCheckpoint.Source {
       case PeerMessage.RaftEnvelope envelope -> {
         if (members.isRecipient(envelope.toMemberId())
             && context.memory().canReceive(envelope.message())) {
+          restartCheck.observeMessage(envelope.fromMemberId(), envelope.message());
           raft.receive(envelope.fromMemberId(), envelope.message());
         }
       }

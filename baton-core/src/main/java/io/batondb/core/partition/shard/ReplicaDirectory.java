@@ -64,12 +64,13 @@ final class ReplicaDirectory {
     reconcile();
   }
 
-  /** Records that the next start need not wait for the Standby, once every stream has continued. */
+  /** Records whether the next start must wait for the Standby, as until every stream continues. */
   void recordConfirmation() {
     List<RestartCheck> checks = replicas.stream().map(Replica::getRestartCheck).toList();
     checks.forEach(RestartCheck::checkProgress);
-    if (awaitingStandby && checks.stream().allMatch(RestartCheck::isConfirmed)) {
-      setAwaitingStandby(false);
+    boolean unconfirmed = !checks.stream().allMatch(RestartCheck::isConfirmed);
+    if (unconfirmed != awaitingStandby) {
+      setAwaitingStandby(unconfirmed);
     }
   }
 

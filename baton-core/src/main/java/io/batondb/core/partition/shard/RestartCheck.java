@@ -1,4 +1,7 @@
 package io.batondb.core.partition.shard;
+import java.util.Set;
+import java.util.HashSet;
+import io.batondb.raft.RaftMessage;
 
 import io.batondb.core.common.RestartEvidence;
 import io.batondb.core.common.VoterExclusion;
@@ -16,6 +19,7 @@ public final class RestartCheck {
   private final RaftNode raft;
   private final AppliedLog log;
   private final RemoteLeader remote;
+  private final Set<Long> crashedMemberIds = new HashSet<>();
   private long firstCurrentPosition = Long.MAX_VALUE;
 
   RestartCheck(ShardContext context, RaftNode raft, AppliedLog log, RemoteLeader remote) {
@@ -40,6 +44,28 @@ public final class RestartCheck {
     remote.setRestartEpoch(evidence.unwitnessed() ? context.getView().getRoles().epoch() : 0);
   }
 
+  /**
+   * A crashed voter queries the others before it votes. If a majority does, their disks may be old
+   * copies, and a survivor may have been cut off before their last writes.
+   */
+  void observeMessage(long memberId, RaftMessage message) {
+    if (!(message instanceof RaftMessage.LogQuery query) || query.nonce() == 0 || isCurrent()) {
+      return;
+    }
+    crashedMemberIds.add(memberId);
+    Membership membership = raft.getMembership();
+    long crashedCount =
+        membership.voters().stream()
+            .filter(id -> id == raft.getSelfId() ? raft.isUncertain() : crashedMemberIds.contains(id))
+            .count();
+    if (crashedCount > membership.voters().size() / 2
+        && !remote.isConfirmationRequired()
+        && context.getView().getRoles().hasStandby(context.getCluster())) {
+      firstCurrentPosition = Long.MAX_VALUE;
+      remote.requireNewReport();
+    }
+  }
+
   public boolean isAwaitingStandby() {
     return remote.isConfirmationMissing();
   }
@@ -52,6 +78,7 @@ public final class RestartCheck {
   /** Ends the wait for the Standby, or for a new epoch, once a leader has continued the stream. */
   void checkProgress() {
     if (isCurrent()) {
+      crashedMemberIds.clear();
       long position = log.getHead().position();
       firstCurrentPosition = Math.min(firstCurrentPosition, position);
       if (position > firstCurrentPosition) {

@@ -1,4 +1,5 @@
 package io.batondb.verification.simulation.fault;
+import org.jspecify.annotations.Nullable;
 
 import io.batondb.protocol.cluster.Role;
 import io.batondb.protocol.cluster.RoleRecord;
@@ -66,12 +67,17 @@ public final class ClusterBackup {
 
   /** Kills every server of the pair, restores the copies, and ends the role store's outage. */
   public void restoreCopies() {
+    restoreCopiesBeside(null);
+  }
+
+  /** Like {@link #restoreCopies}, but {@code survivor} keeps running. */
+  public void restoreCopiesBeside(@Nullable SimulatedServer survivor) {
     if (copies.size() > 1) {
       pair.recordRestoredMajority(
           new SimulatedPair.Restore(
               copies.getFirst().server().getInfo().cluster(), copiedAtNanos, events.getNanoTime()));
     }
-    pair.getServers().forEach(SimulatedServer::cutPower);
+    pair.getServers().stream().filter(server -> !server.equals(survivor)).forEach(SimulatedServer::cutPower);
     pair.getRoleStore().discardLateTransactions();
     copies.forEach(copy -> copy.server().getDisk().restoreImage(copy.image()));
     outage.cancel();
