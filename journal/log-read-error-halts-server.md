@@ -9,8 +9,10 @@
 **Fix:** A failed read of entries or of a segment's index reports the entries as damaged. A failed prefetch is ignored, since its region
 also holds other groups. A failed open stays fatal: it says nothing about the data.
 
-**Remaining:** A sector that the recovery needs at start still ends the start with an error. That loses nothing, and needs an operator.
+**At start:** Recovery reads every block of the last segment, so even an unused bad sector ended each start. `MaskingLogDirectory` now reads it as
+zeros, and the checksums decide what it costs: nothing, an index, the last batch, or the log, which is then set aside. Zeros alone would hide an
+acknowledged last batch, so an unreadable block in the position of the next header counts as a torn batch, and two as corruption.
 
-**Cost:** None.
+**Cost:** A read error that is only temporary, but fails twice at start, can set the data aside. Over 64 unreadable blocks still end the start.
 
 **Test:** `LogCorruptionTest#unreadable*` fail without the fix. It was not tried on real processes.

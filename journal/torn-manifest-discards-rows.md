@@ -14,8 +14,13 @@ file or a gap to the log counts as damage, as always.
 **Rejected:** Dropping any invalid last record. A flipped bit in a synced compaction's record would make RocksDB delete that compaction's
 output, the only copy.
 
-**Remaining:** An append that is torn in a middle sector, or filled with stale bytes instead of zeros, still sets the rows aside.
+**Second fix:** An append can also be torn in a middle sector, or show stale bytes. No checksum tells that from later damage, but the files do.
+An invalid tail in which no record starts is dropped if a read-only open of the earlier records finds all their files, so no compaction or drop
+has completed, and if each checkpoint file that they lack still has its staging link, so it was never reported as durable.
+
+**Remaining:** If one append holds several records and a later one is intact, or the tear is in the old part of a rewritten sector, the rows are
+still set aside. That looks the same as damage to synced records.
 
 **Cost:** None.
 
-**Test:** `RowStoreRecoveryTest#tornLastManifestRecord*` fails without the fix.
+**Tests:** `RowStoreRecoveryTest#tornLastManifestRecord*` and `TornManifestTest#torn*` fail without the fixes. `TornManifestTest#damaged*` show the refusals.

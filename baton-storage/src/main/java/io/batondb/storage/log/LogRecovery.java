@@ -15,11 +15,11 @@ final class LogRecovery {
   /** Earlier releases created it when a read found damage, which the next read finds again. */
   private static final String CORRUPTION_MARKER = "corrupt";
 
-  private final LogDirectory directory;
+  private final MaskingLogDirectory directory;
   private final FrameBuffer frames = new FrameBuffer();
 
   LogRecovery(LogDirectory directory) {
-    this.directory = directory;
+    this.directory = new MaskingLogDirectory(directory);
   }
 
   /** Returns the catalog, with all that it describes durable, or null if there is no segment. */
@@ -56,12 +56,15 @@ final class LogRecovery {
             "the batch with sequence=%d is invalid, but sequence=%d follows"
                 .formatted(catalog.getSequence() + 1, lastSequence));
       }
+      long endOffset = catalog.getActiveBytes();
       if (catalog.getSequence() < lastSequence
           || Frame.hasHeaderRemains(
-              file,
-              catalog.getActiveBytes(),
-              catalog.getActiveSegment().salt(),
-              catalog.getSequence() + 1)) {
+              file, endOffset, catalog.getActiveSegment().salt(), catalog.getSequence() + 1)
+          || directory.countUnreadableBlocks(file, endOffset, endOffset + 1) > 0) {
+        if (directory.countUnreadableBlocks(file, endOffset, Long.MAX_VALUE) > 1) {
+          throw new CorruptLogException(
+              file.getPath(), endOffset, "unreadable blocks may hide more than one batch");
+        }
         LOGGER.warn(
             "dropping the last batch of file={} at offset={}, which is torn or damaged",
             file.getPath(),

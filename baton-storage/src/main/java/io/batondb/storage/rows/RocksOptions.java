@@ -3,6 +3,7 @@ package io.batondb.storage.rows;
 import io.batondb.storage.rows.table.TableWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
@@ -113,24 +114,40 @@ final class RocksOptions implements AutoCloseable {
    * handles}.
    */
   RocksDB openDatabase(Path directory, List<ColumnFamilyHandle> handles) throws RocksDBException {
-    List<byte[]> names =
-        Files.exists(directory.resolve("CURRENT"))
-            ? RocksDB.listColumnFamilies(options, directory.toString())
-            : List.of();
     try (var databaseOptions = new DBOptions(options)) {
-      // A damaged manifest lists no family, and the open then reports the damage.
       return RocksDB.open(
-          databaseOptions,
-          directory.toString(),
-          (names.isEmpty() ? List.of(RocksDB.DEFAULT_COLUMN_FAMILY) : names)
-              .stream().map(this::describeFamily).toList(),
-          handles);
+          databaseOptions, directory.toString(), describeFamilies(directory), handles);
     } finally {
       // Opening has grown the pools to MAX_BACKGROUND_JOBS.
       Env.getDefault()
           .setBackgroundThreads(compactionThreadCount, Priority.LOW)
           .setBackgroundThreads(1, Priority.HIGH);
     }
+  }
+
+  /** Returns the names of the table files in the MANIFEST of {@code directory}, present or not. */
+  List<String> listTableNames(Path directory) throws RocksDBException {
+    try (var databaseOptions = new DBOptions(options);
+        RocksDB database =
+            RocksDB.openReadOnly(
+                databaseOptions,
+                directory.toString(),
+                describeFamilies(directory),
+                new ArrayList<>())) {
+      return database.getLiveFilesMetaData().stream()
+          .map(table -> Path.of(table.fileName()).getFileName().toString())
+          .toList();
+    }
+  }
+
+  private List<ColumnFamilyDescriptor> describeFamilies(Path directory) throws RocksDBException {
+    List<byte[]> names =
+        Files.exists(directory.resolve("CURRENT"))
+            ? RocksDB.listColumnFamilies(options, directory.toString())
+            : List.of();
+    // A damaged manifest lists no family, and the open then reports the damage.
+    return (names.isEmpty() ? List.of(RocksDB.DEFAULT_COLUMN_FAMILY) : names)
+        .stream().map(this::describeFamily).toList();
   }
 
   /**

@@ -141,7 +141,8 @@ public final class RocksRowStore implements RowStore, AutoCloseable {
     try {
       return new RowFiles(directory, settings);
     } catch (RocksDBException failure) {
-      if (StoreDirectory.isDamage(failure) && TornManifest.truncateZeroedSectors(directory)) {
+      if (StoreDirectory.isDamage(failure)
+          && TornManifest.truncateTornAppend(directory, settings)) {
         return new RowFiles(directory, settings);
       }
       throw failure;

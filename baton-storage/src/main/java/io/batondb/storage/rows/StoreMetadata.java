@@ -43,6 +43,11 @@ record StoreMetadata(int openCount, List<SegmentEntry> segments, Map<Integer, by
         .array();
   }
 
+  /** Returns whether {@code key} is the first key of the metadata. */
+  static boolean isHeaderKey(byte[] key) {
+    return Arrays.equals(key, createKey(HEADER_RECORD, 0));
+  }
+
   /**
    * Reads the metadata through {@code iterator}, which must be in total order.
    *
@@ -56,7 +61,7 @@ record StoreMetadata(int openCount, List<SegmentEntry> segments, Map<Integer, by
     if (!iterator.isValid()) {
       return new StoreMetadata(0, List.of(), Map.of());
     }
-    if (!Arrays.equals(iterator.key(), createKey(HEADER_RECORD, 0))) {
+    if (!isHeaderKey(iterator.key())) {
       throw new CorruptRowStoreException(directory, "the header record is missing", null);
     }
     ByteBuffer header = ByteBuffer.wrap(iterator.value());

@@ -1,17 +1,28 @@
 package io.batondb.storage.rows;
 
+import io.batondb.storage.files.FileTrees;
+import io.batondb.storage.rows.table.TableWriter;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.OptionalInt;
+import java.util.Set;
+import org.rocksdb.ReadOptions;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.SstFileReader;
+import org.rocksdb.SstFileReaderIterator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Repairs a MANIFEST whose last append has kept its length in a power loss, but not its last
- * sectors, which read as zeros. RocksDB takes that record for corrupt, and ignores a short one.
+ * Repairs a MANIFEST whose last append has kept its length in a power loss, but not all of its
+ * sectors, which read as zeros or stale bytes. RocksDB takes that record for corrupt, and ignores a
+ * short one.
  */
 final class TornManifest {
   private static final Logger LOGGER = LoggerFactory.getLogger(TornManifest.class);
@@ -20,15 +31,22 @@ final class TornManifest {
   private TornManifest() {}
 
   /**
-   * Truncates the zeroed sectors at the end of each MANIFEST, and returns whether there were any.
-   * An intact record may end in zeros too, so only an open that has found damage may call this.
+   * Truncates the torn end of each MANIFEST, and returns whether there was any. An intact record
+   * may end in zeros too, so only an open that has found damage may call this.
    */
-  static boolean truncateZeroedSectors(StoreDirectory directory) throws IOException {
+  static boolean truncateTornAppend(StoreDirectory directory, RowStoreSettings settings)
+      throws IOException {
     boolean truncated = false;
     try (DirectoryStream<Path> files = Files.newDirectoryStream(directory.path(), "MANIFEST-*")) {
       for (Path file : files) {
         byte[] contents = Files.readAllBytes(file);
         int length = findWrittenLength(contents);
+        OptionalInt tailOffset = new ManifestRecords(contents).findInvalidTail();
+        if (tailOffset.isPresent()
+            && isCompleteManifest(
+                directory, settings, Arrays.copyOf(contents, tailOffset.getAsInt()))) {
+          length = tailOffset.getAsInt();
+        }
         if (length < contents.length) {
           LOGGER.warn("file={} is torn; truncating it to length={}", file, length);
           try (FileChannel channel = FileChannel.open(file, StandardOpenOption.WRITE)) {
@@ -39,6 +57,68 @@ final class TornManifest {
       }
     }
     return truncated;
+  }
+
+  /**
+   * Returns whether the files prove that nothing has relied on a record after {@code prefix}. A
+   * completed compaction or drop has deleted files that it lists. A completed checkpoint has left a
+   * file that it lacks, and has deleted that file's staging link.
+   */
+  private static boolean isCompleteManifest(
+      StoreDirectory directory, RowStoreSettings settings, byte[] prefix) throws IOException {
+    Path trial = Files.createDirectories(directory.path().resolve("manifest-trial"));
+    try (var options = new RocksOptions(settings);
+        DirectoryStream<Path> tables = Files.newDirectoryStream(directory.path(), "*.sst")) {
+      Files.write(trial.resolve("MANIFEST-000001"), prefix);
+      Files.writeString(trial.resolve("CURRENT"), "MANIFEST-000001\n");
+      Set<String> missingNames = new HashSet<>(options.listTableNames(trial));
+      for (Path table : tables) {
+        if (!missingNames.remove(table.getFileName().toString())
+            && !hasStagingLink(directory, table)
+            && isCheckpoint(options, table)) {
+          return false;
+        }
+      }
+      return missingNames.isEmpty();
+    } catch (RocksDBException failure) {
+      if (StoreDirectory.isDamage(failure)) {
+        return false;
+      }
+      throw directory.wrapFailure(failure);
+    } finally {
+      FileTrees.deleteTree(trial);
+    }
+  }
+
+  private static boolean hasStagingLink(StoreDirectory directory, Path table) throws IOException {
+    for (Path stagingFile : directory.listStagingFiles()) {
+      if (Files.isSameFile(stagingFile, table)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Returns whether {@code table} is an ingested file of {@link StoreMetadata}. */
+  private static boolean isCheckpoint(RocksOptions options, Path table) throws RocksDBException {
+    try (SstFileReader reader = options.createFileReader();
+        var readOptions = new ReadOptions().setTotalOrderSeek(true)) {
+      try {
+        reader.open(table.toString());
+      } catch (RocksDBException failure) {
+        if (StoreDirectory.isDamage(failure)) {
+          return false; // The unfinished output of a compaction has no footer.
+        }
+        throw failure;
+      }
+      try (SstFileReaderIterator iterator = reader.newIterator(readOptions)) {
+        iterator.seekToFirst();
+        iterator.status();
+        return iterator.isValid()
+            && StoreMetadata.isHeaderKey(iterator.key())
+            && reader.getTableProperties().getColumnFamilyId() == TableWriter.UNKNOWN_FAMILY_ID;
+      }
+    }
   }
 
   /** Returns the end of the last sector that has a non-zero byte. */

@@ -189,6 +189,39 @@ class LogCorruptionTest {
     }
   }
 
+  @ParameterizedTest(name = "offsetInFrame={0}")
+  @ValueSource(ints = {0, 1000})
+  void unreadableLastBatchIsDroppedAndReported(int offsetInFrame) throws IOException {
+    int offset = directory.readFile(segments.getLast()).length - Frame.BLOCK_BYTES;
+    directory.failReads(segments.getLast(), offset + offsetInFrame);
+    assertRecovers(ENTRY_COUNT - 1, List.of());
+  }
+
+  @Test
+  void unreadableBlocksThatMayHideTwoBatchesAreCorruption() {
+    int length = directory.readFile(segments.getLast()).length;
+    directory.failReads(segments.getLast(), length - Frame.BLOCK_BYTES);
+    directory.failReads(segments.getLast(), length - 2 * Frame.BLOCK_BYTES);
+    assertOpenFails("more than one batch");
+  }
+
+  @Test
+  void unreadableEarlierBatchIsCorruption() {
+    directory.failReads(segments.getLast(), Frame.BLOCK_BYTES);
+    assertOpenFails("is invalid, but sequence=");
+  }
+
+  @Test
+  void unreadableIndexAndUnusedBlockCostNothingAtStart() throws IOException {
+    int length = directory.readFile(segments.getLast()).length;
+    directory.editFile(
+        segments.getLast(), bytes -> Arrays.copyOf(bytes, length + 4 * Frame.BLOCK_BYTES));
+    directory.failReads(segments.getLast(), length + Frame.BLOCK_BYTES);
+    // Recovery writes the index again, directly after the batches.
+    directory.failReads(segments.getFirst(), LogDriver.SEGMENT_BYTES - Frame.BLOCK_BYTES);
+    assertRecovers(ENTRY_COUNT, List.of());
+  }
+
   /** A recycled segment keeps old row values, which can have any bytes. */
   @Test
   void staleBytesThatResembleAHeaderOfAnotherVersionAreIgnored() throws IOException {

@@ -41,7 +41,7 @@ final class MemoryLogDirectory implements LogDirectory {
     byte[] durable = new byte[0];
     final BitSet dirtySectors = new BitSet();
     boolean syncFailed;
-    int unreadableOffset = -1;
+    final BitSet unreadableOffsets = new BitSet();
 
     void flushSector(int sector) {
       int start = sector * SECTOR_BYTES;
@@ -117,9 +117,9 @@ final class MemoryLogDirectory implements LogDirectory {
         });
   }
 
-  /** Fails each read that includes {@code offset}, like a bad sector. */
+  /** Fails each read that includes {@code offset}, like a bad sector, until it is overwritten. */
   synchronized void failReads(String name, int offset) {
-    cachedNames.get(name).unreadableOffset = offset;
+    cachedNames.get(name).unreadableOffsets.set(offset);
   }
 
   synchronized byte[] readFile(String name) {
@@ -270,8 +270,10 @@ final class MemoryLogDirectory implements LogDirectory {
     @Override
     public void read(ByteBuffer target, long offset) throws IOException {
       synchronized (lock) {
-        if (offset <= inode.unreadableOffset
-            && inode.unreadableOffset < offset + target.remaining()) {
+        if (!inode
+            .unreadableOffsets
+            .get((int) offset, (int) offset + target.remaining())
+            .isEmpty()) {
           throw new IOException("Input/output error");
         }
         if (offset < inode.cached.length) {
@@ -296,6 +298,7 @@ final class MemoryLogDirectory implements LogDirectory {
         if (end > inode.cached.length) {
           inode.cached = Arrays.copyOf(inode.cached, end);
         }
+        inode.unreadableOffsets.clear((int) offset, end);
         writtenBytes += source.remaining();
         source.get(inode.cached, (int) offset, source.remaining());
         inode.dirtySectors.set((int) offset / SECTOR_BYTES, end / SECTOR_BYTES);

@@ -23,6 +23,9 @@ public final class TableWriter implements AutoCloseable {
   /** The bloom filter holds this many leading bytes of each key. No key may be shorter. */
   public static final int PREFIX_BYTES = 16;
 
+  /** The column family id in a file's properties. A compaction's output has the real one. */
+  public static final int UNKNOWN_FAMILY_ID = Integer.MAX_VALUE;
+
   private static final int BLOCK_BYTES = 8 << 10;
   private static final int RESTART_INTERVAL = 16;
   private static final int SESSION_ID_DIGITS = 20;
@@ -201,7 +204,7 @@ public final class TableWriter implements AutoCloseable {
     properties.put("rocksdb.block.based.table.index.type", new ByteSink().appendInt(0));
     properties.put("rocksdb.index.key.is.user.key", new ByteSink().appendVarint(1));
     properties.put("rocksdb.original.file.number", new ByteSink().appendVarint(1));
-    properties.put("rocksdb.column.family.id", new ByteSink().appendVarint(Integer.MAX_VALUE));
+    properties.put("rocksdb.column.family.id", new ByteSink().appendVarint(UNKNOWN_FAMILY_ID));
     properties.put("rocksdb.external_sst_file.version", new ByteSink().appendInt(2));
     properties.put("rocksdb.external_sst_file.global_seqno", new ByteSink().appendLong(0));
     return properties;
