@@ -18,6 +18,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.function.Function;
+import org.slf4j.LoggerFactory;
 
 /**
  * A command's connection to a pair, with blocking calls. Thread-safe. Failures are {@link
@@ -40,9 +41,23 @@ public final class PairSession implements AutoCloseable {
   public PairSession(ClientConfig config, Duration timeout) {
     this.timeout = timeout;
     runtime = config.createRuntime("baton-command");
+    runtime.setFatalHandler(PairSession::reportTaskFailure);
     router = new Router(config.seeds(), runtime.getScheduler(), runtime.getTransport());
     client = new ClientCore(router, timeout);
     runtime.getScheduler().execute(router::start);
+  }
+
+  /** A task that has run out of memory never completes the result that its command waits for. */
+  private static void reportTaskFailure(Throwable failure) {
+    if (failure instanceof OutOfMemoryError) {
+      try {
+        System.err.println(
+            "baton: out of memory; run the command again with a larger heap, such as BATON_JAVA_OPTIONS=-Xmx1g");
+      } finally {
+        Runtime.getRuntime().halt(ExitStatus.FAILED);
+      }
+    }
+    LoggerFactory.getLogger(PairSession.class).error("an event loop task failed", failure);
   }
 
   /**

@@ -43,6 +43,10 @@ final class LossReader {
   private final Deque<LostLoad> loadsWithoutCursor = new ArrayDeque<>();
   private final StoredLoads storedLoads;
   private boolean markersRead;
+
+  /** Whether a load may have undone a row that this reader has replayed. */
+  private boolean outdated;
+
   private @Nullable RowRange remainingRange = RowRange.ALL;
   private @Nullable LostKey openKey;
 
@@ -58,11 +62,28 @@ final class LossReader {
 
   /** Passes the next rows, possibly none, to {@code onRows}. Only one call may be in progress. */
   void readPage(Consumer<List<MarkedRow>> onRows) {
+    readPassPage(rows -> repeatIfOutdated(this, () -> onRows.accept(rows)));
+  }
+
+  /**
+   * Replays the partition with new readers until one is not outdated. No callback refers to an
+   * earlier one, so memory does not depend on the number of passes.
+   */
+  private void repeatIfOutdated(LossReader pass, Runnable onReplayed) {
+    if (pass.outdated) {
+      var nextPass = new LossReader(partition, true);
+      nextPass.readAllPages(() -> repeatIfOutdated(nextPass, onReplayed));
+    } else {
+      onReplayed.run();
+    }
+  }
+
+  private void readPassPage(Consumer<List<MarkedRow>> onRows) {
     if (!markersRead) {
       markersRead = true;
       storedLoads.readMarkers(() -> {
         storedLoads.getLastMarkers().forEach(this::registerLoad);
-        readPage(onRows);
+        readPassPage(onRows);
       });
       return;
     }
@@ -120,7 +141,7 @@ final class LossReader {
     }
   }
 
-  /** Replays the partition again if a load may have undone a replayed row. */
+  /** Stops at the first load that may have undone a replayed row. */
   private void skipChunks(Iterator<LostLoad> remainingLoads, Runnable onSkipped) {
     if (!remainingLoads.hasNext()) {
       onSkipped.run();
@@ -132,14 +153,15 @@ final class LossReader {
           if (skipped) {
             partition.router().getScheduler().execute(() -> skipChunks(remainingLoads, onSkipped));
           } else {
-            new LossReader(partition, true).readAllPages(onSkipped);
+            outdated = true;
+            onSkipped.run();
           }
         });
   }
 
   private void readAllPages(Runnable onRead) {
     if (hasNextPage()) {
-      readPage(_ -> readAllPages(onRead));
+      readPassPage(_ -> readAllPages(onRead));
     } else {
       onRead.run();
     }

@@ -57,6 +57,10 @@ public final class Operator {
     router = pair.startRouter(process, null);
   }
 
+  public Router getRouter() {
+    return router;
+  }
+
   public CompletableFuture<Catalog> createTable(String name, TableSchema schema) {
     return callServer(
         Destination.ANY_SERVER, new AdminRequest.CreateTable(name, schema), Catalog.class);
