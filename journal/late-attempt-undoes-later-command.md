@@ -14,5 +14,4 @@ it must overtake a switchover.
 
 **Test:** `LateRequestScenarioTest.stalledOfflineDoesNotUndoALaterRejoin`.
 
-**What remains:** A command that changes nothing does not cancel an earlier one with an unknown outcome. So a stalled `table drop` can still
-take effect after a `table create` that found the table. A repeated drop does cancel it.
+A stalled `table drop` needed [a further fix](stalled-drop-follows-create.md).

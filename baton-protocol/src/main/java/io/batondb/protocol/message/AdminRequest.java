@@ -48,7 +48,7 @@ public sealed interface AdminRequest extends Message {
    * Applies {@code change} unless an attempt with {@code changeId} has been applied, and returns
    * its response. If its table, link, server or setting has changed since {@code baseVersion}, it
    * changes nothing and returns a {@link ChangeVersion}, so only a caller that still waits can
-   * continue.
+   * continue. So does the first attempt of a {@link DropTable}.
    */
   record GuardedChange(
       long changeId,

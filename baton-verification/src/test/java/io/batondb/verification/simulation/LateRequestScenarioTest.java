@@ -140,19 +140,41 @@ class LateRequestScenarioTest {
     assertThat(pair.findOfflineCluster()).isNull();
   }
 
-  /** See journal/late-attempt-undoes-later-command.md. */
   @Test
-  @ExpectedFailure("table after a late drop")
   void stalledDropDoesNotFollowALaterCreateOfTheExistingTable() {
     int tableId =
         simulation.awaitResult(operator.createTable(TABLE, RowKey.SCHEMA)).getTable(TABLE).id();
-    long version = pair.getRoleStore().getDocument(Documents.ADMIN_CHANGES).version();
-    var stalled = new AdminRequest.GuardedChange(1, version, new AdminRequest.DropTable(tableId));
+    var stalled =
+        new AdminRequest.GuardedChange(1, getChangeVersion(), new AdminRequest.DropTable(tableId));
     simulation.awaitResult(operator.createTable(TABLE, RowKey.SCHEMA));
 
     deliverAttempts(pair, List.of(stalled));
 
     assertThat(getCatalog().findTable(TABLE)).as("table after a late drop").isNotNull();
+  }
+
+  @Test
+  void stalledSecondAttemptOfADropDoesNotFollowALaterCreateOfTheExistingTable() {
+    int tableId =
+        simulation.awaitResult(operator.createTable(TABLE, RowKey.SCHEMA)).getTable(TABLE).id();
+    Supplier<AdminRequest> createAttempt =
+        () ->
+            new AdminRequest.GuardedChange(
+                1, getChangeVersion(), new AdminRequest.DropTable(tableId));
+    deliverAttempts(pair, List.of(createAttempt.get()));
+    AdminRequest stalled = createAttempt.get();
+    simulation.awaitResult(operator.createTable(TABLE, RowKey.SCHEMA));
+
+    deliverAttempts(pair, List.of(stalled));
+
+    assertThat(getCatalog().getTable(TABLE).id()).isEqualTo(tableId);
+    long expectedVersion = getChangeVersion();
+    simulation.awaitResult(operator.createTable(TABLE, RowKey.SCHEMA));
+    assertThat(getChangeVersion()).as("after a further create").isEqualTo(expectedVersion);
+  }
+
+  private long getChangeVersion() {
+    return pair.getRoleStore().getDocument(Documents.ADMIN_CHANGES).version();
   }
 
   @Test

@@ -88,11 +88,20 @@ final class ChangeGuard {
               new AdminRequest.ChangeVersion(
                   log.version(), log.coversVersion(request.baseVersion())));
     }
-    // Many applications may create one table at once. Only a drop, which has an entry, changes
-    // their outcome.
-    if (request.change() instanceof AdminRequest.CreateTable create
-        && getCatalog(update).findTable(create.name()) != null) {
-      return decide.apply(update);
+    if (!log.endsUnapplied(subjectHash)) {
+      // Many applications may create one table at once, so they write no entry unless they must
+      // invalidate a drop. For that, a drop takes effect only after an entry that is not applied.
+      if (request.change() instanceof AdminRequest.CreateTable create
+          && getCatalog(update).findTable(create.name()) != null) {
+        return decide.apply(update);
+      }
+      if (request.change() instanceof AdminRequest.DropTable drop
+          && getCatalog(update).findTable(drop.tableId()) != null) {
+        AdminChangeLog next =
+            log.appendEntry(new AdminChangeLog.Entry(request.changeId(), subjectHash, false));
+        update.put(Documents.ADMIN_CHANGES, next);
+        return () -> responder.respond(new AdminRequest.ChangeVersion(next.version(), true));
+      }
     }
     Runnable onCommitted;
     boolean applied = applies;

@@ -38,6 +38,14 @@ public record AdminChangeLog(long version, List<Entry> entries) {
             .noneMatch(entry -> entry.subjectHash() == subjectHash);
   }
 
+  /** Returns whether the latest entry of {@code subjectHash} is one that was not applied. */
+  public boolean endsUnapplied(int subjectHash) {
+    return entries.reversed().stream()
+        .filter(entry -> entry.subjectHash() == subjectHash)
+        .limit(1)
+        .anyMatch(entry -> !entry.applied());
+  }
+
   public AdminChangeLog appendEntry(Entry entry) {
     return new AdminChangeLog(
         version + 1,
