@@ -406,8 +406,13 @@ public final class ProducerPipeline {
             ? pending.previous
             : index == 0 ? knownCursor : window.get(index - 1).sequence;
     // A NAMED producer never says which receipts it has, and may ask for an earlier one again.
+    // A load leaves one more receipt, which tells its chunk from a skip; see Batch#isSkip.
     long confirmed =
-        producer.kind() == ProducerId.Kind.NAMED ? obsoleteSequence : window.get(0).sequence - 1;
+        switch (producer.kind()) {
+          case NAMED -> obsoleteSequence;
+          case LOAD -> Math.max(0, window.get(0).sequence - 2);
+          case CLIENT, INBOUND -> window.get(0).sequence - 1;
+        };
     return new WriteRequest(
         partition,
         attemptRoute.writeEpoch(),

@@ -18,7 +18,7 @@ public record CursorResponse(long sequence, long clock, long digest, long maxLos
   /**
    * What only a load's cursor has.
    *
-   * @param epoch the epoch in which the last chunk was saved
+   * @param epoch the epoch in which the last chunk was saved, or 0 if a replay may have skipped it
    * @param firstHashedSequence from this sequence to the cursor, a duplicate is compared by its
    *     hash
    * @param releasedSequence the cursor of a complete load that the partition has released, else 0

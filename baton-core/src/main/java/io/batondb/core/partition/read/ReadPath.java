@@ -278,7 +278,7 @@ public final class ReadPath {
           ReleasedLoads.findReleasedSequence(context.loads().findRecord(producer), cutoffMillis));
     }
     return new CursorResponse.Load(
-        cursor.receipt().epoch(), cursor.receipt().version(), cursor.findFirstHashedSequence(), 0);
+        cursor.findChunkEpoch(), cursor.receipt().version(), cursor.findFirstHashedSequence(), 0);
   }
 
   /**

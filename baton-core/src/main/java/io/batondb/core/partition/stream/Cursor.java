@@ -40,6 +40,14 @@ public record Cursor(
         : history.contentHashes()[0];
   }
 
+  /**
+   * Returns the epoch of a load's last batch, or 0 if that may be a replay's skip. A skip discards
+   * all earlier receipts, and a chunk keeps that of its predecessor.
+   */
+  public long findChunkEpoch() {
+    return history != null && history.receipts().length > 0 ? receipt.epoch() : 0;
+  }
+
   /** Returns the lowest sequence of a load from which a duplicate is compared by its hash. */
   public long findFirstHashedSequence() {
     return ChunkHashes.findFirstHashedSequence(
