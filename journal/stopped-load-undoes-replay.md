@@ -11,10 +11,14 @@ version and a later position, so it won.
 **Fix.** That row is [no longer undecided](replay-leaves-undecided-rows.md). Where one still is, and the load has repeated a key in the
 partition, the cursor moves over it. The row stays `undecided` in later scans, although its load's cursor has passed it.
 
-**Left open.** If the export is incomplete, the cursor still stops. The stored row is then as likely to be the load's own earlier one, and only
-the load can supply the right row. A load that resumes there and stops again leaves an older value until it completes.
+**A second round.** An incomplete export cannot show whether the stored row is the load's own earlier one. But the load's cursor can: if it has not
+written since the cut, the row is the other load's. It is then superseded, and the cursor moves on.
+
+**Left open.** If the export is incomplete and both loads have written since the failover, the cursor still stops. A load that resumes there and stops
+again leaves an older value until it completes. Moving the cursor anyway was rejected: only the load can supply the right row, so a complete load
+would keep a wrong one.
 
 **Cost.** A resumed load no longer writes the undecided rows of such a partition. The operator has to.
 
-**Tests.** `LoadLossScenarioTest#undecidedRowsDoNotLetAResumedLoadUndoTheReplay`. The open case is
+**Tests.** `LoadLossScenarioTest#undecidedRowsDoNotLetAResumedLoadUndoTheReplay` and `#contestedRowsThatHadLeftTheLog*`. The open case is
 `#undecidedRowsThatHadLeftTheLogDoNotLetAResumedLoadUndoTheReplay`, which is expected to fail.

@@ -1,6 +1,7 @@
 package io.batondb.verification.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.batondb.core.partition.log.AppliedLog;
 import io.batondb.producer.Destination;
@@ -11,6 +12,8 @@ import io.batondb.protocol.ErrorCode;
 import io.batondb.protocol.Receipt;
 import io.batondb.protocol.cluster.LossReport;
 import io.batondb.protocol.message.AdminRequest;
+import io.batondb.protocol.message.Envelope;
+import io.batondb.protocol.message.LookupResponse;
 import io.batondb.protocol.message.ReplayCheckRequest;
 import io.batondb.protocol.message.WriteResponse;
 import io.batondb.protocol.runtime.Lane;
@@ -29,6 +32,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -241,6 +245,61 @@ final class LoadLossScenarioTest extends ReplayFixture {
     assertValues("third");
   }
 
+  /** A chunk that the load saves during a pass makes the replay read the partitions again. */
+  @Test
+  void replayBesideAResumedLoadRetainsNoEarlierPasses() {
+    startSimulation(1);
+    int chunkCount = 12;
+    openLoad(Duration.ZERO);
+    LossReport report =
+        loseWrites(() ->
+            IntStream.rangeClosed(1, chunkCount).forEach(number -> putChunk(number, "v" + number)));
+    var replayChecked = new AtomicBoolean();
+    simulation
+        .getNetwork()
+        .addObserver((_, _, message) -> {
+          if (message instanceof Envelope(_, LookupResponse _)) {
+            replayChecked.set(true);
+          }
+        });
+    CompletableFuture<List<MarkedRow>> replay = simulation.getOperator().scanLoss(report, true);
+
+    for (int number = 1; number < chunkCount; number++) {
+      replayChecked.set(false);
+      simulation.runUntil("a pass had looked up its keys", replayChecked::get);
+      Scheduler.Cancellable cut =
+          simulation.getNetwork().block(PathFilter.around(Deployment.selectSite("office")));
+      putChunk(number, "v" + number);
+      cut.cancel();
+      assertThat(HeapCensus.countElements(simulation.getOperator().getRouter()))
+          .hasEntrySatisfying(
+              "LossReader.markedRows",
+              count -> assertThat(count).isLessThanOrEqualTo(2L * chunkCount * KEY_COUNT));
+    }
+
+    simulation.awaitResult(replay);
+    assertValues("v" + chunkCount);
+  }
+
+  @SeededTest
+  void completionWithoutACountIsRefusedAfterTheReplayOfAnEarlierReport(long seed) {
+    startSimulation(seed);
+    LossReport earlier = loseSecondChunk();
+    Scenario.completeRejoin(simulation, false);
+    loseWrites(() -> {
+      putChunk(2, "second");
+      putChunk(3, "third");
+    });
+    simulation.replayLoss(earlier);
+
+    assertThat(catchThrowable(() -> simulation.awaitResult(client.completeLoad(LOAD_ID, null))))
+        .as("the failure of a completion without chunk 3")
+        .hasMessageContaining("may have lost chunks of loadId=load from nextChunk=3");
+
+    putChunk(3, "third");
+    assertThat(simulation.awaitResult(client.completeLoad(LOAD_ID, null)).nextChunk()).isEqualTo(4);
+  }
+
   @SeededTest
   void replayRestoresRowsAlthoughAnotherLoadHasTheirVersion(long seed) {
     startSimulation(seed);
@@ -423,28 +482,53 @@ final class LoadLossScenarioTest extends ReplayFixture {
     assertValues("third");
   }
 
-  @Test
-  @ExpectedFailure("the values after the resent chunk")
-  void undecidedRowsThatHadLeftTheLogDoNotLetAResumedLoadUndoTheReplay() {
-    startWithLogBudget(1);
+  /** Loses four chunks, and lets another load with their version write the keys of the last. */
+  private LossReport loseContestedChunksThatLeaveTheLog() {
     openLoad(Duration.ZERO);
     List<Integer> contestedKeys = IntStream.range(KEY_COUNT, 3 * KEY_COUNT).boxed().toList();
     LossReport report =
         loseWrites(() -> {
-          putChunk(1, "first");
-          putChunk(2, "second");
+          simulation.awaitResult(client.putChunk(LOAD_ID, 1, List.of()));
+          putChunk(2, "first");
+          putChunk(3, "second");
           simulation.awaitResult(
               client.putChunk(
                   LOAD_ID,
-                  3,
+                  4,
                   contestedKeys.stream().map(key -> new Mutation(key, "third")).toList()));
           exceedLogBudget();
         });
     putOtherChunk(contestedKeys);
+    return report;
+  }
+
+  @SeededTest
+  void contestedRowsThatHadLeftTheLogDoNotLetAResumedLoadUndoTheReplay(long seed) {
+    startWithLogBudget(seed);
+    assertThat(simulation.replayLoss(loseContestedChunksThatLeaveTheLog()))
+        .extracting(MarkedRow::state)
+        .contains(State.SUPERSEDED)
+        .doesNotContain(State.UNDECIDED);
+    assertValues("second");
+
+    simulation.awaitResult(client.putChunk(LOAD_ID, 1, List.of()));
+    putChunk(2, "first");
+
+    assertValues("second");
+    assertThat(simulation.awaitResult(client.readValue(KEY_COUNT))).contains("other");
+  }
+
+  /** Both loads have written since the failover, so either may have written a contested row. */
+  @Test
+  @ExpectedFailure("the values after the resent chunk")
+  void undecidedRowsThatHadLeftTheLogDoNotLetAResumedLoadUndoTheReplay() {
+    startWithLogBudget(1);
+    LossReport report = loseContestedChunksThatLeaveTheLog();
+    simulation.awaitResult(client.putChunk(LOAD_ID, 1, List.of()));
     simulation.replayLoss(report);
     assertValues("second");
 
-    putChunk(1, "first");
+    putChunk(2, "first");
 
     assertThat(IntStream.range(0, KEY_COUNT))
         .map(key -> simulation.awaitResult(client.readValue(key)))
