@@ -16,9 +16,13 @@ duplicates: their content cannot be compared. Keeping every cursor from before a
 
 **Cost.** One empty batch for each lost load and partition, only while the memory for cursors is scarce. No stored format changes.
 
-**Left open.** If only some partitions lost chunks of a complete load, the others may release their cursors and hashes, and running the load again
-gets `CONFLICT`. The error names the `--as-of` for a new id, and a replay restores the rows. A partition cannot know what the others lost. A lost load
+**A second round.** If only some partitions lost chunks of a complete load, the others released their cursors and hashes, and running the load again got
+`CONFLICT`. The first guess was that a partition cannot know what the others lost. But the loss report has the time of every cut, and only a load that
+ended after the earliest can have lost anything. Each partition keeps those cursors.
+
+**Left open.** They are released if they are the majority of a partition's load cursors, because they would otherwise keep new loads out for 30 days. Running
+such a load again gets `CONFLICT`, with the `--as-of` for a new id, and a replay restores the rows. A lost load
 that the cutoff had passed before this fix is still refused, and now reports all its chunks.
 
 **Test.** `ReleasedLoadScenarioTest.releasedLoadReportsAllItsChunks` and `completeLoadThatWasLostBeforeAReleaseRunsAgain`.
-`completeLoadThatOnlySomePartitionsLostRunsAgainAfterARelease` is expected to fail.
+`completeLoadThatOnlySomePartitionsLostRunsAgainAfterARelease` shows the second round.

@@ -22,7 +22,6 @@ import io.batondb.verification.simulation.workload.SideTableClient.Mutation;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Test;
 
 /** Chunks that are sent again after the memory for the cursors of loads has become scarce. */
 final class ReleasedLoadScenarioTest {
@@ -158,11 +157,10 @@ final class ReleasedLoadScenarioTest {
     assertThat(simulation.awaitResult(client.completeLoad(LOAD_ID, 2L))).isEqualTo(expected);
   }
 
-  /** The partitions that have every chunk release their cursors, and with them the hashes. */
-  @Test
-  @ExpectedFailure("may have been released")
-  void completeLoadThatOnlySomePartitionsLostRunsAgainAfterARelease() {
-    startSimulation(1);
+  /** The partitions that have every chunk must keep their cursors, and with them the hashes. */
+  @SeededTest
+  void completeLoadThatOnlySomePartitionsLostRunsAgainAfterARelease(long seed) {
+    startSimulation(seed);
     putChunk(LOAD_ID, 1, PUT);
     simulation.runFor(Duration.ofSeconds(1));
     Scheduler.Cancellable cut =
@@ -183,6 +181,9 @@ final class ReleasedLoadScenarioTest {
     releaseEarlierLoads();
     assertThat(simulation.awaitResult(client.getLoadProgress(LOAD_ID)).nextChunk()).isEqualTo(2);
 
+    assertThat(catchThrowable(() -> putChunk(LOAD_ID, 2, PUT)))
+        .hasMessageContaining("other content");
     assertThat(catchThrowable(() -> putChunk(LOAD_ID, 2, DELETE))).isNull();
+    assertThat(simulation.awaitResult(client.readValue(0))).isEmpty();
   }
 }

@@ -218,7 +218,10 @@ final class Admission {
                 .planChanges();
     CursorRelease release =
         releasePlanner.planRelease(
-            log.getState(), tail::hasPendingBatch, context.loads()::findRecord);
+            log.getState(),
+            tail::hasPendingBatch,
+            context.loads()::findRecord,
+            context.getView().lossReportsByEpoch().values());
     if (!changes.isEmpty() || !release.isEmpty()) {
       openLostLoads(release, tail);
       tail.appendHorizon(changes, release);

@@ -3,13 +3,18 @@ package io.batondb.core.partition.retention;
 import io.batondb.core.partition.stream.Cursor;
 import io.batondb.core.partition.stream.CursorMemory;
 import io.batondb.core.partition.stream.CursorRelease;
+import io.batondb.core.partition.stream.CursorTable;
 import io.batondb.core.partition.stream.PartitionState;
 import io.batondb.protocol.cluster.LoadRecord;
+import io.batondb.protocol.cluster.LossReport;
 import io.batondb.protocol.message.ProducerId;
 import java.time.Duration;
+import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -29,6 +34,9 @@ public final class CursorReleasePlanner {
   private static final long MIN_STEP_MILLIS = 10_000;
   private static final int MAX_LOAD_COUNT = 16_384;
 
+  /** The end of a load and the cut of a partition are timed by different servers. */
+  private static final long MAX_CLOCK_SKEW_MILLIS = 5000;
+
   private final CursorMemory memory;
   private final long minIdleMillis;
   private int callCount;
@@ -45,11 +53,13 @@ public final class CursorReleasePlanner {
    *
    * @param hasPendingBatch whether a load has a batch that is not applied yet
    * @param findRecord returns null for a retired load
+   * @param lossReports the reports that this server has
    */
   public CursorRelease planRelease(
       PartitionState state,
       Predicate<ProducerId> hasPendingBatch,
-      Function<ProducerId, @Nullable LoadRecord> findRecord) {
+      Function<ProducerId, @Nullable LoadRecord> findRecord,
+      Collection<LossReport> lossReports) {
     if (++callCount % CALLS_PER_RELEASE != 0) {
       return CursorRelease.NONE;
     }
@@ -59,9 +69,10 @@ public final class CursorReleasePlanner {
             ? selectLoads(
                 state,
                 latestMillis,
-                load ->
-                    hasPendingBatch.test(load.producer())
-                        || expectsChunks(load, findRecord.apply(load.producer())))
+                selectPartlyLost(state, findRecord, lossReports)
+                    .or(load ->
+                        hasPendingBatch.test(load.producer())
+                            || expectsChunks(load, findRecord.apply(load.producer()))))
             : List.of();
     return new CursorRelease(
         memory.isReleaseDue(ProducerId.Kind.CLIENT) ? computeClientCutoff(state, latestMillis) : 0,
@@ -79,6 +90,39 @@ public final class CursorReleasePlanner {
     }
     Long chunkCount = load.chunkCount();
     return chunkCount == null || cursor.sequence() <= chunkCount;
+  }
+
+  /**
+   * Selects the complete loads of which another partition may have lost chunks, because they ended
+   * after its cut. To run again, they need this partition's hashes. Selects none if they are the
+   * majority of the cursors, which would keep new loads out until they expire.
+   */
+  private static Predicate<Cursor> selectPartlyLost(
+      PartitionState state,
+      Function<ProducerId, @Nullable LoadRecord> findRecord,
+      Collection<LossReport> lossReports) {
+    var minCutMillisByEpoch = new TreeMap<Long, Long>();
+    for (LossReport report : lossReports) {
+      report.partitions().stream()
+          .filter(LossReport.Range::isAffected)
+          .forEach(
+              range -> minCutMillisByEpoch.merge(report.epoch(), range.cutTimeMillis(), Math::min));
+    }
+    Predicate<Cursor> isPartlyLost =
+        cursor -> {
+          Collection<Long> laterCuts =
+              minCutMillisByEpoch.tailMap(cursor.receipt().epoch(), false).values();
+          LoadRecord load = laterCuts.isEmpty() ? null : findRecord.apply(cursor.producer());
+          return load != null
+              && load.chunkCount() != null
+              && load.endedAtMillis() + MAX_CLOCK_SKEW_MILLIS >= Collections.min(laterCuts);
+        };
+    CursorTable cursors = state.getCursors();
+    long selectedCount =
+        minCutMillisByEpoch.isEmpty()
+            ? 0
+            : cursors.streamCursors(ProducerId.Kind.LOAD).filter(isPartlyLost).count();
+    return 2 * selectedCount <= cursors.getCount(ProducerId.Kind.LOAD) ? isPartlyLost : _ -> false;
   }
 
   private static long computeLoadCutoff(Cursor cursor, @Nullable LoadRecord load) {

@@ -65,7 +65,8 @@ class CursorMemoryTest {
         planner.planRelease(
             state,
             _ -> false,
-            load -> openLoads.contains(load) ? new LoadRecord(1, "open", 1, 1) : null);
+            load -> openLoads.contains(load) ? new LoadRecord(1, "open", 1, 1) : null,
+            List.of());
     state.applyRecord(
         StreamRecord.encodeHorizon(state.getHead(), timeMillis, List.of(), release), List.of());
   }
