@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 /** The later reports have no cause, so this runs without the checks of {@link Simulation}. */
@@ -85,6 +86,27 @@ class LossRetirementScenarioTest {
             operator.startSwitchover(false, Duration.ofSeconds(10), Scenario.LONG_TIMEOUT)));
   }
 
+  /**
+   * A recovery's report counts no rows, and an unsynchronized server gives it no recent version.
+   */
+  @Test
+  void recentReportOfARecoveryIsKeptForItsExport() {
+    deployment.getServers().forEach(server -> server.start());
+    events.runFor(Duration.ofSeconds(10));
+    long nowMillis =
+        deployment.addClientMachine("client", EAST).startProcess().getWallMicros() / 1000;
+    String path = Documents.getLossPath(pair.getRoles().epoch() + 1);
+    addReport(false, nowMillis);
+    IntStream.range(0, Limits.RETAINED_LOSS_REPORT_COUNT).forEach(_ -> addEmptyReport());
+
+    events.runFor(Duration.ofSeconds(10));
+    assertThat(pair.getRoleStore().getDocument(path).version()).as("a recent export").isOne();
+
+    events.skipTime(Duration.ofDays(31));
+    events.runFor(Duration.ofSeconds(20));
+    assertThat(pair.getRoleStore().getDocument(path).version()).isZero();
+  }
+
   private <T> T awaitResult(CompletableFuture<T> future) {
     events.runFor(Duration.ofSeconds(10));
     assertThat(future).isDone();
@@ -99,6 +121,10 @@ class LossRetirementScenarioTest {
   }
 
   private void addEmptyReport() {
+    addReport(true, null);
+  }
+
+  private void addReport(boolean exportComplete, @Nullable Long createdAtMillis) {
     RoleRecord roles = pair.getRoles();
     long epoch = roles.epoch() + 1;
     var next =
@@ -121,7 +147,16 @@ class LossRetirementScenarioTest {
             .mapToObj(LossReport.Range::forUnaffected)
             .toList();
     var report =
-        new LossReport(epoch, roles.getOwner(), true, 0L, true, ranges, List.of(), List.of());
+        new LossReport(
+            epoch,
+            roles.getOwner(),
+            true,
+            0L,
+            exportComplete,
+            ranges,
+            List.of(),
+            List.of(),
+            createdAtMillis);
     pair.getRoleStore()
         .applyTransaction(
             List.of(

@@ -87,9 +87,11 @@ public final class DocumentPruner {
   }
 
   private static boolean hasRecentExport(LossReport report, long nowMillis) {
-    long minVersion = (nowMillis - MIN_EXPORT_RETENTION.toMillis()) * 1000;
+    long minMillis = nowMillis - MIN_EXPORT_RETENTION.toMillis();
     return report.mayHaveExportedRows()
-        && report.partitions().stream().anyMatch(range -> range.activationVersion() > minVersion);
+        && (Objects.requireNonNullElse(report.createdAtMillis(), 0L) > minMillis
+            || report.partitions().stream()
+                .anyMatch(range -> range.activationVersion() > minMillis * 1000));
   }
 
   private void pruneHistory() {
