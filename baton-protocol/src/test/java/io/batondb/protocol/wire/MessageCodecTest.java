@@ -80,6 +80,17 @@ class MessageCodecTest {
   }
 
   @Test
+  void keepsTheEncodingOfAClientsWriteRequest() {
+    var producer = new ProducerId(ProducerId.Kind.CLIENT, 4, 5);
+    var rows = new RowBlock(new byte[] {0, 13, 14, 0}, 1, 2, 12);
+    var request = new WriteRequest(1, 2, 3, new Batch(producer, 6, 7, 8, 9, 10, 11, rows));
+    assertThat(HexFormat.of().formatHex(encode(new Envelope(255, request))))
+        .isEqualTo(
+            "0001%016x0014%08x%016x%016x00%016x%016x%016x%016x%016x%016x%08x%016x%08x%08x0d0e"
+                .formatted(255, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 2));
+  }
+
+  @Test
   void rejectsEveryTruncationAndExtension() {
     var messages = new RandomMessages(2);
     for (Class<?> type : RandomMessages.TYPES) {
