@@ -127,6 +127,26 @@ public final class History {
     failovers.put(report.epoch(), new Timeline.Failover(report, earliestAt, latestAt, false));
   }
 
+  /**
+   * Limits the acknowledgements of loads that the failover of {@code epoch} revokes.
+   *
+   * @param isLost selects the writes that this or an earlier failover has lost
+   * @param isLostReplicated selects those that a last resort has lost although the Standby had them
+   */
+  public void recordLostLoadRows(
+      long epoch, Predicate<Write> isLost, Predicate<Write> isLostReplicated) {
+    failovers.computeIfPresent(
+        epoch,
+        (_, failover) ->
+            new Timeline.Failover(
+                failover.report(),
+                failover.earliestAt(),
+                failover.latestAt(),
+                failover.exact(),
+                isLost,
+                isLostReplicated));
+  }
+
   /** Records that a replay of a loss report is about to begin. */
   public void recordReplay() {
     replayedAt.accumulateAndGet(getTime(), Math::min);
@@ -186,7 +206,7 @@ public final class History {
       violations.addAll(
           ContentChecker.findViolations(
               selected,
-              timeline.selectReads(reads),
+              timeline.selectReads(reads, writes),
               timeline.next() == null ? finalContents : Map.of(),
               timeline.selectReplayedValues(writes)));
     }

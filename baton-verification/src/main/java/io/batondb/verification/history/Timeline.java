@@ -26,7 +26,30 @@ record Timeline(List<Failover> previous, @Nullable Failover next, long replayedA
    *
    * @param exact whether {@code report} covers no surviving write
    */
-  record Failover(LossReport report, long earliestAt, long latestAt, boolean exact) {}
+  record Failover(
+      LossReport report,
+      long earliestAt,
+      long latestAt,
+      boolean exact,
+      Predicate<Write> isLostLoadRow,
+      Predicate<Write> isLostReplicatedRow) {
+    /** Until the lost rows are known, any row of a load may be lost unless it is replicated. */
+    Failover(LossReport report, long earliestAt, long latestAt, boolean exact) {
+      this(report, earliestAt, latestAt, exact, _ -> true, _ -> false);
+    }
+
+    /** Returns whether {@code acknowledgement} of {@code write} proves nothing afterward. */
+    boolean revokes(Write write, Write.Acknowledgement acknowledgement) {
+      Receipt receipt = acknowledgement.receipt();
+      if (receipt != null) {
+        return report.isLost(receipt);
+      }
+      return acknowledgement.epoch() < report.epoch()
+          && (acknowledgement.replicated()
+              ? isLostReplicatedRow.test(write)
+              : !write.getWriter().getPath().isLoad() || isLostLoadRow.test(write));
+    }
+  }
 
   private long getEndTime() {
     return next == null ? Write.NEVER : next.latestAt();
@@ -43,8 +66,7 @@ record Timeline(List<Failover> previous, @Nullable Failover next, long replayedA
   private boolean holds(Write write, Write.Acknowledgement acknowledgement) {
     return write.getWriter().getPath() == WritePath.INBOUND
         || ((next == null || acknowledgement.epoch() < next.report().epoch())
-            && previous.stream()
-                .noneMatch(failover -> acknowledgement.isRevoked(failover.report())));
+            && previous.stream().noneMatch(failover -> failover.revokes(write, acknowledgement)));
   }
 
   /** A client sends a write no more once it has the receipt, so only a replay can bring it back. */
@@ -60,29 +82,35 @@ record Timeline(List<Failover> previous, @Nullable Failover next, long replayedA
   }
 
   /**
-   * Returns the reads that only this timeline can have answered. A stale read may show an earlier
-   * one.
+   * Returns the reads that this timeline must explain. A stale read may show an earlier one. A
+   * strong read that overlaps the previous failover counts unless that may have lost its result.
    */
-  List<Read> selectReads(Collection<Read> reads) {
+  List<Read> selectReads(Collection<Read> reads, List<Write> writes) {
+    Predicate<Read> showsLostValue = selectLostValues(writes);
     return reads.stream()
         .filter(read ->
             previous.isEmpty()
-                || (read.invokedAt() > previous.getLast().latestAt()
-                    && read.consistency() == Consistency.STRONG))
+                || (read.consistency() == Consistency.STRONG
+                    && read.returnedAt() >= previous.getLast().earliestAt()
+                    && (read.invokedAt() > previous.getLast().latestAt()
+                        || !showsLostValue.test(read))))
         .filter(read -> next == null || read.returnedAt() < next.earliestAt())
         .toList();
   }
 
   /** Selects the reads that may show a replayed row, whose version the history does not know. */
   Predicate<Read> selectReplayedValues(List<Write> writes) {
+    return selectLostValues(writes).and(read -> read.returnedAt() > replayedAt);
+  }
+
+  private Predicate<Read> selectLostValues(List<Write> writes) {
     Set<List<String>> values =
         writes.stream()
             .filter(this::mayBeLost)
             .map(write -> List.of(write.getKey(), write.isDelete() ? "" : write.getValue()))
             .collect(Collectors.toSet());
     return read ->
-        read.returnedAt() > replayedAt
-            && values.contains(List.of(read.key(), Objects.requireNonNullElse(read.value(), "")));
+        values.contains(List.of(read.key(), Objects.requireNonNullElse(read.value(), "")));
   }
 
   /** A receipt of a later epoch does not show that an earlier attempt had no effect. */

@@ -1,7 +1,6 @@
 package io.batondb.verification.history;
 
 import io.batondb.protocol.Receipt;
-import io.batondb.protocol.cluster.LossReport;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
@@ -41,12 +40,7 @@ public final class Write {
    * @param replicated whether the Standby is known to have the write too
    */
   record Acknowledgement(
-      long time, long epoch, @Nullable Receipt receipt, long version, boolean replicated) {
-    /** Returns whether the answer proves nothing after the failover of {@code report}. */
-    boolean isRevoked(LossReport report) {
-      return receipt != null ? report.isLost(receipt) : !replicated && epoch < report.epoch();
-    }
-  }
+      long time, long epoch, @Nullable Receipt receipt, long version, boolean replicated) {}
 
   Write(Writer writer, int index, String key, boolean delete, long invokedAt) {
     this.writer = writer;

@@ -15,9 +15,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
@@ -33,15 +37,22 @@ public final class Failovers {
 
   private final ProcessDeployment deployment;
   private final List<Promotion> promotions = new ArrayList<>();
+  private final NavigableMap<Long, String> lostChunksByEpoch = new ConcurrentSkipListMap<>();
   private volatile long lastStartEpoch;
 
   Failovers(ProcessDeployment deployment) {
     this.deployment = deployment;
   }
 
-  /** Returns whether a failover was requested in {@code epoch} or later. Thread-safe. */
-  public boolean hasBegunSince(long epoch) {
-    return lastStartEpoch >= epoch;
+  /**
+   * Records that a load of {@code openEpoch} or later has lost a saved chunk. That needs a failover
+   * request by now, and its promotion by the audit. Thread-safe.
+   */
+  public void requireFailoverSince(long openEpoch, String description) {
+    if (lastStartEpoch < openEpoch) {
+      throw new AssertionError(description);
+    }
+    lostChunksByEpoch.put(openEpoch, description);
   }
 
   /**
@@ -98,12 +109,20 @@ public final class Failovers {
    * old Active to have accepted nothing that was sent after the promotion.
    */
   void verifyReports() throws IOException {
+    Map.Entry<Long, String> unexplainedChunk =
+        lostChunksByEpoch.ceilingEntry(
+            promotions.isEmpty() ? 0 : promotions.getLast().report().epoch());
+    if (unexplainedChunk != null) {
+      throw new AssertionError(unexplainedChunk.getValue());
+    }
     List<Write> remaining =
         deployment.getTables().getHistories().stream()
             .flatMap(history -> history.getWrites().stream())
             .filter(write ->
                 write.getReceipt() != null && write.getWriter().getPath() != WritePath.INBOUND)
             .toList();
+    var exportedValues = new HashSet<String>();
+    boolean complete = true;
     for (Promotion promotion : promotions) {
       Map<Boolean, List<Write>> writesByLoss =
           remaining.stream()
@@ -117,12 +136,29 @@ public final class Failovers {
                   .formatted(write, promotion.report().epoch()));
         }
       }
-      verifyExport(promotion.report(), Objects.requireNonNull(writesByLoss.get(true)));
+      complete &=
+          verifyExport(
+              promotion.report(), Objects.requireNonNull(writesByLoss.get(true)), exportedValues);
+      if (complete) {
+        recordLostLoadRows(promotion.report().epoch(), Set.copyOf(exportedValues));
+      }
       remaining = Objects.requireNonNull(writesByLoss.get(false));
     }
   }
 
-  private void verifyExport(LossReport report, List<Write> lostWrites) throws IOException {
+  /** The history then requires each acknowledged row of a load that is not exported. */
+  private void recordLostLoadRows(long epoch, Set<String> exportedValues) {
+    deployment
+        .getTables()
+        .getHistories()
+        .forEach(history ->
+            history.recordLostLoadRows(
+                epoch, write -> exportedValues.contains(write.getValue()), _ -> false));
+  }
+
+  /** Adds the export's values to {@code exportedValues}, and returns whether it is complete. */
+  private boolean verifyExport(
+      LossReport report, List<Write> lostWrites, Set<String> exportedValues) throws IOException {
     Path file =
         deployment.getProcesses().getDirectory().resolve("lost-%d.jsonl".formatted(report.epoch()));
     JsonNode summary =
@@ -142,31 +178,44 @@ public final class Failovers {
             "file=%s has the repeated or surviving row=%s".formatted(file, row));
       }
     }
-    if (!summary.get("exportComplete").asBoolean()) {
-      deployment.logEvent("the export of epoch=%d is incomplete".formatted(report.epoch()));
-      return;
-    }
-    if (rows.size() != summary.get("lostRowCount").asLong()) {
+    rows.values().forEach(row -> exportedValues.add(row.get("row").path("value").asString("")));
+    boolean complete = summary.get("exportComplete").asBoolean();
+    if (complete && rows.size() != summary.get("lostRowCount").asLong()) {
       throw new AssertionError(
           "file=%s has rowCount=%d, but the report is %s".formatted(file, rows.size(), summary));
     }
+    Map<String, List<JsonNode>> rowsByKey =
+        rows.values().stream().collect(Collectors.groupingBy(Failovers::getKey));
     for (Write write : lostWrites) {
       JsonNode row =
           rows.get(new Position(getReceipt(write).partition(), getReceipt(write).position()));
-      if (row == null || !isExportOf(write, row)) {
+      if (complete
+          ? row == null || !isExportOf(write, row)
+          : !hasLastMutation(write, rowsByKey.getOrDefault(write.getKey(), List.of()))) {
         throw new AssertionError("file=%s has row=%s for the lost %s".formatted(file, row, write));
       }
     }
     deployment.logEvent(
-        "the export of epoch=%d has rowCount=%d, with all %d lost receipts"
-            .formatted(report.epoch(), rows.size(), lostWrites.size()));
+        "the export of epoch=%d has rowCount=%d, complete=%b, and covers all %d lost receipts"
+            .formatted(report.epoch(), rows.size(), complete, lostWrites.size()));
+    return complete;
+  }
+
+  /** Where the tail has left the log, the export has only the last mutation of each key. */
+  private static boolean hasLastMutation(Write write, List<JsonNode> rowsOfKey) {
+    return rowsOfKey.stream()
+        .anyMatch(row ->
+            isExportOf(write, row) || row.get("version").asLong() > getReceipt(write).version());
+  }
+
+  private static String getKey(JsonNode line) {
+    JsonNode row = line.get("row");
+    return new RowKey(row.get("parcel").asString(), row.get("hop").asLong()).getName();
   }
 
   private static boolean isExportOf(Write write, JsonNode line) {
     JsonNode row = line.get("row");
-    return new RowKey(row.get("parcel").asString(), row.get("hop").asLong())
-            .getName()
-            .equals(write.getKey())
+    return getKey(line).equals(write.getKey())
         && line.get("version").asLong() == getReceipt(write).version()
         && (write.isDelete()
             ? line.get("operation").asString().equals("delete")

@@ -10,7 +10,9 @@ import io.batondb.verification.history.Write;
 import io.batondb.verification.simulation.check.AcknowledgementCheck;
 import io.batondb.verification.simulation.check.CommittedRows;
 import io.batondb.verification.simulation.check.Convergence;
+import io.batondb.verification.simulation.check.IntactDiskCheck;
 import io.batondb.verification.simulation.check.LossCheck;
+import io.batondb.verification.simulation.check.LossStatusCheck;
 import io.batondb.verification.simulation.check.OverreportedLosses;
 import io.batondb.verification.simulation.check.PromotionCheck;
 import io.batondb.verification.simulation.check.RoleTransitionCheck;
@@ -63,6 +65,8 @@ public final class Simulation {
   private final CommittedRows pairRows;
   private final CommittedRows thirdRows;
   private final LossCheck lossCheck;
+  private final LossStatusCheck lossStatusCheck;
+  private final IntactDiskCheck intactDiskCheck;
   private final StreamCheck streamCheck;
   private final OverreportedLosses overreportedLosses;
   private final Operator operator;
@@ -103,6 +107,8 @@ public final class Simulation {
     pairRows = new CommittedRows(pair, history);
     thirdRows = new CommittedRows(thirdCluster, history);
     lossCheck = new LossCheck(pair, pairRows, history);
+    lossStatusCheck = new LossStatusCheck(pair, pairRows);
+    intactDiskCheck = new IntactDiskCheck(pair, pairRows);
     streamCheck = new StreamCheck(deployment.getNetwork());
     overreportedLosses = new OverreportedLosses(pair, deployment.getNetwork(), pairRows);
     if (Boolean.getBoolean("batondb.simulation.trace")) {
@@ -236,7 +242,7 @@ public final class Simulation {
         CONVERGENCE_POLL_INTERVAL);
     events.runFor(Convergence.computeInboundDelay(thirdRows, pair, getNetwork().getMachines()));
     // A loss in an exempt partition makes the link backfill the other partitions too.
-    boolean mayBackfill = lossCheck.coversReleasedRows();
+    boolean mayBackfill = lossCheck.coversReleasedLinkRows(thirdRows);
     Set<Integer> exemptPartitions = overreportedLosses.findPartitions();
     if (!exemptPartitions.isEmpty()) {
       verifyAndExcludePartitions(exemptPartitions);
@@ -248,7 +254,6 @@ public final class Simulation {
                 || (mayBackfill && Convergence.hasBackfilledRows(thirdRows, pairRows)),
         PROGRESS_TIMEOUT,
         CONVERGENCE_POLL_INTERVAL);
-    boolean backfilled = !hasInboundLinkCaughtUp();
     runUntil(
         "the pair's replicas were equal",
         () -> Convergence.hasEqualReplicas(pair, pairRows, exemptPartitions),
@@ -257,14 +262,10 @@ public final class Simulation {
     pair.getClusters()
         .forEach(cluster ->
             history.recordFinalContents(cluster, Convergence.exportValues(pair, cluster)));
-    lossCheck.verifyUnreportedWrites();
-    if (lossCheck.hasLostReleasedRows() || backfilled) {
-      events.logEvent("a last resort has lost rows of a load, a link or an export");
-      lossCheck.verifyReceiptsAndReads();
-      return;
-    }
+    verifyReports();
+    lossCheck.recordLostLoadRows();
     history.verify();
-    streamCheck.verify(pairRows, thirdRows, history);
+    streamCheck.verify(pairRows, thirdRows, history, mayBackfill);
     lossCheck.verify(thirdRows);
   }
 
@@ -278,7 +279,7 @@ public final class Simulation {
         () -> Convergence.hasAgreeingReplicas(pair),
         PROGRESS_TIMEOUT,
         CONVERGENCE_POLL_INTERVAL);
-    lossCheck.verifyUnreportedWrites();
+    verifyReports();
     int partitionCount = pair.getPartitionCount();
     Predicate<byte[]> isChecked =
         key -> !partitions.contains(RowKeys.getPartition(key, 0, partitionCount));
@@ -321,6 +322,13 @@ public final class Simulation {
               .formatted(first.size(), report, second));
     }
     return first;
+  }
+
+  /** Runs the checks that hold even where a report covers surviving rows. */
+  private void verifyReports() {
+    lossCheck.verifyUnreportedWrites();
+    lossStatusCheck.verifyLostWrites();
+    intactDiskCheck.verifyExports();
   }
 
   private void finishSideWorkloads() {

@@ -18,9 +18,20 @@ abstract class HttpProducerCases {
     rows = "/v1/tables/" + producer + "/rows";
   }
 
+  /**
+   * Retries after a 503, as a producer must. A server answers so if it has sent a slow request a
+   * second time, and does not know the outcome of the first attempt.
+   */
   private HttpEndpoint.Reply sendSequenced(String method, String path, String body, long sequence) {
-    return pair.getActiveHttp()
-        .send(method, path, body, "Baton-Producer", producer, "Baton-Sequence", "" + sequence);
+    long deadlineNanos = System.nanoTime() + TestPair.TIMEOUT.toNanos();
+    HttpEndpoint.Reply reply;
+    do {
+      reply =
+          pair.getActiveHttp()
+              .send(
+                  method, path, body, "Baton-Producer", producer, "Baton-Sequence", "" + sequence);
+    } while (reply.status() == 503 && System.nanoTime() - deadlineNanos < 0);
+    return reply;
   }
 
   private HttpEndpoint.Reply putRow(long sequence, String parcel, String note) {

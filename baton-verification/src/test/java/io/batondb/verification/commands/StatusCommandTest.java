@@ -2,6 +2,7 @@ package io.batondb.verification.commands;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.batondb.cli.Polling;
 import io.batondb.cli.local.LocalDeployment;
 import io.batondb.cli.local.LocalSettings;
 import io.batondb.verification.process.PortRange;
@@ -13,6 +14,8 @@ import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -43,6 +46,24 @@ final class StatusCommandTest {
         () -> Files.readString(local.getDirectory().resolve("east-1/output.log")).contains(text));
   }
 
+  private interface Output {
+    String fetch() throws IOException, InterruptedException;
+  }
+
+  /** Each output is a new evaluation, in which a server that is starved of CPU is unreachable. */
+  private static void waitForTexts(Output output, String... expectedTexts)
+      throws IOException, InterruptedException {
+    var lastOutput = new AtomicReference<String>();
+    var _ =
+        Polling.waitUntil(
+            CommandRunner.TIMEOUT,
+            () -> {
+              lastOutput.set(output.fetch());
+              return Stream.of(expectedTexts).allMatch(lastOutput.get()::contains);
+            });
+    assertThat(lastOutput.get()).contains(expectedTexts);
+  }
+
   @Test
   void deadMemberAndLostQuorumShowOnEveryInterface(@TempDir Path directory) throws Exception {
     LocalSettings settings =
@@ -68,16 +89,17 @@ final class StatusCommandTest {
     commands.waitForStatus(
         "the other members have a quorum",
         status -> status.get("problems").size() == 1 && status.get("switchoverBlockers").isEmpty());
-    assertThat(commands.expectSuccess("status").out())
-        .contains(
-            "Problem ROLE_STORE_MEMBER_UNREACHABLE",
-            "Switchover: can run",
-            "Failover: at risk",
-            "the loss of the site of cluster=east");
-    assertThat(sendGet("/metrics").body())
-        .contains(
-            "baton_problems{kind=\"ROLE_STORE_MEMBER_UNREACHABLE\"} 1",
-            "baton_readiness{action=\"failover\",verdict=\"atRisk\"} 1");
+    waitForTexts(
+        () -> commands.expectSuccess("status").out(),
+        "Problem ROLE_STORE_MEMBER_UNREACHABLE",
+        "Switchover: can run",
+        "Failover: at risk",
+        "the loss of the site of cluster=east");
+    waitForTexts(
+        () -> sendGet("/metrics").body(),
+        "baton_problems{kind=\"ROLE_STORE_MEMBER_UNREACHABLE\"} 1",
+        "baton_readiness{action=\"failover\",verdict=\"atRisk\"} 1");
+
     local.start(member);
     commands.waitForStatus(
         "a failover is ready",

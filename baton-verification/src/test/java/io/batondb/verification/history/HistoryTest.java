@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.batondb.protocol.Receipt;
+import io.batondb.protocol.cluster.LossReport;
 import io.batondb.protocol.message.Consistency;
 import io.batondb.verification.history.Violation.Rule;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
@@ -230,6 +232,52 @@ class HistoryTest {
     assertViolations();
     finishWith(scan);
     assertViolations(Rule.FINAL_CONTENTS);
+  }
+
+  @Test
+  void requiresRowOfLoadThatAFailoverHasNotLost() {
+    Write bulkRow = history.createWriter("load", WritePath.LOAD).beginPut(KEY);
+    bulkRow.acknowledgeLoaded(10, 1, false);
+    recordFailover(history.getTime());
+    finishWith(null);
+    history.recordLostLoadRows(2, bulkRow::equals, _ -> false);
+    assertViolations();
+
+    history.recordLostLoadRows(2, _ -> false, _ -> false);
+    assertViolations(Rule.FINAL_CONTENTS);
+  }
+
+  @Test
+  void rejectsOutdatedReadDuringAFailover() {
+    Write first = acknowledge(client.beginPut(KEY), 10);
+    Write last = acknowledge(http.beginPut(KEY), 20);
+    long startedAt = history.getTime();
+    read(first);
+    recordFailover(startedAt);
+    finishWith(last);
+    assertViolations(Rule.LINEARIZABILITY);
+  }
+
+  @Test
+  void acceptsLostAndSurvivingValueDuringAFailover() {
+    Write surviving = acknowledge(client.beginPut(KEY), 10);
+    Write lost = client.beginPut(KEY);
+    lost.acknowledge(new Receipt(1, 0, lastPosition + 1, 20), "east");
+    long startedAt = history.getTime();
+    read(lost);
+    read(surviving);
+    recordFailover(startedAt);
+    finishWith(surviving);
+    assertViolations();
+  }
+
+  /** Records a failover to epoch 2 that ends now, and keeps the writes up to lastPosition. */
+  private void recordFailover(long startedAt) {
+    var range = new LossReport.Range(0, lastPosition, 0, 0, 0, false, null, null);
+    history.recordFailover(
+        new LossReport(2, "east", false, null, null, List.of(range), List.of(), List.of()),
+        startedAt,
+        history.getTime());
   }
 
   private Write acknowledge(Write write, long version) {

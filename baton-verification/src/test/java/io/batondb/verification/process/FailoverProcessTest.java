@@ -57,6 +57,7 @@ class FailoverProcessTest extends ProcessTestBase {
     commands.run("rejoin east").requireStatus(ExitStatus.OK);
     finishAndAudit();
     requireCompleteExport(2);
+    commands.run("loss-report --replay").requireStatus(ExitStatus.OK);
   }
 
   @Test

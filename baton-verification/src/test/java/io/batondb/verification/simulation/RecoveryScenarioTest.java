@@ -60,6 +60,21 @@ class RecoveryScenarioTest {
     switchOverAndVerify(simulation);
   }
 
+  /** The survivor may have such a write without knowing that it is committed. */
+  @SeededTest
+  void writeAcknowledgedAsTheDisksAreErasedSurvivesOrIsReported(long seed) {
+    Simulation simulation = startUnderLoad(seed);
+    Scheduler.Cancellable cut = Scenario.blockStream(simulation);
+    Scenario.writeToEveryPartition(simulation);
+    eraseDisks(simulation, EAST, 2);
+    cut.cancel();
+
+    recoverCluster(simulation, EAST);
+
+    assertThat(simulation.getPair().getLossReports()).isNotEmpty();
+    switchOverAndVerify(simulation);
+  }
+
   @SeededTest
   void standbysCopyReplacesAllDisksAndTheReportHasWhatItLacks(long seed) {
     Simulation simulation =

@@ -61,11 +61,12 @@ final class HttpChunkWorkload extends HttpWorkload {
     void sendAfterChunks(int chunkCount, HttpCaller.Attempt attempt) throws InterruptedException {
       for (var reply = sendOnce(attempt); !reply.isSuccess(); reply = sendOnce(attempt)) {
         if (reply.getError().equals(ErrorCode.SEQUENCE_GAP.name())) {
-          if (!deployment.getFailovers().hasBegunSince(openEpoch)) {
-            throw new AssertionError(
-                "loadId=%s lost a saved chunk without a failover: %s"
-                    .formatted(rows.getId(), reply));
-          }
+          deployment
+              .getFailovers()
+              .requireFailoverSince(
+                  openEpoch,
+                  "loadId=%s lost a saved chunk without a failover: %s"
+                      .formatted(rows.getId(), reply));
           for (int lost = reply.json().get("nextChunk").asInt(); lost <= chunkCount; lost++) {
             commitChunk(lost);
           }

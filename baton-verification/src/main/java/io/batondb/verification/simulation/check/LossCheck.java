@@ -7,14 +7,15 @@ import io.batondb.protocol.cluster.LossReport;
 import io.batondb.protocol.cluster.Role;
 import io.batondb.protocol.message.LostRow;
 import io.batondb.protocol.message.ProducerId;
-import io.batondb.protocol.schema.RowBlock;
 import io.batondb.verification.history.History;
+import io.batondb.verification.history.Read;
 import io.batondb.verification.history.Write;
 import io.batondb.verification.history.WritePath;
 import io.batondb.verification.simulation.cluster.DurableRange;
 import io.batondb.verification.simulation.cluster.SimulatedPair;
 import io.batondb.verification.simulation.storage.StoredRow;
 import io.batondb.verification.simulation.workload.RowKey;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -37,6 +38,7 @@ public final class LossCheck {
   private final SimulatedPair pair;
   private final CommittedRows rows;
   private final History history;
+  private final LossCauses causes;
 
   /** The time at which each epoch with a loss report began. */
   private final NavigableMap<Long, Long> lossTimes = new TreeMap<>();
@@ -44,14 +46,21 @@ public final class LossCheck {
   /** The epochs of the reports that follow a repair or a fork, and not a failover. */
   private final Set<Long> suspensionEpochs = new HashSet<>();
 
-  /** The epochs of the reports of a last resort, after a period without a Standby. */
-  private final Set<Long> lastCopyEpochs = new HashSet<>();
+  /**
+   * By the epoch of each report of a last resort, the time until which the Active has been without
+   * a Standby.
+   */
+  private final Map<Long, Long> lastCopyTimes = new HashMap<>();
 
-  /** By the time of a promotion, the later time at which its cuts were decided. */
-  private final NavigableMap<Long, Long> lateCutTimes = new TreeMap<>();
+  /** The periods from a promotion until the cut of a partition was decided. */
+  private final List<LateCut> lateCuts = new ArrayList<>();
 
-  private final Map<Long, List<Long>> cutsByEpoch = new HashMap<>();
-  private boolean hadOfflineCluster;
+  private record LateCut(int partition, long promotedAt, long decidedAt) {}
+
+  private final Map<Long, LossReport> reportsByEpoch = new HashMap<>();
+
+  /** The time of the last role change that found a cluster Offline. */
+  private long offlineAt;
 
   /**
    * By the epoch of each report that may be incomplete, the rows that were discarded or may have
@@ -66,6 +75,7 @@ public final class LossCheck {
     this.pair = pair;
     this.rows = rows;
     this.history = history;
+    causes = new LossCauses(pair, epoch -> Objects.requireNonNull(lossTimes.get(epoch)));
     pair.addRoleObserver((previous, next) -> {
       if (SimulatedPair.isTakeover(previous, next)) {
         lossTimes.put(next.epoch(), history.getTime());
@@ -73,15 +83,15 @@ public final class LossCheck {
         lossTimes.put(next.epoch(), history.getTime());
         suspensionEpochs.add(next.epoch());
       }
-      hadOfflineCluster |= previous.roles().containsValue(Role.OFFLINE);
+      if (previous.roles().containsValue(Role.OFFLINE)) {
+        offlineAt = history.getTime();
+      }
       if (previous.getActive() != null
           && previous.roles().containsValue(Role.OFFLINE)
           && next.getActive() == null) {
-        lastCopyEpochs.add(next.epoch() + 1);
-      } else if (hadOfflineCluster
-          && suspensionEpochs.contains(next.epoch())
-          && next.epoch() > previous.epoch()) {
-        lastCopyEpochs.add(next.epoch());
+        lastCopyTimes.put(next.epoch() + 1, Long.MAX_VALUE);
+      } else if (suspensionEpochs.contains(next.epoch()) && next.epoch() > previous.epoch()) {
+        lastCopyTimes.put(next.epoch(), offlineAt);
       }
     });
     pair.addLossObserver(this::recordReport);
@@ -90,16 +100,25 @@ public final class LossCheck {
   private void recordReport(LossReport report) {
     long promotedAt = Objects.requireNonNull(lossTimes.get(report.epoch()));
     // A cut that is set or lowered after a recovery of the new Active is not that of the promotion.
-    List<Long> cuts = report.partitions().stream().map(LossReport.Range::cutPosition).toList();
-    if (!cuts.equals(cutsByEpoch.put(report.epoch(), cuts))
-        && pair.hasRecovery(recovery -> recovery.owner() && recovery.epoch() >= report.epoch())) {
-      lateCutTimes.put(promotedAt, history.getTime());
+    LossReport previous = reportsByEpoch.put(report.epoch(), report);
+    for (LossReport.Range range : report.partitions()) {
+      if ((previous == null
+              || previous.partitions().get(range.partition()).cutPosition() != range.cutPosition())
+          && pair.hasOwnerRecoverySince(report.epoch(), range.partition())) {
+        lateCuts.add(new LateCut(range.partition(), promotedAt, history.getTime()));
+      }
     }
-    history.recordFailover(report, promotedAt, lateCutTimes.getOrDefault(promotedAt, promotedAt));
+    history.recordFailover(
+        report,
+        promotedAt,
+        lateCuts.stream()
+            .filter(cut -> cut.promotedAt() == promotedAt)
+            .mapToLong(LateCut::decidedAt)
+            .reduce(promotedAt, Math::max));
     if (suspensionEpochs.contains(report.epoch())) {
       report.partitions().stream()
           .filter(LossReport.Range::isAffected)
-          .forEach(range -> requireCause(report, range.partition()));
+          .forEach(range -> causes.requireCause(report, range.partition()));
       optionalRowsByEpoch.put(report.epoch(), _ -> true);
     } else if (!report.isFinal()) {
       report.partitions().forEach(range -> checkCut(report, range));
@@ -111,6 +130,11 @@ public final class LossCheck {
       recordLastResortRows(report);
     }
     if (report.isFinal()) {
+      // A stream that no witness has confirmed has an unknown end, but all its rows are exported.
+      if (report.partitions().stream()
+          .anyMatch(range -> causes.hasDiscardedWitness(report, range.partition()))) {
+        optionalRowsByEpoch.putIfAbsent(report.epoch(), _ -> false);
+      }
       pair.streamRestores(report.cluster())
           .forEach(restore ->
               optionalRowsByEpoch.merge(
@@ -221,63 +245,52 @@ public final class LossCheck {
     return List.of(RowKey.decodeEntry(row), row.version());
   }
 
-  /** After a crash of the Active, {@code rejoin --discard} removes its only witness. */
-  private boolean hasDiscardedWitness(LossReport report) {
-    String offline = pair.findOfflineCluster();
-    return offline != null
-        && !offline.equals(report.cluster())
-        && pair.getTopology().getGeneration(offline) > 1;
-  }
-
-  /** P3: without a failover, only a last resort or the loss of every copy justifies a report. */
-  private void requireCause(LossReport report, int partition) {
-    if (pair.getClusters().stream().flatMap(pair::streamRestores).findAny().isEmpty()
-        && pair.getReplicas(report.cluster(), partition).size() > 1
-        && !hasDiscardedWitness(report)
-        && !pair.hasRecovery(recovery -> recovery.partition() == partition)) {
-      throw new AssertionError(
-          "P3: partition=%d has had no failover, recovery or restore, but is in %s"
-              .formatted(partition, report));
-    }
-  }
-
   /**
    * Returns whether a last resort has lost rows that their load, link or export need not send
    * again, because every cluster that was not Offline had them.
    */
-  public boolean hasLostReleasedRows() {
-    return pair.getRoles().recoveryVersion() > 0 && coversReleasedRows();
+  private boolean hasLostReleasedRows() {
+    return pair.getRoles().recoveryVersion() > 0
+        && pair.getLossReports().stream()
+            .anyMatch(report -> streamReleasedRows(report).findAny().isPresent());
   }
 
-  /** Like {@link #hasLostReleasedRows}, but also after the resolution of a fork. */
-  public boolean coversReleasedRows() {
+  /** Returns whether a last resort has lost rows that an inbound link had released. */
+  public boolean coversReleasedLinkRows(CommittedRows thirdRows) {
+    Predicate<StreamRow> isReplayed = selectReplayedRows(thirdRows);
     return pair.getLossReports().stream()
-        .anyMatch(report ->
-            rows.getLostRows(report).stream()
-                .filter(row -> row.kind().isBulk())
-                .anyMatch(row ->
-                    lastCopyEpochs.contains(report.epoch())
-                        || pair.getClusters().stream()
-                            .allMatch(cluster -> rows.hasApplied(cluster, row))));
+        .flatMap(this::streamReleasedRows)
+        .anyMatch(row ->
+            row.kind() == ProducerId.Kind.INBOUND && !row.isExported() && !isReplayed.test(row));
   }
 
-  /**
-   * Checks what holds even after {@link #hasLostReleasedRows}: each receipt has its row or is
-   * reported as lost, each export was exact, and strong reads were current.
-   */
-  public void verifyReceiptsAndReads() {
-    checkReports();
-    var rowsByReceipt = new HashMap<Receipt, StoredRow>();
-    rows.getSurvivingRows().forEach(row -> rowsByReceipt.put(row.getReceipt(), row.row()));
-    for (Write write : history.getWrites()) {
-      Receipt receipt = write.getReceipt();
-      if (receipt != null
-          && write.getWriter().getPath() != WritePath.INBOUND
-          && pair.getLossReports().stream().noneMatch(report -> report.isLost(receipt))) {
-        StreamCheck.requireRow(write, rowsByReceipt.get(receipt));
-      }
+  private Stream<StreamRow> streamReleasedRows(LossReport report) {
+    return rows.getLostRows(report).stream()
+        .filter(row -> row.kind().isBulk())
+        .filter(row ->
+            row.appliedAt() < lastCopyTimes.getOrDefault(report.epoch(), 0L)
+                || pair.getClusters().stream().allMatch(cluster -> rows.hasApplied(cluster, row)));
+  }
+
+  /** Tells the history which rows of loads each report has lost. It requires all others. */
+  public void recordLostLoadRows() {
+    var lostRows = new ArrayList<StreamRow>();
+    for (LossReport report : pair.getLossReports()) {
+      lostRows.addAll(rows.getLostRows(report));
+      history.recordLostLoadRows(
+          report.epoch(),
+          selectWrites(lostRows.stream()),
+          selectWrites(streamReleasedRows(report)));
     }
-    checkReads();
+  }
+
+  private static Predicate<Write> selectWrites(Stream<StreamRow> candidates) {
+    Set<RowKey.Entry> entries =
+        candidates
+            .filter(row -> row.kind().isBulk() && !row.isExported())
+            .map(row -> RowKey.decodeEntry(row.row()))
+            .collect(Collectors.toSet());
+    return write -> entries.contains(StreamCheck.toEntry(write));
   }
 
   /** See {@link UnreportedLossCheck}. Call it once the Active's replicas have caught up. */
@@ -294,11 +307,16 @@ public final class LossCheck {
     ReadCheck.verify(
         rows,
         lossTimes,
-        history.getReads().stream()
-            .filter(read ->
-                lateCutTimes.headMap(read.returnedAt()).values().stream()
-                    .allMatch(cutAt -> cutAt < read.invokedAt()))
-            .toList());
+        history.getReads().stream().filter(read -> !overlapsLateCut(read)).toList());
+  }
+
+  private boolean overlapsLateCut(Read read) {
+    return lateCuts.stream()
+        .anyMatch(cut ->
+            cut.promotedAt() < read.returnedAt()
+                && cut.decidedAt() >= read.invokedAt()
+                && cut.partition()
+                    == RowKey.parseName(read.key()).getPartition(pair.getPartitionCount()));
   }
 
   /** Call it once every report is final and everything has caught up. */
@@ -338,7 +356,7 @@ public final class LossCheck {
       LossReport report, List<StreamRow> candidates) {
     return candidates.stream()
         .filter(row -> row.row().tableId() == LostRow.getExportTableId(report.epoch()))
-        .filter(row -> decodeExportedRow(row).isMutation())
+        .filter(row -> row.decodeLostRow().isMutation())
         .map(LossCheck::describeExportedRow)
         .collect(Collectors.toSet());
   }
@@ -349,7 +367,7 @@ public final class LossCheck {
     var rowsByReceipt = new HashMap<Receipt, StoredRow>();
     for (StreamRow row : lostRows) {
       if (!suspensionEpochs.contains(report.epoch())
-          && !lastCopyEpochs.contains(report.epoch())
+          && !lastCopyTimes.containsKey(report.epoch())
           && rows.hasApplied(newActive, row)
           && !pair.hasRecovery(recovery ->
               recovery.cluster().equals(newActive)
@@ -439,9 +457,9 @@ public final class LossCheck {
         candidates.stream()
             .collect(
                 Collectors.partitioningBy(
-                    row -> row.isExported() && decodeExportedRow(row).hasUnknownProducer()));
+                    row -> row.isExported() && row.decodeLostRow().hasUnknownProducer()));
     for (StreamRow row : rowsByOrigin.getOrDefault(true, List.of())) {
-      LostRow lost = decodeExportedRow(row);
+      LostRow lost = row.decodeLostRow();
       if (!committed.contains(
           new StoredRow(lost.tableId(), lost.key(), lost.value(), lost.version(), 0))) {
         throw new AssertionError("P7: the exported %s was never committed".formatted(row));
@@ -465,10 +483,7 @@ public final class LossCheck {
     int partition = (Integer) exported.getFirst();
     var row = (StoredRow) exported.getLast();
     return !Boolean.TRUE.equals(report.exportComplete())
-        && pair.hasRecovery(recovery ->
-            (recovery.owner() || recovery.epoch() >= report.epoch())
-                && recovery.cluster().equals(report.cluster())
-                && recovery.partition() == partition)
+        && causes.hasReplacedReplicas(report, partition)
         && isAboveCut(report.epoch(), partition, row.position())
         && hasOrigin(report, partition, row);
   }
@@ -514,16 +529,8 @@ public final class LossCheck {
     return List.of(row.partition(), row.kind(), row.row());
   }
 
-  private static LostRow decodeExportedRow(StreamRow row) {
-    var block = new RowBlock.Builder();
-    block.add(row.row().key(), row.row().value(), row.row().version());
-    RowBlock.Reader reader = block.build().createReader();
-    reader.advance();
-    return LostRow.decode(reader);
-  }
-
   private static List<Object> describeExportedRow(StreamRow row) {
-    LostRow lost = decodeExportedRow(row);
+    LostRow lost = row.decodeLostRow();
     return List.of(
         row.partition(),
         lost.kind(),

@@ -43,17 +43,27 @@ public final class StreamCheck {
     });
   }
 
-  /** Compares the stream with the history's writes. Call it once everything has caught up. */
-  public void verify(CommittedRows pairRows, CommittedRows thirdRows, History history) {
+  /**
+   * Compares the stream with the history's writes. Call it once everything has caught up.
+   *
+   * @param mayBackfill whether the inbound link may have sent the last row of each key again, in
+   *     place of the rows before it. The history then checks its final values.
+   */
+  public void verify(
+      CommittedRows pairRows, CommittedRows thirdRows, History history, boolean mayBackfill) {
     rowsByReceipt.clear();
     positionsByValue.clear();
     skippedValues.clear();
     Predicate<StreamRow> isReplayed = LossCheck.selectReplayedRows(thirdRows);
     pairRows.getSurvivingRows().stream()
         .filter(row -> !row.isExported() && !isReplayed.test(row))
+        .filter(row -> !mayBackfill || row.kind() != ProducerId.Kind.INBOUND)
         .forEach(this::indexRow);
     indexSkippedValues(pairRows, isReplayed);
-    checkWrites(history.getSurvivingWrites());
+    checkWrites(
+        history.getSurvivingWrites().stream()
+            .filter(write -> !mayBackfill || write.getWriter().getPath() != WritePath.INBOUND)
+            .toList());
   }
 
   /**
@@ -121,10 +131,12 @@ public final class StreamCheck {
 
   /** Requires that {@code row}, to which a receipt of {@code write} points, is that write. */
   static void requireRow(Write write, @Nullable StoredRow row) {
-    if (row == null
-        || !RowKey.decodeEntry(row)
-            .equals(new RowKey.Entry(write.getKey(), write.isDelete() ? null : write.getValue()))) {
+    if (row == null || !RowKey.decodeEntry(row).equals(toEntry(write))) {
       throw new AssertionError("P3: the receipt of %s points to %s".formatted(write, row));
     }
+  }
+
+  static RowKey.Entry toEntry(Write write) {
+    return new RowKey.Entry(write.getKey(), write.isDelete() ? null : write.getValue());
   }
 }

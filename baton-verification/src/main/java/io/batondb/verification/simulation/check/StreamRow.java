@@ -3,6 +3,7 @@ package io.batondb.verification.simulation.check;
 import io.batondb.protocol.Receipt;
 import io.batondb.protocol.message.LostRow;
 import io.batondb.protocol.message.ProducerId;
+import io.batondb.protocol.schema.RowBlock;
 import io.batondb.verification.simulation.storage.StoredRow;
 
 /**
@@ -17,5 +18,14 @@ record StreamRow(int partition, long epoch, ProducerId.Kind kind, StoredRow row,
 
   boolean isExported() {
     return LostRow.isExportTable(row.tableId());
+  }
+
+  /** Requires {@link #isExported}. */
+  LostRow decodeLostRow() {
+    var block = new RowBlock.Builder();
+    block.add(row.key(), row.value(), row.version());
+    RowBlock.Reader reader = block.build().createReader();
+    reader.advance();
+    return LostRow.decode(reader);
   }
 }

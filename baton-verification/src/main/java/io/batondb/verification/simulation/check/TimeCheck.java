@@ -26,17 +26,16 @@ public final class TimeCheck {
   /** More than the number of writes in a simulation. */
   private static final long MAX_VERSION_INCREMENTS = 100_000;
 
-  /** One site alone can move the time by the skew, once from each side of a small step. */
-  private static final long BASE_BOUND_MICROS = 2 * TimeSource.MAX_SKEW_MICROS;
-
   /** The most that a simulated monotonic clock gains while the wall clocks disagree. */
   private static final double MAX_MONOTONIC_DRIFT_RATE = 0.024;
 
   private final Deployment deployment;
+  private final List<SimulatedPair> pairs;
   private final EventQueue events;
 
   private TimeCheck(Deployment deployment) {
     this.deployment = deployment;
+    pairs = List.of(deployment.getPair(), deployment.getThirdCluster());
     events = deployment.getEvents();
   }
 
@@ -47,16 +46,16 @@ public final class TimeCheck {
         .getNetwork()
         .addObserver((source, _, message) -> {
           if (message instanceof Envelope(long _, ReadResponse response)) {
-            // No stream is older than the simulation.
+            // No stream is older than the simulation. A staleness is the difference of two times.
             check.requireWithinBound(
-                "the staleness that " + source + " reported",
-                response.stalenessMillis() * 1000 - check.events.getNanoTime() / 1000);
+                "half of the staleness that " + source + " reported",
+                (response.stalenessMillis() * 1000 - check.events.getNanoTime() / 1000) / 2);
           }
         });
   }
 
   private void checkServers() {
-    for (SimulatedPair pair : List.of(deployment.getPair(), deployment.getThirdCluster())) {
+    for (SimulatedPair pair : pairs) {
       for (SimulatedServer server : pair.getServers()) {
         Node node = server.findNode();
         if (node != null) {
@@ -100,20 +99,29 @@ public final class TimeCheck {
         .reduce(Math.max(clock, state.getHead().timeMillis() * 1000), Math::max);
   }
 
+  /**
+   * Returns the most that the injected clock faults let an agreed time be off. A single clock moves
+   * it by at most the skew.
+   */
+  private long computeMaxErrorMicros() {
+    List<Machine> clocks = pairs.stream().flatMap(SimulatedPair::streamClocks).toList();
+    long maxOffsetMicros =
+        clocks.stream().mapToLong(Machine::getMaxClockOffsetMicros).max().orElseThrow();
+    long wrongClockCount = clocks.stream().filter(Machine::hasHadWrongClock).count();
+    if (wrongClockCount <= 1) {
+      return TimeSource.MAX_SKEW_MICROS;
+    }
+    // One site alone can move the time by the skew, once from each side of a small step.
+    return 2 * TimeSource.MAX_SKEW_MICROS
+        + maxOffsetMicros
+        + (long) (MAX_MONOTONIC_DRIFT_RATE * (double) events.getNanoTime() / 1000);
+  }
+
   private void requireWithinBound(String description, long errorMicros) {
-    if (errorMicros <= BASE_BOUND_MICROS) {
+    if (errorMicros <= TimeSource.MAX_SKEW_MICROS) {
       return;
     }
-    long maxOffsetMicros =
-        deployment.getNetwork().getMachines().stream()
-            .mapToLong(Machine::getMaxClockOffsetMicros)
-            .max()
-            .orElseThrow();
-    // A staleness is the difference of two times.
-    long boundMicros =
-        BASE_BOUND_MICROS
-            + 2 * maxOffsetMicros
-            + (long) (MAX_MONOTONIC_DRIFT_RATE * (double) events.getNanoTime() / 1000);
+    long boundMicros = computeMaxErrorMicros();
     if (errorMicros > boundMicros) {
       throw new AssertionError(
           "%s is off by errorMicros=%d, above boundMicros=%d"

@@ -14,8 +14,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +32,9 @@ final class UnreportedLossCheck {
   private final Map<Slot, List<StreamRow>> rowsBySlot;
   private final Map<RowKey.Entry, List<StreamRow>> rowsByEntry;
   private final Map<String, List<SafeWrite>> writesByKey = new TreeMap<>();
+
+  /** The rows of loads, links and replays that no report covers. */
+  private final Map<String, List<StreamRow>> bulkRowsByKey = new TreeMap<>();
 
   /** By partition and epoch. */
   private final Map<Integer, NavigableMap<Long, Long>> firstPositions = new HashMap<>();
@@ -47,7 +52,17 @@ final class UnreportedLossCheck {
             .collect(Collectors.groupingBy(row -> RowKey.decodeEntry(row.row())));
     rows.forEach(row ->
         getFirstPositions(row.partition()).merge(row.epoch(), row.row().position(), Math::min));
+    Set<String> keys = writes.stream().map(Write::getKey).collect(Collectors.toSet());
+    rows.stream()
+        .filter(row -> row.kind().isBulk() && !row.isExported() && row.epoch() > 0)
+        .filter(row -> reports.stream().noneMatch(report -> report.isLost(row.getReceipt())))
+        .forEach(row ->
+            bulkRowsByKey
+                .computeIfAbsent(RowKey.decodeEntry(row.row()).key(), _ -> new ArrayList<>())
+                .add(row));
+    bulkRowsByKey.keySet().retainAll(keys);
     for (Write write : writes) {
+      requireCommittedRow(write);
       Receipt receipt = write.getReceipt();
       if (receipt != null
           && write.getWriter().getPath() != WritePath.INBOUND
@@ -59,16 +74,27 @@ final class UnreportedLossCheck {
     }
   }
 
+  /** A backfill omits an inbound write that a later one has replaced. */
+  private void requireCommittedRow(Write write) {
+    boolean committed = rowsByEntry.containsKey(StreamCheck.toEntry(write));
+    if (committed
+        ? write.getOutcome() == Write.Outcome.REFUSED && !write.isDelete()
+        : write.getOutcome() == Write.Outcome.ACKNOWLEDGED
+            && write.getWriter().getPath() != WritePath.INBOUND) {
+      throw new AssertionError("P3: %s has committed=%b".formatted(write, committed));
+    }
+  }
+
   private NavigableMap<Long, Long> getFirstPositions(int partition) {
     return firstPositions.computeIfAbsent(partition, _ -> new TreeMap<>());
   }
 
   /** {@code finalValues} has the value of each live row of the Active. */
   void verifyHistory(History history, Map<String, String> finalValues) {
-    writesByKey.forEach((key, writes) -> {
-      writes.forEach(this::checkPosition);
-      checkValue(key, finalValues.get(key), Long.MAX_VALUE, Long.MAX_VALUE);
-    });
+    writesByKey.values().forEach(writes -> writes.forEach(this::checkPosition));
+    Stream.concat(writesByKey.keySet().stream(), bulkRowsByKey.keySet().stream())
+        .distinct()
+        .forEach(key -> checkValue(key, finalValues.get(key), Long.MAX_VALUE, Long.MAX_VALUE));
     for (Read read : history.getReads()) {
       if (read.consistency() == Consistency.STRONG) {
         checkValue(read.key(), read.value(), read.invokedAt(), read.returnedAt());
@@ -96,7 +122,7 @@ final class UnreportedLossCheck {
         writesByKey.getOrDefault(key, List.of()).stream()
             .filter(safe -> safe.write().getReturnedAt() < invokedAt)
             .mapToLong(safe -> safe.receipt().version())
-            .reduce(0, Math::max);
+            .reduce(getMaxBulkVersion(key, invokedAt), Math::max);
     if ((value != null || minVersion > 0)
         && rowsByEntry.getOrDefault(new RowKey.Entry(key, value), List.of()).stream()
             .noneMatch(row -> row.row().version() >= minVersion && row.appliedAt() < returnedAt)) {
@@ -104,5 +130,12 @@ final class UnreportedLossCheck {
           "P5: key=%s had value=%s at time=%d..%d, after an unreported write of version=%d"
               .formatted(key, value, invokedAt, returnedAt, minVersion));
     }
+  }
+
+  private long getMaxBulkVersion(String key, long time) {
+    return bulkRowsByKey.getOrDefault(key, List.of()).stream()
+        .filter(row -> row.appliedAt() < time)
+        .mapToLong(row -> row.row().version())
+        .reduce(0, Math::max);
   }
 }

@@ -9,6 +9,7 @@ import io.batondb.core.message.Recoveries;
 import io.batondb.core.partition.log.AppliedLog;
 import io.batondb.producer.Router;
 import io.batondb.protocol.Json;
+import io.batondb.protocol.Receipt;
 import io.batondb.protocol.cluster.LossReport;
 import io.batondb.protocol.cluster.Role;
 import io.batondb.protocol.cluster.RoleRecord;
@@ -233,6 +234,21 @@ public final class SimulatedPair {
         || roles.lossEpochs().stream().anyMatch(lossEpoch -> lossEpoch > epoch);
   }
 
+  /** Returns whether a report covers {@code receipt}, or a running failover may come to. */
+  public boolean mayBeLost(Receipt receipt) {
+    return hasFailoverSince(receipt.epoch())
+        && (roles.hasTransition(Transition.Kind.FAILOVER)
+            || getLossReports().stream().anyMatch(report -> report.isLost(receipt)));
+  }
+
+  /** Returns an upper bound of every position of {@code partition} that is committed by now. */
+  public long getMaxPosition(int partition) {
+    return getClusters().stream()
+        .mapToLong(cluster -> logs.getLastPosition(getGroup(cluster, partition)))
+        .max()
+        .orElseThrow();
+  }
+
   /** Returns the loss reports in the order of their epochs. See {@link UnverifiedTails}. */
   public List<LossReport> getLossReports() {
     return List.copyOf(lossReports.values());
@@ -263,6 +279,12 @@ public final class SimulatedPair {
     return recoveries.stream()
         .flatMap(version -> version.partitions().stream())
         .anyMatch(condition);
+  }
+
+  /** Returns whether the Active has had to recover {@code partition} in {@code epoch} or later. */
+  public boolean hasOwnerRecoverySince(long epoch, int partition) {
+    return hasRecovery(recovery ->
+        recovery.owner() && recovery.epoch() >= epoch && recovery.partition() == partition);
   }
 
   public Topology getTopology() {
@@ -360,6 +382,11 @@ public final class SimulatedPair {
         .filter(Objects::nonNull)
         .map(node -> node.findLog(partition))
         .filter(Objects::nonNull);
+  }
+
+  /** Returns the machines whose wall clocks the agreed time follows. */
+  public Stream<Machine> streamClocks() {
+    return Stream.concat(serversByMachine.keySet().stream(), Stream.of(roleStore.getMachine()));
   }
 
   public List<String> getSeeds() {

@@ -8,6 +8,7 @@ import io.batondb.core.node.NodeEnvironment;
 import io.batondb.core.partition.log.AppliedLog;
 import io.batondb.core.partition.stream.PartitionState;
 import io.batondb.protocol.BatonException;
+import io.batondb.protocol.Receipt;
 import io.batondb.protocol.cluster.PairView;
 import io.batondb.protocol.cluster.ServerInfo;
 import io.batondb.verification.simulation.runtime.Machine;
@@ -304,5 +305,11 @@ public final class SimulatedServer {
     return Objects.requireNonNull(Objects.requireNonNull(incarnation).node().findLog(partition))
         .getState()
         .getTableIds();
+  }
+
+  /** Returns the receipt of {@code row}, which this server is applying. */
+  public Receipt createReceipt(int partition, StoredRow row) {
+    return new Receipt(
+        getEpochAt(partition, row.position()), partition, row.position(), row.version());
   }
 }

@@ -40,7 +40,7 @@ public final class DamageFaults {
 
       SimulatedServer server = events.drawElement(replicas);
       if (replicas.size() > 1) {
-        server.getDisk().recordDiscardedEntries();
+        server.getDisk().recordDamage();
         server.damageRows(partition);
       }
     }
@@ -53,7 +53,7 @@ public final class DamageFaults {
       return DiskFaults.NONE;
     }
     server.kill();
-    server.getDisk().recordDiscardedEntries();
+    server.getDisk().recordDamage();
     server.getDisk().getImage().removeRows();
     return new Fault.Injection("flip a bit in the row metadata of " + server, server::start);
   }
@@ -69,7 +69,7 @@ public final class DamageFaults {
     if (events.drawChance(0.5)) {
       server.kill();
     }
-    server.getDisk().recordDiscardedEntries();
+    server.getDisk().recordDamage();
     for (DiskIdentity.Member member : identity.members().values()) {
       GroupLog log = server.getDisk().getImage().getLog(member.groupId());
       long lastIndex = log.getLastPoint().index();

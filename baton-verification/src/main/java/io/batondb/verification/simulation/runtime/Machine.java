@@ -19,6 +19,7 @@ public final class Machine {
   private boolean powered = true;
   private long clockOffsetMicros;
   private long maxClockOffsetMicros;
+  private boolean hadClockError;
   private final List<ClockError> clockErrors = new ArrayList<>();
 
   private record ClockError(long stepMicros, double driftRate, long startMicros) {}
@@ -64,7 +65,13 @@ public final class Machine {
     var error =
         new ClockError(step.toNanos() / 1000, driftRate, getTrueMicros(network.getEvents()));
     clockErrors.add(error);
+    hadClockError = true;
     return () -> clockErrors.remove(error);
+  }
+
+  /** Returns whether the wall clock has ever had an offset or an error. */
+  public boolean hasHadWrongClock() {
+    return hadClockError || maxClockOffsetMicros > 0;
   }
 
   public boolean hasClockError() {

@@ -27,6 +27,7 @@ public final class SimulatedDisk {
   private @Nullable DiskImage backup;
   private @Nullable DiskImage beforeLastBatch;
   private boolean discardedEntries;
+  private boolean damaged;
   private @Nullable Runnable onSyncFailure;
 
   public SimulatedDisk(EventQueue events) {
@@ -137,7 +138,18 @@ public final class SimulatedDisk {
     return backup;
   }
 
-  public void recordDiscardedEntries() {
+  /** Records that rows or log entries are about to be destroyed. */
+  public void recordDamage() {
+    damaged = true;
+    recordDiscardedEntries();
+  }
+
+  /** Returns whether this disk has ever had flipped bits. */
+  public boolean hasDamage() {
+    return damaged;
+  }
+
+  void recordDiscardedEntries() {
     discardedEntries = true;
   }
 
@@ -173,6 +185,7 @@ public final class SimulatedDisk {
    * using the disk.
    */
   public void damageLastBatch() {
+    damaged = true;
     image.damageLogAfter(Objects.requireNonNull(beforeLastBatch));
     beforeLastBatch = trackerCount > 1 ? image.copy() : null;
   }

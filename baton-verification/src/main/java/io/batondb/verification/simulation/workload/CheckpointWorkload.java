@@ -11,6 +11,7 @@ import io.batondb.protocol.message.CheckpointRead;
 import io.batondb.protocol.message.CheckpointRequest;
 import io.batondb.protocol.message.WriteResponse;
 import io.batondb.protocol.schema.RowRange;
+import io.batondb.verification.simulation.cluster.SimulatedPair;
 import io.batondb.verification.simulation.cluster.SimulatedServer;
 import io.batondb.verification.simulation.runtime.Machine;
 import java.time.Duration;
@@ -73,7 +74,7 @@ final class CheckpointWorkload extends Workload {
             router.computeDeadline(TIMEOUT),
             page -> {
               if (roles.getRole(cluster) != Role.OFFLINE
-                  && !context.target().hasFailoverSince(roles.epoch())) {
+                  && !mayHaveOtherStream(cluster, checkpoint, roles.epoch())) {
                 digestsByServer.put(server.toString(), page.digest());
               }
               if (digestsByServer.values().stream().distinct().count() > 1) {
@@ -86,5 +87,11 @@ final class CheckpointWorkload extends Workload {
             _ -> {});
       }
     }
+  }
+
+  private boolean mayHaveOtherStream(String cluster, Receipt checkpoint, long requestEpoch) {
+    SimulatedPair pair = context.target();
+    return pair.mayBeLost(checkpoint)
+        || (pair.hasFailoverSince(requestEpoch) && cluster.equals(pair.findOfflineCluster()));
   }
 }

@@ -3,14 +3,18 @@ package io.batondb.verification.simulation.workload;
 import io.batondb.producer.Destination;
 import io.batondb.producer.load.ChunkGapException;
 import io.batondb.producer.loss.MarkedRow;
+import io.batondb.protocol.Receipt;
 import io.batondb.protocol.cluster.LossReport;
 import io.batondb.verification.simulation.cluster.Deployment;
 import io.batondb.verification.simulation.cluster.SideWorkload;
 import io.batondb.verification.simulation.cluster.SimulatedPair;
+import io.batondb.verification.simulation.cluster.SimulatedServer;
 import io.batondb.verification.simulation.runtime.EventQueue;
+import io.batondb.verification.simulation.storage.StoredRow;
 import io.batondb.verification.simulation.workload.SideTableClient.Mutation;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -52,6 +56,10 @@ public final class LoadOrderWorkload implements SideWorkload {
   private final List<Load> loads = new ArrayList<>();
   private final CompletableFuture<?> end;
   private final Map<Integer, CompletableFuture<Boolean>> futuresByChunkCount = new TreeMap<>();
+
+  /** Where each mutation was committed, by a client, a load or a replay. */
+  private final Map<RowKey.Entry, Set<Receipt>> receiptsByMutation = new HashMap<>();
+
   private int savedChunkCount;
   private int stepCount;
   private long maxVersion;
@@ -102,7 +110,21 @@ public final class LoadOrderWorkload implements SideWorkload {
             .createTable(Destination.ANY_SERVER)
             .thenCompose(_ -> runSteps())
             .handle((_, failure) -> failure == null);
+    pair.addRowObserver(this::recordRow);
     deployment.addSideWorkload(this);
+  }
+
+  private void recordRow(SimulatedServer server, int partition, StoredRow row) {
+    if (client.hasTable(row.tableId())) {
+      receiptsByMutation
+          .computeIfAbsent(RowKey.decodeEntry(row), _ -> new HashSet<>())
+          .add(server.createReceipt(partition, row));
+    }
+  }
+
+  private boolean isReportedLost(Mutation mutation) {
+    var entry = new RowKey.Entry(client.toRowKey(mutation.key()).getName(), mutation.value());
+    return receiptsByMutation.getOrDefault(entry, Set.of()).stream().anyMatch(pair::mayBeLost);
   }
 
   /** A failed client write or opening may take effect at any later time, so it ends the run. */
@@ -265,7 +287,7 @@ public final class LoadOrderWorkload implements SideWorkload {
         .thenCompose(_ -> client.dropTables());
   }
 
-  /** A mutation is certain unless a report with an incomplete export may have lost it. */
+  /** A mutation is certain unless it was lost, and that or a later export is incomplete. */
   private void checkValue(int key, Optional<String> value) {
     long minCertainEpoch =
         pair.getLossReports().stream()
@@ -281,7 +303,8 @@ public final class LoadOrderWorkload implements SideWorkload {
     boolean certain = false;
     for (int index = 0; index < ranked.size() && !certain; index++) {
       possibleValues.add(Optional.ofNullable(ranked.get(index).mutation.value()));
-      certain = ranked.get(index).acknowledgedEpoch >= minCertainEpoch;
+      Entry entry = ranked.get(index);
+      certain = entry.acknowledgedEpoch >= (isReportedLost(entry.mutation) ? minCertainEpoch : 1);
     }
     if (!possibleValues.contains(value) && (certain || value.isPresent())) {
       client.reportViolation(

@@ -11,18 +11,23 @@ import io.batondb.producer.load.LoadService;
 import io.batondb.producer.load.LoadSettings;
 import io.batondb.producer.load.LoadTarget;
 import io.batondb.protocol.BatonException;
+import io.batondb.protocol.Receipt;
 import io.batondb.protocol.cluster.LoadRecord;
 import io.batondb.protocol.schema.RowBlock;
 import io.batondb.verification.history.Write;
 import io.batondb.verification.history.WritePath;
 import io.batondb.verification.history.Writer;
+import io.batondb.verification.simulation.cluster.SimulatedPair;
 import io.batondb.verification.simulation.runtime.Machine;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** A bulk loader that runs one load after another. It can be killed, and then resumes its load. */
@@ -104,8 +109,8 @@ public final class LoadWorkload extends Workload {
     long rowVersion;
     long committedChunkCount;
 
-    /** The epoch in which the first chunk was saved. */
-    long committedEpoch;
+    /** By chunk, an upper bound of its position in each partition when it was first saved. */
+    final NavigableMap<Long, List<Receipt>> receiptsByChunk = new TreeMap<>();
 
     Load(String loadId, int chunkCount) {
       this.chunkCount = chunkCount;
@@ -145,7 +150,7 @@ public final class LoadWorkload extends Workload {
 
     @Override
     public void onOpened(LoadRecord load, long nextChunk) {
-      if ((nextChunk <= committedChunkCount && !context.target().hasFailoverSince(committedEpoch))
+      if ((nextChunk <= committedChunkCount && !mayHaveLostChunk(nextChunk))
           || (rowVersion != 0 && rowVersion != load.rowVersion())) {
         throw new AssertionError(
             "%s resumed at nextChunk=%d after savedChunkCount=%d with rowVersion=%d"
@@ -157,10 +162,21 @@ public final class LoadWorkload extends Workload {
     @Override
     public void onChunkCommitted(long chunkNumber, LoadChunk chunk) {
       committedChunkCount = Math.max(committedChunkCount, chunkNumber);
-      committedEpoch = committedEpoch == 0 ? getEpoch() : committedEpoch;
+      SimulatedPair pair = context.target();
+      receiptsByChunk.putIfAbsent(
+          chunkNumber,
+          IntStream.range(0, pair.getPartitionCount())
+              .mapToObj(partition ->
+                  new Receipt(getEpoch(), partition, pair.getMaxPosition(partition), 0))
+              .toList());
       getChunk(chunkNumber)
           .writes()
           .forEach(write -> write.acknowledgeLoaded(rowVersion, getEpoch(), false));
+    }
+
+    private boolean mayHaveLostChunk(long chunkNumber) {
+      return receiptsByChunk.ceilingEntry(chunkNumber).getValue().stream()
+          .anyMatch(context.target()::mayBeLost);
     }
 
     private long getEpoch() {

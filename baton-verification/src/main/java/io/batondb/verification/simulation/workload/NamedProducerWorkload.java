@@ -4,7 +4,6 @@ import io.batondb.producer.PartitionWrite;
 import io.batondb.producer.ProducerPipeline;
 import io.batondb.producer.Router;
 import io.batondb.protocol.Receipt;
-import io.batondb.protocol.cluster.Transition;
 import io.batondb.protocol.message.Batch;
 import io.batondb.protocol.message.ProducerId;
 import io.batondb.verification.history.Write;
@@ -105,10 +104,6 @@ public final class NamedProducerWorkload extends Workload {
   /** A lost write needs a new sequence, because later writes have passed its own. */
   private boolean mayBeLost(Request request) {
     Receipt receipt = request.write().getReceipt();
-    return receipt == null
-        || (context.target().hasFailoverSince(receipt.epoch())
-            && (context.target().getRoles().hasTransition(Transition.Kind.FAILOVER)
-                || context.target().getLossReports().stream()
-                    .anyMatch(report -> report.isLost(receipt))));
+    return receipt == null || context.target().mayBeLost(receipt);
   }
 }

@@ -55,14 +55,30 @@ class UnreportedLossCheckTest {
     verifyHistory(first, 5);
   }
 
+  @Test
+  void missingRowOfALoadNeedsAReport() {
+    Write first = commitWrite(1, 5);
+    Write bulkRow = history.createWriter("load", WritePath.LOAD).beginPut(KEY.getName());
+    bulkRow.acknowledgeLoaded(2);
+    assertThatThrownBy(() -> verifyHistory(first, 5)).hasMessageStartingWith("P3");
+
+    commitRow(bulkRow, ProducerId.Kind.LOAD, 1, 6);
+    assertThatThrownBy(() -> verifyHistory(first, 6)).hasMessageStartingWith("P5");
+    verifyHistory(first, 5);
+  }
+
   private Write commitWrite(long epoch, long position) {
     Write write = writer.beginPut(KEY.getName());
+    commitRow(write, ProducerId.Kind.CLIENT, epoch, position);
+    write.acknowledge(rows.getLast().getReceipt(), null);
+    return write;
+  }
+
+  private void commitRow(Write write, ProducerId.Kind kind, long epoch, long position) {
     StoredRow encoded =
         StoredRow.parseBatch(RowBatch.copyAt(1, KEY.encodeWrite(write), 0)).getFirst();
     var row = new StoredRow(1, encoded.key(), encoded.value(), rows.size() + 1L, position);
-    rows.add(new StreamRow(0, epoch, ProducerId.Kind.CLIENT, row, history.getTime()));
-    write.acknowledge(rows.getLast().getReceipt(), null);
-    return write;
+    rows.add(new StreamRow(0, epoch, kind, row, history.getTime()));
   }
 
   private void verifyHistory(Write finalWrite, long cutPosition) {

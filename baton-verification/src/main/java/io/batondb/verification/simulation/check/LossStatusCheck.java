@@ -1,0 +1,72 @@
+package io.batondb.verification.simulation.check;
+
+import io.batondb.protocol.cluster.LossReport;
+import io.batondb.protocol.cluster.LossStatus;
+import io.batondb.verification.simulation.cluster.SimulatedPair;
+import io.batondb.verification.simulation.storage.StoredRow;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/**
+ * P7 for the reports as clients get them, in every partition: a later version of a report retracts
+ * no NOT_LOST, and the Active has no client write that is LOST.
+ */
+public final class LossStatusCheck {
+  private final SimulatedPair pair;
+  private final CommittedRows rows;
+  private final Map<Long, LossReport> reportsByEpoch = new HashMap<>();
+
+  /** Starts to observe {@code pair}. */
+  public LossStatusCheck(SimulatedPair pair, CommittedRows rows) {
+    this.pair = pair;
+    this.rows = rows;
+    pair.addLossObserver(report -> checkUpdate(pair.getStoredLossReport(report.epoch())));
+  }
+
+  private void checkUpdate(LossReport report) {
+    LossReport previous = reportsByEpoch.put(report.epoch(), report);
+    if (previous == null || report.isRetired()) {
+      return;
+    }
+    for (StreamRow row : listClientRows()) {
+      if (report.isLost(row.getReceipt())
+          && !previous.isLost(row.getReceipt())
+          && reportsByEpoch.values().stream()
+              .noneMatch(other -> other.epoch() < report.epoch() && other.isLost(row.getReceipt()))
+          && !pair.hasOwnerRecoverySince(report.epoch(), row.partition())) {
+        throw new AssertionError("P7: %s was NOT_LOST before %s".formatted(row, report));
+      }
+    }
+  }
+
+  /** Call it once the Active's replicas have caught up. A replayed row has a lower version. */
+  public void verifyLostWrites() {
+    Set<StoredRow> storedRows =
+        IntStream.range(0, pair.getPartitionCount())
+            .mapToObj(partition ->
+                pair.getReplicas(pair.getRoles().getOwner(), partition)
+                    .getFirst()
+                    .findRows(partition))
+            .flatMap(partitionRows -> Objects.requireNonNull(partitionRows).stream())
+            .map(StoredRow::withoutPosition)
+            .collect(Collectors.toSet());
+    for (StreamRow row : listClientRows()) {
+      for (LossReport report : reportsByEpoch.values()) {
+        if (report.getLossStatus(row.getReceipt()) == LossStatus.LOST
+            && storedRows.contains(row.row().withoutPosition())) {
+          throw new AssertionError(
+              "P7: the Active has %s, which is LOST in %s".formatted(row, report));
+        }
+      }
+    }
+  }
+
+  private List<StreamRow> listClientRows() {
+    return rows.getAllRows().stream().filter(row -> !row.kind().isBulk()).toList();
+  }
+}
