@@ -113,6 +113,12 @@ public interface RowStore {
   /** Returns the current sizes. Those of the files are as of the end of the last flush or later. */
   RowStoreMetrics getMetrics();
 
+  /**
+   * Returns the free space of the disk, as of the end of the last flush or later. An older value
+   * would count the flushed rows neither as buffered nor as stored.
+   */
+  long getFreeDiskBytes();
+
   /** An unchanging view of one keyspace. */
   interface Snapshot {
     /** See {@link RowStore#read}. */

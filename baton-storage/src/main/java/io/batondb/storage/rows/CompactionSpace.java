@@ -33,6 +33,7 @@ final class CompactionSpace {
   private final long reserveBytes;
   private long garbageCreditBytes;
   private long budgetBytes;
+  private volatile long measuredFreeBytes;
 
   /** The free space at the previous {@link #enforceBudget}. Only its thread uses this. */
   private long enforcedFreeBytes;
@@ -68,9 +69,15 @@ final class CompactionSpace {
         >= FLUSH_OVERHEAD_BYTES + Math.min(memoryBytes, reserveBytes / 4);
   }
 
-  /** Returns the free space. */
-  private synchronized long updateBudget() {
+  /** Returns the result of the last {@link #updateBudget}, without blocking. */
+  long getMeasuredFreeBytes() {
+    return measuredFreeBytes;
+  }
+
+  /** Measures and returns the free space. */
+  synchronized long updateBudget() {
     long freeBytes = getFreeBytes.getAsLong();
+    measuredFreeBytes = freeBytes;
     double smallBytes =
         Math.clamp(
             freeBytes - SMALL_COMPACTION_FLOOR * reserveBytes,

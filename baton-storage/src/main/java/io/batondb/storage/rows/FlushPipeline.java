@@ -268,6 +268,7 @@ final class FlushPipeline {
     if (metadata != null) {
       files.writeMetadata(metadata);
     }
+    files.getCompactionSpace().updateBudget();
     publishView(this::completeFlush);
   }
 
@@ -327,6 +328,10 @@ final class FlushPipeline {
 
   long getPendingBytes() {
     return pendingBytes;
+  }
+
+  long getFreeDiskBytes() {
+    return files.getCompactionSpace().getMeasuredFreeBytes();
   }
 
   RowStoreMetrics.Disk getDiskMetrics() {

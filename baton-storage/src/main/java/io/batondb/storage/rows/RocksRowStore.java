@@ -305,6 +305,11 @@ public final class RocksRowStore implements RowStore, AutoCloseable {
   }
 
   @Override
+  public long getFreeDiskBytes() {
+    return pipeline.getFreeDiskBytes();
+  }
+
+  @Override
   public RowStoreMetrics getMetrics() {
     return new RowStoreMetrics(
         pipeline.getPendingBytes(),

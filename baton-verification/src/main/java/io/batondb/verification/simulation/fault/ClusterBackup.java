@@ -1,5 +1,4 @@
 package io.batondb.verification.simulation.fault;
-import org.jspecify.annotations.Nullable;
 
 import io.batondb.protocol.cluster.Role;
 import io.batondb.protocol.cluster.RoleRecord;
@@ -19,6 +18,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Copies of a cluster's disks whose restore no start-up check can detect: the role store is
@@ -77,7 +77,9 @@ public final class ClusterBackup {
           new SimulatedPair.Restore(
               copies.getFirst().server().getInfo().cluster(), copiedAtNanos, events.getNanoTime()));
     }
-    pair.getServers().stream().filter(server -> !server.equals(survivor)).forEach(SimulatedServer::cutPower);
+    pair.getServers().stream()
+        .filter(server -> !server.equals(survivor))
+        .forEach(SimulatedServer::cutPower);
     pair.getRoleStore().discardLateTransactions();
     copies.forEach(copy -> copy.server().getDisk().restoreImage(copy.image()));
     outage.cancel();

@@ -225,6 +225,11 @@ public final class SimulatedRowStore implements RowStore {
 
   /** The simulation has no segments or files. */
   @Override
+  public long getFreeDiskBytes() {
+    return disk.getUsableBytes();
+  }
+
+  @Override
   public RowStoreMetrics getMetrics() {
     return new RowStoreMetrics(
         bufferedRowCount * disk.getRowBytes(), 0, 0, 0, RowStoreMetrics.Disk.NONE);
