@@ -7,8 +7,10 @@ free.
 
 **Cause:** An incremental snapshot reserves space for its merge, and counted its rows uncompressed.
 
-**Fix:** It estimates their stored size, from one block of each page, with the row files' compression.
+**Fix:** It estimates their stored size, from eight blocks of each page, with the row files' compression.
 
-**Cost:** The compression of 8 KiB for each page of up to 1 MiB. The estimate can be low; the merge then waits for space.
+**What failed:** The first fix sampled only the start of each page. An independent tester (a model) wrote rows that begin with padding, and the merge then stalled for space.
 
-**Test:** `DiskSpaceScenarioTest#incrementNeedsOnly*`.
+**Cost:** The compression of 64 KiB for each page of up to 1 MiB.
+
+**Tests:** `DiskSpaceScenarioTest#incrementNeedsOnly*` and `RecordCompressionTest`.

@@ -9,6 +9,8 @@
 
 **Fix:** A server's report names the replicas that have left their groups, and those do not count.
 
+**What failed:** The first fix missed a replica with nothing to export, which is blank at once. Only the script on real processes showed that.
+
 **Cost:** One field in a message between servers.
 
 **Test:** `RecoveryExportScenarioTest#replacedReplicasAreNoQuorum`.

@@ -9,7 +9,7 @@ import java.util.SortedMap;
  *
  * @param obstacles by partition, for those that the server leads
  * @param diskFull whether the server has replicas, and its disk has reached the reserve
- * @param replacedPartitions those of which the server has a replica that has left its group
+ * @param replacedPartitions those of which the server has a replica that is outside its group
  * @param unresponsiveServerIds the peers that send this server no heartbeats
  * @param ownerHeartbeatAgeMillis for how long no server of the Active has updated its record in the
  *     role store; 0 except on the Standby's controller

@@ -56,7 +56,7 @@ final class ServerObserver {
         obstacles,
         shardContext.isDiskFull() && shard.getReplicas().stream().anyMatch(Replica::isPlaced),
         shard.getReplicas().stream()
-            .filter(replica -> replica.getHealth().hasLeftGroup())
+            .filter(replica -> replica.getHealth().isOutsideGroup())
             .map(Replica::getPartition)
             .toList(),
         context.peers().listUnresponsiveServerIds(),

@@ -1,4 +1,6 @@
 package io.batondb.verification.simulation;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 import static io.batondb.verification.simulation.ForkScenarioTest.isLost;
 import static io.batondb.verification.simulation.ForkScenarioTest.writeHop;
@@ -34,11 +36,15 @@ class RecoveryExportScenarioTest {
     requireExport(new Simulation(seed), 0);
   }
 
-  @SeededTest
-  void replacedReplicasAreNoQuorum(long seed) {
-    var simulation = new Simulation(seed);
+  /** A replica without rows to export is replaced with a blank one at once. */
+  @ParameterizedTest(name = "hasRows={0}")
+  @ValueSource(booleans = {false, true})
+  void replacedReplicasAreNoQuorum(boolean hasRows) {
+    var simulation = new Simulation(1);
     List<SimulatedServer> east = simulation.getPair().getServers(EAST);
-    Scenario.writeToEveryPartition(simulation);
+    if (hasRows) {
+      Scenario.writeToEveryPartition(simulation);
+    }
     east.subList(0, 2).forEach(SimulatedServer::kill);
     recoverAndWrite(simulation, () -> {});
     east.getLast().kill();

@@ -141,7 +141,8 @@ public final class ReplicaHealth {
         && raft.getCommitIndex() - log.getAppliedIndex() < MAX_READABLE_APPLY_LAG;
   }
 
-  public boolean hasLeftGroup() {
-    return raft.hasLeftGroup();
+  /** Returns whether the replica has left its group, or no leader has admitted it yet. */
+  public boolean isOutsideGroup() {
+    return raft.hasLeftGroup() || raft.getMembership().voters().isEmpty();
   }
 }

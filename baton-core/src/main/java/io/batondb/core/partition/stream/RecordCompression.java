@@ -1,4 +1,5 @@
 package io.batondb.core.partition.stream;
+import java.util.SplittableRandom;
 
 import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdCompressCtx;
@@ -26,6 +27,7 @@ public final class RecordCompression {
    */
   private static final int MAX_EXPANSION = 4;
 
+  private static final int SAMPLE_COUNT = 8;
   private static final int SAMPLE_BYTES = 8 << 10;
   private static final int HEADER_BYTES = 2 * Integer.BYTES;
   private static final ThreadLocal<ZstdCompressCtx> COMPRESSOR =
@@ -67,16 +69,22 @@ public final class RecordCompression {
     return Arrays.copyOf(output, length);
   }
 
-  /** Estimates the size of {@code rows} in row files, from a sample of the size of their blocks. */
+  /**
+   * Estimates the size of {@code rows} in row files, from samples of the size of their blocks. The
+   * hash selects the offsets, so that no layout of the rows biases the sum over many pages.
+   */
   public static long estimateStoredBytes(RowBlock rows) {
     int sampleBytes = Math.min(rows.length(), SAMPLE_BYTES);
+    var random = new SplittableRandom(rows.computeHash());
     var output = new byte[(int) Zstd.compressBound(sampleBytes)];
-    long frameBytes =
-        COMPRESSOR
-            .get()
-            .setLevel(1)
-            .compressByteArray(output, 0, output.length, rows.data(), rows.offset(), sampleBytes);
-    return Math.ceilDiv(frameBytes * rows.length(), Math.max(1, sampleBytes));
+    ZstdCompressCtx compressor = COMPRESSOR.get().setLevel(1);
+    long frameBytes = 0;
+    for (int count = 0; count < SAMPLE_COUNT; count++) {
+      int offset = rows.offset() + random.nextInt(rows.length() - sampleBytes + 1);
+      frameBytes +=
+          compressor.compressByteArray(output, 0, output.length, rows.data(), offset, sampleBytes);
+    }
+    return Math.ceilDiv(frameBytes * rows.length(), Math.max(1, SAMPLE_COUNT * sampleBytes));
   }
 
   /** Returns the original of the compressed body at {@code offset}. */

@@ -1,4 +1,7 @@
 package io.batondb.core.partition.stream;
+import java.util.SplittableRandom;
+import io.batondb.protocol.schema.RowBlock;
+import static org.assertj.core.api.Assertions.withinPercentage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -59,5 +62,22 @@ class RecordCompressionTest {
       data[index] = (byte) random.nextInt(symbolCount);
     }
     return data;
+  }
+
+  @Test
+  void estimateIsNotMisledByPaddingAtTheStartOfEachRow() {
+    var random = new SplittableRandom(1);
+    long estimatedBytes = 0;
+    int pageCount = 100;
+    int randomBytes = 64 << 10;
+    for (int page = 0; page < pageCount; page++) {
+      var value = new byte[2 * randomBytes];
+      random.nextBytes(value);
+      Arrays.fill(value, 0, randomBytes, (byte) 0);
+      estimatedBytes +=
+          RecordCompression.estimateStoredBytes(RowBlock.forMutation(new byte[1], value));
+    }
+
+    assertThat(estimatedBytes).isCloseTo((long) pageCount * randomBytes, withinPercentage(15));
   }
 }
