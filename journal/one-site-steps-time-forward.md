@@ -12,8 +12,11 @@ time.
 
 **Cost:** If the site that steps is right, the time stays up to 5 s behind until the others are corrected, or until `accept-time`.
 
-**Still open:** A site that drifts moves the time, unless the other site and the role store both contradict it. So does a step of up to 5 s
+**A drift** is a series of small steps, and still moved the time while the other site was down. The time now moves forward only up to the
+role store's then. A first attempt held the time instead. With a slow monotonic clock, it then fell behind the role store, and jumped to the site.
+
+**Still open:** A site that drifts moves the time, unless the role store contradicts it. So does a step of up to 5 s
 that no witness contradicts. To the servers, these runs equal those in which the monotonic clock is slow or the machines were suspended,
 where the time must follow.
 
-**Tests:** `ClockScenarioTest#smallForwardStep*`. `#siteThatDriftsWithTheRoleStore*` is expected to fail.
+**Tests:** `ClockScenarioTest#smallForwardStep*` and `#siteThatDriftsAheadOfTheRoleStore*`. `#siteThatDriftsWithTheRoleStore*` is expected to fail.

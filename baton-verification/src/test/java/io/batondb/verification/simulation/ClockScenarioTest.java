@@ -92,6 +92,17 @@ final class ClockScenarioTest extends ClockFixture {
     assertRowsSurvive();
   }
 
+  @SeededTest
+  void siteThatDriftsAheadOfTheRoleStoreWhileTheOtherIsDownDoesNotDragTheTime(long seed) {
+    startWithRows(seed);
+    getServers(WEST).forEach(SimulatedServer::kill);
+
+    getServers(EAST).forEach(server -> server.getMachine().addClockError(Duration.ZERO, 0.1));
+    simulation.runFor(Duration.ofSeconds(40));
+
+    assertThat(haveTime(getServers(EAST), Duration.ZERO)).isTrue();
+  }
+
   @Test
   @ExpectedFailure("the agreed time is the true time")
   void siteThatDriftsWithTheRoleStoreWhileTheOtherIsDownDoesNotDragTheTime() {

@@ -80,7 +80,7 @@ final class TimeRules {
       ClockReading site = findNearSite(base, evidence);
       return site == null || isForwardStepDisputed(base, site, evidence)
           ? base
-          : base.follow(site, base.quality());
+          : base.follow(limitForwardDrift(base, site, evidence), base.quality());
     }
     return evidence.complete() ? choosePlausibleTime(evidence, lastStreamOffsetMicros) : null;
   }
@@ -151,6 +151,24 @@ final class TimeRules {
             || listPresent(evidence.localSite(), evidence.remoteSite(), evidence.roleStore())
                 .stream()
                 .anyMatch(witness -> witness.isNear(offsetMicros, TOLERANCE_MICROS)));
+  }
+
+  /**
+   * Returns the reading to follow in place of {@code site}. A drift is a series of steps within the
+   * tolerance, so without the other site, a confirmed time moves forward only up to the role store.
+   */
+  private static ClockReading limitForwardDrift(
+      TimeEstimate base, ClockReading site, ClockEvidence evidence) {
+    ClockReading roleStore = evidence.roleStore();
+    if (base.quality() != TimeQuality.CONFIRMED
+        || evidence.remoteSite() != null
+        || roleStore == null
+        || !isCorrection(base, roleStore)
+        || site.isNear(roleStore, TOLERANCE_MICROS)
+        || site.offsetMicros() <= Math.max(base.getOffsetMicros(), roleStore.offsetMicros())) {
+      return site;
+    }
+    return roleStore.offsetMicros() > base.getOffsetMicros() ? roleStore : base.reading();
   }
 
   private static boolean isCorrection(TimeEstimate base, @Nullable ClockReading source) {
