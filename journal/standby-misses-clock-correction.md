@@ -8,16 +8,19 @@ come. It then promoted itself beyond `--max-loss`, and understated its staleness
 **Cause:** [The earlier fix](automatic-failover-trusts-future-stream.md) distrusted only a stream time that the running replica had seen
 ahead.
 
-**Fix:** The bound no longer rests on the stream's time alone. The Active's progress reports echo the Standby leader's monotonic time. Once
-that leader has the reported position, it has every write that was acknowledged before that time. The bound takes the earlier of the two
+**Fix:** The bound no longer rests on the stream's time alone. The Active's progress reports echo each Standby server's last heartbeat. Once
+a replica has the reported position, it has every write that was acknowledged before that time. The bound takes the earlier of the two
 times, and without such a round trip there is none. For staleness, a replica also distrusts its last record when its confirmed time steps
 back, and the Active reports the last point that it has seen in the future.
 
 **Rejected:** Saving the mark: a Standby that is down at the correction never has one. Requiring the round trip for staleness too: a Standby
 that restarts during an outage of the Active would answer no read, which is far more common than a clock correction.
 
-**Cost:** No automatic failover if a partition of the Standby gets a new leader after the Active has become silent. The bound counts the
-link's delay twice. A progress report has 48 more bytes, and `status --json` has `caughtUpTimeMillis`.
+**What failed:** At first only the leader had the proof, so any change of leader during the outage prevented the failover.
+`LeaseWaitScenarioTest#jumpDoesNotStart*` showed that.
+
+**Cost:** No automatic failover while a server that has started since the Active became silent leads a partition. The bound counts the
+link's delay twice. A progress report has 40 more bytes, and `status --json` has `caughtUpTimeMillis`.
 
 **Remaining:** A replica that starts after the correction and after the wrong time has come, and hears from no Active leader that has seen
 the correction, understates its staleness by the step. So do records that are in flight during the correction, until the next report

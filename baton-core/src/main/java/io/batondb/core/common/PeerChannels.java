@@ -1,6 +1,7 @@
 package io.batondb.core.common;
 
 import io.batondb.core.message.DiskSpace;
+import io.batondb.core.message.PeerMessage;
 import io.batondb.protocol.Message;
 import io.batondb.protocol.runtime.Lane;
 import java.util.List;
@@ -27,6 +28,12 @@ public interface PeerChannels {
   boolean acceptsLeadership(int serverId);
 
   boolean isAlive(int serverId);
+
+  /** Returns the stamp of a peer's last heartbeat, or {@link PeerMessage.Stamp#NONE}. */
+  PeerMessage.Stamp getEcho(int serverId);
+
+  /** Returns whether this process has issued {@code stamp}. */
+  boolean isOwnStamp(PeerMessage.Stamp stamp);
 
   /**
    * Returns the wait clock's time since a peer's last heartbeat, or since this server learned of

@@ -171,9 +171,7 @@ public sealed interface PeerMessage extends Message {
    * @param needsSnapshot whether the stream ends with a lost tail that cannot be rewound
    * @param fetching whether the sender owns the stream, and needs the records that it has lost
    * @param forked whether the sender has stopped at a fork
-   * @param sentAtNanos the sender's monotonic time
-   * @param echoedTerm the term of the last report that the sender has received, or 0
-   * @param echoedNanos the {@code sentAtNanos} of that report
+   * @param echo the stamp of the receiver's last heartbeat, so a time before this report was sent
    * @param lastFuturePoint the last point whose time the sender knows to have been in the future
    */
   record StreamProgress(
@@ -189,9 +187,7 @@ public sealed interface PeerMessage extends Message {
       boolean needsSnapshot,
       boolean fetching,
       boolean forked,
-      long sentAtNanos,
-      long echoedTerm,
-      long echoedNanos,
+      Stamp echo,
       StreamPoint lastFuturePoint)
       implements ForPartition {}
 

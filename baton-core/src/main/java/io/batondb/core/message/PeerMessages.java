@@ -175,9 +175,8 @@ public final class PeerMessages {
         .writeBoolean(progress.needsSnapshot())
         .writeBoolean(progress.fetching())
         .writeBoolean(progress.forked())
-        .writeLong(progress.sentAtNanos())
-        .writeLong(progress.echoedTerm())
-        .writeLong(progress.echoedNanos());
+        .writeLong(progress.echo().runId())
+        .writeLong(progress.echo().nanos());
     progress.lastFuturePoint().writeTo(output);
   }
 
@@ -195,9 +194,7 @@ public final class PeerMessages {
         input.readBoolean(),
         input.readBoolean(),
         input.readBoolean(),
-        input.readLong(),
-        input.readLong(),
-        input.readLong(),
+        new Stamp(input.readLong(), input.readLong()),
         StreamPoint.readFrom(input));
   }
 

@@ -111,7 +111,7 @@ public record PairStatus(
    * @param timeAhead whether {@code timeMillis} is or was ahead of the agreed time, so that the
    *     record may be older
    * @param caughtUpTimeMillis the partition has every write that the other cluster had acknowledged
-   *     by this time; null until this leader has had a round trip to it
+   *     by this time; null until the leader's server has had a round trip to it
    * @param remotePosition the position that the other cluster last reported
    * @param awaitsSnapshot whether the other cluster needs a snapshot from this one
    * @param cut on the new Active during a failover, where the stream was cut

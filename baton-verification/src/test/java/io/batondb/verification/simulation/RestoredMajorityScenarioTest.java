@@ -1,7 +1,4 @@
 package io.batondb.verification.simulation;
-import io.batondb.verification.simulation.cluster.SimulatedPair;
-import io.batondb.verification.simulation.runtime.Machine;
-import io.batondb.verification.simulation.runtime.PathFilter;
 
 import static io.batondb.verification.simulation.ForkScenarioTest.createBackup;
 import static io.batondb.verification.simulation.ForkScenarioTest.isLost;
@@ -14,9 +11,12 @@ import io.batondb.protocol.cluster.LossReport;
 import io.batondb.protocol.runtime.Scheduler;
 import io.batondb.verification.history.Write;
 import io.batondb.verification.simulation.Scenario.SeededTest;
+import io.batondb.verification.simulation.cluster.SimulatedPair;
 import io.batondb.verification.simulation.cluster.SimulatedServer;
 import io.batondb.verification.simulation.fault.ClusterBackup;
 import io.batondb.verification.simulation.operator.Operator;
+import io.batondb.verification.simulation.runtime.Machine;
+import io.batondb.verification.simulation.runtime.PathFilter;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;

@@ -297,6 +297,17 @@ public final class PeerNetwork implements PeerChannels, ProblemSource {
   }
 
   @Override
+  public PeerMessage.Stamp getEcho(int serverId) {
+    Peer peer = peers.get(serverId);
+    return peer == null ? PeerMessage.Stamp.NONE : peer.getEcho();
+  }
+
+  @Override
+  public boolean isOwnStamp(PeerMessage.Stamp stamp) {
+    return stamp.runId() == runId;
+  }
+
+  @Override
   public long getHeartbeatAgeMillis(int serverId) {
     // A server whose data has been discarded adds no peers until its restart.
     Peer peer = peers.get(serverId);

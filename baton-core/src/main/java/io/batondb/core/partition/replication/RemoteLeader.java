@@ -15,6 +15,7 @@ public final class RemoteLeader {
   private static final long RESPONSE_TIMEOUT_MILLIS = 1000;
 
   private final ShardContext context;
+  private final CatchUpProof catchUpProof;
   private PeerMessage.@Nullable StreamProgress progress;
   private int serverId;
   private boolean confirmationRequired;
@@ -35,6 +36,7 @@ public final class RemoteLeader {
 
   public RemoteLeader(ShardContext context) {
     this.context = context;
+    catchUpProof = new CatchUpProof(context);
     startNanos = context.getNanoTime();
   }
 
@@ -53,6 +55,7 @@ public final class RemoteLeader {
     if (progress != null && next.term() < progress.term() && !isUnresponsive()) {
       return false;
     }
+    catchUpProof.recordProgress(next);
     progress = next;
     serverId = fromServerId;
     heardAtNanos = context.getNanoTime();
@@ -95,6 +98,11 @@ public final class RemoteLeader {
   /** Records, for the other cluster too, that the time of {@code point} is in the future. */
   public void setOwnFuturePoint(StreamPoint point) {
     ownFuturePoint = point;
+  }
+
+  /** See {@link CatchUpProof#findTimeMillis}. */
+  public @Nullable Long findCaughtUpTimeMillis(long position) {
+    return catchUpProof.findTimeMillis(position);
   }
 
   StreamPoint getOwnFuturePoint() {

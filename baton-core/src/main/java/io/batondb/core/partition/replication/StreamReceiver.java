@@ -132,7 +132,6 @@ public final class StreamReceiver {
 
   private void sendProgress(int serverId) {
     StreamHead head = log.getHead();
-    PeerMessage.StreamProgress received = remote.findProgress();
     context
         .peers()
         .send(
@@ -151,9 +150,7 @@ public final class StreamReceiver {
                 needsSnapshot.getAsBoolean(),
                 witness.isFetching(),
                 witness.isForked(),
-                context.getNanoTime(),
-                received == null ? 0 : received.term(),
-                received == null ? 0 : received.sentAtNanos(),
+                context.peers().getEcho(serverId),
                 remote.getOwnFuturePoint()));
   }
 

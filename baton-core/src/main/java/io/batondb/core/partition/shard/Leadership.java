@@ -9,7 +9,6 @@ import io.batondb.core.partition.link.PartitionLinks;
 import io.batondb.core.partition.log.AppliedLog;
 import io.batondb.core.partition.log.StreamTail;
 import io.batondb.core.partition.loss.LostRangeRecovery;
-import io.batondb.core.partition.replication.CatchUpProof;
 import io.batondb.core.partition.replication.LossCoverage;
 import io.batondb.core.partition.replication.RecentRecords;
 import io.batondb.core.partition.replication.RemoteLeader;
@@ -45,7 +44,6 @@ final class Leadership {
   private final StreamTail tail;
   private final StreamSender sender;
   private final StreamReceiver receiver;
-  private final CatchUpProof catchUpProof;
   private final PartitionLinks links;
   private final RemoteLeader remote;
   private final LostRangeRecovery recovery;
@@ -77,7 +75,6 @@ final class Leadership {
     recentRecords = new RecentRecords(context, log);
     recovery = new LostRangeRecovery(context, log, tail, comparison, host.getRouterPool());
     receiver = new StreamReceiver(context, log, tail, remote, witness, this::needsSnapshot);
-    catchUpProof = new CatchUpProof(context, log, tail.getTerm());
     snapshotFetcher = SnapshotFetcher.forStandby(context, log, tail, this::needsSnapshot);
     links = new PartitionLinks(context, raft, log, host.getRouterPool(), members.getLogStarts());
     witness.updateState();
@@ -229,7 +226,6 @@ final class Leadership {
   void onRemoteProgress(PeerMessage.StreamProgress progress) {
     witness.updateState();
     sender.onProgress(progress);
-    catchUpProof.recordProgress(progress);
     markers.confirmUpTo(sender.getConfirmedPosition());
     requestShipping();
   }
@@ -357,7 +353,7 @@ final class Leadership {
         receiver.findError() != null ? receiver.findError() : sender.findError(),
         head.timeMillis(),
         timeAhead,
-        catchUpProof.findTimeMillis(),
+        remote.findCaughtUpTimeMillis(head.position()),
         remote.findPosition(),
         sender.getSnapshotReceiverId() != 0,
         findCut(),

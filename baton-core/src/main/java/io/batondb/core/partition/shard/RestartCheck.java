@@ -1,7 +1,4 @@
 package io.batondb.core.partition.shard;
-import java.util.Set;
-import java.util.HashSet;
-import io.batondb.raft.RaftMessage;
 
 import io.batondb.core.common.RestartEvidence;
 import io.batondb.core.common.VoterExclusion;
@@ -10,8 +7,11 @@ import io.batondb.core.partition.ShardContext;
 import io.batondb.core.partition.log.AppliedLog;
 import io.batondb.core.partition.replication.RemoteLeader;
 import io.batondb.raft.Membership;
+import io.batondb.raft.RaftMessage;
 import io.batondb.raft.RaftNode;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 
 /** Decides who must confirm a replica's log after a crash. See journal/restored-disk-forks.md. */
 public final class RestartCheck {
@@ -56,7 +56,8 @@ public final class RestartCheck {
     Membership membership = raft.getMembership();
     long crashedCount =
         membership.voters().stream()
-            .filter(id -> id == raft.getSelfId() ? raft.isUncertain() : crashedMemberIds.contains(id))
+            .filter(
+                id -> id == raft.getSelfId() ? raft.isUncertain() : crashedMemberIds.contains(id))
             .count();
     if (crashedCount > membership.voters().size() / 2
         && !remote.isConfirmationRequired()
