@@ -27,7 +27,7 @@ import java.util.stream.Stream;
 /**
  * Servers and a one-member role store in this process, on real sockets and disks, with a client.
  */
-final class TestPair implements AutoCloseable {
+public final class TestPair implements AutoCloseable {
   private static final Duration TIMEOUT = Duration.ofSeconds(90);
   private static final int PARTITION_COUNT = 4;
 
@@ -42,7 +42,7 @@ final class TestPair implements AutoCloseable {
   private final ClientCore client;
 
   /** Starts servers named {@code cluster-number}. The first one's cluster is the Active. */
-  TestPair(Path directory, String... serverNames) {
+  public TestPair(Path directory, String... serverNames) {
     this.directory = directory;
     ensemble = new TestEnsemble(directory, 1);
     List<PairConfig.Server> servers =
@@ -112,7 +112,12 @@ final class TestPair implements AutoCloseable {
     return fatalErrors;
   }
 
-  <T> T callClient(Function<ClientCore, CompletableFuture<T>> call) {
+  /** Returns the router of the client, for use inside {@link #callClient}. */
+  public Router getRouter() {
+    return router;
+  }
+
+  public <T> T callClient(Function<ClientCore, CompletableFuture<T>> call) {
     return CompletableFuture.supplyAsync(() -> call.apply(client), runtime.getScheduler())
         .join()
         .join();

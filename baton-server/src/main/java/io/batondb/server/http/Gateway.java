@@ -75,6 +75,31 @@ record Gateway(Router router, ClientCore core, ErrorRenderer errors, Executor pa
         });
   }
 
+  /**
+   * Runs {@code write} once more if it fails with NOT_FOUND because its table has been dropped and
+   * created again. This gateway's catalog can trail that of its server.
+   */
+  CompletableFuture<Response> repeatForRecreatedTable(
+      Request request, Supplier<CompletableFuture<Response>> write) {
+    return resolveTable(request)
+        .thenCompose(table ->
+            write
+                .get()
+                .exceptionallyCompose(failure ->
+                    (isNotFound(failure)
+                            ? refreshTable(request, table)
+                            : CompletableFuture.completedFuture(table))
+                        .thenCompose(current ->
+                            current.table().id() == table.table().id()
+                                ? CompletableFuture.failedFuture(failure)
+                                : write.get())));
+  }
+
+  static boolean isNotFound(Throwable failure) {
+    return Futures.unwrapFailure(failure) instanceof BatonException refusal
+        && refusal.getCode() == ErrorCode.NOT_FOUND;
+  }
+
   private static boolean isMemoryRefusal(Throwable failure) {
     return Futures.unwrapFailure(failure) instanceof BatonException refusal
         && (refusal.getCode() == ErrorCode.OVERLOADED || refusal.getCode() == ErrorCode.TOO_LARGE);

@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -50,6 +51,12 @@ final class WriteEndpoints {
   private CompletableFuture<Response> putRows(Request request) {
     NamedProducer producer = NamedProducer.fromHeaders(request);
     long requiredEpoch = gateway.admitWrite(request);
+    return gateway.repeatForRecreatedTable(
+        request, () -> writeBody(request, producer, requiredEpoch));
+  }
+
+  private CompletableFuture<Response> writeBody(
+      Request request, @Nullable NamedProducer producer, long requiredEpoch) {
     return gateway
         .parseBody(
             request,
@@ -66,22 +73,37 @@ final class WriteEndpoints {
           }
 
           return Futures.collectResults(gateway.core().writeMutations(rows.mutations()))
-              .thenApply(results -> renderResults(rows, results));
+              .thenApply(results -> renderResults(rows, requireTable(results)));
         });
   }
 
   private CompletableFuture<Response> deleteRow(Request request) {
     NamedProducer producer = NamedProducer.fromHeaders(request);
     long requiredEpoch = gateway.admitWrite(request);
-    return gateway
-        .resolveTable(request)
-        .thenCompose(table ->
-            writeRow(
-                table
-                    .encodeDelete(
-                        ValueText.DEFAULT.parseKey(table.codec(), request.getItemSegments()))
-                    .withRequiredEpoch(requiredEpoch),
-                producer));
+    return gateway.repeatForRecreatedTable(
+        request,
+        () ->
+            gateway
+                .resolveTable(request)
+                .thenCompose(table ->
+                    writeRow(
+                        table
+                            .encodeDelete(
+                                ValueText.DEFAULT.parseKey(
+                                    table.codec(), request.getItemSegments()))
+                            .withRequiredEpoch(requiredEpoch),
+                        producer)));
+  }
+
+  /** Returns {@code results}, or throws if every row was refused for a dropped table. */
+  private static List<WriteResult> requireTable(List<WriteResult> results) {
+    if (!results.isEmpty()
+        && results.stream()
+            .map(WriteResult::error)
+            .allMatch(error -> error != null && Gateway.isNotFound(error))) {
+      throw Objects.requireNonNull(results.getFirst().error());
+    }
+    return results;
   }
 
   private CompletableFuture<Response> writeRow(
