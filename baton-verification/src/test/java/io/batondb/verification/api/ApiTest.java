@@ -53,6 +53,13 @@ class ApiTest {
   }
 
   @Nested
+  class HttpMutations extends HttpMutationCases {
+    HttpMutations() {
+      super(sharedPair);
+    }
+  }
+
+  @Nested
   class IgnoredInput extends IgnoredInputCases {
     IgnoredInput() {
       super(sharedPair);
