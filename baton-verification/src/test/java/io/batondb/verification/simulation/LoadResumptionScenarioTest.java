@@ -16,12 +16,15 @@ import io.batondb.protocol.BatonException;
 import io.batondb.protocol.ErrorCode;
 import io.batondb.protocol.Limits;
 import io.batondb.protocol.cluster.LossReport;
+import io.batondb.protocol.message.Batch;
 import io.batondb.protocol.message.LostRow;
 import io.batondb.protocol.message.ProducerId;
 import io.batondb.protocol.message.SkipRequest;
+import io.batondb.protocol.message.WriteRequest;
 import io.batondb.protocol.message.WriteResponse;
 import io.batondb.protocol.runtime.Lane;
 import io.batondb.protocol.runtime.Scheduler;
+import io.batondb.protocol.schema.RowBlock;
 import io.batondb.protocol.schema.RowKeys;
 import io.batondb.verification.simulation.Scenario.SeededTest;
 import io.batondb.verification.simulation.cluster.Deployment;
@@ -202,6 +205,36 @@ final class LoadResumptionScenarioTest {
         ErrorCode.INVALID_REQUEST);
 
     putChunks(2, 2);
+    assertValues(2, "loaded");
+  }
+
+  /** See journal/chunk-without-its-rows.md. */
+  @Test
+  @ExpectedFailure("the rows of chunk=2")
+  void chunkWithTheHashOfAnotherCallersRowsDoesNotReplaceThem() {
+    startSimulation(1);
+    putChunks(1, 1);
+    long rowVersion = simulation.awaitResult(client.openLoad(LOAD_ID, 1)).rowVersion();
+    var batch =
+        new Batch(
+            ProducerId.forLoad(client.getTableId(), LOAD_ID),
+            /* previous= */ 2,
+            /* sequence= */ 3,
+            /* confirmed= */ 0,
+            client.createChunk(createRows(2, "loaded")).contentHash(),
+            client.getTableId(),
+            rowVersion,
+            RowBlock.EMPTY);
+    for (int partition = 0; partition < simulation.getPair().getPartitionCount(); partition++) {
+      var request = new WriteRequest(partition, simulation.getPair().getRoles().epoch(), 0, batch);
+      simulation.awaitResult(
+          client
+              .callServer(Destination.OWNER_LEADER, request, WriteResponse.class)
+              .handle((_, _) -> true));
+    }
+
+    putChunks(2, 2);
+
     assertValues(2, "loaded");
   }
 

@@ -3,11 +3,15 @@ package io.batondb.verification.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.batondb.core.control.metadata.Documents;
+import io.batondb.core.control.metadata.RetiredLoads;
+import io.batondb.core.control.port.RoleStore;
 import io.batondb.producer.Destination;
 import io.batondb.producer.Router;
 import io.batondb.protocol.Limits;
 import io.batondb.protocol.cluster.LoadRecord;
 import io.batondb.protocol.message.AdminRequest;
+import io.batondb.protocol.message.ProducerId;
+import io.batondb.verification.simulation.cluster.SimulatedPair;
 import io.batondb.verification.simulation.cluster.SimulatedServer;
 import java.time.Duration;
 import java.util.List;
@@ -81,6 +85,34 @@ class PruningScenarioTest {
         .isEqualTo(completed);
     simulation.finishAndVerify();
     Scenario.assertNoApplicationErrors(simulation);
+  }
+
+  /** See journal/retired-load-reopens-after-restore.md. */
+  @Test
+  @ExpectedFailure("the response after the restore")
+  void retiredLoadDoesNotOpenAfterARestoreOfTheRoleStore() {
+    Scenario.writeToEveryPartition(simulation);
+    SimulatedPair pair = simulation.getPair();
+    Router router =
+        pair.startRouter(simulation.getNetwork().addMachine("rerun", "east").startProcess(), null);
+    ProducerId producer = ProducerId.forLoad(TABLE_ID, "retired");
+    String path = RetiredLoads.getPath(producer);
+    pair.getRoleStore()
+        .applyTransaction(List.of(Documents.put(path, 0, RetiredLoads.EMPTY.withLoad(producer))));
+    var request = new AdminRequest.OpenLoad(TABLE_ID, "retired", 1);
+    assertThat(requestLoad(router, request)).asString().contains("was retired");
+
+    // A restore writes only the documents that some server has a copy of.
+    if (pair.getServers().stream()
+        .flatMap(server -> server.findNode().listDocuments().stream())
+        .noneMatch(document -> document.path().equals(path))) {
+      pair.getRoleStore().applyTransaction(List.of(new RoleStore.Delete(path, 1)));
+    }
+
+    assertThat(requestLoad(router, request))
+        .asString()
+        .as("the response after the restore")
+        .contains("was retired");
   }
 
   @Test

@@ -27,6 +27,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 
 /** A named producer that starts again at its first sequence, with the gateway's own write logic. */
 final class ReusedSequenceScenarioTest {
@@ -121,6 +122,33 @@ final class ReusedSequenceScenarioTest {
     scanner.writeEveryPartition();
     assertThat(scanner.receipts).extracting(Receipt::epoch).containsOnly(2L);
     scanner.verifyOnlyRetriesAreAcknowledged();
+  }
+
+  /** The lost writes no longer count among the producer's last ones. */
+  @Test
+  void oldRetryGetsItsOriginalReceiptIfAFailoverHasLostLaterWrites() {
+    var scanner = new Scanner(1);
+    IntFunction<Receipt> putRow =
+        sequence ->
+            scanner.simulation.awaitResult(
+                scanner.startPut(sequence, scanner.keys.getFirst(), "value" + sequence));
+    List<Receipt> receipts = IntStream.range(0, Limits.PRODUCER_WINDOW).mapToObj(putRow).toList();
+    scanner.simulation.runFor(Duration.ofSeconds(1));
+    Scheduler.Cancellable block = Scenario.blockStream(scanner.simulation);
+    assertThat(IntStream.range(receipts.size(), receipts.size() + 4).mapToObj(putRow)).hasSize(4);
+    assertThatThrownBy(() -> putRow.apply(0)).hasMessageContaining("cannot be verified");
+    Scenario.completeFailover(scanner.simulation);
+    block.cancel();
+
+    assertThat(putRow.apply(0)).isEqualTo(receipts.getFirst());
+
+    assertThat(
+            scanner
+                .simulation
+                .awaitResult(scanner.client.scan(RowKey.TABLE, ReadOptions.STRONG))
+                .rows())
+        .extracting(row -> row.get("value"))
+        .containsExactly("value" + (receipts.size() - 1));
   }
 
   @SeededTest
