@@ -1,6 +1,4 @@
 package io.batondb.verification.simulation;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 import static io.batondb.verification.simulation.ForkScenarioTest.isLost;
 import static io.batondb.verification.simulation.ForkScenarioTest.writeHop;
@@ -26,6 +24,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What {@code recover} does with acknowledged writes that a disk has, and the Standby lacks. */
 class RecoveryExportScenarioTest {

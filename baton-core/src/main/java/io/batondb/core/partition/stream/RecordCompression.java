@@ -1,5 +1,4 @@
 package io.batondb.core.partition.stream;
-import java.util.SplittableRandom;
 
 import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdCompressCtx;
@@ -8,6 +7,7 @@ import com.github.luben.zstd.util.Native;
 import io.batondb.protocol.schema.RowBlock;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
 
 /**
