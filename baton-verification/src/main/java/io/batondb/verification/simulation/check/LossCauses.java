@@ -2,6 +2,7 @@ package io.batondb.verification.simulation.check;
 
 import io.batondb.core.message.PartitionRecovery;
 import io.batondb.protocol.cluster.LossReport;
+import io.batondb.protocol.cluster.Role;
 import io.batondb.verification.simulation.cluster.SimulatedPair;
 import java.util.HashMap;
 import java.util.Map;
@@ -29,10 +30,11 @@ final class LossCauses {
     this.pair = pair;
     this.getLossTime = getLossTime;
     pair.addRoleObserver((previous, next) -> {
-      String offline = pair.findOfflineCluster();
-      if (offline != null && previous.getRole(offline) != next.getRole(offline)) {
-        offlineStarts.put(
-            offline, new OfflineStart(previous.epoch(), pair.getTopology().getGeneration(offline)));
+      for (String cluster : pair.getClusters()) {
+        if (next.getRole(cluster) == Role.OFFLINE && previous.getRole(cluster) != Role.OFFLINE) {
+          long generation = pair.getTopology().getGeneration(cluster);
+          offlineStarts.put(cluster, new OfflineStart(previous.epoch(), generation));
+        }
       }
     });
   }
