@@ -47,6 +47,11 @@ JAVA_TOOL_OPTIONS='-Dbatondb.simulation.accidents=DISK -Dbatondb.simulation.seed
 `forget-damaged-batch` first survived all 100 seeds. A damaged batch matters only if the third replica lacks it and the
 other copy returns last, which independent faults did not produce. `damageBatchWithOneOtherCopy` injects that combination.
 
+## After the fixes of the known bugs
+
+All 20 patches ran once more on c84b289, each with one to three scenario classes and 30 seeds of its accident. Each was caught. The scenarios missed
+`ignore-other-cluster-witnesses`, which failed 5 seeds. The seeds missed `drop-log-fence` and `ignore-other-grantors`, which each failed three scenario runs. No test on real processes ran.
+
 ## What the checks taught
 
 - **Both drain patches first survived the tests on real processes**, including the one with 40 s of lag. A large
