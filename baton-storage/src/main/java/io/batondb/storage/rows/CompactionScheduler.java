@@ -97,7 +97,8 @@ final class CompactionScheduler {
   }
 
   private void mergeRunsWithoutSpace() throws RocksDBException {
-    long budgetBytes = files.getCompactionSpace().getBudgetBytes();
+    // RocksDB reserves the input of an automatic full compaction twice.
+    long budgetBytes = files.getCompactionSpace().getBudgetBytes() / 2;
     for (Family family : files.listFamilies()) {
       if (isAvailable(family)
           && files.getSizeBytes(family) > budgetBytes

@@ -28,7 +28,7 @@ final class CompactionSpace {
   /** For the files that RocksDB writes with each flush. */
   private static final long FLUSH_OVERHEAD_BYTES = 1 << 20;
 
-  private final SstFileManager fileManager;
+  private final ReservationLeak leak;
   private final LongSupplier getFreeBytes;
   private final long reserveBytes;
   private long garbageCreditBytes;
@@ -38,8 +38,12 @@ final class CompactionSpace {
   /** The free space at the previous {@link #enforceBudget}. Only its thread uses this. */
   private long enforcedFreeBytes;
 
-  CompactionSpace(SstFileManager fileManager, LongSupplier getFreeBytes, long reserveBytes) {
-    this.fileManager = fileManager;
+  CompactionSpace(
+      SstFileManager fileManager,
+      ReservationLeak leak,
+      LongSupplier getFreeBytes,
+      long reserveBytes) {
+    this.leak = leak;
     this.getFreeBytes = getFreeBytes;
     this.reserveBytes = reserveBytes;
     fileManager.setCompactionBufferSize(LIMIT_MARGIN_BYTES);
@@ -84,9 +88,12 @@ final class CompactionSpace {
             0,
             SMALL_COMPACTION_SIZE * reserveBytes);
     budgetBytes = (long) Math.max(freeBytes - ADMISSION_FLOOR * reserveBytes, smallBytes);
-    fileManager.setMaxAllowedSpaceUsage(
-        fileManager.getTotalSize() + budgetBytes + garbageCreditBytes + LIMIT_MARGIN_BYTES);
+    leak.setLimit(getLimitBytes());
     return freeBytes;
+  }
+
+  private long getLimitBytes() {
+    return budgetBytes + garbageCreditBytes + LIMIT_MARGIN_BYTES;
   }
 
   /**
@@ -96,6 +103,9 @@ final class CompactionSpace {
   void enforceBudget(RocksDB database) {
     long previousBytes = enforcedFreeBytes;
     enforcedFreeBytes = updateBudget();
+    synchronized (this) {
+      leak.measureAndSetLimit(getLimitBytes());
+    }
     if (hasCrossedFloor(previousBytes, ABORT_FLOOR)
         || hasCrossedFloor(previousBytes, SMALL_COMPACTION_FLOOR)) {
       database.abortAllCompactions();

@@ -20,6 +20,7 @@ final class ManualCompactions implements AutoCloseable {
 
   private final RocksDB database;
   private final CompactionSpace space;
+  private final ReservationLeak leak;
   private final int threadCount;
   private final CompactRangeOptions fullCompaction =
       new CompactRangeOptions().setExclusiveManualCompaction(false).setAllowWriteStall(true);
@@ -28,7 +29,9 @@ final class ManualCompactions implements AutoCloseable {
     void run() throws RocksDBException;
   }
 
-  ManualCompactions(RocksDB database, CompactionSpace space, int threadCount) {
+  ManualCompactions(
+      RocksDB database, CompactionSpace space, ReservationLeak leak, int threadCount) {
+    this.leak = leak;
     this.database = database;
     this.space = space;
     this.threadCount = threadCount;
@@ -102,11 +105,11 @@ final class ManualCompactions implements AutoCloseable {
     return names.size() > 1 && runCompaction(family, () -> compactFiles(family, names, 0));
   }
 
-  private static boolean runCompaction(Family family, Compaction compaction)
-      throws RocksDBException {
+  private boolean runCompaction(Family family, Compaction compaction) throws RocksDBException {
     if (family.dropped || family.isDamaged()) {
       return false;
     }
+    leak.addJob(ReservationLeak.MANUAL_JOB_ID);
     try {
       compaction.run();
       return true;
@@ -120,6 +123,8 @@ final class ManualCompactions implements AutoCloseable {
           failure.getMessage());
     } catch (IllegalArgumentException _) {
       // RocksJava lacks the statuses "column family dropped" and "compaction too large".
+    } finally {
+      leak.removeJob(ReservationLeak.MANUAL_JOB_ID);
     }
     return false;
   }

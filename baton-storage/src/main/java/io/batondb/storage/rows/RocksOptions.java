@@ -69,6 +69,7 @@ final class RocksOptions implements AutoCloseable {
       new RateLimiter(CompactionPacer.MIN_BYTES_PER_SECOND, RATE_REFILL_MICROS);
   private final Cache blockCache;
   private final SstFileManager fileManager;
+  private final ReservationLeak reservationLeak;
   private final BloomFilter bloomFilter = new BloomFilter(BLOOM_BITS_PER_KEY);
   private final CompressionOptions compression = new CompressionOptions().setLevel(ZSTD_LEVEL);
   private final CompactionFailures compactionFailures = new CompactionFailures();
@@ -77,13 +78,14 @@ final class RocksOptions implements AutoCloseable {
 
   RocksOptions(RowStoreSettings settings) throws RocksDBException {
     fileManager = new SstFileManager(Env.getDefault());
+    reservationLeak = new ReservationLeak(fileManager);
     blockCache = new HyperClockCache(settings.cacheBytes(), 0, -1, false);
     options
         .setCreateIfMissing(true)
         .setSstFileManager(fileManager)
         // Otherwise one damaged file stops the writes to all families, or fails the open.
         .setParanoidChecks(false)
-        .setListeners(List.of(compactionFailures))
+        .setListeners(List.of(compactionFailures, reservationLeak))
         .setMaxOpenFiles(MAX_OPEN_FILES)
         .setMaxFileOpeningThreads(4)
         .setSkipStatsUpdateOnDbOpen(true)
@@ -196,6 +198,10 @@ final class RocksOptions implements AutoCloseable {
     return fileManager;
   }
 
+  ReservationLeak getReservationLeak() {
+    return reservationLeak;
+  }
+
   SstFileReader createFileReader() {
     return new SstFileReader(options);
   }
@@ -213,6 +219,7 @@ final class RocksOptions implements AutoCloseable {
     familyOptions.close();
     options.close();
     compactionFailures.close();
+    reservationLeak.close();
     compactionLimiter.close();
     compression.close();
     bloomFilter.close();

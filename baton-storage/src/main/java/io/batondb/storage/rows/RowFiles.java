@@ -75,7 +75,11 @@ final class RowFiles implements AutoCloseable {
     damagedSegments = new DamagedSegments(directory.path());
     options = new RocksOptions(settings);
     compactionSpace =
-        new CompactionSpace(options.getFileManager(), getFreeBytes, settings.diskReserveBytes());
+        new CompactionSpace(
+            options.getFileManager(),
+            options.getReservationLeak(),
+            getFreeBytes,
+            settings.diskReserveBytes());
     List<ColumnFamilyHandle> handles = new ArrayList<>();
     try {
       database = options.openDatabase(directory.path(), handles);
@@ -84,7 +88,11 @@ final class RowFiles implements AutoCloseable {
       throw failure;
     }
     manualCompactions =
-        new ManualCompactions(database, compactionSpace, settings.compactionThreadCount());
+        new ManualCompactions(
+            database,
+            compactionSpace,
+            options.getReservationLeak(),
+            settings.compactionThreadCount());
     for (ColumnFamilyHandle handle : handles) {
       FamilyName name = FamilyName.parse(handle.getName());
       if (name != null) {

@@ -147,6 +147,26 @@ final class BackgroundWorkTest {
   }
 
   @Test
+  void automaticFullCompactionReleasesExactlyItsSpace() throws Exception {
+    for (int run = 0; run < RocksOptions.SORTED_RUN_TARGET; run++) {
+      ingestRows(0, 200, 1000);
+    }
+    while (files.listTableFiles(family).size() > RocksOptions.MIN_MERGE_WIDTH
+        || files.getDatabase().getLongProperty("rocksdb.num-running-compactions") > 0) {
+      Thread.sleep(1);
+    }
+    ingestRows(0, 1000, 1000);
+
+    long neededBytes = files.getSizeBytes(family) + 2 * RESERVE_BYTES;
+    // The leak counts from its second measurement.
+    setFreeBytes(neededBytes - 100_000);
+    setFreeBytes(neededBytes - 100_000);
+    assertThat(files.getManualCompactions().compactFamily(family, 0, true)).isFalse();
+    setFreeBytes(neededBytes + 100_000);
+    assertThat(files.getManualCompactions().compactFamily(family, 0, true)).isTrue();
+  }
+
+  @Test
   void scanLeavesALongRunOfDeletesToTheReclaimThread() throws Exception {
     int deleteCount = 3 * ScanCursor.MAX_SKIPPED_ENTRIES;
     ingestRows(0, deleteCount + 2, 20);
