@@ -3,6 +3,7 @@ package io.batondb.client;
 import io.batondb.producer.Destination;
 import io.batondb.producer.Router;
 import io.batondb.protocol.BatonException;
+import io.batondb.protocol.ErrorCode;
 import io.batondb.protocol.Limits;
 import io.batondb.protocol.message.Consistency;
 import io.batondb.protocol.message.ReadRequest;
@@ -101,8 +102,15 @@ final class PageReader {
   private void receiveResponse(int partition, ReadResponse response) {
     try {
       addResponse(partition, response);
-    } catch (BatonException e) {
+    } catch (RuntimeException e) {
       result.completeExceptionally(e);
+    } catch (OutOfMemoryError e) {
+      // The request has ended, so no deadline would complete the result.
+      blocks.clear();
+      result.completeExceptionally(
+          new BatonException(
+              ErrorCode.OVERLOADED,
+              "the client's heap has no space for the rows; keep fewer results at a time"));
     }
   }
 
