@@ -10,6 +10,7 @@ import io.batondb.server.config.PairConfig;
 import io.batondb.server.config.RoleStoreConfig;
 import io.batondb.server.config.ServerConfig;
 import io.batondb.server.main.NodeClassPath;
+import io.batondb.server.main.NodeJvmOptions;
 import io.batondb.server.main.NodeMain;
 import io.batondb.server.rolestore.RoleStoreMember;
 import java.io.IOException;
@@ -119,8 +120,10 @@ final class LocalProcess {
                 "--config",
                 configFile.toString()));
     launchLogOffset = logFile.toFile().length();
+    var builder = new ProcessBuilder(command);
+    NodeJvmOptions.DEFAULT_ENVIRONMENT.forEach(builder.environment()::putIfAbsent);
     Process process =
-        new ProcessBuilder(command)
+        builder
             .directory(directory.toFile())
             .redirectErrorStream(true)
             .redirectOutput(ProcessBuilder.Redirect.appendTo(logFile.toFile()))

@@ -4,6 +4,7 @@ import com.sun.management.OperatingSystemMXBean;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
@@ -18,6 +19,12 @@ public final class NodeJvmOptions {
           // Without its memory-mapped counters, a JVM cannot stall on a disk busy with fsync.
           "-XX:-UsePerfData",
           "-Dio.netty.leakDetection.level=disabled");
+
+  /**
+   * The variables of a node, unless its caller sets them. With its default of eight arenas per
+   * core, glibc keeps ever more partly used pages. See journal/native-memory-growth.md.
+   */
+  public static final Map<String, String> DEFAULT_ENVIRONMENT = Map.of("MALLOC_ARENA_MAX", "4");
 
   private static final int ROLE_STORE_MEMORY_DIVISOR = 16;
   private static final int ROLE_STORE_MIN_HEAP_MEBIBYTES = 256;
