@@ -7,7 +7,6 @@ import com.github.luben.zstd.util.Native;
 import io.batondb.protocol.schema.RowBlock;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
-import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -75,12 +74,14 @@ public final class RecordCompression {
    */
   public static long estimateStoredBytes(RowBlock rows) {
     int sampleBytes = Math.min(rows.length(), SAMPLE_BYTES);
-    var random = new SplittableRandom(rows.computeHash());
+    int offsetCount = rows.length() - sampleBytes + 1;
+    int firstOffset = Math.floorMod(rows.computeHash(), offsetCount);
     var output = new byte[(int) Zstd.compressBound(sampleBytes)];
     ZstdCompressCtx compressor = COMPRESSOR.get().setLevel(1);
     long frameBytes = 0;
     for (int count = 0; count < SAMPLE_COUNT; count++) {
-      int offset = rows.offset() + random.nextInt(rows.length() - sampleBytes + 1);
+      int offset =
+          rows.offset() + (firstOffset + count * (offsetCount / SAMPLE_COUNT)) % offsetCount;
       frameBytes +=
           compressor.compressByteArray(output, 0, output.length, rows.data(), offset, sampleBytes);
     }
