@@ -13,7 +13,7 @@ it is `undecided` against any stored row that may precede the cut.
 **The second fix.** Rows of loads and links, and an incomplete export, show no such sign, and were still ordered by version. Each exported
 row of such a tail now has the repair's version, and whether the repair is known to precede it. A row after the repair outranks the lost rows
 that the repair had lowered. It is `undecided` against a higher stored version that may precede the cut. The opposite case had been missed:
-a lost row from before the repair replaced what a load wrote after the failover. That row is `undecided` too. The incomplete export has no test.
+a lost row from before the repair replaced what a load wrote after the failover. That row is `undecided` too.
 
 **Cost.** Such rows are named, not restored. Exported rows of such a tail have 9 more bytes.
 

@@ -3,7 +3,6 @@ package io.batondb.verification.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
-import io.batondb.core.partition.log.AppliedLog;
 import io.batondb.producer.Destination;
 import io.batondb.producer.loss.MarkedRow;
 import io.batondb.producer.loss.MarkedRow.State;
@@ -21,26 +20,20 @@ import io.batondb.protocol.runtime.Scheduler;
 import io.batondb.verification.simulation.Scenario.SeededTest;
 import io.batondb.verification.simulation.cluster.Deployment;
 import io.batondb.verification.simulation.cluster.DeploymentSettings;
-import io.batondb.verification.simulation.cluster.SimulatedPair;
 import io.batondb.verification.simulation.runtime.EventQueue;
 import io.batondb.verification.simulation.runtime.PathFilter;
 import io.batondb.verification.simulation.workload.SideTableClient.Mutation;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Base64;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.random.RandomGenerator;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** The order of loads, client writes and replays after a failover that has lost some of them. */
 final class LoadLossScenarioTest extends ReplayFixture {
-  private static final int LOG_BUDGET_BYTES = 1 << 16;
 
   private LossReport loseSecondChunk() {
     openLoad(Duration.ZERO);
@@ -391,29 +384,6 @@ final class LoadLossScenarioTest extends ReplayFixture {
 
   private void startWithLogBudget(long seed) {
     createTable(Scenario.createWithLogBudget(seed, LOG_BUDGET_BYTES));
-  }
-
-  /** Writes other keys until every record that the Active has now has left its logs. */
-  private void exceedLogBudget() {
-    SimulatedPair pair = simulation.getPair();
-    String active = pair.getRoles().getOwner();
-    Map<AppliedLog, Long> headPositions =
-        IntStream.range(0, pair.getPartitionCount())
-            .boxed()
-            .flatMap(partition -> pair.streamAppliedLogs(active, partition))
-            .collect(Collectors.toMap(log -> log, log -> log.getHead().position()));
-    RandomGenerator random = simulation.getDeployment().getEvents().getRandom();
-    simulation.runUntil(
-        "the logs were truncated",
-        () -> {
-          var bytes = new byte[LOG_BUDGET_BYTES / 8];
-          random.nextBytes(bytes);
-          simulation.awaitResult(
-              client.writeRow(
-                  new Mutation(-random.nextInt(1, 64), Base64.getEncoder().encodeToString(bytes))));
-          return headPositions.entrySet().stream()
-              .allMatch(head -> head.getKey().getFirstPosition() > head.getValue());
-        });
   }
 
   private LossReport loseChunksThatLeaveTheLog() {

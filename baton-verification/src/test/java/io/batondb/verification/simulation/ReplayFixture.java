@@ -2,6 +2,7 @@ package io.batondb.verification.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.batondb.core.partition.log.AppliedLog;
 import io.batondb.producer.Destination;
 import io.batondb.producer.loss.MarkedRow;
 import io.batondb.producer.loss.MarkedRow.State;
@@ -10,15 +11,20 @@ import io.batondb.protocol.cluster.LossReport;
 import io.batondb.protocol.message.Envelope;
 import io.batondb.protocol.runtime.Scheduler;
 import io.batondb.verification.simulation.cluster.Deployment;
+import io.batondb.verification.simulation.cluster.SimulatedPair;
 import io.batondb.verification.simulation.runtime.PathFilter;
 import io.batondb.verification.simulation.workload.SideTableClient;
 import io.batondb.verification.simulation.workload.SideTableClient.Mutation;
 import java.time.Duration;
+import java.util.Base64;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
+import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** A simulated pair, and a client that writes and loads the keys of one table. */
@@ -26,6 +32,7 @@ abstract class ReplayFixture {
   static final String LOAD_ID = "load";
   static final String CLIENT_SITE = "depot";
   static final int KEY_COUNT = 8;
+  static final int LOG_BUDGET_BYTES = 1 << 16;
 
   Simulation simulation;
   SideTableClient client;
@@ -94,6 +101,29 @@ abstract class ReplayFixture {
     writes.run();
     cut.cancel();
     return simulation.awaitResult(replay);
+  }
+
+  /** Writes other keys until every record that the Active has now has left its logs. */
+  void exceedLogBudget() {
+    SimulatedPair pair = simulation.getPair();
+    String active = pair.getRoles().getOwner();
+    Map<AppliedLog, Long> headPositions =
+        IntStream.range(0, pair.getPartitionCount())
+            .boxed()
+            .flatMap(partition -> pair.streamAppliedLogs(active, partition))
+            .collect(Collectors.toMap(log -> log, log -> log.getHead().position()));
+    RandomGenerator random = simulation.getDeployment().getEvents().getRandom();
+    simulation.runUntil(
+        "the logs were truncated",
+        () -> {
+          var bytes = new byte[LOG_BUDGET_BYTES / 8];
+          random.nextBytes(bytes);
+          simulation.awaitResult(
+              client.writeRow(
+                  new Mutation(-random.nextInt(1, 64), Base64.getEncoder().encodeToString(bytes))));
+          return headPositions.entrySet().stream()
+              .allMatch(head -> head.getKey().getFirstPosition() > head.getValue());
+        });
   }
 
   void assertValues(String expected) {

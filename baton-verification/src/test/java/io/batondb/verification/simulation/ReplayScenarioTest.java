@@ -46,11 +46,14 @@ final class ReplayScenarioTest extends ReplayFixture {
   private static final int CHUNK_COUNT = 2400;
 
   private void startSinglePartition(long seed) {
+    startSinglePartition(seed, NodeSettings.DEFAULT);
+  }
+
+  private void startSinglePartition(long seed, NodeSettings settings) {
     createTable(
         new Simulation(
             new EventQueue(seed),
-            new DeploymentSettings(
-                1, 1, 1, 1, Duration.ofMillis(35), 4 << 20, NodeSettings.DEFAULT)));
+            new DeploymentSettings(1, 1, 1, 1, Duration.ofMillis(35), 4 << 20, settings)));
   }
 
   private void writeRow(int key, @Nullable String value) {
@@ -277,6 +280,25 @@ final class ReplayScenarioTest extends ReplayFixture {
 
     assertThat(replayRows(report)).extracting(MarkedRow::state).containsExactly(State.UNDECIDED);
     assertThat(readValue(0)).isEqualTo("loaded");
+  }
+
+  @SeededTest
+  void rowsOfALostTimeRepairAreExportedAfterTheyHaveLeftTheLog(long seed) {
+    startSinglePartition(seed, NodeSettings.DEFAULT.withDiskLimits(LOG_BUDGET_BYTES, 1 << 20));
+    writeRow(0, "replicated");
+    moveVersionsToTheFuture();
+    LossReport report =
+        loseWrites(() -> {
+          writeRow(0, "updated");
+          writeRow(1, "inserted");
+          repairTime();
+          exceedLogBudget();
+        });
+
+    replayRows(report);
+
+    assertThat(report.exportComplete()).isFalse();
+    assertThat(IntStream.range(0, 2)).map(this::readValue).containsExactly("updated", "inserted");
   }
 
   /** Loses more keys than one write of a replay has. */

@@ -15,6 +15,7 @@ import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads the part of a sealed tail that has left the log from the row store, which has only the last
@@ -26,6 +27,7 @@ final class StoredTailScan {
   private final long cutPosition;
   private final long lastPosition;
   private final long dropCount;
+  private final @Nullable LostRepair repair;
   private final Deque<Integer> tableIds = new ArrayDeque<>();
   private final StoredChunkScan chunks;
   private RowRange range = RowRange.ALL;
@@ -37,6 +39,7 @@ final class StoredTailScan {
     this.log = log;
     this.cutPosition = cutPosition;
     this.lastPosition = lastPosition;
+    repair = log.getState().getRepair().findLostRepair(cutPosition);
     dropCount = log.getKeyspaces().getDropCount();
     chunks = new StoredChunkScan(log, context.getView().getTopology().partitionCount());
     if (lastPosition > cutPosition) {
@@ -75,7 +78,7 @@ final class StoredTailScan {
                 Limits.MAX_PAGE_ROWS,
                 true,
                 log.getCopyHorizons().getReclaimable(tableId, context.getView()),
-                cutPosition + 1),
+                repair == null ? cutPosition + 1 : 0),
             page -> {
               reading = false;
               byte[] lastKey = page.lastKey();
@@ -90,11 +93,16 @@ final class StoredTailScan {
 
   private List<LostRow> selectRows(int tableId, RowPage page) {
     var rows = new ArrayList<LostRow>();
-    LostRepair repair = log.getState().getRepair().findLostRepair(cutPosition);
     Iterator<Long> positions = page.positions().iterator();
     for (RowBlock.Reader row = page.rows().createReader(); row.advance(); ) {
       long position = positions.next();
-      if (position <= lastPosition) {
+      // A repaired row has no position, so it may be from either side of the cut.
+      if (position == 0
+          && repair != null
+          && row.getVersion(RowBlock.NO_VERSION) == repair.version()) {
+        position = cutPosition + 1;
+      }
+      if (position > cutPosition && position <= lastPosition) {
         rows.add(LostRow.forStoredRow(tableId, position, row, repair));
       }
     }
