@@ -15,6 +15,9 @@ send everything. A repaired row also has no position, so delivered rows would be
 target. Lowering the log's versions to the repair's needs no look-up, but is wrong after two repairs, and for a backdated load that had lost
 against a row from the future.
 
+**What failed:** A tester broke the rules for [an expired update](repaired-link-omits-expired-row.md) and for
+[two repairs](twice-repaired-link-reverses-updates.md).
+
 **Cost:** One look-up for each row of the backlog from before the repair. A link beyond its log budget still backfills.
 
 **Test:** `LinkTimeRepairScenarioTest#rowsBelowTheHorizonOfTheTargetDoNotStallARepairedLink`.

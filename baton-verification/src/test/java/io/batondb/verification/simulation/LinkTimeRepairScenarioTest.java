@@ -7,16 +7,24 @@ import io.batondb.producer.Destination;
 import io.batondb.producer.Router;
 import io.batondb.protocol.message.TimeRepairRequest;
 import io.batondb.protocol.runtime.Scheduler;
+import io.batondb.protocol.schema.Column;
+import io.batondb.protocol.schema.ColumnType;
+import io.batondb.protocol.schema.TableSchema;
 import io.batondb.verification.simulation.Scenario.SeededTest;
 import io.batondb.verification.simulation.cluster.SimulatedPair;
 import io.batondb.verification.simulation.cluster.SimulatedServer;
+import io.batondb.verification.simulation.workload.RowKey;
 import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /** A link whose source was written while its clocks were ahead, and is then repaired. */
 final class LinkTimeRepairScenarioTest {
   private static final Duration OFFSET = Duration.ofSeconds(60);
+  private static final Duration TTL = Duration.ofSeconds(5);
 
   private LinkFixture fixture;
   private Scheduler.Cancellable cut;
@@ -93,6 +101,61 @@ final class LinkTimeRepairScenarioTest {
     repairAndVerify();
   }
 
+  @SeededTest
+  void updateThatHasExpiredInTheSourceReplacesTheRowInTheTarget(long seed) {
+    createLink(seed, NodeSettings.DEFAULT);
+    var columns = new ArrayList<>(RowKey.SCHEMA.columns());
+    columns.add(new Column("closed_at", ColumnType.TIMESTAMP));
+    TableSchema schema =
+        new TableSchema(columns, "parcel", List.of("hop")).withTtl(TTL, "closed_at");
+    replaceTable(fixture.source, schema);
+    replaceTable(fixture.target, schema);
+    fixture.putRows(1, 10);
+    fixture.verifyTarget();
+    moveSourceToTheFuture();
+    fixture.awaitResult(
+        fixture
+            .source
+            .client()
+            .put(LinkFixture.TABLE, Map.of("parcel", "p0", "hop", 0L, "closed_at", Instant.EPOCH)));
+    fixture.expectedValues.clear();
+    restartSource(Duration.ZERO);
+    cut.cancel();
+
+    repairSource();
+
+    fixture.verifyTarget();
+  }
+
+  @SeededTest
+  void expiredRowsKeepTheirOrderAcrossTwoRepairs(long seed) {
+    createLink(seed, NodeSettings.DEFAULT);
+    replaceTable(fixture.source, RowKey.SCHEMA.withTtl(TTL));
+    replaceTable(fixture.target, RowKey.SCHEMA);
+    fixture.putRows(1, 10);
+    fixture.verifyTarget();
+    fixture.setPaused(true);
+    for (int round = 0; round < 2; round++) {
+      moveSourceToTheFuture();
+      fixture.putRows(2 - round, 10);
+      restartSource(Duration.ZERO);
+      cut.cancel();
+      repairSource();
+      fixture.putRows(2 - round, 10);
+    }
+    fixture.events.runFor(TTL.multipliedBy(3));
+
+    fixture.setPaused(false);
+
+    fixture.verifyTarget();
+  }
+
+  private void replaceTable(LinkFixture.Side side, TableSchema schema) {
+    fixture.expectedValues.clear();
+    fixture.awaitResult(side.client().dropTable(LinkFixture.TABLE));
+    fixture.awaitResult(side.client().createTable(LinkFixture.TABLE, schema));
+  }
+
   private void setClockOffsets(Duration offset) {
     fixture.deployment.getServers().forEach(server -> server.getMachine().setClockOffset(offset));
     fixture.source.pair().getRoleStore().getMachine().setClockOffset(offset);
@@ -126,9 +189,13 @@ final class LinkTimeRepairScenarioTest {
     source.getServers().forEach(SimulatedServer::start);
   }
 
-  private void repairAndVerify() {
+  private void repairSource() {
     assertThat(requestRepair()).as("the source needs a repair").isTrue();
     fixture.runUntil("the repair had ended", () -> !requestRepair());
+  }
+
+  private void repairAndVerify() {
+    repairSource();
     fixture.putRows(1, 10);
     fixture.deleteRow(1);
 

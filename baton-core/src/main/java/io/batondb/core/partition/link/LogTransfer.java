@@ -5,6 +5,7 @@ import io.batondb.core.partition.log.AppliedLog;
 import io.batondb.core.partition.log.StreamReader;
 import io.batondb.core.partition.stream.StreamRecord;
 import io.batondb.protocol.BatonException;
+import java.util.Objects;
 import java.util.function.Consumer;
 
 /** Follows the source's log, and sends one table's rows. */
@@ -29,6 +30,9 @@ final class LogTransfer implements Transfer {
 
   /** The position of the last record of the source's last time repair, or 0. */
   private final long repairPosition;
+
+  /** Finds the repairs after the start of {@link #reader}, before that one reads. */
+  private final StreamReader repairReader;
 
   /** Has rows only during a read. */
   private final UnrepairedRows unrepairedRows;
@@ -56,6 +60,7 @@ final class LogTransfer implements Transfer {
     this.memory = memory;
     this.onFailure = onFailure;
     repairPosition = log.getState().getRepair().position();
+    repairReader = Objects.requireNonNull(log.openReader(reader.getPosition()));
     unrepairedRows = new UnrepairedRows(context, log, sender.getSourceTableId(), sender, onFailure);
     lingerMillis = pipelineCount * 1000L / MAX_BATCHES_PER_SECOND;
     sentAtNanos = context.getNanoTime();
@@ -95,12 +100,24 @@ final class LogTransfer implements Transfer {
 
   /** Reads on every tick, while the records are in memory. */
   void readRows() {
-    if (closed || !reader.canRead() || !unrepairedRows.isEmpty() || !sender.hasCapacity()) {
+    boolean hasAllRepairs = repairReader.getPosition() >= repairPosition;
+    if (closed
+        || !(hasAllRepairs ? reader : repairReader).canRead()
+        || !unrepairedRows.isEmpty()
+        || !sender.hasCapacity()) {
       memory.cancelRequest();
       return;
     }
     Runnable releaseRead = memory.tryReserveRead();
-    if (releaseRead != null) {
+    if (releaseRead != null && !hasAllRepairs) {
+      repairReader.read(
+          READ_BYTES,
+          records -> {
+            records.forEach(unrepairedRows::addRepair);
+            releaseRead.run();
+            context.scheduler().execute(this::readRows);
+          });
+    } else if (releaseRead != null) {
       long endPosition = log.getHead().position();
       reader.readWhile(
           READ_BYTES,
@@ -154,7 +171,7 @@ final class LogTransfer implements Transfer {
 
   @Override
   public boolean isFinished() {
-    return reader.isTruncated();
+    return reader.isTruncated() || repairReader.isTruncated();
   }
 
   @Override

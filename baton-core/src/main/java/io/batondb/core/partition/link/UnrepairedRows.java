@@ -3,6 +3,7 @@ package io.batondb.core.partition.link;
 import io.batondb.core.partition.ShardContext;
 import io.batondb.core.partition.log.AppliedLog;
 import io.batondb.core.partition.read.KeyLookup;
+import io.batondb.core.partition.stream.StreamRecord;
 import io.batondb.protocol.BatonException;
 import io.batondb.protocol.message.Batch;
 import io.batondb.protocol.message.LookupRequest;
@@ -12,6 +13,8 @@ import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -29,10 +32,15 @@ final class UnrepairedRows {
   private final RowSender sender;
   private final Consumer<BatonException> onFailure;
   private final Deque<LogRow> rows = new ArrayDeque<>();
+
+  /** The version of each repair that {@link #addRepair} was given, by the position of its start. */
+  private final NavigableMap<Long, Long> repairVersions = new TreeMap<>();
+
   private long byteCount;
   private boolean closed;
 
-  private record LogRow(long position, long version, byte[] key, byte @Nullable [] value) {}
+  private record LogRow(
+      long position, long version, boolean bulk, byte[] key, byte @Nullable [] value) {}
 
   UnrepairedRows(
       ShardContext context,
@@ -47,13 +55,25 @@ final class UnrepairedRows {
     this.onFailure = onFailure;
   }
 
+  /** Takes note of {@code record} if it begins a repair. All of them precede the first batch. */
+  void addRepair(StreamRecord record) {
+    if (record.beginsRepair()) {
+      repairVersions.put(record.getEndPosition(), record.getTimeMillis() * 1000);
+    }
+  }
+
   /** Queues the rows of {@code batch}, if it is of this table. */
   void addBatch(Batch batch, long firstPosition) {
     if (batch.tableId() == tableId) {
       long position = firstPosition;
       for (RowBlock.Reader row = batch.rows().createReader(); row.advance(); position++) {
         rows.add(
-            new LogRow(position, row.getVersion(batch.version()), row.copyKey(), row.copyValue()));
+            new LogRow(
+                position,
+                row.getVersion(batch.version()),
+                batch.producer().kind().isBulk(),
+                row.copyKey(),
+                row.copyValue()));
         byteCount += ROW_OVERHEAD_BYTES + row.getKeyLength() + row.getValueLength();
       }
     }
@@ -111,23 +131,34 @@ final class UnrepairedRows {
     for (int index = 0; index < response.keyCount() && !closed; index++) {
       LogRow row = rows.getFirst();
       if (hasStoredRow && Arrays.equals(stored.copyKey(), row.key())) {
-        long storedVersion = stored.getVersion(RowBlock.NO_VERSION);
-        // A row that a lower version has replaced is omitted. The log has that version too.
-        if (storedVersion >= row.version() || Arrays.equals(stored.copyValue(), row.value())) {
-          forwardRow(row, storedVersion);
-        }
+        compareRow(row, stored.getVersion(RowBlock.NO_VERSION), stored.copyValue());
         hasStoredRow = stored.advance();
       } else {
         // The row has expired here, but the target may have a longer time to live.
-        forwardRow(row, response.repairVersion());
+        forwardRow(
+            row,
+            row.value(),
+            repairVersions.tailMap(row.position()).values().stream()
+                .reduce(Long.MAX_VALUE, Math::min));
       }
       rows.removeFirst();
     }
   }
 
-  private void forwardRow(LogRow row, long maxVersion) {
+  /** Omits a row that a put with a lower version has replaced. The log has that put too. */
+  private void compareRow(LogRow row, long storedVersion, byte @Nullable [] storedValue) {
+    if (storedVersion >= row.version() || Arrays.equals(storedValue, row.value())) {
+      forwardRow(row, row.value(), storedVersion);
+    } else if (storedValue == null) {
+      // The tombstone may be what expiry has left of this row. A later delete wins the tie, but the
+      // row of a load may have lost against an earlier one.
+      forwardRow(row, row.bulk() ? null : row.value(), storedVersion);
+    }
+  }
+
+  private void forwardRow(LogRow row, byte @Nullable [] value, long maxVersion) {
     sender.addLogRows(
-        RowBlock.forMutation(row.key(), row.value()),
+        RowBlock.forMutation(row.key(), value),
         Math.min(row.version(), maxVersion),
         row.position());
   }
