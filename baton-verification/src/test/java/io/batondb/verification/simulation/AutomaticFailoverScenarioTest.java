@@ -12,7 +12,11 @@ import io.batondb.verification.simulation.cluster.SimulatedPair;
 import io.batondb.verification.simulation.cluster.SimulatedServer;
 import io.batondb.verification.simulation.runtime.Machine;
 import io.batondb.verification.simulation.runtime.PathFilter;
+import io.batondb.verification.simulation.storage.DiskImage;
+import io.batondb.verification.simulation.workload.ClientWorkload;
+import io.batondb.verification.simulation.workload.RowKey;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.Predicate;
 
@@ -155,6 +159,33 @@ class AutomaticFailoverScenarioTest {
     simulation.runFor(OBSERVATION_TIME);
 
     assertThat(pair.getRoles().getActive()).isEqualTo(WEST);
+  }
+
+  @SeededTest
+  void positionsOfAnEarlierLostTailPreventNoFailover(long seed) {
+    Simulation simulation = createSimulation(seed);
+    SimulatedPair pair = simulation.getPair();
+    Scheduler.Cancellable lag = Scenario.blockStream(simulation);
+    List<RowKey> keys = RowKey.listKeysByPartition(pair.getPartitionCount());
+    Scenario.writeKeys(
+        simulation,
+        Collections.nCopies(200, keys).stream().flatMap(List::stream).toList(),
+        ClientWorkload::put);
+    simulation.runFor(Duration.ofSeconds(1));
+    pair.getServers(EAST).forEach(SimulatedServer::kill);
+    Scenario.completeFailover(simulation);
+    lag.cancel();
+    for (SimulatedServer server : pair.getServers(EAST)) {
+      server.getDisk().restoreImage(new DiskImage());
+      server.start();
+    }
+    Scenario.completeRejoin(simulation, true);
+    Scenario.completeSwitchover(simulation);
+    simulation.runFor(Duration.ofSeconds(10));
+
+    pair.getServers(EAST).forEach(SimulatedServer::kill);
+
+    simulation.runUntil("west was promoted", () -> WEST.equals(pair.getRoles().getActive()));
   }
 
   /** Starts {@code server}, and leaves a record without a time. */
