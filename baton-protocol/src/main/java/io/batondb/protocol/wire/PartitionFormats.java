@@ -174,7 +174,7 @@ final class PartitionFormats {
 
   static void writeCursorResponse(CursorResponse response, ByteBuf buffer) {
     buffer.writeLong(response.sequence()).writeLong(response.clock()).writeLong(response.digest());
-    buffer.writeLong(response.maxLostHorizon());
+    buffer.writeLong(response.maxLostHorizon()).writeLong(response.roleVersion());
     CursorResponse.Load load = response.load();
     buffer.writeLong(load.epoch()).writeLong(load.rowVersion());
     buffer.writeLong(load.firstHashedSequence()).writeLong(load.releasedSequence());
@@ -182,6 +182,7 @@ final class PartitionFormats {
 
   static CursorResponse readCursorResponse(ByteBuf buffer) {
     return new CursorResponse(
+        buffer.readLong(),
         buffer.readLong(),
         buffer.readLong(),
         buffer.readLong(),

@@ -313,6 +313,7 @@ final class ScriptedPair {
           process.getWallMicros() + partition,
           computeDigest(stream),
           0,
+          roles.version(),
           stream.isEmpty()
               ? CursorResponse.Load.NONE
               : new CursorResponse.Load(

@@ -5,11 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.batondb.core.common.NodeSettings;
 import io.batondb.producer.Destination;
 import io.batondb.protocol.cluster.PairStatus;
+import io.batondb.protocol.cluster.RoleRecord;
 import io.batondb.protocol.cluster.Topology;
 import io.batondb.protocol.message.AdminRequest;
+import io.batondb.protocol.runtime.Scheduler;
 import io.batondb.verification.simulation.Scenario.SeededTest;
 import io.batondb.verification.simulation.cluster.SimulatedPair;
 import io.batondb.verification.simulation.cluster.SimulatedServer;
+import io.batondb.verification.simulation.operator.Operator;
 import io.batondb.verification.simulation.storage.DiskImage;
 import java.time.Duration;
 import java.util.List;
@@ -69,6 +72,31 @@ final class LinkLogScenarioTest {
         () ->
             getPartitions().stream()
                 .anyMatch(partition -> !partition.leader().equals(servers.getLast().toString())));
+  }
+
+  @SeededTest
+  void linkThatHasMissedARejoinKeepsTheLogThatTheStandbyLacks(long seed) {
+    startWithTruncatedLog(seed);
+    Operator operator = fixture.createOperator();
+    Scenario.requireCompleted(fixture.awaitResult(operator.startOffline()));
+    fixture.events.runFor(Duration.ofSeconds(1));
+    Scheduler.Cancellable staleRoles =
+        fixture
+            .deployment
+            .getNetwork()
+            .dropMessages((machine, message) ->
+                fixture.source.pair().findServer(machine) != null && message instanceof RoleRecord);
+    Scenario.requireCompleted(fixture.awaitResult(operator.startRejoin(false)));
+    fixture.deployment.getNetwork().block(fixture.deployment.selectReplicationLink());
+    fixture.putRows(60, 10);
+    fixture.waitForTruncation();
+    fixture.waitForTruncation();
+    staleRoles.cancel();
+
+    Scenario.requireCompleted(fixture.awaitResult(operator.startFailover(true)));
+
+    fixture.events.runFor(Duration.ofSeconds(5));
+    verifyTargetWithoutBackfill();
   }
 
   private void replaceAllServers() {

@@ -27,6 +27,7 @@ final class CursorScan {
   private final long[] maxLostHorizons;
   private int pendingCount;
   private long maxClock;
+  private long maxRoleVersion;
 
   CursorScan(Router router, ProducerId producer, TargetRange range) {
     this.router = router;
@@ -50,6 +51,7 @@ final class CursorScan {
     var cursors = new long[range.size()];
     pendingCount = cursors.length;
     maxClock = 0;
+    maxRoleVersion = 0;
     for (int index = 0; index < cursors.length; index++) {
       int cursorIndex = index;
       calls.add(
@@ -63,6 +65,7 @@ final class CursorScan {
                 branchIds[cursorIndex] = response.digest();
                 maxLostHorizons[cursorIndex] = response.maxLostHorizon();
                 maxClock = Math.max(maxClock, response.clock());
+                maxRoleVersion = Math.max(maxRoleVersion, response.roleVersion());
                 if (--pendingCount == 0) {
                   onCursors.accept(cursors);
                 }
@@ -94,6 +97,11 @@ final class CursorScan {
   /** Returns the highest {@link CursorResponse#clock} of the last scan. */
   long getMaxClock() {
     return maxClock;
+  }
+
+  /** Returns the highest {@link CursorResponse#roleVersion} of the last scan. */
+  long getMaxRoleVersion() {
+    return maxRoleVersion;
   }
 
   /** Returns the lowest source position of {@code cursors}. */

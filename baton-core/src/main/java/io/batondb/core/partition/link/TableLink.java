@@ -230,6 +230,10 @@ final class TableLink implements RowSender.Listener {
             peer == null || roles.getRole(peer) == Role.OFFLINE ? roles.getOwner() : peer),
         Consistency.STALE,
         cursors -> {
+          if (standbyScan.getMaxRoleVersion() > roles.version()) {
+            // A rejoin may have begun, so these may not be the cursors of the Standby.
+            return;
+          }
           standbyClock = Math.min(standbyClock, standbyScan.getMaxClock());
           replicatedPosition =
               CursorScan.isComplete(cursors) ? CursorScan.getMinimumPosition(cursors) : 0;

@@ -261,6 +261,7 @@ public final class ReadPath {
                           state.getRestartTimeMillis()
                               - context.settings().tombstoneGrace().toMillis())
                       * 1000,
+                  context.getView().getRoles().version(),
                   describeLoad(request.producer(), sequence == 0 ? null : cursor)));
         });
   }
