@@ -12,4 +12,4 @@
 
 **Remaining:** If the tail has two repairs, the rows of the first are still omitted.
 
-**Test:** `ReplayScenarioTest#rowsOfALostTimeRepairAreExported*`.
+**Test:** `ReplayScenarioTest#rowsOfALostTimeRepairAreExported*`. `#rowsOfTwoLostTimeRepairs*` is expected to fail.

@@ -20,4 +20,4 @@ also a later one, until the stream has had 128 further role changes or gaps. One
 **Remaining:** A `--skip-before` from before the recovery counts as the operator's choice. Later deletes come back only with the salvage
 file, so until it is loaded, a running link's rows are visible.
 
-**Test:** `LinkRecoveryScenarioTest`.
+**Test:** `LinkRecoveryScenarioTest`. Its `#skipTimeFromBefore*` is expected to fail.

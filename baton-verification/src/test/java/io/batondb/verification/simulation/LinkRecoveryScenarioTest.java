@@ -13,15 +13,17 @@ import io.batondb.verification.simulation.storage.DiskImage;
 import io.batondb.verification.simulation.workload.RowKey;
 import java.time.Duration;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 
 /** A link whose target has emptied a partition, and with it lost its tombstones and horizons. */
 final class LinkRecoveryScenarioTest {
   private static final Duration GRACE_PERIOD = Duration.ofSeconds(2);
 
-  @SeededTest
-  void linkSendsOldRowsToAnEmptiedPartitionOnlyFromTheTimeThatTheOperatorNames(long seed) {
-    var fixture =
-        new LinkFixture(seed, 1, 1, NodeSettings.DEFAULT.withTombstoneGrace(GRACE_PERIOD));
+  private LinkFixture fixture;
+
+  /** Returns a time between the target's delete of the key p1 and the last write of p0. */
+  private long deleteRowInTarget(long seed) {
+    fixture = new LinkFixture(seed, 1, 1, NodeSettings.DEFAULT.withTombstoneGrace(GRACE_PERIOD));
     fixture.createTargetTable();
     fixture.createLink();
     fixture.putRows(2, 10);
@@ -33,8 +35,14 @@ final class LinkRecoveryScenarioTest {
     long horizon = fixture.target.router().getScheduler().getWallMicros();
     fixture.events.runFor(Duration.ofSeconds(1));
     fixture.putRows(1, 10);
+    return horizon;
+  }
 
-    emptyTarget(fixture);
+  @SeededTest
+  void linkSendsOldRowsToAnEmptiedPartitionOnlyFromTheTimeThatTheOperatorNames(long seed) {
+    long horizon = deleteRowInTarget(seed);
+
+    emptyTarget();
 
     assertThat(fixture.readTargetValues()).doesNotContainKey("p1");
     fixture.waitForError("--skip-before");
@@ -42,7 +50,18 @@ final class LinkRecoveryScenarioTest {
     fixture.verifyTarget();
   }
 
-  private static void emptyTarget(LinkFixture fixture) {
+  @Test
+  @ExpectedFailure("the rows of the target")
+  void skipTimeFromBeforeTheRecoveryDoesNotLetALinkUndoADelete() {
+    deleteRowInTarget(1);
+    fixture.changeLinks(new AdminRequest.UpdateLink(LinkFixture.LINK, false, 1L));
+
+    emptyTarget();
+
+    assertThat(fixture.readTargetValues()).as("the rows of the target").doesNotContainKey("p1");
+  }
+
+  private void emptyTarget() {
     SimulatedPair pair = fixture.target.pair();
     Operator operator = fixture.createOperator();
     Scenario.requireCompleted(fixture.awaitResult(operator.startOffline()));

@@ -301,6 +301,25 @@ final class ReplayScenarioTest extends ReplayFixture {
     assertThat(IntStream.range(0, 2)).map(this::readValue).containsExactly("updated", "inserted");
   }
 
+  @Test
+  @ExpectedFailure("the row from before both repairs")
+  void rowsOfTwoLostTimeRepairsAreExportedAfterTheyHaveLeftTheLog() {
+    startSinglePartition(1, NodeSettings.DEFAULT.withDiskLimits(LOG_BUDGET_BYTES, 1 << 20));
+    moveVersionsToTheFuture();
+    LossReport report =
+        loseWrites(() -> {
+          writeRow(0, "inserted");
+          repairTime();
+          moveVersionsToTheFuture();
+          repairTime();
+          exceedLogBudget();
+        });
+
+    replayRows(report);
+
+    assertThat(readValue(0)).as("the row from before both repairs").isEqualTo("inserted");
+  }
+
   /** Loses more keys than one write of a replay has. */
   private LossReport loseTwoGroupsOfKeys() {
     openLoad(Duration.ZERO);

@@ -7,7 +7,6 @@ import com.github.luben.zstd.util.Native;
 import io.batondb.protocol.schema.RowBlock;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
-import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
 
 /**
