@@ -22,6 +22,9 @@ wider than its reason: one row that a last resort had lost switched off the hist
 | Differing checkpoints, a load that goes back | Any later loss excused them; on real processes, a failover request. | A report must cover the checkpoint or the chunk; on real processes, a promotion must follow. |
 | `TimeCheck` | 10 s, twice the largest offset of any machine, and 2.4% of the run. | 5 s while at most one clock has been wrong. Otherwise the offset counts once, and not those of clients. |
 
+`ScriptedPair` now has loss epochs and the epoch of each chunk, so `LoadServiceTest` reaches the refusal of a `complete` without `chunkCount` after a failover.
+`RecoveryScenarioTest#writeAcknowledgedAs*` erases two disks without waiting for replication, which the other directed tests do.
+
 ## What the narrower checks found
 
 No fault of the product. Every seed that failed was a fault of a check:
@@ -29,6 +32,7 @@ No fault of the product. Every seed that failed was a fault of a check:
 - `IntactDiskCheck` first identified a row by its content. A link sends a lost row again, to the same position, so the rewound cluster seemed to have had it. It now uses the receipt.
 - It also required a bulk row that ranks below a row from before the cut. That never reaches the row store, so it leaves with the log.
 - The exemption for a discarded witness ended with the rejoin, but the report can follow that. Such a stream also has an unknown end after a promotion: its export is then incomplete, and has every row.
+- The new form of that exemption forgot a cluster that a failover, and not an operator, had made Offline.
 
 **Tests of the checks:** `HistoryTest#requiresRowOfLoad*+rejectsOutdatedReadDuring*`, `UnreportedLossCheckTest#missingRowOfALoad*`.
 With the export of replaced replicas removed from the product, `IntactDiskCheck` failed 2 of 300 `MAJORITY_LOSS` seeds; most such seeds erase the disks that had the rows.
@@ -44,4 +48,7 @@ The other narrowed checks were not tried against a planted fault.
 - A read that may show a replayed row counts as stale on real processes, because the history does not know the replay's version.
 - The simulator's last check reads every block, as `baton verify` does, and so triggers the repair of damage that nothing else has read.
 - With several wrong clocks, `TimeCheck` does not model which of them the agreed time may follow.
+- `ROLLBACK` restores no disks while a server is down. Without that condition 300 seeds of it passed, but the change shifts the schedules of the other seeds, and those were not run.
+- No test is known to reach a rewind that finds expired rows reclaimed beyond the cut. One was tried, and the rewind was possible: the comparison is with the time of the
+  activation, which follows all that the old Active has reclaimed unless its time was ahead.
 - The simulator does not run Netty, TLS, HTTP, the log's files, RocksDB or ZooKeeper, and random faults on real processes include no wrong clock, fork, last resort or power loss.

@@ -59,6 +59,7 @@ class LoadServiceTest {
     pair.events.runFor(Duration.ofSeconds(1));
     assertThat(putChunk(west, 3, FIRST)).isEqualTo("gap, nextChunk=2");
     assertThat(completeLoad(west, 2L)).isEqualTo("gap, nextChunk=2");
+    assertThat(completeLoad(west, null)).isEqualTo(ErrorCode.CONFLICT);
     assertThat(putChunk(west, 2, SECOND)).isEqualTo(3L);
     assertThat(completeLoad(west, 2L)).isEqualTo(new LoadProgress(3, 1L));
   }

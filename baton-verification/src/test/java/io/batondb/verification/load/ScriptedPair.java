@@ -42,6 +42,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -74,6 +75,8 @@ final class ScriptedPair {
   final Map<String, LoadRecord> loads = new HashMap<>();
   private final SortedMap<String, Server> servers = new TreeMap<>();
   private final Topology topology;
+  private final List<Long> lossEpochs = new ArrayList<>();
+  private final IdentityHashMap<Batch, Long> epochsByBatch = new IdentityHashMap<>();
   private RoleRecord roles;
   private int clientCount;
   boolean replicating = true;
@@ -160,7 +163,7 @@ final class ScriptedPair {
   /** Drains the Active and promotes the Standby. */
   void switchOver() {
     IntStream.range(0, PARTITION_COUNT).forEach(this::replicatePartition);
-    failOver();
+    promoteStandby();
   }
 
   /** Starts a forced failover, which {@link #failOver} ends. */
@@ -179,7 +182,7 @@ final class ScriptedPair {
             null,
             null,
             abandonment,
-            List.of(),
+            lossEpochs,
             List.of(),
             0,
             0,
@@ -195,6 +198,11 @@ final class ScriptedPair {
 
   /** Promotes the Standby with what it has, and rewinds the old Active to the same state. */
   void failOver() {
+    lossEpochs.add(roles.epoch() + 1);
+    promoteStandby();
+  }
+
+  private void promoteStandby() {
     roles = createRoles(roles.epoch() + 1, Objects.requireNonNull(roles.getPeer(roles.getOwner())));
     IntStream.range(0, PARTITION_COUNT).forEach(this::replicatePartition);
     pushRoles();
@@ -218,7 +226,20 @@ final class ScriptedPair {
         .keySet()
         .forEach(cluster ->
             clusterRoles.put(cluster, cluster.equals(active) ? Role.ACTIVE : Role.STANDBY));
-    return new RoleRecord(PAIR_ID, "test", 2 * epoch, epoch, clusterRoles, null);
+    return new RoleRecord(
+        PAIR_ID,
+        "test",
+        2 * epoch,
+        epoch,
+        clusterRoles,
+        null,
+        null,
+        null,
+        lossEpochs,
+        List.of(),
+        0,
+        0,
+        false);
   }
 
   private void replicatePeriodically() {
@@ -317,7 +338,10 @@ final class ScriptedPair {
           stream.isEmpty()
               ? CursorResponse.Load.NONE
               : new CursorResponse.Load(
-                  roles.epoch(), stream.getFirst().version(), findFirstHashedSequence(stream), 0));
+                  Objects.requireNonNull(epochsByBatch.get(stream.getLast())),
+                  stream.getFirst().version(),
+                  findFirstHashedSequence(stream),
+                  0));
     }
 
     /** Only the anchor partition has a hash in its opening chunk. */
@@ -353,6 +377,7 @@ final class ScriptedPair {
         return createFailure(ErrorCode.OVERLOADED, 0);
       }
       stream.add(batch);
+      epochsByBatch.put(batch, request.epoch());
       return new WriteResponse(receipt, false);
     }
 
