@@ -30,7 +30,8 @@ wider than its reason: one row that a last resort had lost switched off the hist
 No fault of the product. Every seed that failed was a fault of a check:
 
 - `IntactDiskCheck` first identified a row by its content. A link sends a lost row again, to the same position, so the rewound cluster seemed to have had it. It now uses the receipt.
-- It also required a bulk row that ranks below a row from before the cut. That never reaches the row store, so it leaves with the log.
+- `CheckpointWorkload` compared a cluster that had gone Offline while the request waited, and had applied the checkpoint during its rewind.
+- `IntactDiskCheck` also required a bulk row that ranks below a row from before the cut. That never reaches the row store, so it leaves with the log.
 - The exemption for a discarded witness ended with the rejoin, but the report can follow that. Such a stream also has an unknown end after a promotion: its export is then incomplete, and has every row.
 - The new form of that exemption forgot a cluster that a failover, and not an operator, had made Offline.
 

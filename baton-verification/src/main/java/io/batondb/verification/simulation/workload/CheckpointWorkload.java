@@ -64,6 +64,8 @@ final class CheckpointWorkload extends Workload {
             Limits.MAX_PAGE_ROWS,
             false,
             true);
+    // A request that has waited through a failover has its checkpoint under other roles.
+    String offlineCluster = context.target().findOfflineCluster();
     var digestsByServer = new TreeMap<String, Long>();
     for (String cluster : context.target().getClusters()) {
       for (SimulatedServer server : context.target().getReplicas(cluster, checkpoint.partition())) {
@@ -74,6 +76,7 @@ final class CheckpointWorkload extends Workload {
             router.computeDeadline(TIMEOUT),
             page -> {
               if (roles.getRole(cluster) != Role.OFFLINE
+                  && !cluster.equals(offlineCluster)
                   && !mayHaveOtherStream(cluster, checkpoint, roles.epoch())) {
                 digestsByServer.put(server.toString(), page.digest());
               }
