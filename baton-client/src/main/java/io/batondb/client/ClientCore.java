@@ -34,6 +34,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -240,17 +241,27 @@ public final class ClientCore {
                     reservePageBytes)
                 .readPage();
     return resolveTable(table, columns)
-        .thenCompose(handle ->
-            readTable
+        .thenCompose(handle -> {
+          Supplier<CompletableFuture<TableHandle>> resolveRecreated =
+              () -> resolveTable(table, columns, handle.table().id(), deadlineNanos);
+          try {
+            return readTable
                 .apply(handle)
                 .exceptionallyCompose(failure ->
                     // The table may have been created again. A page token is only for the old one.
                     failure instanceof BatonException refusal
                             && refusal.getCode() == ErrorCode.NOT_FOUND
                             && options.pageToken() == null
-                        ? resolveTable(table, columns, handle.table().id(), deadlineNanos)
-                            .thenCompose(readTable)
-                        : CompletableFuture.failedFuture(failure)));
+                        ? resolveRecreated.get().thenCompose(readTable)
+                        : CompletableFuture.failedFuture(failure));
+          } catch (BatonException invalid) {
+            // The key may be valid for a table that has been created again with another schema.
+            return resolveRecreated
+                .get()
+                .exceptionallyCompose(unchanged -> CompletableFuture.failedFuture(invalid))
+                .thenCompose(readTable);
+          }
+        });
   }
 
   /**
