@@ -225,6 +225,21 @@ class ClientCoreTest {
     assertThat(leader.connectCount).isEqualTo(2);
   }
 
+  @Test
+  void busyConnectionThatLacksAPermissionIsReplaced() {
+    FakeServer leader =
+        fixture.pair.getLeader("east", fixture.awaitResult(fixture.putValue(1)).partition());
+    leader.forcedError = ErrorCode.FORBIDDEN;
+    leader.oneWayDelay = Duration.ofMillis(30);
+    var writes = new ArrayList<CompletableFuture<?>>();
+    for (int index = 0; index < 3500; index++) {
+      writes.add(fixture.putValue(2));
+      fixture.scheduler.runFor(Duration.ofMillis(10));
+    }
+    assertThat(fixture.awaitFailure(writes.get(0)).getCode()).isEqualTo(ErrorCode.FORBIDDEN);
+    assertThat(leader.connectCount).isEqualTo(2);
+  }
+
   /** The client does not learn of the change. */
   private void recreateTable() {
     fixture.pair.changeCatalog(new AdminRequest.DropTable(FakePair.TABLE_ID));

@@ -44,6 +44,7 @@ final class ServerConnection implements ConnectionListener {
   private static final Duration MIN_RECONNECT_DELAY = Duration.ofMillis(100);
   private static final Duration MAX_RECONNECT_DELAY = Duration.ofSeconds(2);
   private static final long FORBIDDEN_REDIAL_INTERVAL_NANOS = Duration.ofSeconds(5).toNanos();
+  private static final long FORBIDDEN_IDLE_TIMEOUT_NANOS = Duration.ofSeconds(30).toNanos();
   private static final long MIN_DIAL_INTERVAL_NANOS = Duration.ofMillis(200).toNanos();
   private static final long OVERLOAD_RETRY_INTERVAL_NANOS = Duration.ofMillis(50).toNanos();
   private static final long MAX_OVERLOAD_DELAY_NANOS = Duration.ofSeconds(1).toNanos();
@@ -89,6 +90,8 @@ final class ServerConnection implements ConnectionListener {
 
   /** A connection keeps the permissions of its handshake, so only a new one can have more. */
   private boolean forbidden;
+
+  private long firstForbiddenNanos;
 
   private boolean pingInFlight;
   private int unresponsiveTicks;
@@ -257,9 +260,7 @@ final class ServerConnection implements ConnectionListener {
     if (connection == null) {
       return;
     }
-    if (forbidden
-        && attempts.isEmpty()
-        && scheduler.getNanoTime() - dialNanos >= FORBIDDEN_REDIAL_INTERVAL_NANOS) {
+    if (forbidden && isRedialDue()) {
       disconnect("has refused a permission, and is dialed again with the current certificate");
       return;
     }
@@ -275,6 +276,14 @@ final class ServerConnection implements ConnectionListener {
     } else if (established && ++pingUnresponsiveTicks == UNRESPONSIVE_TICKS) {
       host.onStateChange();
     }
+  }
+
+  /** Requests in flight would get OUTCOME_UNKNOWN, so they delay the redial, up to a timeout. */
+  private boolean isRedialDue() {
+    long nowNanos = scheduler.getNanoTime();
+    return attempts.isEmpty()
+        ? nowNanos - dialNanos >= FORBIDDEN_REDIAL_INTERVAL_NANOS
+        : nowNanos - firstForbiddenNanos >= FORBIDDEN_IDLE_TIMEOUT_NANOS;
   }
 
   private void sendPing() {
@@ -324,8 +333,12 @@ final class ServerConnection implements ConnectionListener {
       // The view must have the catalog before the caller acts on the response.
       receivePush(envelope.body());
     }
-    forbidden |=
-        envelope.body() instanceof Failure failure && failure.code() == ErrorCode.FORBIDDEN;
+    if (!forbidden
+        && envelope.body() instanceof Failure failure
+        && failure.code() == ErrorCode.FORBIDDEN) {
+      forbidden = true;
+      firstForbiddenNanos = scheduler.getNanoTime();
+    }
     Consumer<Message> attempt = attempts.remove(envelope.requestId());
     if (attempt != null) {
       attempt.accept(envelope.body());
