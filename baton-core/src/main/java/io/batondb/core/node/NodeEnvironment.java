@@ -5,7 +5,9 @@ import io.batondb.core.control.ControlContext;
 import io.batondb.core.control.port.ControlEnvironment;
 import io.batondb.core.control.port.Disk;
 import io.batondb.core.control.port.RoleStore;
+import io.batondb.core.partition.CopyPacer;
 import io.batondb.core.partition.MemoryLimits;
+import io.batondb.core.partition.MergeReservations;
 import io.batondb.core.partition.ShardContext;
 import io.batondb.core.partition.timing.StageMetrics;
 import io.batondb.core.port.CodecPool;
@@ -76,6 +78,8 @@ public record NodeEnvironment(
         rowStore,
         codecPool,
         new MemoryLimits(control.settings(), logStore),
+        new CopyPacer(scheduler),
+        new MergeReservations(scheduler),
         new StageMetrics(LoggerFactory.getLogger(StageMetrics.class)::warn),
         transport,
         control::getView,

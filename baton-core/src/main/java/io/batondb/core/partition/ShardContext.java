@@ -34,6 +34,8 @@ public record ShardContext(
     RowStore rowStore,
     CodecPool codecPool,
     MemoryLimits memory,
+    CopyPacer copyPacer,
+    MergeReservations mergeReservations,
     StageMetrics stageMetrics,
     Transport transport,
     Supplier<ClusterView> views,
@@ -73,9 +75,13 @@ public record ShardContext(
   public DiskSpace getDiskSpace() {
     long freeBytes = logStore.getFreeDiskBytes();
     return new DiskSpace(
-        Math.max(0, freeBytes - rowStore.getMetrics().bufferedBytes()),
+        Math.max(
+            0,
+            Math.min(freeBytes, rowStore.getFreeDiskBytes())
+                - rowStore.getMetrics().bufferedBytes()),
         Math.max(0, logStore.getUsableDiskBytes() - freeBytes),
-        settings.diskReserveBytes());
+        settings.diskReserveBytes(),
+        mergeReservations.getTotalBytes());
   }
 
   public boolean isDiskFull() {
@@ -100,5 +106,22 @@ public record ShardContext(
       }
     }
     return condition.test(getDiskSpace());
+  }
+
+  /** Returns the space that the servers of {@code partition} have reserved for merges. */
+  public long sumMergeBytes(int partition) {
+    long byteCount = mergeReservations.getTotalBytes();
+    for (int serverId : getView().getTopology().getReplicas(self.cluster(), partition)) {
+      if (serverId != self.id()) {
+        byteCount += peers.getDiskSpace(serverId).mergeBytes();
+      }
+    }
+    return byteCount;
+  }
+
+  /** Returns whether the leader of {@code partition} may append a copy of {@code byteCount} now. */
+  public boolean canAppendCopy(int partition, long byteCount) {
+    long requiredBytes = copyPacer.computeRequiredBytes(byteCount);
+    return haveAllDisks(partition, space -> space.canStoreCopy(false, requiredBytes));
   }
 }

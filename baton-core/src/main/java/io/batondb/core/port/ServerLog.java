@@ -58,6 +58,9 @@ public interface ServerLog extends LogStore {
   /** Returns the part of {@link #getUsableDiskBytes} that is not in the log's spare files. */
   long getFreeDiskBytes();
 
+  /** Makes a log that has spare files give them up while less than {@code byteCount} is free. */
+  default void setMinFreeDiskBytes(long byteCount) {}
+
   /**
    * Runs {@code action}. Its writes may wait until it has returned, so that they share an fsync.
    */

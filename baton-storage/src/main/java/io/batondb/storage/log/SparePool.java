@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * system metadata update. Its thread zero-fills, recycles and deletes files.
  */
 final class SparePool implements AutoCloseable {
-  /** This many spares are kept even on a full disk, and count as usable space. */
+  /** This many spares are kept unless {@link #setMinFreeBytes} forbids it, and count as usable. */
   private static final int RESERVED_SPARE_COUNT = 4;
 
   /**
@@ -43,6 +43,7 @@ final class SparePool implements AutoCloseable {
           Thread.ofPlatform().name("wal-spares").daemon().factory());
   private volatile long freeBytes;
   private volatile long usableBytes;
+  private volatile long minFreeBytes;
   private volatile boolean closed;
 
   SparePool(LogDirectory directory, int segmentBytes, FailureLatch failureLatch) {
@@ -75,10 +76,27 @@ final class SparePool implements AutoCloseable {
 
   void startRefreshing() {
     executor.scheduleWithFixedDelay(
-        () -> failureLatch.runTask(this::refreshUsableBytes),
+        () -> failureLatch.runTask(this::deleteExcessSpares),
         REFRESH_INTERVAL_MILLIS,
         REFRESH_INTERVAL_MILLIS,
         TimeUnit.MILLISECONDS);
+  }
+
+  /** Spares take none of the last {@code byteCount} of the disk, except for one that exists. */
+  void setMinFreeBytes(long byteCount) {
+    minFreeBytes = byteCount;
+  }
+
+  /** Measures the free space. The last spare lets the log record its own truncation. */
+  private void deleteExcessSpares() throws IOException {
+    refreshUsableBytes();
+    while (freeBytes < minFreeBytes && spareNames.size() > 1) {
+      String name = takeSpare();
+      if (name != null) {
+        directory.delete(name);
+      }
+      refreshUsableBytes();
+    }
   }
 
   private void refreshUsableBytes() throws IOException {
@@ -122,7 +140,7 @@ final class SparePool implements AutoCloseable {
   }
 
   private boolean isDiskNearlyFull() {
-    return usableBytes < 2L * segmentBytes;
+    return usableBytes < 2L * segmentBytes || freeBytes - segmentBytes < minFreeBytes;
   }
 
   private void prepareSpare() throws IOException {

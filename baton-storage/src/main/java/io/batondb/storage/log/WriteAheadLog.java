@@ -304,6 +304,11 @@ public final class WriteAheadLog implements ServerLog, AutoCloseable {
     return spares.getFreeBytes();
   }
 
+  @Override
+  public void setMinFreeDiskBytes(long byteCount) {
+    spares.setMinFreeBytes(byteCount);
+  }
+
   /**
    * Returns the number of batches synced since the log was created. A log that starts with a lower
    * value than it once returned has lost data.

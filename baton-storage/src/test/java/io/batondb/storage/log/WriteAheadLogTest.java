@@ -292,6 +292,27 @@ class WriteAheadLogTest {
   }
 
   @Test
+  void sparesGiveUpTheSpaceThatAFlushNeeds() throws IOException {
+    try (LogDriver driver = new LogDriver(directory)) {
+      driver.commitEntries(0, 1, 300, 3000);
+      driver.commitBase(0, 300);
+      driver.runUntil(() -> countSpareBytes(driver) >= 4L * SEGMENT_BYTES);
+      directory.limitFreeSpace(0);
+
+      driver.log.setMinFreeDiskBytes(100L * SEGMENT_BYTES);
+
+      driver.runUntil(() ->
+          directory.getUsableBytes() >= 3L * SEGMENT_BYTES
+              && countSpareBytes(driver) == SEGMENT_BYTES);
+      assertThat(directory.listFiles()).filteredOn(name -> name.endsWith(".spare")).hasSize(1);
+    }
+  }
+
+  private static long countSpareBytes(LogDriver driver) {
+    return driver.log.getUsableDiskBytes() - driver.log.getFreeDiskBytes();
+  }
+
+  @Test
   void sparesCountAsUsableAndAreWritableOnFullDisk() throws IOException {
     try (LogDriver driver = new LogDriver(directory)) {
       driver.commitEntries(0, 1, 300, 3000);

@@ -8,6 +8,7 @@ import io.batondb.core.common.NodeSettings;
 import io.batondb.core.message.PeerMessage;
 import io.batondb.protocol.cluster.PairStatus;
 import io.batondb.protocol.cluster.Problem;
+import io.batondb.protocol.cluster.RoleChange;
 import io.batondb.protocol.runtime.Scheduler;
 import io.batondb.verification.simulation.Scenario.SeededTest;
 import io.batondb.verification.simulation.cluster.SimulatedServer;
@@ -16,8 +17,10 @@ import io.batondb.verification.simulation.storage.DiskImage;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -28,6 +31,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 final class DiskSpaceScenarioTest extends RetentionFixture {
   private static final long ROW_BYTES = 1 << 20;
   private static final long RESERVE_BYTES = 64 * ROW_BYTES;
+  private static final int LARGE_ROW_BYTES = 75_000;
   private static final Duration TTL = Duration.ofSeconds(10);
 
   /** A page of a snapshot has four rows. */
@@ -153,6 +157,58 @@ final class DiskSpaceScenarioTest extends RetentionFixture {
             Scenario.getStatus(simulation).getCluster(EAST).servers().stream()
                 .allMatch(PairStatus.ServerStatus::ready));
     assertThat(countRows(returning)).isGreaterThanOrEqualTo(nextParcel);
+  }
+
+  /** Lets the Offline cluster miss 400 incompressible rows, which the log no longer has. */
+  private void startWithMissedRows(int sharedRowCount) {
+    startSimulation(
+        1, 3, Scenario.checkpointEvery(Duration.ofSeconds(1)).withDiskLimits(1024, 16 * ROW_BYTES));
+    awaitResult(client.createTable(TABLE, SCHEMA));
+    putRows(sharedRowCount);
+    Scenario.requireCompleted(awaitResult(simulation.getOperator().startOffline()));
+    List<SimulatedServer> west = simulation.getPair().getServers(WEST);
+    Scenario.stopGracefully(simulation, west);
+    var random = new Random(1);
+    byte[] note = new byte[LARGE_ROW_BYTES];
+    for (int count = 0; count < 400; count++) {
+      Map<String, Object> row = createRow(nextParcel++, Instant.EPOCH, getTime());
+      random.nextBytes(note);
+      row.put("note", Base64.getEncoder().encodeToString(note));
+      awaitResult(client.put(TABLE, row));
+    }
+    simulation.runFor(Duration.ofSeconds(5));
+    west.forEach(server -> server.getDisk().setRowBytes(LARGE_ROW_BYTES));
+  }
+
+  private CompletableFuture<RoleChange> startRejoin() {
+    simulation.getPair().getServers(WEST).forEach(SimulatedServer::start);
+    return simulation.getOperator().startRejoin(false);
+  }
+
+  /** Both partitions' increments fit, with the merge of either one but not of both. */
+  @Test
+  void rejoinEndsIfItsMergesFitOnlyOneAtATime() {
+    startWithMissedRows(8);
+    for (SimulatedServer server : simulation.getPair().getServers(WEST)) {
+      var _ = server.getDisk().addReadLatency(Duration.ofMillis(300));
+      var _ = server.getDisk().limitUsableBytes(4 * ROW_BYTES + 680L * LARGE_ROW_BYTES);
+    }
+
+    Scenario.requireCompleted(awaitResult(startRejoin()));
+  }
+
+  @Test
+  void rejoinThatDoesNotFitStopsAtTheFloorOfAFollower() {
+    startWithMissedRows(0);
+    SimulatedServer small = simulation.getPair().getServers(WEST).get(1);
+    Scheduler.Cancellable limit = small.getDisk().limitUsableBytes(12 * ROW_BYTES);
+
+    CompletableFuture<RoleChange> rejoin = startRejoin();
+
+    requireFreeSpace(List.of(small), ROW_BYTES, Duration.ofSeconds(20));
+    assertThat(listProblemKinds()).contains(Problem.Kind.COPY_LACKS_SPACE);
+    limit.cancel();
+    Scenario.requireCompleted(awaitResult(rejoin));
   }
 
   @SeededTest

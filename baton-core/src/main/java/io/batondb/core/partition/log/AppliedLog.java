@@ -267,12 +267,16 @@ public final class AppliedLog {
       return;
     }
     applyPending = true;
+    context.mergeReservations().renewReservation(partition);
     if (rowStore.isBacklogged() || !context.getDiskSpace().canStoreMergedRows()) {
       context.scheduler().schedule(OVERLOAD_RETRY_DELAY, this::resumeApplying);
     } else {
       keyspaces.mergeNextPage(
           context.settings().getSnapshotPageRows(),
           () -> {
+            if (!isMerging()) {
+              context.mergeReservations().cancelReservation(partition);
+            }
             resumeApplying();
             notifyListener();
           });

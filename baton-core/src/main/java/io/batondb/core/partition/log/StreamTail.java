@@ -414,7 +414,11 @@ public final class StreamTail {
       appendedSuspension = suspension;
       stopReason = "the partition is being suspended";
     }
-    raft.propose(command.encode());
+    byte[] payload = command.encode();
+    if (command instanceof LocalCommand.StageRows || command instanceof LocalCommand.ReplaceRows) {
+      context.copyPacer().recordAppend(payload.length);
+    }
+    raft.propose(payload);
   }
 
   /**
@@ -450,7 +454,7 @@ public final class StreamTail {
 
   /** Returns whether each live replica has space for rows that the other cluster has committed. */
   public boolean hasDiskSpace() {
-    return context.haveAllDisks(log.getPartition(), space -> space.canStoreCopy(false, 0));
+    return context.canAppendCopy(log.getPartition(), 0);
   }
 
   /**
@@ -463,7 +467,11 @@ public final class StreamTail {
     }
     // The other cluster may advance a cursor past a batch that was never acknowledged here.
     pendingSequences.clear();
+    long previousBytes = head.byteCount();
     proposeRecords(records);
+    if (records.stream().anyMatch(StreamRecord::mayHaveRows)) {
+      context.copyPacer().recordAppend(head.byteCount() - previousBytes);
+    }
     receivedPosition = position;
     return true;
   }

@@ -498,6 +498,9 @@ public final class Replica implements PendingCheckpoint.Source {
   }
 
   private boolean lacksDiskSpace() {
+    if (log.isMerging() && !context.getDiskSpace().canStoreMergedRows()) {
+      return true;
+    }
     if (leadership != null) {
       return leadership.getSnapshotFetcher().lacksDiskSpace();
     }

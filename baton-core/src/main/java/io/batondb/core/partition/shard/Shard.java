@@ -153,6 +153,8 @@ public final class Shard implements ReplicaHost {
             context.getMonotonicMillis());
     cacheGrowthBytes = 0;
     ServerLog logStore = context.logStore();
+    logStore.setMinFreeDiskBytes(
+        context.settings().diskReserveBytes() + context.rowStore().getMetrics().bufferedBytes());
     long budgetBytes = context.getLogBudgetBytes();
     Map<Integer, Long> targets =
         logStore.getSizeBytes() > budgetBytes

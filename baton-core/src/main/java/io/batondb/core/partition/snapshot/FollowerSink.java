@@ -96,8 +96,10 @@ final class FollowerSink implements SnapshotFetcher.Sink {
   }
 
   @Override
-  public boolean hasDiskSpace(long byteCount) {
-    return context.getDiskSpace().canStoreCopy(newReplica, byteCount);
+  public boolean hasDiskSpace() {
+    return context
+        .getDiskSpace()
+        .canStoreCopy(newReplica, context.mergeReservations().getTotalBytes());
   }
 
   @Override

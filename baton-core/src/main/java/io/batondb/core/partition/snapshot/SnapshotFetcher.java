@@ -50,8 +50,13 @@ public final class SnapshotFetcher {
 
     boolean hasCapacity();
 
-    /** Returns whether the disks have space for further rows, and for {@code byteCount} more. */
-    boolean hasDiskSpace(long byteCount);
+    /** Returns how many of {@code pageCount} pages may be in flight, given the free space. */
+    default int limitWindow(int pageCount) {
+      return pageCount;
+    }
+
+    /** Returns whether the disks have space for further rows, beside the reserved merges. */
+    boolean hasDiskSpace();
 
     /** Frees the rows of an unfinished snapshot. */
     void discardRows();
@@ -180,16 +185,20 @@ public final class SnapshotFetcher {
     if (current.header == null) {
       current.header = header;
       hasPartialRows = true;
+      context.mergeReservations().cancelReservation(partition);
       // An attempt has one minPosition, which is known only now.
       startAttempt(current);
     } else if (page.page().rows().rowCount() > 0) {
-      // The merge of an increment stores its rows a second time.
-      if (!sink.hasDiskSpace(sink.getMinPosition() > 0 ? current.storedBytes : 0)) {
+      if (!sink.hasDiskSpace()) {
         backoff.recordFailure(current.storedBytes > 0);
         transfer = null;
+        context.mergeReservations().cancelReservation(partition);
         return;
       }
       current.storedBytes += RecordCompression.estimateStoredBytes(page.page().rows());
+      if (sink.getMinPosition() > 0) {
+        context.mergeReservations().setReservation(partition, current.storedBytes);
+      }
       int segment = current.cursor.segment();
       sink.addRows(header.isStaged(segment), header.getTableId(segment), page.page());
     }
@@ -250,7 +259,8 @@ public final class SnapshotFetcher {
             context.settings().cacheBytes() / 8 / Limits.MAX_PAGE_BYTES,
             MIN_WINDOW_PAGES,
             MAX_WINDOW_PAGES);
-    long pageLimit = current.cursor.pageNumber() + (current.header == null ? 1 : windowPages);
+    long pageLimit =
+        current.cursor.pageNumber() + (current.header == null ? 1 : sink.limitWindow(windowPages));
     if (pageLimit <= current.pageLimit || !sink.hasCapacity()) {
       return false;
     }

@@ -5,6 +5,7 @@ import io.batondb.core.partition.log.AppliedLog;
 import io.batondb.core.partition.log.LocalCommand;
 import io.batondb.core.partition.log.StreamTail;
 import io.batondb.core.partition.stream.PartitionState;
+import io.batondb.protocol.Limits;
 import io.batondb.protocol.schema.RowPage;
 import java.util.function.BooleanSupplier;
 
@@ -73,8 +74,22 @@ final class StandbySink implements SnapshotFetcher.Sink {
     return tail.hasLocalCapacity();
   }
 
+  /**
+   * One page follows each pause, so that a snapshot that does not fit reaches the floor and fails.
+   */
   @Override
-  public boolean hasDiskSpace(long byteCount) {
+  public int limitWindow(int pageCount) {
+    int count = pageCount;
+    while (count > 0
+        && !context.canAppendCopy(log.getPartition(), (long) count * Limits.MAX_PAGE_BYTES)) {
+      count /= 2;
+    }
+    return count == 0 && context.copyPacer().isIdle() ? 1 : count;
+  }
+
+  @Override
+  public boolean hasDiskSpace() {
+    long byteCount = context.sumMergeBytes(log.getPartition());
     return context.haveAllDisks(log.getPartition(), space -> space.canStoreCopy(false, byteCount));
   }
 
