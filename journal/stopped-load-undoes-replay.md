@@ -11,14 +11,15 @@ version and a later position, so it won.
 **Fix.** That row is [no longer undecided](replay-leaves-undecided-rows.md). Where one still is, and the load has repeated a key in the
 partition, the cursor moves over it. The row stays `undecided` in later scans, although its load's cursor has passed it.
 
-**A second round.** An incomplete export cannot show whether the stored row is the load's own earlier one. But the load's cursor can: if it has not
-written since the cut, the row is the other load's. It is then superseded, and the cursor moves on.
+**A second fix was undone.** It took the stored row for a later write of the other load if the lost row's own load had been idle since the cut.
+An independent tester (a model) of that fix ran the other load again, which repeated its own lost and outranked row. The replay then called the
+right row superseded, and exited with 0 (`LoadLossScenarioTest#rerunOfAnEarlierLoad*`). The old bug was milder.
 
-**Left open.** If the export is incomplete and both loads have written since the failover, the cursor still stops. A load that resumes there and stops
+**Left open.** If the export is incomplete, the cursor still stops. A load that resumes there and stops
 again leaves an older value until it completes. Moving the cursor anyway was rejected: only the load can supply the right row, so a complete load
 would keep a wrong one.
 
 **Cost.** A resumed load no longer writes the undecided rows of such a partition. The operator has to.
 
-**Tests.** `LoadLossScenarioTest#undecidedRowsDoNotLetAResumedLoadUndoTheReplay` and `#contestedRowsThatHadLeftTheLog*`. The open case is
+**Tests.** `LoadLossScenarioTest#undecidedRowsDoNotLetAResumedLoadUndoTheReplay`. The open case is
 `#undecidedRowsThatHadLeftTheLogDoNotLetAResumedLoadUndoTheReplay`, which is expected to fail.

@@ -257,15 +257,13 @@ final class LossMarker {
   private void checkOtherExports(List<Comparison> ties, ReplayCheckRequest.Response check) {
     Set<LostBatch> resentBatches = Set.copyOf(check.resentBatches());
     Set<LostBatch> contestedBatches = Set.copyOf(check.contestedBatches());
-    Set<LostBatch> idleBatches = Set.copyOf(check.idleBatches());
     pendingCount = ties.size() + 1;
     for (Comparison tie : ties) {
       LostBatch batch = tie.key().getBatch();
       boolean resent = hasSameVersion(tie) && resentBatches.contains(batch);
       MarkedRow.State state =
           hasSameVersion(tie)
-              ? orderEqualVersions(
-                  tie, resent, contestedBatches.contains(batch), idleBatches.contains(batch))
+              ? orderEqualVersions(tie, resent, contestedBatches.contains(batch))
               : MarkedRow.State.MISSING;
       if (resent && state == MarkedRow.State.SUPERSEDED) {
         markTie(tie, state);
@@ -294,8 +292,7 @@ final class LossMarker {
    * stored row precedes the cut, and only an exact one that it follows it; the cursors decide the
    * rest.
    */
-  private MarkedRow.State orderEqualVersions(
-      Comparison tie, boolean resent, boolean contested, boolean idle) {
+  private MarkedRow.State orderEqualVersions(Comparison tie, boolean resent, boolean contested) {
     StoredRow stored = tie.stored();
     if (resent) {
       // A replay can have moved the cursor over this row while it was undecided.
@@ -313,8 +310,7 @@ final class LossMarker {
       return MarkedRow.State.MISSING;
     }
     // A row that follows the cut and repeats no lost one is a later write of the other load.
-    // A load that has been idle since the cut has repeated none, whatever the export lacks.
-    return stored.positionExact() && (partition.exportComplete() || idle)
+    return stored.positionExact() && partition.exportComplete()
         ? MarkedRow.State.SUPERSEDED
         : MarkedRow.State.UNDECIDED;
   }

@@ -18,11 +18,9 @@ public record ReplayCheckRequest(int partition, int tableId, long position, List
    *
    * @param resentBatches those that their producer's cursor has reached
    * @param contestedBatches those with whose version another load has written
-   * @param idleBatches those of {@code contestedBatches} whose own load has not written
    */
-  public record Response(
-      List<LostBatch> resentBatches, List<LostBatch> contestedBatches, List<LostBatch> idleBatches)
+  public record Response(List<LostBatch> resentBatches, List<LostBatch> contestedBatches)
       implements Message {
-    public static final Response EMPTY = new Response(List.of(), List.of(), List.of());
+    public static final Response EMPTY = new Response(List.of(), List.of());
   }
 }

@@ -473,31 +473,32 @@ final class LoadLossScenarioTest extends ReplayFixture {
   }
 
   @SeededTest
-  void contestedRowsThatHadLeftTheLogDoNotLetAResumedLoadUndoTheReplay(long seed) {
+  void rerunOfAnEarlierLoadDoesNotSupersedeTheLostRowsOfALaterOne(long seed) {
     startWithLogBudget(seed);
-    assertThat(simulation.replayLoss(loseContestedChunksThatLeaveTheLog()))
-        .extracting(MarkedRow::state)
-        .contains(State.SUPERSEDED)
-        .doesNotContain(State.UNDECIDED);
-    assertValues("second");
+    openLoad(Duration.ZERO);
+    simulation.awaitResult(client.openLoad("other", loadVersion));
+    LossReport report =
+        loseWrites(() -> {
+          simulation.awaitResult(client.putChunk("other", 1, createRows("base")));
+          exceedLogBudget();
+          putChunk(1, "correction");
+        });
+    simulation.awaitResult(client.putChunk("other", 1, createRows("base")));
 
-    simulation.awaitResult(client.putChunk(LOAD_ID, 1, List.of()));
-    putChunk(2, "first");
+    simulation.replayLoss(report);
+    putChunk(1, "correction");
 
-    assertValues("second");
-    assertThat(simulation.awaitResult(client.readValue(KEY_COUNT))).contains("other");
+    assertValues("correction");
   }
 
-  /** Both loads have written since the failover, so either may have written a contested row. */
   @Test
   @ExpectedFailure("the values after the resent chunk")
   void undecidedRowsThatHadLeftTheLogDoNotLetAResumedLoadUndoTheReplay() {
     startWithLogBudget(1);
-    LossReport report = loseContestedChunksThatLeaveTheLog();
-    simulation.awaitResult(client.putChunk(LOAD_ID, 1, List.of()));
-    simulation.replayLoss(report);
+    simulation.replayLoss(loseContestedChunksThatLeaveTheLog());
     assertValues("second");
 
+    simulation.awaitResult(client.putChunk(LOAD_ID, 1, List.of()));
     putChunk(2, "first");
 
     assertThat(IntStream.range(0, KEY_COUNT))

@@ -17,6 +17,7 @@ import io.batondb.verification.simulation.fault.ClusterBackup;
 import io.batondb.verification.simulation.operator.Operator;
 import io.batondb.verification.simulation.runtime.Machine;
 import io.batondb.verification.simulation.runtime.PathFilter;
+import io.batondb.verification.simulation.storage.DiskImage;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -66,6 +67,17 @@ class RestoredMajorityScenarioTest {
 
   @SeededTest
   void survivorThatWasCutOffDoesNotReplaceTheStandby(long seed) {
+    requireWaitBesideSurvivor(seed, false);
+  }
+
+  /** See journal/empty-disk-ends-standby-wait.md. */
+  @Test
+  @ExpectedFailure("has applied both")
+  void emptyDiskBesideAnOldOneDoesNotEndTheWait() {
+    requireWaitBesideSurvivor(1, true);
+  }
+
+  private static void requireWaitBesideSurvivor(long seed, boolean hasEmptyDisk) {
     var simulation = new Simulation(seed);
     SimulatedPair pair = simulation.getPair();
     List<SimulatedServer> restored = pair.getServers(EAST).subList(0, 2);
@@ -84,6 +96,9 @@ class RestoredMajorityScenarioTest {
     cut.cancel();
     simulation.runFor(Duration.ofSeconds(10));
     loss.cancel();
+    if (hasEmptyDisk) {
+      restored.getLast().getDisk().restoreImage(new DiskImage());
+    }
 
     restored.forEach(SimulatedServer::start);
 

@@ -58,7 +58,6 @@ public final class OvertakenBatches {
     loadVersions.values().forEach(version -> loadCountsByVersion.merge(version, 1, Integer::sum));
     var resentBatches = new ArrayList<LostBatch>();
     var contestedBatches = new ArrayList<LostBatch>();
-    var idleBatches = new ArrayList<LostBatch>();
     for (LostBatch batch : request.batches()) {
       ProducerId producer = batch.producer();
       int ownCount = producer != null && loadVersions.containsKey(producer) ? 1 : 0;
@@ -67,11 +66,8 @@ public final class OvertakenBatches {
       }
       if (loadCountsByVersion.getOrDefault(batch.version(), 0) > ownCount) {
         contestedBatches.add(batch);
-        if (ownCount == 0 && producer != null && producer.kind() == ProducerId.Kind.LOAD) {
-          idleBatches.add(batch);
-        }
       }
     }
-    return new ReplayCheckRequest.Response(resentBatches, contestedBatches, idleBatches);
+    return new ReplayCheckRequest.Response(resentBatches, contestedBatches);
   }
 }
