@@ -14,8 +14,11 @@ import org.jspecify.annotations.Nullable;
 final class LinkMemory {
   static final long STALL_TIMEOUT_MILLIS = 10_000;
 
-  /** What a read of the log takes until it ends: its entries, and one decoded record. */
+  /** What a read of the log takes until it ends: its entries, and its first decoded rows. */
   static final long READ_BYTES = 2 << 20;
+
+  /** The part of {@link #READ_BYTES} for decoded rows. A read may use it in a full pool. */
+  private static final long RESERVED_ROW_BYTES = READ_BYTES / 2;
 
   private static final int RETRY_POOL_DIVISOR = 4;
 
@@ -63,6 +66,9 @@ final class LinkMemory {
     private long heldBytes;
     private long progressMillis;
 
+    /** The size of the rows that were added since the last reservation. */
+    private long decodedBytes;
+
     private Account(Runnable onAvailable) {
       this.onAvailable = onAvailable;
     }
@@ -79,6 +85,7 @@ final class LinkMemory {
       }
       reserved.waiting.remove(this);
       reserved.addBytes(READ_BYTES);
+      decodedBytes = 0;
       return () -> reserved.addBytes(-READ_BYTES);
     }
 
@@ -90,7 +97,7 @@ final class LinkMemory {
 
     /** Returns whether a read in progress may decode another record. */
     boolean hasCapacity() {
-      return pool.hasCapacity();
+      return decodedBytes < RESERVED_ROW_BYTES || pool.hasCapacity();
     }
 
     /** Sets the size of the rows that the target has not confirmed. */
@@ -100,6 +107,7 @@ final class LinkMemory {
       }
       long addedBytes = byteCount - heldBytes;
       heldBytes = byteCount;
+      decodedBytes += Math.max(0, addedBytes);
       pool.addBytes(addedBytes);
     }
 
