@@ -17,6 +17,8 @@ final class DiskGuard implements ProblemSource {
   private final ControlContext context;
   private final DiskRegistration registration;
   private final Shard shard;
+  private long behindDiskId;
+  private long admittedDiskId;
 
   DiskGuard(ControlContext context, DiskRegistration registration, Shard shard) {
     this.context = context;
@@ -33,6 +35,22 @@ final class DiskGuard implements ProblemSource {
     }
   }
 
+  /**
+   * Runs on every tick. A replica also counts as behind during a leadership transfer, which must
+   * not bring back the problem of a disk that has been admitted.
+   */
+  void checkAdmission() {
+    DiskIdentity identity = registration.getIdentity();
+    if (identity.distrustReason() == null) {
+      return;
+    }
+    if (!shard.isCaughtUp()) {
+      behindDiskId = identity.diskId();
+    } else {
+      admittedDiskId = behindDiskId;
+    }
+  }
+
   /** Runs every second. */
   void advance() {
     DiskIdentity identity = registration.getIdentity();
@@ -44,8 +62,9 @@ final class DiskGuard implements ProblemSource {
 
   @Override
   public void collectProblems(List<Problem> problems) {
-    String reason = registration.getIdentity().distrustReason();
-    if (reason != null && !shard.isCaughtUp()) {
+    DiskIdentity identity = registration.getIdentity();
+    String reason = identity.distrustReason();
+    if (reason != null && identity.diskId() != admittedDiskId && !shard.isCaughtUp()) {
       problems.add(
           new Problem(
               Problem.Kind.UNTRUSTED_DISK,

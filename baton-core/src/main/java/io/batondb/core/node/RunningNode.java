@@ -213,6 +213,7 @@ final class RunningNode {
     changeBarrier.advance();
     leaderPolicy.tick();
     shard.tick();
+    diskGuard.checkAdmission();
     subscriptions.publishDeferredRoles(context.metadata().getRoles());
     subscriptions.getCatalogFeed().sendPendingChanges();
     relay.maintainConnections(context.peers()::isAlive);
