@@ -67,7 +67,6 @@ final class OldLoadScenarioTest {
 
   /** See journal/load-revives-rows-after-salvage.md. */
   @Test
-  @ExpectedFailure("the deleted row")
   void completeLoadDoesNotUndoADeleteInAnEmptiedPartition() {
     completeFirstLoad(NodeSettings.DEFAULT.withTombstoneGrace(Duration.ofSeconds(2)));
     deleteRowAndEmptyPartitions();
@@ -107,7 +106,6 @@ final class OldLoadScenarioTest {
 
   /** See journal/complete-load-id-accepts-other-file.md. */
   @Test
-  @ExpectedFailure("the response to other content")
   void completeLoadRefusesOtherContentAfterItsCursorsHaveExpired() {
     completeFirstLoad(NodeSettings.DEFAULT);
     simulation.getDeployment().getEvents().skipTime(Duration.ofDays(31));

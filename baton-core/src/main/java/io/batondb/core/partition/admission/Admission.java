@@ -156,7 +156,8 @@ final class Admission {
       return null;
     }
     if (cursor == 0 && batch.producer().kind() == ProducerId.Kind.LOAD) {
-      requireNotReleased(batch.producer(), tail);
+      requireNotReleased(batch.producer(), timeMillis, tail);
+      requireAboveLostHorizon(batch);
     }
     if (!CursorTable.isNextBatch(batch, cursor)) {
       responder.fail(
@@ -261,12 +262,28 @@ final class Admission {
     }
   }
 
-  /** A complete load without a cursor may start again only if no release explains that. */
-  private void requireNotReleased(ProducerId producer, StreamTail tail) {
+  /**
+   * A complete load without a cursor may start again only if no release or expiry explains that.
+   */
+  private void requireNotReleased(ProducerId producer, long timeMillis, StreamTail tail) {
+    long expiredMillis = timeMillis - ProducerId.Kind.LOAD.getRetentionMillis();
+    long cutoffMillis = Math.max(tail.getLoadCutoffMillis(), expiredMillis);
     LoadRecord load = context.loads().findRecord(producer);
-    if (load != null && ReleasedLoads.isReleased(load, tail.getLoadCutoffMillis())) {
+    if (load != null && ReleasedLoads.isReleased(load, cutoffMillis)) {
       throw BatonException.conflict(
-          "loadId=%s is complete, and its cursor in partition=%d may have been released; to load the rows again, use another id, and keep later writes with 'baton load --as-of %s'",
+          "loadId=%s is complete, and its cursor in partition=%d may have been released or have expired; to load the rows again, use another id, and keep later writes with 'baton load --as-of %s'",
+          load.loadId(), log.getPartition(), Timestamps.toInstant(load.rowVersion()));
+    }
+  }
+
+  /** A complete load does not hold the horizon, which an emptied partition no longer knows. */
+  private void requireAboveLostHorizon(Batch opening) {
+    LoadRecord load = context.loads().findRecord(opening.producer());
+    long maxLostHorizon =
+        log.getState().computeMaxLostHorizon(context.settings().tombstoneGrace().toMillis());
+    if (load != null && load.hasEnded() && load.rowVersion() < maxLostHorizon) {
+      throw BatonException.conflict(
+          "loadId=%s is complete, and a recovery has emptied partition=%d, which lost its horizon, so its rows could undo a delete; if 'baton salvage' printed no horizon after time=%s, use another id, and keep later writes with that time as '--as-of'",
           load.loadId(), log.getPartition(), Timestamps.toInstant(load.rowVersion()));
     }
   }

@@ -256,11 +256,7 @@ public final class ReadPath {
                       context.loads().raiseClock(state.getClock()),
                       context.clock().requireTimeMicros()),
                   cursor == null ? 0 : cursor.computeDigest(),
-                  Math.max(
-                          0,
-                          state.getRestartTimeMillis()
-                              - context.settings().tombstoneGrace().toMillis())
-                      * 1000,
+                  state.computeMaxLostHorizon(context.settings().tombstoneGrace().toMillis()),
                   context.getView().getRoles().version(),
                   describeLoad(request.producer(), sequence == 0 ? null : cursor)));
         });

@@ -165,6 +165,11 @@ public final class PartitionState {
     return getSharedLimit(1) == 0 ? branches.getBranchTimeMillis(1) : 0;
   }
 
+  /** Returns the highest horizon that a table can have had before such a recovery, or 0. */
+  public long computeMaxLostHorizon(long graceMillis) {
+    return Math.max(0, getRestartTimeMillis() - graceMillis) * 1000;
+  }
+
   /**
    * Returns whether this stream is longer than that of {@code other}, and has the same role records
    * up to its end.
