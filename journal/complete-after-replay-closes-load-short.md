@@ -12,8 +12,7 @@ the cursor in such an epoch too, and a cursor did not tell the two apart. A repl
 
 **Rejected:** Keeping the old epoch in the receipt of a skip. Replicas that had applied one log with different releases would have different cursors.
 
-**What remains:** By reading, a stalled attempt of the first lost chunk that arrives after the failover counts as the caller's own. Only `chunkCount` shows the
-length of such a load.
+**What failed:** A stalled attempt of the first lost chunk still counted as the caller's own. So [no chunk counts as proof any more](complete-closes-load-short.md).
 
 **Cost:** One more receipt, 32 bytes, in a load's cursor. After any replay of a load's last chunks, `complete` needs `chunkCount`. No format changes.
 

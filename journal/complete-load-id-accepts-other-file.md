@@ -10,6 +10,10 @@ only if it had released that cursor early.
 
 **Fix:** It also refuses one that opened more than 30 days ago, with `CONFLICT`. Without the hashes, it cannot tell the same file from another.
 
-**Cost:** Running such a load again fails with its own file too. An open load that was idle for 30 days still takes any content.
+**A second round:** An open load had the same fault, which a developer (a model) found by reading, and the simulator showed. Its progress was also that of a
+new load, so `complete` without `chunkCount` closed it with no chunks. Both now give `CONFLICT` for any load that opened more than 30 days ago and lacks a cursor.
+Keeping the cursors of open loads was rejected: expiry depends on the stream alone, which does not say whether a load is open.
 
-**Test:** `OldLoadScenarioTest#completeLoadRefusesOtherContentAfterItsCursorsHaveExpired`.
+**Cost:** Running such a load again fails with its own file too. It needs another id with `--as-of`.
+
+**Test:** `OldLoadScenarioTest#completeLoadRefusesOtherContentAfterItsCursorsHaveExpired` and `#openLoad*`.

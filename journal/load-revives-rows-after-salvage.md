@@ -8,13 +8,19 @@ load of the salvage file, the first load ran again with its id. It exited with 0
 **Cause:** The emptied partition has lost the load's cursor, the horizon and the tombstone, and takes rows of any age.
 [The guard for links](link-revives-rows-after-salvage.md) is in their sender, so loads lacked it.
 
-**Fix:** An emptied partition refuses to start a complete load whose version is more than one grace period before the recovery. The error
-says when another id with `--as-of` is safe.
+**Fix:** For loads, an emptied partition has the highest horizon that it can have lost: one grace period before the recovery. It refuses every chunk
+below that, unless the load was open at the recovery and had held the horizon below its version since it opened.
 
-**Cost:** Such a load is refused even if its table had no deletes.
+**What failed:** The first fix checked only the opening chunk of a complete load. The simulator showed three ways past it:
 
-**Remaining:** A new load with an old `--as-of` is still accepted, and can undo such a delete. A refusal would leave no way to restore old rows,
-since loads have no option like `--skip-before`; none was tried. By reading, a complete load also passes if the partition has given it a cursor
-while releasing those of other loads.
+- a new load with an old `--as-of`;
+- a complete load to which the leader had given a cursor while it released those of other loads;
+- any load after 128 further role changes or gaps, when the branch history had dropped the time of the recovery. The state now keeps that time.
 
-**Test:** `OldLoadScenarioTest#*InAnEmptiedPartition`. Its `#newLoadWithAnOldVersion*` is expected to fail.
+**Rejected:** Exempting every open load. One that the true horizon had refused stays open. Exempting tables that were created after the recovery: a
+table has no creation time.
+
+**Cost:** The refusal is permanent, also for a table without deletes and for a later one. Such a load needs a later `--as-of`. An operator who knows that
+older rows are valid can give them a `$version`, as in a salvage file. The state of an emptied partition has 8 more bytes.
+
+**Test:** `OldLoadScenarioTest#*EmptiedPartition*`.

@@ -153,7 +153,7 @@ final class LoadCalls {
     if (cursors.getMaxCursor() > 0) {
       getOrRestoreLoad(cursors, /* allowStale= */ true, onRecord);
     } else {
-      createRecord(rowVersion, onRecord);
+      createRecord(rowVersion, cursors.epoch(), onRecord);
     }
   }
 
@@ -170,7 +170,7 @@ final class LoadCalls {
         response -> onLoad.accept(response.load()),
         failure -> {
           if (failure.getCode() == ErrorCode.NOT_FOUND && cursors.getMaxCursor() > 0) {
-            createRecord(cursors.getRowVersion(), onLoad);
+            createRecord(cursors.getRowVersion(), /* epoch= */ 0, onLoad);
           } else {
             failCalls(failure);
           }
@@ -182,8 +182,9 @@ final class LoadCalls {
     requestRecord(new AdminRequest.GetLoad(target.tableId(), target.loadId(), true), onLoad);
   }
 
-  private void createRecord(long rowVersion, Consumer<LoadRecord> onLoad) {
-    requestRecord(new AdminRequest.OpenLoad(target.tableId(), target.loadId(), rowVersion), onLoad);
+  private void createRecord(long rowVersion, long epoch, Consumer<LoadRecord> onLoad) {
+    requestRecord(
+        new AdminRequest.OpenLoad(target.tableId(), target.loadId(), rowVersion, epoch), onLoad);
   }
 
   void completeLoad(long chunkCount, Consumer<LoadRecord> onLoad) {

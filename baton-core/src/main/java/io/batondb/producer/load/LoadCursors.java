@@ -45,12 +45,6 @@ record LoadCursors(long epoch, List<CursorResponse> partitions) {
     return Collections.max(partitions, Comparator.comparingLong(CursorResponse::sequence));
   }
 
-  /** Returns whether a partition has saved a chunk with rows in {@code minEpoch} or later. */
-  boolean hasChunkSince(long minEpoch) {
-    return partitions.stream()
-        .anyMatch(cursor -> cursor.sequence() > 1 && cursor.load().epoch() >= minEpoch);
-  }
-
   /** Returns whether some partitions have the chunk, and others lack it. */
   boolean isPartlyCommitted(long chunkNumber) {
     return chunkNumber >= getNextChunk() && chunkNumber < getMaxCursor();

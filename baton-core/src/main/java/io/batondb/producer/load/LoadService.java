@@ -9,6 +9,7 @@ import io.batondb.protocol.Limits;
 import io.batondb.protocol.cluster.LoadRecord;
 import io.batondb.protocol.message.ChunkDigests;
 import io.batondb.protocol.message.ProducerId;
+import java.time.Instant;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
@@ -99,7 +100,7 @@ public final class LoadService {
 
   /**
    * Reads the progress of a load, on a server of either cluster. It fails with NOT_FOUND if the
-   * load was never opened, and with CONFLICT if it has ended and its progress is no longer known.
+   * load was never opened, and with CONFLICT if its progress is no longer known.
    */
   public void getProgress(
       LoadTarget target,
@@ -131,15 +132,19 @@ public final class LoadService {
       LoadRecord load, LoadCursors cursors) {
     long ageMillis = cursors.getMaxClock() / 1000 - load.openedAtMillis();
     boolean mayBeRemoved =
-        load.cancelled()
-            || (load.hasEnded() && ageMillis > ProducerId.Kind.LOAD.getRetentionMillis());
+        load.cancelled() || ageMillis > ProducerId.Kind.LOAD.getRetentionMillis();
     if (!mayBeRemoved || !cursors.lacksCursor()) {
       return null;
     }
     return BatonException.conflict(
-        "loadId=%s %s, and its progress is no longer kept",
-        load.loadId(),
-        load.cancelled() ? "was cancelled" : "is complete with chunkCount=" + load.chunkCount());
+        "loadId=%s %s, and its progress is no longer kept", load.loadId(), describeState(load));
+  }
+
+  private static String describeState(LoadRecord load) {
+    if (!load.hasEnded()) {
+      return "is open since time=" + Instant.ofEpochMilli(load.openedAtMillis());
+    }
+    return load.cancelled() ? "was cancelled" : "is complete with chunkCount=" + load.chunkCount();
   }
 
   /** Gets the record of a load, and creates it again if only a restored role store lacks it. */
@@ -158,7 +163,7 @@ public final class LoadService {
    * Closes a load, so that every later chunk is refused. It does not wait for the Standby.
    *
    * @param expectedChunkCount the number of chunks that the caller has sent, or null for as many as
-   *     are committed. Null gives CONFLICT if the load has saved no chunk since the last loss.
+   *     are committed. Null gives CONFLICT if the load opened before the last loss.
    * @param onFailure gets a {@link ChunkGapException} if a chunk is missing or only partly
    *     committed
    */
@@ -190,7 +195,7 @@ public final class LoadService {
                   } else if (cursors.getNextChunk() <= chunkCount) {
                     onFailure.accept(
                         new ChunkGapException(target.loadId(), cursors.getNextChunk()));
-                  } else if (expectedChunkCount == null && mayHaveLostLastChunks(load, cursors)) {
+                  } else if (expectedChunkCount == null && mayHaveLostLastChunks(load)) {
                     onFailure.accept(
                         BatonException.conflict(
                             "a failover or recovery may have lost chunks of loadId=%s from nextChunk=%d; send those that exist, and complete the load with chunkCount",
@@ -202,10 +207,10 @@ public final class LoadService {
                 }));
   }
 
-  /** A caller that has saved a chunk since the last loss has continued from the first lost one. */
-  private boolean mayHaveLostLastChunks(LoadRecord load, LoadCursors cursors) {
+  /** A chunk that was saved after the loss proves nothing: it may be a stalled, earlier attempt. */
+  private boolean mayHaveLostLastChunks(LoadRecord load) {
     long lossEpoch = Objects.requireNonNull(router.getView()).roles().getLastLossEpoch();
-    return !load.hasEnded() && lossEpoch > 0 && !cursors.hasChunkSince(lossEpoch);
+    return !load.hasEnded() && load.openedEpoch() < lossEpoch;
   }
 
   private static void reportProgress(

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param chunkCount the number of the last chunk once the load is complete, else null
  * @param cancelled whether servers refuse the load's chunks; a complete load is never cancelled
  * @param endedAtMillis when the load was completed or cancelled, or 0 if that is not recorded
+ * @param openedEpoch no chunk was saved in an earlier epoch; 0 if that is not known
  */
 public record LoadRecord(
     int tableId,
@@ -19,9 +20,10 @@ public record LoadRecord(
     long openedAtMillis,
     @Nullable Long chunkCount,
     boolean cancelled,
-    @JsonInclude(JsonInclude.Include.NON_DEFAULT) long endedAtMillis) {
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) long endedAtMillis,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) long openedEpoch) {
 
-  /** Creates a record without an end time. */
+  /** Creates a record without an end time and an epoch. */
   public LoadRecord(
       int tableId,
       String loadId,
@@ -29,7 +31,7 @@ public record LoadRecord(
       long openedAtMillis,
       @Nullable Long chunkCount,
       boolean cancelled) {
-    this(tableId, loadId, rowVersion, openedAtMillis, chunkCount, cancelled, 0);
+    this(tableId, loadId, rowVersion, openedAtMillis, chunkCount, cancelled, 0, 0);
   }
 
   /** Creates the record of an open load. */
@@ -45,7 +47,8 @@ public record LoadRecord(
           "loadId=%s was completed with chunkCount=%d, not %d",
           loadId, chunkCount, finalChunkCount);
     }
-    return new LoadRecord(tableId, loadId, rowVersion, openedAtMillis, finalChunkCount, false);
+    return new LoadRecord(
+        tableId, loadId, rowVersion, openedAtMillis, finalChunkCount, false, 0, openedEpoch);
   }
 
   /** Returns the record of the cancelled load, or throws CONFLICT if it is complete. */
@@ -54,12 +57,24 @@ public record LoadRecord(
       throw BatonException.conflict(
           "loadId=%s is already complete with chunkCount=%d", loadId, chunkCount);
     }
-    return new LoadRecord(tableId, loadId, rowVersion, openedAtMillis, null, true);
+    return new LoadRecord(tableId, loadId, rowVersion, openedAtMillis, null, true, 0, openedEpoch);
   }
 
   public LoadRecord withEndTime(long timeMillis) {
     return new LoadRecord(
-        tableId, loadId, rowVersion, openedAtMillis, chunkCount, cancelled, timeMillis);
+        tableId,
+        loadId,
+        rowVersion,
+        openedAtMillis,
+        chunkCount,
+        cancelled,
+        timeMillis,
+        openedEpoch);
+  }
+
+  public LoadRecord withOpenedEpoch(long epoch) {
+    return new LoadRecord(
+        tableId, loadId, rowVersion, openedAtMillis, chunkCount, cancelled, endedAtMillis, epoch);
   }
 
   /** Returns whether the load is complete or cancelled, after which its record never changes. */

@@ -140,8 +140,14 @@ public sealed interface AdminRequest extends Message {
 
   /**
    * Creates the load unless it exists, and returns a {@link LoadResponse} with the stored record.
+   *
+   * @param epoch an epoch in which no partition had a cursor for the load, or 0
    */
-  record OpenLoad(int tableId, String loadId, long rowVersion) implements AdminRequest {}
+  record OpenLoad(int tableId, String loadId, long rowVersion, long epoch) implements AdminRequest {
+    public OpenLoad(int tableId, String loadId, long rowVersion) {
+      this(tableId, loadId, rowVersion, 0);
+    }
+  }
 
   /**
    * Returns a {@link LoadResponse}, or NOT_FOUND.

@@ -20,7 +20,8 @@ public record CursorResponse(
   /**
    * What only a load's cursor has.
    *
-   * @param epoch the epoch in which the last chunk was saved, or 0 if a replay may have skipped it
+   * @param epoch the epoch in which the last chunk was saved, or 0 if a replay may have skipped it;
+   *     only earlier releases read it
    * @param firstHashedSequence from this sequence to the cursor, a duplicate is compared by its
    *     hash
    * @param releasedSequence the cursor of a complete load that the partition has released, else 0

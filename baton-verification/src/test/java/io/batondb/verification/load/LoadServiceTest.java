@@ -112,7 +112,7 @@ class LoadServiceTest {
     putChunk(east, 1, FIRST);
     LoadRecord load = pair.loads.remove(TARGET.loadId());
 
-    assertThat(restoreLoad()).isEqualTo(load);
+    assertThat(restoreLoad()).isEqualTo(load.withOpenedEpoch(0));
   }
 
   private Object restoreLoad() {

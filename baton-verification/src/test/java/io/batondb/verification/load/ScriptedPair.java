@@ -316,7 +316,8 @@ final class ScriptedPair {
               storeLoad(
                   loads.getOrDefault(
                       open.loadId(),
-                      new LoadRecord(open.tableId(), open.loadId(), open.rowVersion(), 0)));
+                      new LoadRecord(open.tableId(), open.loadId(), open.rowVersion(), 0)
+                          .withOpenedEpoch(open.epoch())));
           case AdminRequest.GetLoad get -> storeLoad(getLoad(get.loadId()));
           case AdminRequest.CompleteLoad complete ->
               storeLoad(getLoad(complete.loadId()).complete(complete.chunkCount()));

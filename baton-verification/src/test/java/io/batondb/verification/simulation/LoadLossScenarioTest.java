@@ -290,7 +290,7 @@ final class LoadLossScenarioTest extends ReplayFixture {
         .hasMessageContaining("may have lost chunks of loadId=load from nextChunk=3");
 
     putChunk(3, "third");
-    assertThat(simulation.awaitResult(client.completeLoad(LOAD_ID, null)).nextChunk()).isEqualTo(4);
+    assertThat(simulation.awaitResult(client.completeLoad(LOAD_ID, 3L)).nextChunk()).isEqualTo(4);
   }
 
   @SeededTest

@@ -94,7 +94,7 @@ final class LoadResumptionScenarioTest {
   }
 
   @SeededTest
-  void completionWithoutACountIsRefusedUntilAChunkFollowsTheLoss(long seed) {
+  void completionWithoutACountIsRefusedAfterALoss(long seed) {
     startSimulation(seed);
     putChunks(1, 2);
     loseChunks(3, 5);
@@ -102,8 +102,32 @@ final class LoadResumptionScenarioTest {
     assertFailure(client.completeLoad(LOAD_ID, null), ErrorCode.CONFLICT);
 
     putChunks(3, 5);
-    assertThat(simulation.awaitResult(client.completeLoad(LOAD_ID, null)).nextChunk()).isEqualTo(6);
+    assertFailure(client.completeLoad(LOAD_ID, null), ErrorCode.CONFLICT);
+    assertThat(simulation.awaitResult(client.completeLoad(LOAD_ID, 5L)).nextChunk()).isEqualTo(6);
     assertValues(5, "loaded");
+  }
+
+  /** No server can tell a stalled attempt of chunk 3 from its caller's return to that chunk. */
+  @SeededTest
+  void stalledAttemptOfALostChunkDoesNotCloseTheLoadShort(long seed) {
+    startSimulation(seed);
+    putChunks(1, 2);
+    loseChunks(3, 5);
+    putChunks(3, 3);
+
+    assertFailure(client.completeLoad(LOAD_ID, null), ErrorCode.CONFLICT);
+
+    putChunks(4, 5);
+    assertValues(5, "loaded");
+  }
+
+  @SeededTest
+  void loadThatOpenedAfterTheLossCompletesWithoutACount(long seed) {
+    startSimulation(seed);
+    Scenario.completeFailover(simulation);
+    putChunks(1, 2);
+
+    assertThat(simulation.awaitResult(client.completeLoad(LOAD_ID, null)).nextChunk()).isEqualTo(3);
   }
 
   @SeededTest

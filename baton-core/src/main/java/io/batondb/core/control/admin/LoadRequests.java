@@ -44,7 +44,11 @@ final class LoadRequests {
           if (load == null) {
             requireOpenLoadCapacity();
             return new LoadRecord(
-                request.tableId(), request.loadId(), request.rowVersion(), context.getTimeMillis());
+                    request.tableId(),
+                    request.loadId(),
+                    request.rowVersion(),
+                    context.getTimeMillis())
+                .withOpenedEpoch(request.epoch());
           }
           // The announcement raises the version of every later write above the stored one.
           context.clock().validateVersion(load.hasEnded() ? 0 : load.rowVersion());

@@ -156,7 +156,9 @@ final class Admission {
       return null;
     }
     if (cursor == 0 && batch.producer().kind() == ProducerId.Kind.LOAD) {
-      requireNotReleased(batch.producer(), timeMillis, tail);
+      requireNoRemovedCursor(batch, timeMillis, tail);
+    }
+    if (batch.producer().kind() == ProducerId.Kind.LOAD && !batch.isSkip()) {
       requireAboveLostHorizon(batch);
     }
     if (!CursorTable.isNextBatch(batch, cursor)) {
@@ -263,28 +265,46 @@ final class Admission {
   }
 
   /**
-   * A complete load without a cursor may start again only if no release or expiry explains that.
+   * A load without a cursor may start only if no release or expiry explains that, because the
+   * hashes of its chunks were removed with the cursor.
    */
-  private void requireNotReleased(ProducerId producer, long timeMillis, StreamTail tail) {
+  private void requireNoRemovedCursor(Batch batch, long timeMillis, StreamTail tail) {
     long expiredMillis = timeMillis - ProducerId.Kind.LOAD.getRetentionMillis();
     long cutoffMillis = Math.max(tail.getLoadCutoffMillis(), expiredMillis);
-    LoadRecord load = context.loads().findRecord(producer);
+    LoadRecord load = context.loads().findRecord(batch.producer());
     if (load != null && ReleasedLoads.isReleased(load, cutoffMillis)) {
       throw BatonException.conflict(
           "loadId=%s is complete, and its cursor in partition=%d may have been released or have expired; to load the rows again, use another id, and keep later writes with 'baton load --as-of %s'",
           load.loadId(), log.getPartition(), Timestamps.toInstant(load.rowVersion()));
     }
+    if (load != null && load.openedAtMillis() < expiredMillis && !batch.isSkip()) {
+      throw BatonException.conflict(
+          "loadId=%s is open, but its cursor in partition=%d may have expired, so its chunks cannot be compared; cancel it, use another id, and keep later writes with 'baton load --as-of %s'",
+          load.loadId(), log.getPartition(), Timestamps.toInstant(load.rowVersion()));
+    }
   }
 
-  /** A complete load does not hold the horizon, which an emptied partition no longer knows. */
-  private void requireAboveLostHorizon(Batch opening) {
-    LoadRecord load = context.loads().findRecord(opening.producer());
-    long maxLostHorizon =
-        log.getState().computeMaxLostHorizon(context.settings().tombstoneGrace().toMillis());
-    if (load != null && load.hasEnded() && load.rowVersion() < maxLostHorizon) {
+  /**
+   * Refuses a chunk that may be below the horizon that an emptied partition has lost. That horizon
+   * trailed the time by a grace period, and could not pass the version of an open load.
+   */
+  private void requireAboveLostHorizon(Batch chunk) {
+    long graceMillis = context.settings().tombstoneGrace().toMillis();
+    long maxLostHorizon = log.getState().computeMaxLostHorizon(graceMillis);
+    if (chunk.version() >= maxLostHorizon) {
+      return;
+    }
+    LoadRecord load = context.loads().findRecord(chunk.producer());
+    boolean hasHeldHorizon =
+        load != null
+            && (!load.hasEnded() || load.endedAtMillis() > log.getState().getRestartTimeMillis())
+            && chunk.version() >= (load.openedAtMillis() - graceMillis) * 1000;
+    if (!hasHeldHorizon) {
       throw BatonException.conflict(
-          "loadId=%s is complete, and a recovery has emptied partition=%d, which lost its horizon, so its rows could undo a delete; if 'baton salvage' printed no horizon after time=%s, use another id, and keep later writes with that time as '--as-of'",
-          load.loadId(), log.getPartition(), Timestamps.toInstant(load.rowVersion()));
+          "rows of time=%s could undo a delete: a recovery has emptied partition=%d, which may have collected its tombstones up to horizon=%s; cancel this load if it is open, and use a new load id with a later --as-of or none",
+          Timestamps.toInstant(chunk.version()),
+          log.getPartition(),
+          Timestamps.toInstant(maxLostHorizon));
     }
   }
 

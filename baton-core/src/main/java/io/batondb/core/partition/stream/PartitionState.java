@@ -34,6 +34,7 @@ public final class PartitionState {
   private RepairState repair = RepairState.NONE;
   private Activation activation = new Activation(0, 0, null);
   private BranchHistory branches = BranchHistory.startAt(0);
+  private long restartTimeMillis;
 
   /**
    * The encoded state just after the last role record, if that is an activation with no drain
@@ -162,6 +163,11 @@ public final class PartitionState {
 
   /** Returns the time at which a recovery has begun this stream again, after epoch 1, or 0. */
   public long getRestartTimeMillis() {
+    return restartTimeMillis;
+  }
+
+  /** Returns the same time, but only while the branch history has the first record. */
+  private long findRestartTimeMillis() {
     return getSharedLimit(1) == 0 ? branches.getBranchTimeMillis(1) : 0;
   }
 
@@ -228,6 +234,9 @@ public final class PartitionState {
     head = previous.advance(record);
     stagedPages = EncodedState.EMPTY;
     branches = previous.advanceBranches(branches, head);
+    if (previous.position() == 0 && head.role().epoch() > 1) {
+      restartTimeMillis = head.timeMillis();
+    }
     if (head.role().position() == head.position()) {
       applyRole(record, previous);
     } else if (record.getType() == StreamRecord.Type.HORIZON) {
@@ -336,6 +345,9 @@ public final class PartitionState {
     cutVersions.writeTo(output);
     WireFields.writeNullable(cutState, output, (state, buffer) -> state.writeTo(buffer, parts));
     stagedPages.writeTo(output, parts);
+    if (restartTimeMillis != 0) {
+      output.writeLong(restartTimeMillis);
+    }
     parts.addFirst(ByteBufUtil.getBytes(output));
     return new EncodedState(parts);
   }
@@ -399,6 +411,7 @@ public final class PartitionState {
       // Release 0.1.0 did not record its cuts.
       state.cutVersions.addCut(0, activationVersion);
     }
+    state.restartTimeMillis = input.isReadable() ? input.readLong() : state.findRestartTimeMillis();
     state.cursors.packCursors(Long.MAX_VALUE);
     return state;
   }
