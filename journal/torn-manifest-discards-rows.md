@@ -18,9 +18,17 @@ output, the only copy.
 An invalid tail in which no record starts is dropped if a read-only open of the earlier records finds all their files, so no compaction or drop
 has completed, and if each checkpoint file that they lack still has its staging link, so it was never reported as durable.
 
-**Remaining:** If one append holds several records and a later one is intact, or the tear is in the old part of a rewritten sector, the rows are
-still set aside. That looks the same as damage to synced records.
+**Third fix:** RocksDB appends the records of concurrent flushes and compactions together, so a later record can be intact. The same proof covers
+that, with one more condition: the earlier records must list every merge of checkpoints. Several lost records can hide completed checkpoints that
+were merged only with each other, which deletes no listed file and leaves no ingested one.
+
+**Remaining:** The rows are still set aside if such an append ends a merge of checkpoints, since its output looks like that of the completed one. So they
+are if the tear is in the old part of a rewritten sector, which is damage to synced records.
+
+**Wrong guess:** That the tests which damage each record in turn proved the refusals. They passed without the new condition, because the first refusal
+had left the `CORRUPT` file.
 
 **Cost:** None.
 
 **Tests:** `RowStoreRecoveryTest#tornLastManifestRecord*` and `TornManifestTest#torn*` fail without the fixes. `TornManifestTest#damaged*` show the refusals.
+`#tornAppendOfSeveralRecordsWithAMerge*` is an expected failure.

@@ -19,32 +19,33 @@ final class ManifestRecords {
   private static final int TYPE_LAST = 4;
 
   private final ByteBuffer contents;
+  private int recordsEnd;
+  private int fragmentsEnd;
 
   ManifestRecords(byte[] contents) {
     this.contents = ByteBuffer.wrap(contents).order(ByteOrder.LITTLE_ENDIAN);
-  }
-
-  /** Returns the end of the intact records, if other bytes follow in which no record starts. */
-  OptionalInt findInvalidTail() {
-    int recordsEnd = 0;
-    int offset = 0;
-    while (isIntactFragment(offset)) {
-      int type = contents.get(offset + TYPE_OFFSET);
-      offset += HEADER_BYTES + getLength(offset);
+    while (isIntactFragment(fragmentsEnd)) {
+      int type = contents[fragmentsEnd + TYPE_OFFSET];
+      fragmentsEnd += HEADER_BYTES + getLength(fragmentsEnd);
       if (type == TYPE_FULL || type == TYPE_LAST) {
-        recordsEnd = offset;
+        recordsEnd = fragmentsEnd;
       }
-      if (getBlockRemainder(offset) < HEADER_BYTES) {
-        offset += getBlockRemainder(offset);
+      if (getBlockRemainder(fragmentsEnd) < HEADER_BYTES) {
+        fragmentsEnd += getBlockRemainder(fragmentsEnd);
       }
     }
-    boolean hasLaterRecord =
-        IntStream.range(offset, contents.limit() - HEADER_BYTES)
-            .filter(start -> isRecordStart(contents.get(start + TYPE_OFFSET)))
-            .anyMatch(this::isIntactFragment);
-    return offset >= contents.limit() || hasLaterRecord
-        ? OptionalInt.empty()
-        : OptionalInt.of(recordsEnd);
+  }
+
+  /** Returns the end of the records before the first invalid fragment, if there is one. */
+  OptionalInt findInvalidTail() {
+    return fragmentsEnd >= contents.limit() ? OptionalInt.empty() : OptionalInt.of(recordsEnd);
+  }
+
+  /** Returns whether an intact record starts after the first invalid fragment. */
+  boolean hasRecordInTail() {
+    return IntStream.range(fragmentsEnd, contents.limit() - HEADER_BYTES)
+        .filter(start -> isRecordStart(contents.get(start + TYPE_OFFSET)))
+        .anyMatch(this::isIntactFragment);
   }
 
   private static boolean isRecordStart(int type) {

@@ -41,10 +41,14 @@ final class TornManifest {
       for (Path file : files) {
         byte[] contents = Files.readAllBytes(file);
         int length = findWrittenLength(contents);
-        OptionalInt tailOffset = new ManifestRecords(contents).findInvalidTail();
+        var records = new ManifestRecords(contents);
+        OptionalInt tailOffset = records.findInvalidTail();
         if (tailOffset.isPresent()
             && isCompleteManifest(
-                directory, settings, Arrays.copyOf(contents, tailOffset.getAsInt()))) {
+                directory,
+                settings,
+                Arrays.copyOf(contents, tailOffset.getAsInt()),
+                records.hasRecordInTail())) {
           length = tailOffset.getAsInt();
         }
         if (length < contents.length) {
@@ -63,9 +67,13 @@ final class TornManifest {
    * Returns whether the files prove that nothing has relied on a record after {@code prefix}. A
    * completed compaction or drop has deleted files that it lists. A completed checkpoint has left a
    * file that it lacks, and has deleted that file's staging link.
+   *
+   * @param hasLaterRecords whether the tail has several records, so that a compaction may have
+   *     merged its checkpoints with each other
    */
   private static boolean isCompleteManifest(
-      StoreDirectory directory, RowStoreSettings settings, byte[] prefix) throws IOException {
+      StoreDirectory directory, RowStoreSettings settings, byte[] prefix, boolean hasLaterRecords)
+      throws IOException {
     Path trial = Files.createDirectories(directory.path().resolve("manifest-trial"));
     try (var options = new RocksOptions(settings);
         DirectoryStream<Path> tables = Files.newDirectoryStream(directory.path(), "*.sst")) {
@@ -75,7 +83,7 @@ final class TornManifest {
       for (Path table : tables) {
         if (!missingNames.remove(table.getFileName().toString())
             && !hasStagingLink(directory, table)
-            && isCheckpoint(options, table)) {
+            && isCheckpoint(options, table, hasLaterRecords)) {
           return false;
         }
       }
@@ -99,8 +107,12 @@ final class TornManifest {
     return false;
   }
 
-  /** Returns whether {@code table} is an ingested file of {@link StoreMetadata}. */
-  private static boolean isCheckpoint(RocksOptions options, Path table) throws RocksDBException {
+  /**
+   * Returns whether {@code table} is an ingested file of {@link StoreMetadata}, or with {@code
+   * includesMerged}, the output of a compaction of those.
+   */
+  private static boolean isCheckpoint(RocksOptions options, Path table, boolean includesMerged)
+      throws RocksDBException {
     try (SstFileReader reader = options.createFileReader();
         var readOptions = new ReadOptions().setTotalOrderSeek(true)) {
       try {
@@ -116,7 +128,9 @@ final class TornManifest {
         iterator.status();
         return iterator.isValid()
             && StoreMetadata.isHeaderKey(iterator.key())
-            && reader.getTableProperties().getColumnFamilyId() == TableWriter.UNKNOWN_FAMILY_ID;
+            && (includesMerged
+                || reader.getTableProperties().getColumnFamilyId()
+                    == TableWriter.UNKNOWN_FAMILY_ID);
       }
     }
   }

@@ -11,19 +11,23 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.rocksdb.CompactionOptions;
+import org.rocksdb.LiveFileMetaData;
 import org.rocksdb.RocksDBException;
 
-/** The last record of the MANIFEST has its length, but wrong bytes before its end. */
+/** The last append to the MANIFEST has its length, but wrong bytes before its end. */
 final class TornManifestTest {
   private static final int BUFFER_BYTES = 4 << 20;
   private static final int ROW_COUNT = 1000;
@@ -52,16 +56,18 @@ final class TornManifestTest {
         .toList();
   }
 
-  /** Writes random bytes at {@code offset} of the record that is {@code age} before the last. */
-  private void damageRecord(int age, int offset) throws IOException {
+  private List<Integer> listRecordOffsets() throws IOException {
     var contents =
         ByteBuffer.wrap(Files.readAllBytes(getManifest())).order(ByteOrder.LITTLE_ENDIAN);
-    List<Integer> starts =
-        Stream.iterate(
-                0,
-                start -> start < contents.limit(),
-                start -> start + 7 + contents.getChar(start + 4))
-            .toList();
+    return Stream.iterate(
+            0, start -> start < contents.limit(), start -> start + 7 + contents.getChar(start + 4))
+        .toList();
+  }
+
+  /** Writes random bytes at {@code offset} of the record that is {@code age} before the last. */
+  private void damageRecord(int age, int offset) throws IOException {
+    var contents = ByteBuffer.wrap(Files.readAllBytes(getManifest()));
+    List<Integer> starts = listRecordOffsets();
     var staleBytes = new byte[DAMAGED_BYTES];
     new Random(offset).nextBytes(staleBytes);
     Files.write(
@@ -121,6 +127,21 @@ final class TornManifestTest {
     assertOpensAtCheckpoint(2);
   }
 
+  /** See journal/torn-manifest-discards-rows.md. */
+  @Test
+  @Tag("expected-failure")
+  void tornAppendOfSeveralRecordsWithAMergeOfCheckpointsCostsNothing() throws Exception {
+    compactMetadata(false);
+    byte[] contents = Files.readAllBytes(getManifest());
+    byte[] record = Arrays.copyOfRange(contents, listRecordOffsets().getLast(), contents.length);
+    Files.write(getManifest(), record, StandardOpenOption.APPEND);
+    damageRecord(1, 30);
+    assertThatThrownBy(() -> assertOpensAtCheckpoint(2))
+        .as("an expected failure; remove the mark if the bug is fixed")
+        .isInstanceOf(CorruptRowStoreException.class)
+        .hasMessageContaining("checksum mismatch");
+  }
+
   @Test
   void damagedRecordOfACompletedCheckpointIsNotDropped() throws IOException {
     damageRecord(0, 30);
@@ -135,10 +156,56 @@ final class TornManifestTest {
   }
 
   @Test
-  void damagedRecordBeforeAnIntactOneIsNotDropped() throws IOException {
+  void tornAppendOfSeveralRecordsCostsOnlyItsCheckpoint() throws IOException {
     restoreStagingLink();
     damageRecord(1, 7);
-    assertRefusedAndUnchanged();
+    assertOpensAtCheckpoint(1);
+  }
+
+  @Test
+  void damagedRecordBeforeACompletedCheckpointIsNotDropped() throws IOException {
+    assertEachRecordIsNeeded();
+  }
+
+  @Test
+  void damagedRecordOfANewManifestIsNotDropped() throws IOException {
+    try (var driver = new StoreDriver(directory, BUFFER_BYTES)) {
+      driver.checkpointStates(Map.of(0, new byte[] {3}));
+    }
+    assertEachRecordIsNeeded();
+  }
+
+  /** No file of the earlier records is missing, and no ingested file is left of the later ones. */
+  @Test
+  void damagedRecordBeforeMergedCheckpointsIsNotDropped() throws Exception {
+    try (var files =
+            new RowFiles(new StoreDirectory(directory), RowStoreSettings.forHeap(256 << 20));
+        var options = new CompactionOptions()) {
+      List<Path> earlierTables = listTables();
+      for (byte state = 3; state <= 4; state++) {
+        files.writeMetadata(new StoreMetadata(1, List.of(), Map.of(0, new byte[] {state})));
+      }
+      List<LiveFileMetaData> inputs =
+          files.getDatabase().getLiveFilesMetaData().stream()
+              .filter(table -> !earlierTables.contains(Path.of(directory + table.fileName())))
+              .toList();
+      List<String> names = inputs.stream().map(LiveFileMetaData::fileName).toList();
+      int outputLevel = inputs.stream().mapToInt(LiveFileMetaData::level).max().orElseThrow();
+      files.getDatabase().compactFiles(options, names, outputLevel, 0, null);
+      assertThat(listTables()).containsAll(earlierTables).hasSize(earlierTables.size() + 1);
+    }
+    assertEachRecordIsNeeded();
+  }
+
+  private void assertEachRecordIsNeeded() throws IOException {
+    byte[] intact = Files.readAllBytes(getManifest());
+    for (int age = listRecordOffsets().size() - 1; age >= 0; age--) {
+      damageRecord(age, 7);
+      assertRefusedAndUnchanged();
+      Files.write(getManifest(), intact);
+      Files.deleteIfExists(directory.resolve("CORRUPT"));
+    }
+    new StoreDriver(directory, BUFFER_BYTES).close();
   }
 
   @Test
