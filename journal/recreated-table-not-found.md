@@ -12,8 +12,8 @@ a later write, which already has the new id, overtake the refused one. `TableWri
 the old one is in flight, and sends them in the order of their calls. If the old table has saved a row of the same or a later call, the
 refused rows overlapped the drop, and still fail. A page token stays bound to the old table.
 
-**Cost:** A future for each row and a map lookup for each call, not measured. The client keeps a call's rows until it ends. A row that
-the old schema cannot encode is not repeated.
+**Cost:** A future for each row and a map lookup for each call, not measured. The client keeps a call's rows until it ends.
+A row that the old schema cannot encode had [its own fix](recreated-table-refuses-valid-row.md).
 
 **HTTP:** The gateway has its own copy of the catalog, and encodes rows itself, so a put or delete still got 404. It now fetches the catalog
 after `NOT_FOUND`, and runs the request once more if the name has another id. An array whose rows were all refused for a dropped table gets 404 instead

@@ -1,4 +1,4 @@
-# A client refused valid keys and rows of a table that was created again with another type (open for writes)
+# A client refused valid keys and rows of a table that was created again with another type
 
 **Found by:** an independent tester (a model) of the clients, who tried to break [an earlier fix](recreated-table-not-found.md).
 
@@ -7,11 +7,14 @@ failed at once with `INVALID_REQUEST`. Nothing was applied, and a later call suc
 
 **Cause:** The client fetched the catalog for an unknown name or column, or a refused id. An encoding error from its cached schema was final.
 
-**Fix:** A read whose key cannot be encoded fetches the catalog, and continues if the name has another id.
+**Fix:** A read whose key cannot be encoded fetches the catalog, and continues if the name has another id. So does a write. During the fetch its row
+counts as in flight to the old table, and then as refused by it, so the existing order of refused rows covers it.
 
-**Left open:** Writes. To keep their order, later writes to the table would have to wait for that fetch. Every invalid row of an application would then
-stall its valid ones for a round trip to the role store. That was judged worse than the bug, and was not built.
+**A wrong guess:** Writes were left open at first, because later writes seemed to have to wait for the fetch. They need not. If the table is unchanged,
+the invalid row fails, and has no order. If it was dropped, the servers refuse the later rows, which then queue behind it.
 
-**Cost:** An invalid read fails only after one fetch, or at its deadline if no server answers.
+**Page tokens** were suspected too, and have no such bug. A token of the new table makes the client fetch the catalog, and one of the old table is refused.
 
-**Tests:** `RecreatedTableScenarioTest#readUsesTheNewSchema`. `#writeUsesTheNewSchema` is expected to fail.
+**Cost:** An invalid read or write fails only after a fetch, or at its deadline if no server answers. A client runs one such fetch at a time for a table's writes.
+
+**Tests:** `RecreatedTableScenarioTest`, and `ClientCoreTest#rowsThatOnlyTheNewSchema*`, `#invalidRowsShare*` and `#pageTokenIsValidOnly*`.

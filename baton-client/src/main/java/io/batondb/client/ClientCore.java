@@ -50,6 +50,7 @@ public final class ClientCore {
   private final Router router;
   private final Duration timeout;
   private final TableResolver tables;
+  private final TableResolver invalidRowResolver;
   private final LossTracker losses;
   private final Map<Integer, PartitionWriter> writers;
 
@@ -70,6 +71,7 @@ public final class ClientCore {
     this.router = router;
     this.timeout = timeout;
     tables = new TableResolver(router);
+    invalidRowResolver = new TableResolver(router);
     losses = new LossTracker(router);
     writers = new HashMap<>();
     tableWriters = new HashMap<>();
@@ -80,6 +82,7 @@ public final class ClientCore {
     router = source.router;
     timeout = source.timeout;
     tables = source.tables;
+    invalidRowResolver = source.invalidRowResolver;
     losses = source.losses;
     writers = source.writers;
     tableWriters = source.tableWriters;
@@ -133,7 +136,13 @@ public final class ClientCore {
     tableWriters
         .computeIfAbsent(
             table,
-            name -> new TableWriter(name, tables, this::sendRows, () -> tableWriters.remove(name)))
+            name ->
+                new TableWriter(
+                    name,
+                    tables,
+                    invalidRowResolver,
+                    this::sendRows,
+                    () -> tableWriters.remove(name)))
         .writeRows(call);
     return results;
   }

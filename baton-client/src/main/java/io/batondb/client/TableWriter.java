@@ -18,7 +18,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Sends the writes to one table name in the order of their calls, also if the table has been
  * dropped and created again. Rows that a server refuses for the old table's id go to the new table,
- * and later calls wait until no row for the old id is in flight.
+ * and later calls wait until no row for the old id is in flight. A row that is invalid for the old
+ * schema stays in flight until the catalog shows whether there is a new table.
  */
 final class TableWriter {
   /** The rows of one call, and a future for each. */
@@ -54,6 +55,7 @@ final class TableWriter {
 
   private final String name;
   private final TableResolver tables;
+  private final TableResolver invalidRowResolver;
   private final Sender sender;
   private final Runnable onIdle;
   private final NavigableSet<PendingCall> waitingCalls =
@@ -64,8 +66,17 @@ final class TableWriter {
   private int sentRowCount;
   private int sentTableId;
 
-  /** {@code onIdle} runs when every call has ended. */
-  TableWriter(String name, TableResolver tables, Sender sender, Runnable onIdle) {
+  /**
+   * {@code invalidRowResolver} has other queues than {@code tables}, so that an invalid row delays
+   * no valid one. {@code onIdle} runs when every call has ended.
+   */
+  TableWriter(
+      String name,
+      TableResolver tables,
+      TableResolver invalidRowResolver,
+      Sender sender,
+      Runnable onIdle) {
+    this.invalidRowResolver = invalidRowResolver;
     this.name = name;
     this.tables = tables;
     this.sender = sender;
@@ -121,7 +132,7 @@ final class TableWriter {
       var attempt = new CompletableFuture<Receipt>();
       var unused =
           attempt.whenComplete(
-              (receipt, failure) -> finishRow(pending, results.get(index), receipt, failure));
+              (receipt, failure) -> handleAttempt(pending, results.get(index), receipt, failure));
       attempts.add(attempt);
     }
     sentTableId = tableId;
@@ -129,10 +140,35 @@ final class TableWriter {
     sender.sendRows(pending.call, handle, rowIndexes, attempts);
   }
 
+  private void handleAttempt(
+      PendingCall pending,
+      CompletableFuture<Receipt> result,
+      @Nullable Receipt receipt,
+      @Nullable Throwable failure) {
+    if (failure instanceof BatonException refusal
+        && refusal.getCode() == ErrorCode.INVALID_REQUEST) {
+      invalidRowResolver.resolve(
+          new TableResolver.Lookup(
+              name,
+              List.of(),
+              sentTableId,
+              pending.call.deadlineNanos(),
+              newTable ->
+                  finishRow(
+                      pending,
+                      result,
+                      null,
+                      TableResolver.createDroppedException(name, sentTableId)),
+              noNewTable -> finishRow(pending, result, null, refusal)));
+    } else {
+      finishRow(pending, result, receipt, failure);
+    }
+  }
+
   private void finishRow(
       PendingCall pending,
       CompletableFuture<Receipt> result,
-      Receipt receipt,
+      @Nullable Receipt receipt,
       @Nullable Throwable failure) {
     if (failure == null) {
       lastSavedSequence = Math.max(lastSavedSequence, pending.sequence);

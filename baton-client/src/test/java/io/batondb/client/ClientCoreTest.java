@@ -17,7 +17,9 @@ import io.batondb.protocol.message.WriteRequest;
 import io.batondb.protocol.schema.Catalog;
 import io.batondb.protocol.schema.Column;
 import io.batondb.protocol.schema.ColumnType;
+import io.batondb.protocol.schema.RowRange;
 import io.batondb.protocol.schema.Table;
+import io.batondb.protocol.schema.TableSchema;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -205,6 +207,62 @@ class ClientCoreTest {
         .isSorted();
   }
 
+  @ParameterizedTest(name = "pushIndex={0}")
+  @ValueSource(ints = {-1, 0, 1, 2, 3, 5, 8})
+  void rowsThatOnlyTheNewSchemaCanEncodeKeepTheirOrder(int pushIndex) {
+    recreateTableWithTextValues();
+    var results = new ArrayList<CompletableFuture<Receipt>>();
+    for (int index = 0; index < 40; index++) {
+      results.add(
+          core.put(
+              TABLE,
+              index % 2 == 0
+                  ? Map.of("parcel", "a", "step", 1, "value", "text")
+                  : Map.of("parcel", "a", "step", 1)));
+      if (index == pushIndex) {
+        fixture.pair.getServer(1).pushMessage(fixture.pair.catalog);
+      }
+      fixture.scheduler.runFor(Duration.ofNanos(300_000));
+    }
+    assertThat(results.stream().map(fixture::awaitResult).toList())
+        .extracting(Receipt::position)
+        .doesNotHaveDuplicates()
+        .isSorted();
+  }
+
+  @Test
+  void invalidRowsShareCatalogFetchesAndDelayNoValidRow() {
+    var row = Map.of("parcel", "a", "step", "text");
+    List<CompletableFuture<Receipt>> invalidWrites =
+        IntStream.range(0, 100).mapToObj(index -> core.put(TABLE, row)).toList();
+    Duration elapsed = fixture.measureSuccess(fixture.putValue(1));
+
+    assertThat(invalidWrites)
+        .extracting(write -> fixture.awaitFailure(write).getCode())
+        .containsOnly(ErrorCode.INVALID_REQUEST);
+    assertThat(fixture.pair.getRequests(AdminRequest.GetCatalog.class)).hasSize(2);
+    assertThat(elapsed).isEqualTo(fixture.measureSuccess(fixture.putValue(2)));
+  }
+
+  @Test
+  void pageTokenIsValidOnlyForTheTableThatHasIssuedIt() {
+    putSteps(2);
+    ReadOptions firstRow = ReadOptions.STRONG.withLimit(1);
+    Page page = fixture.awaitResult(core.query(TABLE, KeyRange.of("a"), firstRow));
+    ReadOptions oldOptions = firstRow.withPageToken(page.nextPageToken());
+    recreateTable();
+    assertThat(fixture.awaitFailure(core.query(TABLE, KeyRange.of("a"), oldOptions)).getCode())
+        .isEqualTo(ErrorCode.NOT_FOUND);
+
+    String newToken =
+        PageToken.forPartitionStart(0)
+            .encode(fixture.pair.catalog.getTable(TABLE).id(), RowRange.ALL);
+    assertThat(fixture.awaitResult(core.scan(TABLE, firstRow.withPageToken(newToken))).rows())
+        .isEmpty();
+    assertThat(fixture.awaitFailure(core.query(TABLE, KeyRange.of("a"), oldOptions)).getCode())
+        .isEqualTo(ErrorCode.INVALID_REQUEST);
+  }
+
   @Test
   void droppedTableFailsAfterOneCatalogFetch() {
     fixture.pair.changeCatalog(new AdminRequest.DropTable(FakePair.TABLE_ID));
@@ -241,9 +299,22 @@ class ClientCoreTest {
   }
 
   /** The client does not learn of the change. */
-  private void recreateTable() {
+  private void recreateTable(TableSchema schema) {
     fixture.pair.changeCatalog(new AdminRequest.DropTable(FakePair.TABLE_ID));
-    fixture.pair.changeCatalog(new AdminRequest.CreateTable(TABLE, FakePair.SCHEMA));
+    fixture.pair.changeCatalog(new AdminRequest.CreateTable(TABLE, schema));
+  }
+
+  private void recreateTable() {
+    recreateTable(FakePair.SCHEMA);
+  }
+
+  private void recreateTableWithTextValues() {
+    List<Column> columns =
+        FakePair.SCHEMA.columns().stream()
+            .map(column ->
+                column.name().equals("value") ? new Column("value", ColumnType.TEXT) : column)
+            .toList();
+    recreateTable(new TableSchema(columns, "parcel", List.of("step")));
   }
 
   @Test

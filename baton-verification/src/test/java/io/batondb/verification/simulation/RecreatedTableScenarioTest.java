@@ -55,9 +55,7 @@ final class RecreatedTableScenarioTest {
     assertThat(callWithOldSchema(client -> client.get(TABLE, KEY, ReadOptions.STRONG))).isNull();
   }
 
-  /** See journal/recreated-table-refuses-valid-row.md. */
   @Test
-  @ExpectedFailure("the failure of a valid row")
   void writeUsesTheNewSchema() {
     assertThat(callWithOldSchema(client -> client.put(TABLE, KEY)))
         .as("the failure of a valid row")
