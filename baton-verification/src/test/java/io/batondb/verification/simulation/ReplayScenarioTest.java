@@ -24,6 +24,7 @@ import io.batondb.verification.simulation.cluster.DeploymentSettings;
 import io.batondb.verification.simulation.operator.Operator;
 import io.batondb.verification.simulation.runtime.EventQueue;
 import io.batondb.verification.simulation.workload.SideTableClient.Mutation;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -302,7 +303,6 @@ final class ReplayScenarioTest extends ReplayFixture {
   }
 
   @Test
-  @ExpectedFailure("the row from before both repairs")
   void rowsOfTwoLostTimeRepairsAreExportedAfterTheyHaveLeftTheLog() {
     startSinglePartition(1, NodeSettings.DEFAULT.withDiskLimits(LOG_BUDGET_BYTES, 1 << 20));
     moveVersionsToTheFuture();
@@ -318,6 +318,29 @@ final class ReplayScenarioTest extends ReplayFixture {
     replayRows(report);
 
     assertThat(readValue(0)).as("the row from before both repairs").isEqualTo("inserted");
+  }
+
+  @Test
+  void rowFromBetweenTwoLostTimeRepairsIsNotSupersededByAnOlderRow() {
+    startSinglePartition(1, NodeSettings.DEFAULT.withDiskLimits(LOG_BUDGET_BYTES, 1 << 20));
+    moveVersionsToTheFuture();
+    writeRow(0, "replicated");
+    LossReport report =
+        loseWrites(() -> {
+          repairTime();
+          writeRow(0, "between");
+          moveVersionsToTheFuture();
+          repairTime();
+          exceedLogBudget();
+        });
+
+    assertThat(replayRows(report))
+        .filteredOn(marked ->
+            marked.row().value() != null
+                && new String(marked.row().value(), StandardCharsets.ISO_8859_1)
+                    .contains("between"))
+        .extracting(MarkedRow::state)
+        .containsExactly(State.UNDECIDED);
   }
 
   /** Loses more keys than one write of a replay has. */

@@ -68,7 +68,7 @@ final class LostRangeExport {
         new LostRowExtractor(
             log.getPartition(),
             context.getView().getTopology().partitionCount(),
-            log.getState().getRepair().findLostRepair(cutPosition));
+            LostRepairs.findRepairs(log.getState(), cutPosition));
     // A stream that has gone back has lost rows that no log has any longer.
     rolledBack =
         forkPosition != null

@@ -20,11 +20,14 @@ final class LostRowExtractor {
 
   private final int partition;
   private final int partitionCount;
-  private @Nullable LostRepair repair;
+  private final @Nullable LostRepairs repairs;
 
-  /** {@code repair} is that of the rows before the first record that begins one. */
-  LostRowExtractor(int partition, int partitionCount, @Nullable LostRepair repair) {
-    this.repair = repair;
+  /** The last repair that the records have begun. */
+  private @Nullable LostRepair begunRepair;
+
+  /** {@code repairs} describes the rows before the first record that begins a repair. */
+  LostRowExtractor(int partition, int partitionCount, @Nullable LostRepairs repairs) {
+    this.repairs = repairs;
     this.partition = partition;
     this.partitionCount = partitionCount;
   }
@@ -34,7 +37,7 @@ final class LostRowExtractor {
     var rows = new ArrayList<LostRow>();
     for (StreamRecord record : records) {
       if (record.beginsRepair()) {
-        repair = new LostRepair(record.getTimeMillis() * 1000, true);
+        begunRepair = new LostRepair(record.getTimeMillis() * 1000, true);
       }
       record.forEachBatch((batch, position) -> addRows(batch, position, rows));
     }
@@ -47,18 +50,21 @@ final class LostRowExtractor {
     RowBlock block = chunk != null && chunk.rowCount() == 0 ? createMarker() : batch.rows();
     long position = firstPosition;
     for (RowBlock.Reader row = block.createReader(); row.advance(); position++) {
+      long version = row.getVersion(batch.version());
       rows.add(
           new LostRow(
               batch.tableId(),
               kind,
               position,
-              row.getVersion(batch.version()),
+              version,
               row.copyKey(),
               row.copyValue(),
               kind.isBulk() ? batch.producer() : null,
               kind.isBulk() ? batch.sequence() : 0,
               position == firstPosition ? chunk : null,
-              repair));
+              begunRepair != null || repairs == null
+                  ? begunRepair
+                  : repairs.describeForRow(version)));
     }
   }
 

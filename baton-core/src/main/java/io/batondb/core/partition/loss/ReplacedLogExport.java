@@ -58,7 +58,7 @@ public final class ReplacedLogExport {
         new LostRowExtractor(
             partition,
             topology.partitionCount(),
-            log.getState().getRepair().findLostRepair(getCutPosition()));
+            LostRepairs.findRepairs(log.getState(), getCutPosition()));
     storedRows = new StoredTailScan(context, log, getCutPosition(), log.getFirstPosition());
     nextIndex = raft.getBaseIndex() + 1;
     this.router = router;

@@ -4,7 +4,6 @@ import io.batondb.core.partition.ShardContext;
 import io.batondb.core.partition.log.AppliedLog;
 import io.batondb.core.port.RowQuery;
 import io.batondb.protocol.Limits;
-import io.batondb.protocol.message.LostRepair;
 import io.batondb.protocol.message.LostRow;
 import io.batondb.protocol.schema.RowBlock;
 import io.batondb.protocol.schema.RowPage;
@@ -27,7 +26,7 @@ final class StoredTailScan {
   private final long cutPosition;
   private final long lastPosition;
   private final long dropCount;
-  private final @Nullable LostRepair repair;
+  private final @Nullable LostRepairs repairs;
   private final Deque<Integer> tableIds = new ArrayDeque<>();
   private final StoredChunkScan chunks;
   private RowRange range = RowRange.ALL;
@@ -39,7 +38,7 @@ final class StoredTailScan {
     this.log = log;
     this.cutPosition = cutPosition;
     this.lastPosition = lastPosition;
-    repair = log.getState().getRepair().findLostRepair(cutPosition);
+    repairs = LostRepairs.findRepairs(log.getState(), cutPosition);
     dropCount = log.getKeyspaces().getDropCount();
     chunks = new StoredChunkScan(log, context.getView().getTopology().partitionCount());
     if (lastPosition > cutPosition) {
@@ -78,7 +77,7 @@ final class StoredTailScan {
                 Limits.MAX_PAGE_ROWS,
                 true,
                 log.getCopyHorizons().getReclaimable(tableId, context.getView()),
-                repair == null ? cutPosition + 1 : 0),
+                repairs == null ? cutPosition + 1 : 0),
             page -> {
               reading = false;
               byte[] lastKey = page.lastKey();
@@ -96,14 +95,15 @@ final class StoredTailScan {
     Iterator<Long> positions = page.positions().iterator();
     for (RowBlock.Reader row = page.rows().createReader(); row.advance(); ) {
       long position = positions.next();
+      long version = row.getVersion(RowBlock.NO_VERSION);
       // A repaired row has no position, so it may be from either side of the cut.
-      if (position == 0
-          && repair != null
-          && row.getVersion(RowBlock.NO_VERSION) == repair.version()) {
+      if (position == 0 && repairs != null && repairs.mayHaveAssigned(version)) {
         position = cutPosition + 1;
       }
       if (position > cutPosition && position <= lastPosition) {
-        rows.add(LostRow.forStoredRow(tableId, position, row, repair));
+        rows.add(
+            LostRow.forStoredRow(
+                tableId, position, row, repairs == null ? null : repairs.describeForRow(version)));
       }
     }
     return rows;
