@@ -41,6 +41,9 @@ checkpoint, so a restart repeats it. Until it ends, the replica applies nothing,
 | The sender may have collected tombstones above the receiver's horizon. | A delete would be lost. |
 | A follower is damaged, is of an earlier incarnation, or its leader is staging a snapshot. | Its rows are no base, or the staged rows have no positions. |
 
+A repaired row has no position, so a reader (a model) suspected that an increment could miss it. It cannot: every step of a repair moves the
+position that the rule compares. `TimeRepairScenarioTest#snapshotAfterAnAbsence*` stops a follower and the Standby before, during and after a repair.
+
 Expiry needs no rule. A reclaimed row has either expired with all of its lower versions, or has left a tombstone with its position.
 
 A wrong guess: that the horizon already waits for everyone. It waited only for the other cluster and for links, and a server that

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.batondb.client.KeyRange;
 import io.batondb.client.ReadOptions;
+import io.batondb.core.message.PeerMessage;
 import io.batondb.producer.Destination;
 import io.batondb.protocol.Receipt;
 import io.batondb.protocol.cluster.LoadRecord;
@@ -25,20 +26,27 @@ import io.batondb.verification.simulation.storage.DiskImage;
 import io.batondb.verification.simulation.storage.StoredRow;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Base64;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The repair of a pair that was written while the clocks of all sites were ahead. */
 final class TimeRepairScenarioTest extends RetentionFixture {
   private static final Duration OFFSET = Duration.ofHours(8);
   private static final int ROUND_COUNT = 30;
+  private static final int LOG_BUDGET_BYTES = 64 << 10;
 
   private final Map<Integer, String> expectedNotes = new HashMap<>();
   private TableSchema schema = SCHEMA;
+  private boolean smallLogBudget;
   private Table table;
 
   private void damageTime(long seed) {
@@ -46,7 +54,15 @@ final class TimeRepairScenarioTest extends RetentionFixture {
   }
 
   private void damageTime(long seed, Runnable runInFuture) {
-    startSimulation(seed);
+    if (smallLogBudget) {
+      startSimulation(
+          seed,
+          3,
+          Scenario.checkpointEvery(Duration.ofSeconds(1))
+              .withDiskLimits(LOG_BUDGET_BYTES, 1 << 20));
+    } else {
+      startSimulation(seed);
+    }
     table = awaitResult(client.createTable(TABLE, schema));
     setClockOffsets(OFFSET);
     simulation.runUntil(
@@ -180,6 +196,68 @@ final class TimeRepairScenarioTest extends RetentionFixture {
     completeRepair();
     assertExpectedNotes();
     awaitEqualReplicas();
+  }
+
+  /** A repaired row has no position, so no incremental snapshot selects it. */
+  @ParameterizedTest(name = "completedStepCount={0}")
+  @ValueSource(ints = {0, 1, 2, 3})
+  void snapshotAfterAnAbsenceHasEveryRepairedRow(int completedStepCount) {
+    smallLogBudget = true;
+    damageTime(1);
+    List<Runnable> steps =
+        List.of(
+            () -> {
+              forEachParcel(parcel -> putNote(parcel, "before"));
+              simulation.runFor(Duration.ofSeconds(3));
+            },
+            () -> assertThat(requestRepair(0) && requestRepair(1)).isTrue(),
+            () -> {
+              completeRepair();
+              simulation.runFor(Duration.ofSeconds(3));
+            },
+            () -> awaitResult(putNote(0, "after")));
+    var servers = new ArrayList<>(simulation.getPair().getServers(WEST));
+    servers.add(simulation.getPair().getServers(EAST).getLast());
+    var minPositions = new HashSet<Long>();
+    simulation
+        .getNetwork()
+        .addObserver((_, _, message) -> {
+          if (message instanceof PeerMessage.SnapshotRequest request
+              && !request.cursor().isHeader()) {
+            minPositions.add(request.minPosition());
+          }
+        });
+
+    steps.subList(0, completedStepCount).forEach(Runnable::run);
+    servers.forEach(SimulatedServer::kill);
+    steps.subList(completedStepCount, steps.size()).forEach(Runnable::run);
+    exceedLogBudget();
+    servers.forEach(SimulatedServer::start);
+
+    simulation.runUntil(
+        "the servers were ready", () -> servers.stream().allMatch(SimulatedServer::isReady));
+    simulation.runFor(Duration.ofSeconds(10));
+    awaitEqualReplicas();
+    assertExpectedNotes();
+    assertThat(minPositions)
+        .isNotEmpty()
+        .allMatch(
+            position -> (position > 0) == (completedStepCount == 3),
+            "is incremental only after the repair");
+  }
+
+  private void exceedLogBudget() {
+    awaitResult(client.createTable("filler", SCHEMA));
+    for (int round = 0; round < 20; round++) {
+      forEachParcel(parcel -> {
+        var bytes = new byte[LOG_BUDGET_BYTES / 32];
+        process.getRandom().nextBytes(bytes);
+        var row = new HashMap<>(createKey(parcel, Instant.EPOCH));
+        row.put("note", Base64.getEncoder().encodeToString(bytes));
+        return client.put("filler", row);
+      });
+      simulation.runFor(Duration.ofMillis(500));
+    }
   }
 
   @SeededTest
