@@ -13,7 +13,7 @@ the past. The Standby counts because a failover could lose the target's repair. 
 
 **Rejected:** Refusing a link's rows while the target is in the future: they would lose against the target's later repair all the same.
 
-**Cost:** A source cannot be repaired while a target is unreachable, unless the link is dropped; a dropped link's target is not checked. The
+**Cost:** A source cannot be repaired while a target is unreachable, unless the link is [dropped](dropped-link-skips-repair-check.md). The
 test of the 6 s pause now heals the link first, and asserts the same.
 
 **Test:** `LinkTimeRepairScenarioTest#sourceIsRepairedOnlyAfterItsTarget`, which also writes directly to the target between the two repairs.

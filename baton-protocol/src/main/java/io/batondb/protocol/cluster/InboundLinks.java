@@ -60,12 +60,16 @@ public record InboundLinks(
     return withContents(links, unlinkedTables, nextBindings);
   }
 
-  /** Returns the names of the tables for which the new {@code link} could miss deletes. */
+  /**
+   * Returns the names of the tables whose deletes the new {@code link} could miss, or whose writes
+   * could lose against older rows in the target.
+   */
   public List<String> listTablesWithMissedDeletes(InboundLink link, Catalog sourceCatalog) {
     Set<Integer> tableIds =
         unlinkedTables.stream()
             .filter(table ->
-                table.tombstonesCollected() && table.targetPairId().equals(link.targetPairId()))
+                (table.tombstonesCollected() || table.timeRepaired())
+                    && table.targetPairId().equals(link.targetPairId()))
             .map(UnlinkedTable::tableId)
             .collect(Collectors.toSet());
     return sourceCatalog.tables().stream()

@@ -1,10 +1,12 @@
 package io.batondb.verification.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.batondb.core.common.NodeSettings;
 import io.batondb.producer.Destination;
 import io.batondb.producer.Router;
+import io.batondb.protocol.message.AdminRequest;
 import io.batondb.protocol.message.TimeRepairRequest;
 import io.batondb.protocol.runtime.Scheduler;
 import io.batondb.protocol.schema.Column;
@@ -69,13 +71,7 @@ final class LinkTimeRepairScenarioTest {
 
   @SeededTest
   void sourceIsRepairedOnlyAfterItsTarget(long seed) {
-    createLink(seed, NodeSettings.DEFAULT);
-    setClockOffsets(OFFSET.multipliedBy(2));
-    fixture.events.runFor(Duration.ofSeconds(10));
-    fixture.putRows(3, 10);
-    fixture.verifyTarget();
-    setClockOffsets(Duration.ZERO);
-    fixture.events.runFor(Duration.ofSeconds(10));
+    deliverRowsFromTheFuture(seed);
     var response = new CompletableFuture<Object>();
     Router router = fixture.source.router();
 
@@ -99,6 +95,45 @@ final class LinkTimeRepairScenarioTest {
             .put(LinkFixture.TABLE, Map.of("parcel", "p2", "hop", 0L, "value", "direct")));
     fixture.expectedValues.put("p2", "direct");
     repairAndVerify();
+  }
+
+  @SeededTest
+  void linkThatWasDroppedDuringTheRepairIsRefusedUntilTheTargetHasANewTable(long seed) {
+    deliverRowsFromTheFuture(seed);
+    fixture.changeLinks(new AdminRequest.DropLink(LinkFixture.LINK));
+    repairSource();
+    fixture.putRows(1, 10);
+    fixture.deleteRow(1);
+    fixture.runUntil(
+        "the target was repaired",
+        () -> !requestRepair(fixture.target, 0) && !requestRepair(fixture.target, 1));
+
+    assertThatThrownBy(
+            () -> {
+              fixture.createLink();
+              fixture.verifyTarget();
+            })
+        .hasMessageContaining("'baton repair-time'");
+
+    fixture.awaitResult(fixture.target.client().dropTable(LinkFixture.TABLE));
+    fixture.createTargetTable();
+    // The command accepts a table that is empty in the target.
+    fixture.changeLinks(
+        new AdminRequest.CreateLink(fixture.describeLink(), List.of(LinkFixture.TABLE)));
+    fixture.verifyTarget();
+    fixture.changeLinks(new AdminRequest.DropLink(LinkFixture.LINK));
+    fixture.createLink();
+    fixture.verifyTarget();
+  }
+
+  private void deliverRowsFromTheFuture(long seed) {
+    createLink(seed, NodeSettings.DEFAULT);
+    setClockOffsets(OFFSET.multipliedBy(2));
+    fixture.events.runFor(Duration.ofSeconds(10));
+    fixture.putRows(3, 10);
+    fixture.verifyTarget();
+    setClockOffsets(Duration.ZERO);
+    fixture.events.runFor(Duration.ofSeconds(10));
   }
 
   @SeededTest

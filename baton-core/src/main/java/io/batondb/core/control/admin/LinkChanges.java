@@ -96,7 +96,7 @@ final class LinkChanges {
     if (!tables.isEmpty()) {
       throw new BatonException(
           ErrorCode.CONFLICT,
-          "the source has collected tombstones of tables=%s since their last link to targetPairId=%s was dropped, so the target could keep rows that the source has deleted; drop these tables in the target and create them again, or pass --accept-stale-rows %s"
+          "the source has collected tombstones of tables=%s, or run 'baton repair-time', since their last link to targetPairId=%s was dropped, so the target could keep rows that the source has deleted or replaced; drop these tables in the target and create them again, or pass --accept-stale-rows %s"
               .formatted(tables, request.link().targetPairId(), String.join(",", tables)));
     }
   }
@@ -160,7 +160,7 @@ final class LinkChanges {
                     .filter(table -> existingIds.contains(table.tableId())),
                 collectTableIds(catalog, link::includesTable).stream()
                     .map(tableId ->
-                        new UnlinkedTable(link.targetPairId(), tableId, nowMicros, false)))
+                        new UnlinkedTable(link.targetPairId(), tableId, nowMicros, false, false)))
             .toList();
     if (unlinkedTables.size() > MAX_UNLINKED_TABLE_COUNT) {
       throw BatonException.invalid(

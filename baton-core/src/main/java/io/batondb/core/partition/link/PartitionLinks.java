@@ -2,8 +2,12 @@ package io.batondb.core.partition.link;
 
 import io.batondb.core.partition.ShardContext;
 import io.batondb.core.partition.log.AppliedLog;
+import io.batondb.protocol.BatonException;
+import io.batondb.protocol.ErrorCode;
 import io.batondb.protocol.cluster.InboundLink;
+import io.batondb.protocol.cluster.InboundLinks;
 import io.batondb.protocol.cluster.PairStatus;
+import io.batondb.protocol.cluster.UnlinkedTable;
 import io.batondb.raft.RaftNode;
 import java.util.Collection;
 import java.util.List;
@@ -98,6 +102,32 @@ public final class PartitionLinks {
   /** See {@link PartitionLink#requirePastTargetVersions}. */
   public void requirePastTargetVersions() {
     updateLinks().forEach(PartitionLink::requirePastTargetVersions);
+    if (context.getView().getRoles().roles().size() == 1) {
+      requireMarkedUnlinkedTables();
+    }
+  }
+
+  /**
+   * The target of a dropped link cannot be checked, so the role store records the repair before it
+   * begins, and a new link is then refused.
+   */
+  private void requireMarkedUnlinkedTables() {
+    InboundLinks stored = context.getView().getLinksDocument();
+    InboundLinks next =
+        stored.withContents(
+            stored.links(),
+            stored.unlinkedTables().stream().map(UnlinkedTable::markTimeRepaired).toList());
+    if (next.version() == stored.version()) {
+      return;
+    }
+    if (context.documents().isConnected()) {
+      // The watch delivers the result. After a conflict, the caller's retry tries again.
+      context.documents().replaceLinks(stored.version(), next, () -> {});
+    }
+    throw new BatonException(
+        ErrorCode.UNAVAILABLE,
+        "the repair of partition=%d begins once the role store has recorded it for the tables of dropped links"
+            .formatted(log.getPartition()));
   }
 
   public List<PairStatus.LinkStatus> getStatuses() {

@@ -22,6 +22,10 @@ final class RowSender {
   private static final long MAX_PENDING_BYTES = 4 << 20;
 
   private final TargetRange range;
+
+  /** The target's epoch when the cursors and {@link #maxLostHorizons} were read. */
+  private final long scanEpoch;
+
   private final long[] maxLostHorizons;
   private final Listener listener;
   private final LongUnaryOperator getBranchId;
@@ -43,6 +47,7 @@ final class RowSender {
       Router router,
       ProducerId producer,
       TargetRange range,
+      long scanEpoch,
       long[] cursors,
       long[] maxLostHorizons,
       TableMapping mapping,
@@ -50,10 +55,12 @@ final class RowSender {
       Listener listener) {
     this.getBranchId = getBranchId;
     this.range = range;
+    this.scanEpoch = scanEpoch;
     this.maxLostHorizons = maxLostHorizons;
     this.mapping = mapping;
     this.listener = listener;
     for (int index = 0; index < cursors.length; index++) {
+      int partitionIndex = index;
       partitions.add(
           new TargetPartition(
               ProducerPipeline.forProducer(
@@ -63,8 +70,16 @@ final class RowSender {
                   MAX_PENDING_BYTES,
                   _ -> listener.onGap()),
               cursors[index],
-              this::createWrite,
-              listener::onFailure));
+              (rows, sequence) ->
+                  createWrite(partitions.get(partitionIndex).getCursor(), rows, sequence),
+              failure -> {
+                // The next scan shows whether the cause has outlasted the epoch.
+                if (router.findWriteRefusal(scanEpoch) != null) {
+                  listener.onGap();
+                } else {
+                  listener.onFailure(failure);
+                }
+              }));
     }
   }
 
@@ -81,7 +96,11 @@ final class RowSender {
     progressTimeMillis = timeMillis;
   }
 
-  private PartitionWrite createWrite(RowBlock rows, long sequence) {
+  /**
+   * A recovery that empties a partition begins an epoch, and resets its cursors to 0. Only a batch
+   * after {@code previous} 0 would meet no gap there, so it is bound to the epoch of the scan.
+   */
+  private PartitionWrite createWrite(long previous, RowBlock rows, long sequence) {
     long version = rows.rowCount() == 0 ? progressTimeMillis * 1000 : 0;
     return new PartitionWrite(
         mapping.target().id(),
@@ -89,7 +108,7 @@ final class RowSender {
         rows,
         version,
         getBranchId.applyAsLong(LinkSequence.getPosition(sequence)),
-        PartitionWrite.ANY_EPOCH);
+        previous == 0 ? scanEpoch : PartitionWrite.ANY_EPOCH);
   }
 
   /** Adds the rows of a batch of the log, if it is of this table. */

@@ -300,6 +300,7 @@ final class TableLink implements RowSender.Listener {
             target.getRouter(),
             producer,
             range,
+            epoch,
             cursors,
             activeScan.copyMaxLostHorizons(),
             mapping,
