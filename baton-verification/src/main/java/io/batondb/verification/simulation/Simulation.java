@@ -36,6 +36,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
@@ -242,7 +243,7 @@ public final class Simulation {
         CONVERGENCE_POLL_INTERVAL);
     events.runFor(Convergence.computeInboundDelay(thirdRows, pair, getNetwork().getMachines()));
     // A loss in an exempt partition makes the link backfill the other partitions too.
-    boolean mayBackfill = lossCheck.coversReleasedLinkRows(thirdRows);
+    OptionalLong backfillTime = lossCheck.findReleasedLinkRowTime(thirdRows);
     Set<Integer> exemptPartitions = overreportedLosses.findPartitions();
     if (!exemptPartitions.isEmpty()) {
       verifyAndExcludePartitions(exemptPartitions);
@@ -251,7 +252,7 @@ public final class Simulation {
         "the inbound link had caught up",
         () ->
             hasInboundLinkCaughtUp()
-                || (mayBackfill && Convergence.hasBackfilledRows(thirdRows, pairRows)),
+                || (backfillTime.isPresent() && Convergence.hasBackfilledRows(thirdRows, pairRows)),
         PROGRESS_TIMEOUT,
         CONVERGENCE_POLL_INTERVAL);
     runUntil(
@@ -265,7 +266,7 @@ public final class Simulation {
     verifyReports();
     lossCheck.recordLostLoadRows();
     history.verify();
-    streamCheck.verify(pairRows, thirdRows, history, mayBackfill);
+    streamCheck.verify(pairRows, thirdRows, history, backfillTime);
     lossCheck.verify(thirdRows);
   }
 

@@ -2,6 +2,7 @@ package io.batondb.verification.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JsonNode;
@@ -18,20 +19,24 @@ abstract class HttpProducerCases {
     rows = "/v1/tables/" + producer + "/rows";
   }
 
-  /**
-   * Retries after a 503, as a producer must. A server answers so if it has sent a slow request a
-   * second time, and does not know the outcome of the first attempt.
-   */
   private HttpEndpoint.Reply sendSequenced(String method, String path, String body, long sequence) {
+    return pair.getActiveHttp()
+        .send(method, path, body, "Baton-Producer", producer, "Baton-Sequence", "" + sequence);
+  }
+
+  /**
+   * A server that has sent a slow request a second time does not know the outcome of the first
+   * attempt, and wraps the conflict in a 503. Only that response is retried, as a producer must.
+   */
+  private static void requireConflict(Supplier<HttpEndpoint.Reply> request, String expectedText) {
     long deadlineNanos = System.nanoTime() + TestPair.TIMEOUT.toNanos();
-    HttpEndpoint.Reply reply;
-    do {
-      reply =
-          pair.getActiveHttp()
-              .send(
-                  method, path, body, "Baton-Producer", producer, "Baton-Sequence", "" + sequence);
-    } while (reply.status() == 503 && System.nanoTime() - deadlineNanos < 0);
-    return reply;
+    HttpEndpoint.Reply reply = request.get();
+    while (reply.status() == 503 && System.nanoTime() - deadlineNanos < 0) {
+      assertThat(reply.json().path("message").asString())
+          .containsSubsequence("may have been applied", expectedText);
+      reply = request.get();
+    }
+    reply.requireError(409, "CONFLICT", expectedText);
   }
 
   private HttpEndpoint.Reply putRow(long sequence, String parcel, String note) {
@@ -49,12 +54,13 @@ abstract class HttpProducerCases {
     String otherRows = "/v1/tables/" + pair.createTable() + "/rows";
     for (int round = 0; round < 2; round++) {
       for (int parcel = 0; parcel < 20; parcel++) {
-        putRow(1 + parcel % 2, "p" + parcel / 2, "rebooted")
-            .requireError(409, "CONFLICT", "a sequence above 2");
+        long sequence = 1L + parcel % 2;
+        String key = "p" + parcel / 2;
+        requireConflict(() -> putRow(sequence, key, "rebooted"), "a sequence above 2");
       }
-      sendSequenced("POST", otherRows, formatRow("p0", "first"), 1)
-          .requireError(409, "CONFLICT", "other content");
-      sendSequenced("DELETE", rows + "/p0/1", "", 1).requireError(409, "CONFLICT", "other content");
+      requireConflict(
+          () -> sendSequenced("POST", otherRows, formatRow("p0", "first"), 1), "other content");
+      requireConflict(() -> sendSequenced("DELETE", rows + "/p0/1", "", 1), "other content");
       assertThat(putRow(1, "p0", "first").requireSuccess()).isEqualTo(receipt);
       pair.switchOver();
     }
@@ -80,8 +86,8 @@ abstract class HttpProducerCases {
   @Test
   void sequenceThatIsTooOldToCompareIsRefused() {
     IntStream.range(0, 40).forEach(index -> putRow(index, "p" + index, "first").requireSuccess());
-    putRow(0, "new", "rebooted").requireError(409, "CONFLICT", "cannot be verified");
-    putRow(7, "p7", "first").requireError(409, "CONFLICT", "a sequence above 39");
+    requireConflict(() -> putRow(0, "new", "rebooted"), "cannot be verified");
+    requireConflict(() -> putRow(7, "p7", "first"), "a sequence above 39");
     putRow(8, "p8", "first").requireSuccess();
     assertThat(pair.getActiveHttp().readColumn(rows, "note")).hasSize(40).containsOnly("first");
   }

@@ -15,7 +15,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -50,8 +49,11 @@ final class StatusCommandTest {
     String fetch() throws IOException, InterruptedException;
   }
 
-  /** Each output is a new evaluation, in which a server that is starved of CPU is unreachable. */
-  private static void waitForTexts(Output output, String... expectedTexts)
+  /**
+   * Each output is a new evaluation, in which a server that is starved of CPU is unreachable and
+   * blocks a switchover. Returns the first output with {@code switchoverText}.
+   */
+  private static String fetchUnblockedOutput(Output output, String switchoverText)
       throws IOException, InterruptedException {
     var lastOutput = new AtomicReference<String>();
     var _ =
@@ -59,9 +61,10 @@ final class StatusCommandTest {
             CommandRunner.TIMEOUT,
             () -> {
               lastOutput.set(output.fetch());
-              return Stream.of(expectedTexts).allMatch(lastOutput.get()::contains);
+              return lastOutput.get().contains(switchoverText);
             });
-    assertThat(lastOutput.get()).contains(expectedTexts);
+    assertThat(lastOutput.get()).contains(switchoverText);
+    return lastOutput.get();
   }
 
   @Test
@@ -89,16 +92,20 @@ final class StatusCommandTest {
     commands.waitForStatus(
         "the other members have a quorum",
         status -> status.get("problems").size() == 1 && status.get("switchoverBlockers").isEmpty());
-    waitForTexts(
-        () -> commands.expectSuccess("status").out(),
-        "Problem ROLE_STORE_MEMBER_UNREACHABLE",
-        "Switchover: can run",
-        "Failover: at risk",
-        "the loss of the site of cluster=east");
-    waitForTexts(
-        () -> sendGet("/metrics").body(),
-        "baton_problems{kind=\"ROLE_STORE_MEMBER_UNREACHABLE\"} 1",
-        "baton_readiness{action=\"failover\",verdict=\"atRisk\"} 1");
+    assertThat(
+            fetchUnblockedOutput(
+                () -> commands.expectSuccess("status").out(), "Switchover: can run"))
+        .contains(
+            "Problem ROLE_STORE_MEMBER_UNREACHABLE",
+            "Failover: at risk",
+            "the loss of the site of cluster=east");
+    assertThat(
+            fetchUnblockedOutput(
+                () -> sendGet("/metrics").body(),
+                "baton_readiness{action=\"switchover\",verdict=\"ready\"} 1"))
+        .contains(
+            "baton_problems{kind=\"ROLE_STORE_MEMBER_UNREACHABLE\"} 1",
+            "baton_readiness{action=\"failover\",verdict=\"atRisk\"} 1");
 
     local.start(member);
     commands.waitForStatus(

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.batondb.client.ReadOptions;
 import io.batondb.protocol.cluster.LossReport;
+import io.batondb.protocol.cluster.LossStatus;
 import io.batondb.protocol.cluster.PairStatus;
 import io.batondb.protocol.cluster.Problem;
 import io.batondb.protocol.cluster.RoleChange;
@@ -28,6 +29,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
 
 /** Restored disks that pass the start-up check, so that only the streams show what is missing. */
 class ForkScenarioTest {
@@ -251,7 +253,10 @@ class ForkScenarioTest {
   @SeededTest
   void switchoverDoesNotCompleteOverAnUndetectedFork(long seed) {
     var simulation = new Simulation(seed);
-    Fork fork = divergeWithoutWest(simulation, createBackup(simulation, EAST));
+    requireNoSwitchover(simulation, divergeWithoutWest(simulation, createBackup(simulation, EAST)));
+  }
+
+  private static void requireNoSwitchover(Simulation simulation, Fork fork) {
     var change =
         simulation.getOperator().startSwitchover(true, Duration.ofSeconds(20), LONG_TIMEOUT);
     simulation.runFor(Duration.ofSeconds(3));
@@ -329,7 +334,10 @@ class ForkScenarioTest {
   void failoverBeforeAForkIsDetectedReportsItToo(long seed) {
     var simulation = new Simulation(seed);
     ClusterBackup backup = createBackup(simulation, EAST);
-    Fork fork = divergeWithoutWest(simulation, backup);
+    requireFailoverOverUndetectedFork(simulation, divergeWithoutWest(simulation, backup));
+  }
+
+  private static void requireFailoverOverUndetectedFork(Simulation simulation, Fork fork) {
     simulation.getPair().getServers(EAST).forEach(SimulatedServer::kill);
     simulation.getPair().getServers(WEST).forEach(SimulatedServer::start);
 
@@ -338,6 +346,61 @@ class ForkScenarioTest {
     assertThat(fork.eastWrites()).allMatch(write -> report.isLost(write.getReceipt()));
     simulation.getPair().getServers(EAST).forEach(SimulatedServer::start);
     requireRejoinWithout(simulation, fork.eastWrites(), fork.westWrites());
+  }
+
+  @SeededTest
+  void resolutionOfAForkWithinOneEpochExportsTheStandbysStream(long seed) {
+    var simulation = new Simulation(seed);
+    Fork fork = divergeWithinOneEpoch(simulation);
+    startWest(simulation);
+
+    assertThat(Scenario.getStatus(simulation).writable()).isFalse();
+    simulation.awaitResult(simulation.getOperator().resolveFork(EAST));
+
+    LossReport report = Scenario.awaitFinalReport(simulation);
+    assertThat(fork.eastWrites())
+        .noneMatch(write -> report.getLossStatus(write.getReceipt()) == LossStatus.LOST);
+    requireRejoinWithout(simulation, fork.westWrites(), fork.eastWrites());
+  }
+
+  @SeededTest
+  void failoverAfterAForkWithinOneEpochReportsTheWritesBelowItsCut(long seed) {
+    var simulation = new Simulation(seed);
+    Fork fork = divergeWithinOneEpoch(simulation);
+    startWest(simulation);
+
+    LossReport report = Scenario.completeFailover(simulation);
+
+    assertThat(fork.eastWrites()).allMatch(write -> report.isLost(write.getReceipt()));
+    requireRejoinWithout(simulation, fork.eastWrites(), fork.westWrites());
+  }
+
+  @SeededTest
+  void failoverBeforeAForkWithinOneEpochIsDetectedReportsItToo(long seed) {
+    var simulation = new Simulation(seed);
+    requireFailoverOverUndetectedFork(simulation, divergeWithinOneEpoch(simulation));
+  }
+
+  @SeededTest
+  void switchoverDoesNotCompleteOverAnUndetectedForkWithinOneEpoch(long seed) {
+    var simulation = new Simulation(seed);
+    requireNoSwitchover(simulation, divergeWithinOneEpoch(simulation));
+  }
+
+  /** See journal/stream-forks.md. */
+  @Test
+  @ExpectedFailure("surviving writes")
+  void reportOfAForkWithinOneEpochCoversNoSurvivingWrite() {
+    var simulation = new Simulation(1);
+    Fork fork = divergeWithinOneEpoch(simulation);
+    startWest(simulation);
+
+    simulation.awaitResult(simulation.getOperator().resolveFork(EAST));
+    Scenario.awaitFinalReport(simulation);
+
+    assertThat(fork.eastWrites())
+        .as("surviving writes")
+        .noneMatch(write -> isLost(simulation, write));
   }
 
   @SeededTest
@@ -421,8 +484,42 @@ class ForkScenarioTest {
 
   private static Fork createFork(Simulation simulation) {
     Fork fork = divergeWithoutWest(simulation, createBackup(simulation, EAST));
+    startWest(simulation);
+    return fork;
+  }
+
+  private static void startWest(Simulation simulation) {
     simulation.getPair().getServers(WEST).forEach(SimulatedServer::start);
     simulation.runFor(Duration.ofSeconds(6));
+  }
+
+  /**
+   * A server that was cut off before the copies has outlived the restore. It is a witness of the
+   * restart, which therefore begins no epoch.
+   */
+  private static Fork divergeWithinOneEpoch(Simulation simulation) {
+    SimulatedPair pair = simulation.getPair();
+    List<SimulatedServer> restored = pair.getServers(EAST).subList(0, 2);
+    SimulatedServer survivor = pair.getServers(EAST).getLast();
+    Scenario.writeToEveryPartition(simulation);
+    simulation.runFor(Duration.ofSeconds(1));
+    Scheduler.Cancellable cut =
+        simulation.getNetwork().block(PathFilter.around(survivor.getMachine()::equals));
+    Scheduler.Cancellable loss =
+        simulation.getNetwork().dropMessages((machine, _) -> machine.equals(survivor.getMachine()));
+    simulation.runFor(Duration.ofSeconds(5));
+    var backup = new ClusterBackup(simulation.getDeployment(), pair, restored);
+    simulation.runFor(ClusterBackup.COPY_DELAY);
+    List<Write> westWrites = writeHop(simulation, 1);
+    simulation.expectFork();
+    simulation.runFor(simulation.getDeployment().getEvents().drawDuration(1000, 30_000));
+    backup.restoreCopiesAsStoppedBeside(survivor);
+    cut.cancel();
+    simulation.runFor(Duration.ofSeconds(10));
+    loss.cancel();
+    restored.forEach(SimulatedServer::start);
+    var fork = new Fork(westWrites, writeHop(simulation, 2));
+    assertThat(pair.getRoles().epoch()).as("the epoch of both streams").isEqualTo(1);
     return fork;
   }
 

@@ -24,6 +24,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
@@ -255,13 +256,18 @@ public final class LossCheck {
             .anyMatch(report -> streamReleasedRows(report).findAny().isPresent());
   }
 
-  /** Returns whether a last resort has lost rows that an inbound link had released. */
-  public boolean coversReleasedLinkRows(CommittedRows thirdRows) {
+  /**
+   * Returns when the first of the lost rows was applied that an inbound link had released, or
+   * nothing if a last resort has lost none. No backfill precedes that time.
+   */
+  public OptionalLong findReleasedLinkRowTime(CommittedRows thirdRows) {
     Predicate<StreamRow> isReplayed = selectReplayedRows(thirdRows);
     return pair.getLossReports().stream()
         .flatMap(this::streamReleasedRows)
-        .anyMatch(row ->
-            row.kind() == ProducerId.Kind.INBOUND && !row.isExported() && !isReplayed.test(row));
+        .filter(row ->
+            row.kind() == ProducerId.Kind.INBOUND && !row.isExported() && !isReplayed.test(row))
+        .mapToLong(StreamRow::appliedAt)
+        .min();
   }
 
   private Stream<StreamRow> streamReleasedRows(LossReport report) {

@@ -5,6 +5,8 @@ import io.batondb.protocol.cluster.RoleRecord;
 import io.batondb.protocol.cluster.Transition;
 import io.batondb.verification.history.History;
 import io.batondb.verification.simulation.cluster.SimulatedPair;
+import io.batondb.verification.simulation.cluster.SimulatedServer;
+import java.util.HashSet;
 import java.util.Objects;
 import java.util.Set;
 
@@ -30,15 +32,24 @@ public final class RoleTransitionCheck {
 
   public static void install(SimulatedPair pair, History history) {
     history.recordEpochOwner(pair.getRoles().epoch(), pair.getRoles().getOwner());
+    // The servers whose restart has not ended before the current epoch.
+    var restartedServers = new HashSet<SimulatedServer>();
+    pair.addRestartObserver((server, _) -> restartedServers.add(server));
     pair.addRoleObserver((previous, next) -> {
-      if (next.version() != previous.version() + 1 || !isLegal(previous, next)) {
+      boolean ownerRestarted =
+          restartedServers.stream()
+              .anyMatch(server -> server.getInfo().cluster().equals(previous.getOwner()));
+      if (next.version() != previous.version() + 1 || !isLegal(previous, next, ownerRestarted)) {
         throw new AssertionError("P1: illegal transition from %s to %s".formatted(previous, next));
+      }
+      if (next.epoch() > previous.epoch()) {
+        restartedServers.removeIf(server -> !server.isStarting());
       }
       history.recordEpochOwner(next.epoch(), next.getOwner());
     });
   }
 
-  private static boolean isLegal(RoleRecord previous, RoleRecord next) {
+  private static boolean isLegal(RoleRecord previous, RoleRecord next, boolean ownerRestarted) {
     if (next.getActive() == null && next.transition() == null) {
       return false;
     }
@@ -55,7 +66,8 @@ public final class RoleTransitionCheck {
         && next.epoch() == previous.epoch() + 1
         && next.roles().equals(previous.roles())) {
       // The Active has restarted without the other cluster.
-      return !previous.hasTransition(Transition.Kind.FAILOVER)
+      return ownerRestarted
+          && !previous.hasTransition(Transition.Kind.FAILOVER)
           && Objects.equals(next.transition(), previous.transition());
     }
     boolean lastResort = next.recoveryVersion() > previous.recoveryVersion();

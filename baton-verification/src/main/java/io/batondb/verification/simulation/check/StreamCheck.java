@@ -10,11 +10,13 @@ import io.batondb.verification.history.WritePath;
 import io.batondb.verification.simulation.runtime.Network;
 import io.batondb.verification.simulation.storage.StoredRow;
 import io.batondb.verification.simulation.workload.RowKey;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -46,24 +48,56 @@ public final class StreamCheck {
   /**
    * Compares the stream with the history's writes. Call it once everything has caught up.
    *
-   * @param mayBackfill whether the inbound link may have sent the last row of each key again, in
-   *     place of the rows before it. The history then checks its final values.
+   * @param backfillTime the time from which the inbound link may have sent the last row of each key
+   *     again, in place of the rows before it. The history then checks its final values.
    */
   public void verify(
-      CommittedRows pairRows, CommittedRows thirdRows, History history, boolean mayBackfill) {
+      CommittedRows pairRows, CommittedRows thirdRows, History history, OptionalLong backfillTime) {
     rowsByReceipt.clear();
     positionsByValue.clear();
     skippedValues.clear();
     Predicate<StreamRow> isReplayed = LossCheck.selectReplayedRows(thirdRows);
-    pairRows.getSurvivingRows().stream()
-        .filter(row -> !row.isExported() && !isReplayed.test(row))
-        .filter(row -> !mayBackfill || row.kind() != ProducerId.Kind.INBOUND)
-        .forEach(this::indexRow);
+    var backfilledValues = new HashSet<@Nullable String>();
+    for (StreamRow row : pairRows.getSurvivingRows()) {
+      if (row.isExported() || isReplayed.test(row)) {
+        continue;
+      }
+      if (row.kind() == ProducerId.Kind.INBOUND
+          && row.appliedAt() >= backfillTime.orElse(Long.MAX_VALUE)) {
+        backfilledValues.add(RowKey.decodeEntry(row.row()).value());
+      } else {
+        indexRow(row);
+      }
+    }
     indexSkippedValues(pairRows, isReplayed);
+    List<Write> writes = history.getSurvivingWrites();
     checkWrites(
-        history.getSurvivingWrites().stream()
-            .filter(write -> !mayBackfill || write.getWriter().getPath() != WritePath.INBOUND)
-            .toList());
+        backfillTime.isEmpty() ? writes : excludeBackfilledWrites(writes, backfilledValues));
+  }
+
+  /** Removes each key's inbound writes after the last one that has preceded the backfill. */
+  private List<Write> excludeBackfilledWrites(
+      List<Write> writes, Set<@Nullable String> backfilledValues) {
+    var retained = new ArrayList<Write>();
+    var deliveredKeys = new HashSet<String>();
+    for (Write write : writes.reversed()) {
+      if (write.getOutcome() == Write.Outcome.REFUSED
+          && backfilledValues.contains(write.getValue())) {
+        throw new AssertionError("P3: the link has delivered " + write);
+      }
+      if (positionsByValue.containsKey(write.getValue())) {
+        deliveredKeys.add(formatWriterKey(write));
+      }
+      if (write.getWriter().getPath() != WritePath.INBOUND
+          || deliveredKeys.contains(formatWriterKey(write))) {
+        retained.add(write);
+      }
+    }
+    return retained.reversed();
+  }
+
+  private static String formatWriterKey(Write write) {
+    return write.getWriter().getName() + " " + write.getKey();
   }
 
   /**
@@ -116,8 +150,7 @@ public final class StreamCheck {
       if (position != null
           && position
               <= Objects.requireNonNullElse(
-                  lastPositions.put(write.getWriter().getName() + " " + write.getKey(), position),
-                  0L)) {
+                  lastPositions.put(formatWriterKey(write), position), 0L)) {
         throw new AssertionError(
             "P8: %s at position=%d has overtaken an earlier write of its writer"
                 .formatted(write, position));

@@ -48,8 +48,9 @@ public final class TimeCheck {
           if (message instanceof Envelope(long _, ReadResponse response)) {
             // No stream is older than the simulation. A staleness is the difference of two times.
             check.requireWithinBound(
-                "half of the staleness that " + source + " reported",
-                (response.stalenessMillis() * 1000 - check.events.getNanoTime() / 1000) / 2);
+                "the staleness that " + source + " reported",
+                response.stalenessMillis() * 1000 - check.events.getNanoTime() / 1000,
+                2);
           }
         });
   }
@@ -73,14 +74,16 @@ public final class TimeCheck {
       long errorMicros = clock.getTimeMicros() - trueMicros;
       requireWithinBound(
           "the agreed time of " + server,
-          clock.isConfirmed() ? Math.abs(errorMicros) : errorMicros);
+          clock.isConfirmed() ? Math.abs(errorMicros) : errorMicros,
+          1);
     }
     for (int partition = 0; partition < partitionCount; partition++) {
       AppliedLog log = node.findLog(partition);
       if (log != null) {
         requireWithinBound(
             "a time of partition=" + partition + " on " + server,
-            getLatestMicros(log.getState()) - trueMicros);
+            getLatestMicros(log.getState()) - trueMicros,
+            1);
       }
     }
   }
@@ -100,10 +103,10 @@ public final class TimeCheck {
   }
 
   /**
-   * Returns the most that the injected clock faults let an agreed time be off. A single clock moves
-   * it by at most the skew.
+   * Returns the most that the injected clock faults let a value be off that combines {@code
+   * timeCount} agreed times. A single clock moves it by at most the skew.
    */
-  private long computeMaxErrorMicros() {
+  private long computeMaxErrorMicros(int timeCount) {
     List<Machine> clocks = pairs.stream().flatMap(SimulatedPair::streamClocks).toList();
     long maxOffsetMicros =
         clocks.stream().mapToLong(Machine::getMaxClockOffsetMicros).max().orElseThrow();
@@ -113,15 +116,15 @@ public final class TimeCheck {
     }
     // One site alone can move the time by the skew, once from each side of a small step.
     return 2 * TimeSource.MAX_SKEW_MICROS
-        + maxOffsetMicros
+        + timeCount * maxOffsetMicros
         + (long) (MAX_MONOTONIC_DRIFT_RATE * (double) events.getNanoTime() / 1000);
   }
 
-  private void requireWithinBound(String description, long errorMicros) {
+  private void requireWithinBound(String description, long errorMicros, int timeCount) {
     if (errorMicros <= TimeSource.MAX_SKEW_MICROS) {
       return;
     }
-    long boundMicros = computeMaxErrorMicros();
+    long boundMicros = computeMaxErrorMicros(timeCount);
     if (errorMicros > boundMicros) {
       throw new AssertionError(
           "%s is off by errorMicros=%d, above boundMicros=%d"

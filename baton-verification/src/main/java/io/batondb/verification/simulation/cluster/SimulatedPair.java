@@ -54,6 +54,12 @@ public final class SimulatedPair {
     void onRowApplied(SimulatedServer server, int partition, StoredRow row);
   }
 
+  /** Sees each start of a process under a server's name but the first. */
+  @FunctionalInterface
+  public interface RestartObserver {
+    void onRestart(SimulatedServer server, boolean afterCrash);
+  }
+
   private final Network network;
   private final NodeSettings settings;
   private final SimulatedRoleStore roleStore;
@@ -68,6 +74,7 @@ public final class SimulatedPair {
   private final Map<Machine, SimulatedServer> duplicatesByMachine = new HashMap<>();
   private final Set<Integer> droppedTableIds = new HashSet<>();
   private final List<RowObserver> rowObservers = new ArrayList<>();
+  private final List<RestartObserver> restartObservers = new ArrayList<>();
   private final List<BiConsumer<RoleRecord, RoleRecord>> roleObservers = new ArrayList<>();
   private final List<Consumer<LossReport>> lossObservers = new ArrayList<>();
   private final SortedMap<Long, LossReport> lossReports = new TreeMap<>();
@@ -179,6 +186,14 @@ public final class SimulatedPair {
 
   void notifyRowObservers(SimulatedServer server, int partition, StoredRow row) {
     rowObservers.forEach(observer -> observer.onRowApplied(server, partition, row));
+  }
+
+  void notifyRestartObservers(SimulatedServer server, boolean afterCrash) {
+    restartObservers.forEach(observer -> observer.onRestart(server, afterCrash));
+  }
+
+  public void addRestartObserver(RestartObserver observer) {
+    restartObservers.add(observer);
   }
 
   public void addRowObserver(RowObserver observer) {

@@ -44,6 +44,8 @@ public final class SimulatedServer {
   private @Nullable String refusal;
   private boolean uninstalled;
   private boolean quarantineDeleted;
+  private boolean started;
+  private boolean stoppedCleanly;
 
   SimulatedServer(
       SimulatedPair pair,
@@ -104,6 +106,11 @@ public final class SimulatedServer {
     process.setExitHandler(exception -> handleExit(process, exception));
     process.listen(node);
     process.execute(node::start);
+    if (started || pair.isDuplicate(this)) {
+      pair.notifyRestartObservers(this, !stoppedCleanly);
+    }
+    started = true;
+    stoppedCleanly = false;
   }
 
   /**
@@ -145,9 +152,20 @@ public final class SimulatedServer {
     if (stopping != null) {
       stopping
           .process()
-          .execute(
-              () -> stopping.node().stopGracefully(() -> stopping.process().execute(this::kill)));
+          .execute(() ->
+              stopping.node().stopGracefully(() -> stopping.process().execute(this::exitCleanly)));
     }
+  }
+
+  private void exitCleanly() {
+    // A process that has not started its replicas writes no stop marker.
+    stoppedCleanly = !isStarting();
+    kill();
+  }
+
+  /** Returns whether a process runs, and has not started its replicas yet. */
+  public boolean isStarting() {
+    return incarnation != null && incarnation.node().findClock() == null;
   }
 
   /** Returns the documents that the running process has, or null. */

@@ -90,8 +90,13 @@ public final class ClusterBackup {
    * clean stop. The servers then have no reason to wait for a witness.
    */
   public void restoreCopiesAsStopped() {
+    restoreCopiesAsStoppedBeside(null);
+  }
+
+  /** Like {@link #restoreCopiesAsStopped}, but {@code survivor} keeps running. */
+  public void restoreCopiesAsStoppedBeside(@Nullable SimulatedServer survivor) {
     copies.forEach(copy -> copy.image().addStopMarker());
-    restoreCopies();
+    restoreCopiesBeside(survivor);
   }
 
   /** Depending on the other faults, the Active fetches its records back, or its streams fork. */

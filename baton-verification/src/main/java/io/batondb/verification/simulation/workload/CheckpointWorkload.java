@@ -65,7 +65,10 @@ final class CheckpointWorkload extends Workload {
             false,
             true);
     // A request that has waited through a failover has its checkpoint under other roles.
-    String offlineCluster = context.target().findOfflineCluster();
+    String offlineCluster =
+        context.target().hasFailoverSince(roles.epoch())
+            ? context.target().findOfflineCluster()
+            : null;
     var digestsByServer = new TreeMap<String, Long>();
     for (String cluster : context.target().getClusters()) {
       for (SimulatedServer server : context.target().getReplicas(cluster, checkpoint.partition())) {
