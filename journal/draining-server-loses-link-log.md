@@ -11,4 +11,8 @@ backfilled, which omits expired rows and can stall at the target's horizon.
 
 **Cost:** The drain of a dead server that may have the only such log takes up to that delay, 600 s by default.
 
+**A lead that was no bug:** That every dead voter outside the placement stays so long, and makes the quorum 3 of 4. It leaves at once unless no placed voter has
+the log that a link needs (`MembershipScenarioTest#deadServerThatIsDrained*`, `LinkLogScenarioTest#deadServerStopsVoting*`). If it stays, the partition tolerates no second
+failure, as with any dead server before its rebuild. `safe-to-stop` counts it.
+
 **Test:** `LinkLogScenarioTest#drainingServerKeepsTheLogOfAPausedLinkThroughARestart`.

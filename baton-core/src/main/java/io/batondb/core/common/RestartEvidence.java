@@ -9,6 +9,7 @@ import java.util.Set;
  *
  * @param complete whether that run has stopped cleanly on this disk, or the disk's members are new
  * @param needsStandby whether only the Standby can tell if a majority of the disks are old copies
+ * @param hadStandby whether the other cluster may have that run's writes, even if it is Offline now
  * @param unwitnessed whether no running server of the cluster has seen that run
  * @param ownExclusions those in the server's own record
  * @param peerExclusions those in other servers' records whose sequence this disk has reached
@@ -17,6 +18,7 @@ import java.util.Set;
 public record RestartEvidence(
     boolean complete,
     boolean needsStandby,
+    boolean hadStandby,
     boolean unwitnessed,
     Set<VoterExclusion.Key> ownExclusions,
     Set<VoterExclusion.Key> peerExclusions,

@@ -66,9 +66,19 @@ public sealed interface PeerMessage extends Message {
     public static final Stamp NONE = new Stamp(0, 0);
   }
 
-  /** A message of one partition's Raft group. */
+  /**
+   * A message of one partition's Raft group.
+   *
+   * @param unconfirmedEpoch with a vote, the epoch since which the sender knows that the group must
+   *     wait for the Standby, else 0
+   */
   record RaftEnvelope(
-      int partition, long fromMemberId, long toMemberId, long durableSequence, RaftMessage message)
+      int partition,
+      long fromMemberId,
+      long toMemberId,
+      long durableSequence,
+      RaftMessage message,
+      long unconfirmedEpoch)
       implements ForPartition {}
 
   /**

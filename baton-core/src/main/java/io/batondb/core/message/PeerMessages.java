@@ -21,6 +21,7 @@ import io.batondb.protocol.wire.WireFields;
 import io.batondb.raft.RaftMessage;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
+import java.nio.ByteBuffer;
 import java.util.BitSet;
 
 /** The wire encoding of the messages between servers. */
@@ -134,15 +135,21 @@ public final class PeerMessages {
     output.writeLong(envelope.durableSequence()).ensureWritable(length);
     envelope.message().writeTo(output.nioBuffer(output.writerIndex(), length));
     output.writerIndex(output.writerIndex() + length);
+    if (envelope.unconfirmedEpoch() != 0) {
+      output.writeLong(envelope.unconfirmedEpoch());
+    }
   }
 
   private static RaftEnvelope readRaft(ByteBuf input) {
+    int partition = input.readInt();
+    long fromMemberId = input.readLong();
+    long toMemberId = input.readLong();
+    long durableSequence = input.readLong();
+    ByteBuffer body = input.readSlice(input.readableBytes()).nioBuffer();
+    RaftMessage message = RaftMessage.readFrom(body);
+    long unconfirmedEpoch = body.remaining() >= Long.BYTES ? body.getLong() : 0;
     return new RaftEnvelope(
-        input.readInt(),
-        input.readLong(),
-        input.readLong(),
-        input.readLong(),
-        RaftMessage.readFrom(input.readSlice(input.readableBytes()).nioBuffer()));
+        partition, fromMemberId, toMemberId, durableSequence, message, unconfirmedEpoch);
   }
 
   private static void writePush(StreamPush push, ByteBuf output) {

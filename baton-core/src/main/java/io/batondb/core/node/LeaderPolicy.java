@@ -93,7 +93,8 @@ public final class LeaderPolicy implements ProblemSource {
             .filter(replica -> replica.isVoter() && !replica.isDamaged())
             .allMatch(replica ->
                 replica.getHealth().allowsLeaderships()
-                    && !replica.getRestartCheck().isAwaitingStandby());
+                    && !replica.getRestartCheck().isAwaitingStandby()
+                    && !replica.getRestartCheck().needsNewEpoch());
   }
 
   /**

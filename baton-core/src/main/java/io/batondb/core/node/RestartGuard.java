@@ -70,7 +70,8 @@ final class RestartGuard implements ProblemSource {
               envelope.toMemberId(),
               envelope.fromMemberId(),
               0,
-              new RaftMessage.LogMissing(query.term(), query.nonce()));
+              new RaftMessage.LogMissing(query.term(), query.nonce()),
+              0);
       context.peers().send(MemberIds.getServerId(response.toMemberId()), Lane.RAFT, response);
     }
   }

@@ -100,14 +100,34 @@ final class LinkLogScenarioTest {
   }
 
   private void replaceAllServers() {
-    for (SimulatedServer server : servers) {
-      changeServers(
-          new AdminRequest.AddServer(
-              SimulatedPair.describeServer(
-                  0, server.getInfo().cluster(), 100 + server.getInfo().id())));
-      changeServers(new AdminRequest.DrainServer(server.toString()));
-    }
+    servers.forEach(this::replaceServer);
     fixture.events.runFor(Duration.ofSeconds(30));
+  }
+
+  private void replaceServer(SimulatedServer server) {
+    changeServers(
+        new AdminRequest.AddServer(
+            SimulatedPair.describeServer(
+                0, server.getInfo().cluster(), 100 + server.getInfo().id())));
+    changeServers(new AdminRequest.DrainServer(server.toString()));
+  }
+
+  @SeededTest
+  void deadServerStopsVotingAtOnceIfAnotherHasTheLogOfAPausedLink(long seed) {
+    startWithTruncatedLog(seed);
+    pauseWithBacklog();
+    SimulatedServer dead = servers.getFirst();
+    dead.cutPower();
+
+    replaceServer(dead);
+    fixture.events.runFor(Duration.ofSeconds(30));
+
+    assertThat(getPartitions())
+        .isNotEmpty()
+        .flatMap(PairStatus.PartitionStatus::voterIds)
+        .doesNotContain(dead.getInfo().id());
+    fixture.setPaused(false);
+    verifyTargetWithoutBackfill();
   }
 
   @SeededTest

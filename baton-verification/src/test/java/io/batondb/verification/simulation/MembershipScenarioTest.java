@@ -178,6 +178,20 @@ class MembershipScenarioTest {
     awaitVotersOn(simulation, EAST, servers.subList(0, 3));
   }
 
+  @SeededTest
+  void deadServerThatIsDrainedStopsVotingBeforeTheRebuildDelay(long seed) {
+    Simulation simulation = createPairWithASpareServer(seed, 4, NodeSettings.DEFAULT);
+    Scenario.writeToEveryPartition(simulation);
+    List<SimulatedServer> servers = simulation.getPair().getServers(EAST);
+    servers.getLast().cutPower();
+
+    simulation.awaitResult(simulation.getOperator().drainServer(servers.getLast().toString()));
+    simulation.runFor(Duration.ofSeconds(30));
+
+    servers.getFirst().cutPower();
+    Scenario.writeToEveryPartition(simulation);
+  }
+
   private static Simulation createPairWithASpareServer(
       long seed, int partitionCount, NodeSettings settings) {
     return new Simulation(

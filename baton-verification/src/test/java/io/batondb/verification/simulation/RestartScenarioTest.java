@@ -12,6 +12,8 @@ import io.batondb.verification.simulation.runtime.PathFilter;
 import io.batondb.verification.simulation.storage.DiskImage;
 import java.time.Duration;
 import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A majority restarts while the first server of east, which may have more, stays down. */
 class RestartScenarioTest {
@@ -77,6 +79,24 @@ class RestartScenarioTest {
 
     Scenario.writeToEveryPartition(simulation);
     finishWithoutLoss(simulation);
+  }
+
+  /** The first exclusion of the dead server falls into each phase of the others' stop. */
+  @ParameterizedTest(name = "delayMillis={0}")
+  @ValueSource(ints = {0, 200, 400, 600, 800, 1000, 1200})
+  void cleanStopSoonAfterAnotherServersCrashStaysClean(int delayMillis) {
+    var simulation = new Simulation(1);
+    Scenario.writeToEveryPartition(simulation);
+    List<SimulatedServer> east = simulation.getPair().getServers(EAST);
+    List<SimulatedServer> majority = east.subList(1, 3);
+    majority.forEach(server -> server.getDisk().addLatency(Duration.ofMillis(150)));
+    east.getFirst().cutPower();
+    simulation.runFor(Duration.ofMillis(delayMillis));
+
+    Scenario.stopGracefully(simulation, majority);
+    majority.forEach(SimulatedServer::start);
+
+    Scenario.writeToEveryPartition(simulation);
   }
 
   @SeededTest

@@ -7,8 +7,13 @@ import static io.batondb.verification.simulation.cluster.Deployment.EAST;
 import static io.batondb.verification.simulation.cluster.Deployment.WEST;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.batondb.core.message.MemberIds;
+import io.batondb.core.message.PeerMessage;
 import io.batondb.protocol.cluster.LossReport;
+import io.batondb.protocol.cluster.PairStatus;
+import io.batondb.protocol.cluster.Problem;
 import io.batondb.protocol.runtime.Scheduler;
+import io.batondb.raft.RaftMessage;
 import io.batondb.verification.history.Write;
 import io.batondb.verification.simulation.Scenario.SeededTest;
 import io.batondb.verification.simulation.cluster.SimulatedPair;
@@ -67,28 +72,105 @@ class RestoredMajorityScenarioTest {
 
   @SeededTest
   void survivorThatWasCutOffDoesNotReplaceTheStandby(long seed) {
-    requireWaitBesideSurvivor(seed, false);
-  }
-
-  /** See journal/empty-disk-ends-standby-wait.md. */
-  @Test
-  @ExpectedFailure("has applied both")
-  void emptyDiskBesideAnOldOneDoesNotEndTheWait() {
-    requireWaitBesideSurvivor(1, true);
-  }
-
-  private static void requireWaitBesideSurvivor(long seed, boolean hasEmptyDisk) {
     var simulation = new Simulation(seed);
+    List<Write> writes = restoreBesideSurvivor(simulation);
+
+    getRestoredServers(simulation).forEach(SimulatedServer::start);
+
+    requireWaitForStandby(simulation, writes);
+  }
+
+  @SeededTest
+  void emptyDiskBesideAnOldOneDoesNotEndTheWait(long seed) {
+    var simulation = new Simulation(seed);
+    List<Write> writes = restoreBesideSurvivor(simulation);
+    getRestoredServers(simulation).getLast().getDisk().restoreImage(new DiskImage());
+
+    getRestoredServers(simulation).forEach(SimulatedServer::start);
+
+    requireWaitForStandby(simulation, writes);
+  }
+
+  @SeededTest
+  void lateQueryOfTheSecondOldDiskDoesNotEndTheWait(long seed) {
+    var simulation = new Simulation(seed);
+    List<Write> writes = restoreBesideSurvivor(simulation);
+    int lateServerId = getRestoredServers(simulation).getLast().getInfo().id();
+    Scheduler.Cancellable loss =
+        simulation
+            .getNetwork()
+            .dropMessages((_, message) ->
+                message instanceof PeerMessage.RaftEnvelope envelope
+                    && MemberIds.getServerId(envelope.fromMemberId()) == lateServerId
+                    && envelope.message() instanceof RaftMessage.LogQuery);
+
+    getRestoredServers(simulation).forEach(SimulatedServer::start);
+
+    Scenario.requireNoAnswers(simulation, Duration.ofSeconds(20));
+    loss.cancel();
+    requireWaitForStandby(simulation, writes);
+  }
+
+  @SeededTest
+  void survivorThatReturnsAfterTheElectionDoesNotEndTheWait(long seed) {
+    requireWaitBesideLateSurvivor(seed, /* withRestart= */ false);
+  }
+
+  @SeededTest
+  void survivorThatReturnsAfterACleanRestartOfTheOthersDoesNotEndTheWait(long seed) {
+    requireWaitBesideLateSurvivor(seed, /* withRestart= */ true);
+  }
+
+  @SeededTest
+  void survivorDoesNotReplaceAStandbyThatWasTakenOfflineAfterTheCrash(long seed) {
+    var simulation = new Simulation(seed);
+    List<Write> writes = restoreBesideSurvivor(simulation);
+    takeWestOffline(simulation);
+
+    getRestoredServers(simulation).forEach(SimulatedServer::start);
+
+    requireWaitForOfflineCluster(simulation, writes);
+  }
+
+  private static void requireWaitBesideLateSurvivor(long seed, boolean withRestart) {
+    var simulation = new Simulation(seed);
+    List<Write> writes = restoreBesideSurvivor(simulation);
+    Scheduler.Cancellable isolation = isolateSurvivor(simulation);
+    List<SimulatedServer> restored = getRestoredServers(simulation);
+    restored.forEach(SimulatedServer::start);
+    simulation.runFor(Duration.ofSeconds(10));
+    if (withRestart) {
+      Scenario.stopGracefully(simulation, restored);
+      restored.forEach(SimulatedServer::start);
+      simulation.runFor(Duration.ofSeconds(10));
+    }
+
+    isolation.cancel();
+
+    requireWaitForStandby(simulation, writes);
+  }
+
+  private static List<SimulatedServer> getRestoredServers(Simulation simulation) {
+    return simulation.getPair().getServers(EAST).subList(0, 2);
+  }
+
+  /** The last server of east receives none of the messages of this time, not even afterwards. */
+  private static Scheduler.Cancellable isolateSurvivor(Simulation simulation) {
+    Machine survivor = simulation.getPair().getServers(EAST).getLast().getMachine();
+    return simulation.getNetwork().dropMessages((machine, _) -> machine.equals(survivor));
+  }
+
+  /** Leaves only the survivor running, and returns the writes that only west has. */
+  private static List<Write> restoreBesideSurvivor(Simulation simulation) {
     SimulatedPair pair = simulation.getPair();
-    List<SimulatedServer> restored = pair.getServers(EAST).subList(0, 2);
     Machine survivor = pair.getServers(EAST).getLast().getMachine();
     Scenario.writeToEveryPartition(simulation);
     simulation.runFor(Duration.ofSeconds(1));
     Scheduler.Cancellable cut = simulation.getNetwork().block(PathFilter.around(survivor::equals));
-    Scheduler.Cancellable loss =
-        simulation.getNetwork().dropMessages((machine, _) -> machine.equals(survivor));
+    Scheduler.Cancellable loss = isolateSurvivor(simulation);
     simulation.runFor(Duration.ofSeconds(5));
-    var backup = new ClusterBackup(simulation.getDeployment(), pair, restored);
+    var backup =
+        new ClusterBackup(simulation.getDeployment(), pair, getRestoredServers(simulation));
     simulation.runFor(ClusterBackup.COPY_DELAY);
     List<Write> writes = writeHop(simulation, 1);
     simulation.runFor(Duration.ofSeconds(3));
@@ -96,14 +178,12 @@ class RestoredMajorityScenarioTest {
     cut.cancel();
     simulation.runFor(Duration.ofSeconds(10));
     loss.cancel();
-    if (hasEmptyDisk) {
-      restored.getLast().getDisk().restoreImage(new DiskImage());
-    }
+    return writes;
+  }
 
-    restored.forEach(SimulatedServer::start);
-
+  private static void requireWaitForStandby(Simulation simulation, List<Write> writes) {
     Scenario.requireNoAnswers(simulation, Duration.ofSeconds(20));
-    pair.getServers(WEST).forEach(SimulatedServer::start);
+    simulation.getPair().getServers(WEST).forEach(SimulatedServer::start);
     simulation.finishAndVerify();
     assertThat(writes).noneMatch(write -> isLost(simulation, write));
   }
@@ -115,17 +195,26 @@ class RestoredMajorityScenarioTest {
     List<Write> writes = writeHop(simulation, 1);
     simulation.runFor(Duration.ofSeconds(3));
     backup.restoreCopies();
+    takeWestOffline(simulation);
+
+    simulation.getPair().getServers(EAST).forEach(SimulatedServer::start);
+
+    requireWaitForOfflineCluster(simulation, writes);
+  }
+
+  /** West is down before and afterwards. */
+  private static void takeWestOffline(Simulation simulation) {
     List<SimulatedServer> west = simulation.getPair().getServers(WEST);
     west.forEach(SimulatedServer::start);
     var _ = simulation.getOperator().startOffline();
     simulation.runUntil(
         "west was Offline", () -> WEST.equals(simulation.getPair().findOfflineCluster()));
     west.forEach(SimulatedServer::cutPower);
+  }
 
-    simulation.getPair().getServers(EAST).forEach(SimulatedServer::start);
-
+  private static void requireWaitForOfflineCluster(Simulation simulation, List<Write> writes) {
     Scenario.requireNoAnswers(simulation, Duration.ofSeconds(20));
-    west.forEach(SimulatedServer::start);
+    simulation.getPair().getServers(WEST).forEach(SimulatedServer::start);
     simulation.runFor(Duration.ofSeconds(10));
     Scenario.completeRejoin(simulation, false);
     simulation.finishAndVerify();
@@ -225,6 +314,28 @@ class RestoredMajorityScenarioTest {
   }
 
   @SeededTest
+  void voterThatHasMissedTheOperatorsDecisionStartsNoSecondWait(long seed) {
+    var simulation = new Simulation(seed);
+    restoreWithoutStandby(simulation);
+    Scheduler.Cancellable lag =
+        simulation
+            .getNetwork()
+            .dropMessages((machine, message) ->
+                machine.equals(simulation.getPair().getServers(EAST).getLast().getMachine())
+                    && message instanceof PeerMessage.RaftEnvelope);
+    simulation.runFor(Duration.ofSeconds(5));
+    simulation.awaitResult(simulation.getOperator().resolveFork(EAST));
+    writeHop(simulation, 2);
+    simulation.runFor(Duration.ofSeconds(3));
+
+    simulation.getPair().getServers(EAST).getFirst().cutPower();
+    simulation.runFor(Duration.ofSeconds(3));
+    lag.cancel();
+
+    writeHop(simulation, 3);
+  }
+
+  @SeededTest
   void cleanRestartAndSingleCrashesNeedNoStandby(long seed) {
     var simulation = new Simulation(seed);
     List<SimulatedServer> east = simulation.getPair().getServers(EAST);
@@ -316,6 +427,55 @@ class RestoredMajorityScenarioTest {
     simulation.getPair().getServers(WEST).forEach(SimulatedServer::start);
     Scenario.completeRejoin(simulation, false);
     simulation.finishAndVerify();
+  }
+
+  @SeededTest
+  void lateServerBeginsNoSecondEpoch(long seed) {
+    var simulation = new Simulation(seed);
+    List<SimulatedServer> east = stopWithoutStandby(simulation);
+    east.subList(1, 3).forEach(SimulatedServer::start);
+    assertThat(writeHop(simulation, 1)).allMatch(write -> write.getReceipt().epoch() == 2);
+
+    east.getFirst().start();
+    simulation.runFor(Duration.ofSeconds(15));
+
+    assertThat(writeHop(simulation, 2)).allMatch(write -> write.getReceipt().epoch() == 2);
+  }
+
+  @SeededTest
+  void waitForTheEpochOfARestartIsAProblemWithoutTheRoleStore(long seed) {
+    var simulation = new Simulation(seed);
+    Scenario.requireCompleted(simulation.awaitResult(simulation.getOperator().startOffline()));
+    List<SimulatedServer> east = stopWithoutStandby(simulation);
+    Scheduler.Cancellable electionDelay =
+        simulation
+            .getNetwork()
+            .dropMessages((_, message) -> message instanceof PeerMessage.RaftEnvelope);
+    east.forEach(SimulatedServer::start);
+    simulation.runFor(Duration.ofSeconds(5));
+    Machine roleStore = simulation.getPair().getRoleStore().getMachine();
+
+    Scheduler.Cancellable outage =
+        simulation.getNetwork().block(PathFilter.around(roleStore::equals));
+    electionDelay.cancel();
+
+    simulation.runFor(Duration.ofSeconds(15));
+    PairStatus status = Scenario.getStatus(simulation);
+    assertThat(status.writable()).isFalse();
+    assertThat(status.problems()).anyMatch(problem -> problem.message().contains("a new epoch"));
+    outage.cancel();
+    writeHop(simulation, 1);
+    assertThat(Scenario.getStatus(simulation).problems())
+        .noneMatch(problem -> problem.kind() == Problem.Kind.STREAM_ROLLBACK);
+  }
+
+  /** Cuts the power of west, and returns the servers of east after their clean stop. */
+  private static List<SimulatedServer> stopWithoutStandby(Simulation simulation) {
+    List<SimulatedServer> east = simulation.getPair().getServers(EAST);
+    Scenario.writeToEveryPartition(simulation);
+    simulation.getPair().getServers(WEST).forEach(SimulatedServer::cutPower);
+    Scenario.stopGracefully(simulation, east);
+    return east;
   }
 
   /** Returns the writes that only west, which is down, has. */

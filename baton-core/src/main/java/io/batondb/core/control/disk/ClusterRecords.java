@@ -72,6 +72,7 @@ final class ClusterRecords {
         (knowsLastRun && lastRun == null) || stoppedCleanly,
         log.hasRecoveredState(ServerLog.UNCONFIRMED_STREAMS_GROUP_ID)
             || (hadStandby && unwitnessed && !stoppedCleanly),
+        hadStandby,
         unwitnessed,
         collectKeys(ownExclusions.stream()),
         collectKeys(

@@ -98,6 +98,7 @@ public final class DiskRegistration implements IdentityStore {
 
   /** Records that this run processes no further Raft message. */
   public void writeStopMarker(Runnable onDurable) {
+    exclusions.stopAdding();
     StopMarker.writeMarker(environment.logStore(), identity.runs().getLast().id(), onDurable);
   }
 

@@ -23,6 +23,7 @@ public final class VoterExclusions {
   private final Map<VoterExclusion.Key, VoterExclusion> active = new LinkedHashMap<>();
   private final Set<VoterExclusion.Key> binding = new HashSet<>();
   private boolean syncing;
+  private boolean stopped;
 
   /** {@code stored} is what the role store has. */
   VoterExclusions(LogStore log, List<VoterExclusion> stored) {
@@ -43,8 +44,18 @@ public final class VoterExclusions {
     syncing = !pending.isEmpty();
     if (syncing) {
       // The second batch keeps the earlier writes out of a last batch, which recovery may drop.
-      StopMarker.clearMarker(
-          log, () -> StopMarker.clearMarker(log, () -> activatePending(onActive)));
+      syncLog(() -> syncLog(() -> activatePending(onActive)));
+    }
+  }
+
+  /** Activates no further exclusion, because its log writes would erase the {@link StopMarker}. */
+  void stopAdding() {
+    stopped = true;
+  }
+
+  private void syncLog(Runnable onDurable) {
+    if (!stopped) {
+      StopMarker.clearMarker(log, onDurable);
     }
   }
 

@@ -4,6 +4,9 @@ import io.batondb.core.message.PeerMessage;
 import io.batondb.core.message.StreamPoint;
 import io.batondb.core.partition.ShardContext;
 import io.batondb.core.partition.stream.StreamHead;
+import io.batondb.protocol.cluster.Role;
+import io.batondb.protocol.cluster.RoleRecord;
+import io.batondb.protocol.cluster.Transition;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -153,9 +156,17 @@ public final class RemoteLeader {
     restartEpoch = epoch;
   }
 
-  /** Returns whether a later copy of this disk may have issued receipts in the current epoch. */
-  boolean isEpochUnconfirmed() {
-    return progress == null && context.getView().getRoles().epoch() <= restartEpoch;
+  /**
+   * Returns whether a later copy of this disk may have issued receipts in the current epoch. A new
+   * epoch keeps the receipts of both branches apart.
+   */
+  public boolean needsNewEpoch() {
+    RoleRecord roles = context.getView().getRoles();
+    return progress == null
+        && roles.epoch() <= restartEpoch
+        && roles.getPeer(context.getCluster()) != null
+        && context.getRole() == Role.ACTIVE
+        && !roles.hasTransition(Transition.Kind.FAILOVER);
   }
 
   /** A record from after this replica's start shows that an earlier leader has done the waiting. */

@@ -33,6 +33,9 @@ public final class StreamWitness {
   /** At least the gap of a branch, so that a stream that continues unconfirmed has one. */
   private static final long STANDBY_TIMEOUT_MILLIS = BranchHistory.MIN_GAP_MILLIS;
 
+  /** A restart's wait for its epoch becomes a problem after this time. */
+  private static final long NEW_EPOCH_TIMEOUT_MILLIS = STANDBY_TIMEOUT_MILLIS + 3000;
+
   private final ShardContext context;
   private final AppliedLog log;
   private final StreamTail tail;
@@ -85,7 +88,7 @@ public final class StreamWitness {
     } else if (isUnconfirmed()) {
       state = State.UNCONFIRMED;
     } else {
-      state = needsNewEpoch() ? State.AWAITING_EPOCH : null;
+      state = remote.needsNewEpoch() ? State.AWAITING_EPOCH : null;
     }
     tail.setStopReason(state == null ? null : describeState(state));
   }
@@ -210,18 +213,10 @@ public final class StreamWitness {
   }
 
   private boolean isAwaitingStandby() {
-    return (remote.isUnreported(log.getHead()) || needsNewEpoch())
+    return (remote.isUnreported(log.getHead()) || remote.needsNewEpoch())
         && context.getRole().isOwner()
         && hasStandby()
         && remote.getMillisSinceFirstLeadership() <= STANDBY_TIMEOUT_MILLIS;
-  }
-
-  /** If the disks are old copies, the new epoch keeps the receipts of both branches apart. */
-  private boolean needsNewEpoch() {
-    return remote.isEpochUnconfirmed()
-        && otherCluster != null
-        && context.getRole() == Role.ACTIVE
-        && !context.getView().getRoles().hasTransition(Transition.Kind.FAILOVER);
   }
 
   /** Only the other cluster ends this wait, or an operator who has accepted a loss. */
@@ -411,7 +406,11 @@ public final class StreamWitness {
 
   /** A suspension that is not committed may be the mistake of a deposed leader. */
   public void collectProblems(List<Problem> problems) {
-    if (state != null && (state == State.UNCONFIRMED || log.findSuspension() != null)) {
+    boolean epochOverdue =
+        state == State.AWAITING_EPOCH
+            && remote.getMillisSinceFirstLeadership() > NEW_EPOCH_TIMEOUT_MILLIS;
+    if (state != null
+        && (state == State.UNCONFIRMED || epochOverdue || log.findSuspension() != null)) {
       problems.add(
           new Problem(
               state == State.FORKED ? Problem.Kind.STREAM_FORK : Problem.Kind.STREAM_ROLLBACK,

@@ -19,7 +19,11 @@ import java.util.random.RandomGenerator;
 
 /** Connects one Raft member to the server's clock and peer network. */
 public record PeerRaftHost(
-    ShardContext context, int partition, LongSupplier memberId, Runnable onFlushRequested)
+    ShardContext context,
+    int partition,
+    LongSupplier memberId,
+    LongSupplier unconfirmedEpoch,
+    Runnable onFlushRequested)
     implements RaftHost {
   private static final Duration CONGESTION_RETRY_DELAY = Duration.ofMillis(2);
 
@@ -41,9 +45,16 @@ public record PeerRaftHost(
   @Override
   public void sendMessage(long toMemberId, RaftMessage message) {
     long durableSequence = context.logStore().getDurableSequence();
+    boolean isVote =
+        message instanceof RaftMessage.VoteResponse vote && vote.granted() && !vote.preVote();
     var envelope =
         new PeerMessage.RaftEnvelope(
-            partition, memberId.getAsLong(), toMemberId, durableSequence, message);
+            partition,
+            memberId.getAsLong(),
+            toMemberId,
+            durableSequence,
+            message,
+            isVote ? unconfirmedEpoch.getAsLong() : 0);
     context.peers().send(MemberIds.getServerId(toMemberId), Lane.RAFT, envelope);
   }
 

@@ -73,7 +73,12 @@ public final class Replica implements PendingCheckpoint.Source {
             new Membership(member.initialVoters(), List.of()),
             context.settings().raft(),
             context.logStore(),
-            new PeerRaftHost(context, partition, this::getMemberId, this::requestFlush));
+            new PeerRaftHost(
+                context,
+                partition,
+                this::getMemberId,
+                this::getUnconfirmedEpoch,
+                this::requestFlush));
     log = new AppliedLog(groupId, raft, context, new LogListener());
     applyPacer = new ApplyPacer(context.scheduler(), raft, log);
     trimmer = new LogTrimmer(context, raft, log);
@@ -133,7 +138,7 @@ public final class Replica implements PendingCheckpoint.Source {
       case PeerMessage.RaftEnvelope envelope -> {
         if (members.isRecipient(envelope.toMemberId())
             && context.memory().canReceive(envelope.message())) {
-          restartCheck.observeMessage(envelope.fromMemberId(), envelope.message());
+          restartCheck.observeMessage(envelope);
           raft.receive(envelope.fromMemberId(), envelope.message());
         }
       }
@@ -385,6 +390,10 @@ public final class Replica implements PendingCheckpoint.Source {
 
   private long getMemberId() {
     return raft.getSelfId();
+  }
+
+  private long getUnconfirmedEpoch() {
+    return restartCheck.getUnconfirmedEpoch();
   }
 
   /** See {@link GroupMembers#renewMember}. */

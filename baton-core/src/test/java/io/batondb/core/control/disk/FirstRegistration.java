@@ -23,7 +23,7 @@ public final class FirstRegistration {
         identity,
         List.of(),
         List.of(),
-        new RestartEvidence(true, false, false, Set.of(), Set.of(), Set.of()),
+        new RestartEvidence(true, false, false, false, Set.of(), Set.of(), Set.of()),
         "servers/" + self.id(),
         0);
   }

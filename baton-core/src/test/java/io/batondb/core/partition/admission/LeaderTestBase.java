@@ -25,7 +25,8 @@ abstract class LeaderTestBase {
           new Membership(List.of(1L), List.of()),
           context.settings().raft(),
           context.logStore(),
-          new PeerRaftHost(context, 0, () -> 1, () -> server.scheduler.execute(this::flushLog)));
+          new PeerRaftHost(
+              context, 0, () -> 1, () -> 0, () -> server.scheduler.execute(this::flushLog)));
   final AppliedLog log =
       new AppliedLog(
           0,
