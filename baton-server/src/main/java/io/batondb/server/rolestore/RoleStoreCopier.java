@@ -84,7 +84,8 @@ public final class RoleStoreCopier implements AutoCloseable {
           List.of(
               metadata.getDefinitionVersions().loads(),
               (long) metadata.getLoadStates().countOpenLoads(),
-              (long) metadata.getLoadStates().countEndedLoads());
+              (long) metadata.getLoadStates().countEndedLoads(),
+              metadata.getLoadStates().getRetiredLoads().getChangeCount());
     }
     startCopy(metadata);
   }

@@ -89,7 +89,6 @@ class PruningScenarioTest {
 
   /** See journal/retired-load-reopens-after-restore.md. */
   @Test
-  @ExpectedFailure("the response after the restore")
   void retiredLoadDoesNotOpenAfterARestoreOfTheRoleStore() {
     Scenario.writeToEveryPartition(simulation);
     SimulatedPair pair = simulation.getPair();

@@ -15,6 +15,8 @@ import io.batondb.protocol.cluster.Problem;
 import io.batondb.protocol.message.AdminRequest;
 import io.batondb.protocol.message.Batch;
 import io.batondb.protocol.message.ProducerId;
+import io.batondb.protocol.message.LookupRequest;
+import io.batondb.protocol.message.LookupResponse;
 import io.batondb.protocol.message.SalvageRequest;
 import io.batondb.protocol.message.WriteRequest;
 import io.batondb.protocol.message.WriteResponse;
@@ -195,17 +197,57 @@ class SalvageScenarioTest {
             });
   }
 
-  @Test
-  void emptiedPartitionTakesOldRowsAfterANewDelete() {
-    startPair(1);
+  private void damageEveryCopy() {
     // Even a damaged leader of west would send the whole stream, which is still in its log.
     Scenario.requireCompleted(simulation.awaitResult(simulation.getOperator().startOffline()));
     simulation.getPair().getServers(WEST).forEach(SimulatedServer::kill);
     damageReplicas(simulation.getPair().getServers(EAST));
+  }
+
+  private void emptyPartition() {
     var request = new AdminRequest.RecoverPartitions(EAST, List.of(), null, true, true, true);
     assertThat(simulation.awaitResult(simulation.getOperator().recoverPartitions(request)))
         .matches(plan -> plan.started());
     simulation.runFor(Duration.ofSeconds(15));
+  }
+
+  /** See journal/salvage-keeps-future-versions.md. */
+  @Test
+  void salvagedRowFromTheFutureDoesNotUndoALaterDelete() {
+    startPair(1);
+    byte[] value = CODEC.encodeValue(Map.of());
+    Duration offset = Duration.ofMinutes(2);
+    setClockOffsets(offset);
+    simulation.runUntil(
+        "the row had a version from the future",
+        () -> ((WriteResponse) writeRow(value, RowBlock.NO_VERSION)).receipt().version()
+                > router.getScheduler().getWallMicros() + offset.toMillis() * 500);
+    setClockOffsets(Duration.ZERO);
+    damageEveryCopy();
+    var salvaged = (SalvageRequest.Response) salvagePage(simulation.getPair().getServers(EAST).getFirst());
+    RowBlock.Reader row = salvaged.page().rows().createReader();
+    assertThat(row.advance()).isTrue();
+    emptyPartition();
+    assertThat(writeRow(null, RowBlock.NO_VERSION)).isInstanceOf(WriteResponse.class);
+    simulation.runFor(offset);
+
+    assertThat(writeRow(value, row.getVersion(RowBlock.NO_VERSION))).isInstanceOf(WriteResponse.class);
+
+    var lookup = new LookupRequest(partition, catalog.getTable("target").id(), List.of(KEY));
+    RowBlock.Reader stored = ((LookupResponse) callServer(Destination.OWNER_LEADER, lookup)).rows().createReader();
+    assertThat(stored.advance() && !stored.isDelete()).as("whether the deleted row is back").isFalse();
+  }
+
+  private void setClockOffsets(Duration offset) {
+    simulation.getPair().getServers().forEach(server -> server.getMachine().setClockOffset(offset));
+    simulation.getPair().getRoleStore().getMachine().setClockOffset(offset);
+  }
+
+  @Test
+  void emptiedPartitionTakesOldRowsAfterANewDelete() {
+    startPair(1);
+    damageEveryCopy();
+    emptyPartition();
     assertThat(writeRow(null, RowBlock.NO_VERSION)).isInstanceOf(WriteResponse.class);
     simulation.runFor(Duration.ofSeconds(5));
 

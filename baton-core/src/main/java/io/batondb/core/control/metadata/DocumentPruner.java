@@ -60,6 +60,7 @@ public final class DocumentPruner {
     }
     loads.pruneLoads();
     metadata.getLoadStates().recheckOpenLoad(store);
+    metadata.getLoadStates().refreshRetiredLoads(store);
     if (mayDelete.getAsBoolean()) {
       pruneHistory();
       pruneServerRecords();

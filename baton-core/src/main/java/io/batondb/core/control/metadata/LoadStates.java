@@ -43,6 +43,7 @@ public final class LoadStates {
               .thenComparing(LoadRecord::loadId));
   private final Set<ProducerId> confirmedOpenLoads = new HashSet<>();
   private final Set<ProducerId> pendingConfirmations = new HashSet<>();
+  private final RetiredLoadsCache retiredLoads = new RetiredLoadsCache();
   private LoadChangeLog changeLog = LoadChangeLog.createEmpty("");
   private long gapCount;
   private String recheckedPath = "";
@@ -70,6 +71,20 @@ public final class LoadStates {
       endedLoads.remove(known);
       openLoadsByPath.remove(getPath(known));
       confirmedOpenLoads.remove(getProducer(known));
+      if (known.hasEnded()) {
+        retiredLoads.addLoad(getProducer(known));
+      }
+    }
+  }
+
+  public RetiredLoadsCache getRetiredLoads() {
+    return retiredLoads;
+  }
+
+  /** After a gap, this server may never have seen a load end that has been retired since. */
+  void refreshRetiredLoads(RoleStore store) {
+    if (endedLoads.size() >= Limits.RETAINED_ENDED_LOAD_COUNT) {
+      retiredLoads.refreshNextShard(store);
     }
   }
 
@@ -115,6 +130,10 @@ public final class LoadStates {
     if (!next.isContinuationOf(changeLog)) {
       gapCount++;
       confirmedOpenLoads.clear();
+      // A starting server gets every shard from its watch.
+      if (changeLog.version() > 0) {
+        retiredLoads.startRefresh();
+      }
     }
     changeLog = next;
     next.recentChanges().forEach(this::confirmRecord);

@@ -98,6 +98,18 @@ public final class MetadataCache {
     watchPath(store, Documents.CATALOG, this::updateCatalog);
     watchDocuments(store, Documents.LOAD_CHANGES, LoadChangeLog.class, (path, log) -> offer(log));
     store.watch(Documents.LOADS, document -> updateLoad(store, document));
+    store.watch(Documents.RETIRED_LOADS, document -> updateRetiredLoads(store, document));
+  }
+
+  /**
+   * Reading 4,096 shards again would delay the requests of each new connection. {@link LoadStates}
+   * adds the ids that were retired without one.
+   */
+  private void updateRetiredLoads(RoleStore store, RoleStore.Document document) {
+    if (document.version() > 0) {
+      loads.getRetiredLoads().offerDocument(document);
+      store.markFinal(document.path());
+    }
   }
 
   /** Usually another server has sent this version already, so it need not be decoded again. */
@@ -369,6 +381,7 @@ public final class MetadataCache {
   /** Returns this server's copies with the versions that they had in the role store. */
   public List<CachedDocument> listDocuments() {
     var documents = new ArrayList<>(loads.listDocuments());
+    documents.addAll(loads.getRetiredLoads().listDocuments());
     documents.add(
         new CachedDocument(Documents.FORMAT, getStoreGeneration(), DocumentFormat.CURRENT));
     documents.add(

@@ -14,7 +14,7 @@ import java.util.stream.IntStream;
 public record RetiredLoads(byte[] bits) {
   public static final RetiredLoads EMPTY = new RetiredLoads(new byte[0]);
 
-  private static final int SHARD_COUNT = 4096;
+  static final int SHARD_COUNT = 4096;
   private static final int INDEX_BIT_COUNT = 14;
   private static final int HASH_COUNT = 8;
 
@@ -22,7 +22,15 @@ public record RetiredLoads(byte[] bits) {
   public static String getPath(ProducerId load) {
     // The bit indexes use the low 56 bits of each half.
     long topBits = ((load.high() >>> 56) << 6) | ((load.low() >>> 56) & 0x3f);
-    return Documents.RETIRED_LOADS + "/" + topBits % SHARD_COUNT;
+    return getShardPath((int) (topBits % SHARD_COUNT));
+  }
+
+  static String getShardPath(int shardIndex) {
+    return Documents.RETIRED_LOADS + "/" + shardIndex;
+  }
+
+  public static boolean isShardPath(String path) {
+    return path.startsWith(Documents.RETIRED_LOADS + "/");
   }
 
   public boolean mayContain(ProducerId load) {
@@ -32,6 +40,12 @@ public record RetiredLoads(byte[] bits) {
   public RetiredLoads withLoad(ProducerId load) {
     BitSet next = BitSet.valueOf(bits);
     computeBitIndexes(load).forEach(next::set);
+    return new RetiredLoads(next.toByteArray());
+  }
+
+  RetiredLoads withLoads(RetiredLoads other) {
+    BitSet next = BitSet.valueOf(bits);
+    next.or(BitSet.valueOf(other.bits));
     return new RetiredLoads(next.toByteArray());
   }
 

@@ -23,8 +23,8 @@ public interface RoleStore {
   void watch(String path, Consumer<Document> listener);
 
   /**
-   * Declares that the delivered version of a watched document is its last, so a new connection need
-   * not read it again.
+   * Declares that a new connection need not read a watched document again, usually because the
+   * delivered version is its last. A connection still delivers the changes that it observes.
    */
   default void markFinal(String path) {}
 

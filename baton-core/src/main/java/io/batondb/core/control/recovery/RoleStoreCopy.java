@@ -2,6 +2,8 @@ package io.batondb.core.control.recovery;
 
 import io.batondb.core.control.metadata.CachedDocument;
 import io.batondb.core.control.metadata.Documents;
+import io.batondb.core.control.metadata.RetiredLoads;
+import io.batondb.core.control.metadata.RetiredLoadsCache;
 import io.batondb.core.control.port.RoleStore;
 import io.batondb.protocol.BatonException;
 import io.batondb.protocol.Json;
@@ -41,13 +43,20 @@ public record RoleStoreCopy(List<String> serverNames, List<RoleStore.Document> d
           "the copies have pairIds=%s; expected those of one pair", pairIds);
     }
     var latest = new TreeMap<String, RoleStore.Document>();
-    copies.stream()
-        .flatMap(copy -> copy.documents().stream())
-        .forEach(document ->
-            latest.merge(
-                document.path(),
-                document,
-                BinaryOperator.maxBy(Comparator.comparingLong(RoleStore.Document::version))));
+    var retiredLoads = new RetiredLoadsCache();
+    for (RoleStoreCopy copy : copies) {
+      for (RoleStore.Document document : copy.documents()) {
+        if (RetiredLoads.isShardPath(document.path())) {
+          retiredLoads.offerCopy(document);
+        } else {
+          latest.merge(
+              document.path(),
+              document,
+              BinaryOperator.maxBy(Comparator.comparingLong(RoleStore.Document::version)));
+        }
+      }
+    }
+    retiredLoads.listDocuments().forEach(shard -> latest.put(shard.path(), shard.encode()));
     latest.computeIfPresent(Documents.CATALOG, (_, catalog) -> skipTableIds(catalog));
     return new RoleStoreCopy(
         copies.stream().flatMap(copy -> copy.serverNames().stream()).toList(),

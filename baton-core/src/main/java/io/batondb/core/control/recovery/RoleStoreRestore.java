@@ -3,6 +3,8 @@ package io.batondb.core.control.recovery;
 import io.batondb.core.control.disk.ServerRecord;
 import io.batondb.core.control.metadata.CachedDocument;
 import io.batondb.core.control.metadata.Documents;
+import io.batondb.core.control.metadata.RetiredLoads;
+import io.batondb.core.control.metadata.RetiredLoadsCopy;
 import io.batondb.core.control.port.RoleStore;
 import io.batondb.core.message.DiskObservation;
 import io.batondb.protocol.Json;
@@ -60,8 +62,19 @@ public final class RoleStoreRestore {
       documents.add(
           new CachedDocument(Documents.getHistoryPath(transition.id()), 1, transition).encode());
     }
+    documents.replaceAll(RoleStoreRestore::decompressRetiredLoads);
+    // A load can open as soon as the store has the catalog.
+    documents.sort(Comparator.comparing(document -> !RetiredLoads.isShardPath(document.path())));
     documents.sort(Comparator.comparing(document -> document.path().equals(Documents.ROLES)));
     new RoleStoreRestore(store, documents, onFinished).startBatch();
+  }
+
+  private static RoleStore.Document decompressRetiredLoads(RoleStore.Document document) {
+    if (!RetiredLoads.isShardPath(document.path())) {
+      return document;
+    }
+    RetiredLoads shard = Json.decode(document.data(), RetiredLoadsCopy.class).decompressShard();
+    return new CachedDocument(document.path(), document.version(), shard).encode();
   }
 
   /**

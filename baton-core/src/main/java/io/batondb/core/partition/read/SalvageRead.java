@@ -13,6 +13,9 @@ import io.batondb.protocol.cluster.LossReport;
 import io.batondb.protocol.cluster.Role;
 import io.batondb.protocol.cluster.RoleRecord;
 import io.batondb.protocol.message.SalvageRequest;
+import io.batondb.protocol.schema.SalvagePage;
+import io.batondb.protocol.schema.RowBlock;
+
 import io.batondb.protocol.schema.RowRange;
 import org.jspecify.annotations.Nullable;
 
@@ -38,8 +41,17 @@ public final class SalvageRead {
           "the replica of partition=%d ends in epoch=%d, and may have rows that are reported as lost",
           log.getPartition(), head.role().epoch());
     }
-    Retention retention =
+    Retention visible =
         log.getState().copyHorizons().getVisible(request.tableId(), context.getView());
+    long nowMicros =
+        visible.timeMicros() > context.clock().getTimeMicros()
+            ? context.clock().requireTimeMicros()
+            : context.clock().getTimeMicros();
+    var retention =
+        new Retention(
+            visible.rule(),
+            Math.min(visible.timeMicros(), nowMicros),
+            Math.min(visible.horizon(), nowMicros));
     Responder counted = context.memory().getReads().reserveRead(Limits.MAX_PAGE_BYTES, responder);
     context
         .rowStore()
@@ -49,7 +61,20 @@ public final class SalvageRead {
             page ->
                 counted.respond(
                     new SalvageRequest.Response(
-                        page, head.position(), head.timeMillis(), retention.horizon())));
+                        limitVersions(page, nowMicros), head.position(), head.timeMillis(), retention.horizon())));
+  }
+
+  /**
+   * Rows from the future count as written now, as in a repair of the time. They would otherwise
+   * outrank the writes that follow the recovery.
+   */
+  private static SalvagePage limitVersions(SalvagePage page, long nowMicros) {
+    var rows = new RowBlock.Builder();
+    for (RowBlock.Reader row = page.rows().createReader(); row.advance(); ) {
+      rows.add(
+          row.copyKey(), row.copyValue(), Math.min(row.getVersion(RowBlock.NO_VERSION), nowMicros));
+    }
+    return new SalvagePage(rows.build(), page.gapKey(), page.nextKey());
   }
 
   /**
