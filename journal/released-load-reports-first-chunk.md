@@ -20,9 +20,15 @@ duplicates: their content cannot be compared. Keeping every cursor from before a
 `CONFLICT`. The first guess was that a partition cannot know what the others lost. But the loss report has the time of every cut, and only a load that
 ended after the earliest can have lost anything. Each partition keeps those cursors.
 
-**Left open.** They are released if they are the majority of a partition's load cursors, because they would otherwise keep new loads out for 30 days. Running
-such a load again gets `CONFLICT`, with the `--as-of` for a new id, and a replay restores the rows. A lost load
+**A third round.** They are still released if they are the majority of a partition's load cursors, because they would otherwise keep new loads out for 30 days.
+The simulator also showed that a partition without lag can release them before the failover, so no rule for keeping cursors is enough. The record of a
+complete load now has the digest of its chunks. `baton load` compares its input with that, and sends chunks only to the partitions that lack them.
+It then reads its files twice, and the record has one more optional field.
+
+**Left open.** A single chunk cannot be compared with the digest, so an HTTP caller or a pipe cannot run such a load again. Nor can a load that an earlier release has
+completed. The record has no space for a hash of each of up to a million chunks. The error names the `--as-of` for a new id, and a replay restores the rows. A lost load
 that the cutoff had passed before this fix is still refused, and now reports all its chunks.
 
 **Test.** `ReleasedLoadScenarioTest.releasedLoadReportsAllItsChunks` and `completeLoadThatWasLostBeforeAReleaseRunsAgain`.
-`completeLoadThatOnlySomePartitionsLostRunsAgainAfterARelease` shows the second round.
+`completeLoadThatOnlySomePartitionsLostRunsAgainAfterARelease` shows the second round, and `loaderRestoresLostChunks*` the third.
+`httpCallerRestoresALostChunk*` is expected to fail.

@@ -12,6 +12,7 @@ import io.batondb.protocol.message.ChunkDigests;
 import io.batondb.protocol.message.ProducerId;
 import io.batondb.protocol.message.WriteRequest;
 import io.batondb.protocol.message.WriteResponse;
+import io.batondb.protocol.runtime.Scheduler;
 import io.batondb.protocol.schema.RowBlock;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -69,6 +70,7 @@ final class ChunkWriter {
     }
   }
 
+  private final Scheduler scheduler;
   private final LoadTarget target;
   private final LoadRecord load;
   private final LoadCursors cursors;
@@ -97,6 +99,7 @@ final class ChunkWriter {
       LoadCursors cursors,
       LongSupplier deadlines,
       Listener listener) {
+    scheduler = router.getScheduler();
     this.target = target;
     this.load = load;
     this.cursors = cursors;
@@ -201,8 +204,21 @@ final class ChunkWriter {
         && (hasAppended
             || isCommitted(unsentChunks.getFirst(), anchorPartition)
             || pipelines.get(anchorPartition).isEmpty())) {
-      sendPart(unsentChunks.removeFirst(), anchorPartition);
+      PendingChunk pending = unsentChunks.removeFirst();
+      if (inputVerified
+          && cursors.isReleased(anchorPartition)
+          && isCommitted(pending, anchorPartition)) {
+        scheduler.execute(() -> bypassAnchor(pending));
+      } else {
+        sendPart(pending, anchorPartition);
+      }
     }
+  }
+
+  private void bypassAnchor(PendingChunk pending) {
+    pending.uncommittedPartCount--;
+    sendToOtherPartitions(pending);
+    reportCommittedChunks();
   }
 
   private boolean isCommitted(PendingChunk pending, int partition) {
@@ -245,6 +261,10 @@ final class ChunkWriter {
       sendToAnchor();
     }
     listener.onPartCommitted(pending.number, response);
+    reportCommittedChunks();
+  }
+
+  private void reportCommittedChunks() {
     while (!closed
         && !uncommittedChunks.isEmpty()
         && uncommittedChunks.getFirst().uncommittedPartCount == 0) {

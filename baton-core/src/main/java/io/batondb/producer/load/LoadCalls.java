@@ -187,9 +187,10 @@ final class LoadCalls {
         new AdminRequest.OpenLoad(target.tableId(), target.loadId(), rowVersion, epoch), onLoad);
   }
 
-  void completeLoad(long chunkCount, Consumer<LoadRecord> onLoad) {
+  void completeLoad(long chunkCount, long digest, Consumer<LoadRecord> onLoad) {
     requestRecord(
-        new AdminRequest.CompleteLoad(target.tableId(), target.loadId(), chunkCount), onLoad);
+        new AdminRequest.CompleteLoad(target.tableId(), target.loadId(), chunkCount, digest),
+        onLoad);
   }
 
   private void requestRecord(AdminRequest request, Consumer<LoadRecord> onLoad) {

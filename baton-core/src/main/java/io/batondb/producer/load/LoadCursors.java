@@ -3,7 +3,9 @@ package io.batondb.producer.load;
 import io.batondb.protocol.BatonException;
 import io.batondb.protocol.ErrorCode;
 import io.batondb.protocol.cluster.LoadRecord;
+import io.batondb.protocol.message.ChunkDigests;
 import io.batondb.protocol.message.CursorResponse;
+import io.batondb.protocol.message.ProducerId;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -94,10 +96,51 @@ record LoadCursors(long epoch, List<CursorResponse> partitions) {
   /** Returns the first chunk with rows that some partition lacks. A released cursor counts. */
   long getNextChunk() {
     return partitions.stream()
-        .mapToLong(
-            cursor -> Math.max(1, Math.max(cursor.sequence(), cursor.load().releasedSequence())))
+        .mapToLong(cursor -> Math.max(1, getSavedSequence(cursor)))
         .min()
         .orElseThrow();
+  }
+
+  /**
+   * Returns whether {@code load} is complete, some partitions have lost chunks of it, and others
+   * have released its cursor, so that only the digest in its record can compare an input. After the
+   * retention time, a missing cursor no longer shows a release.
+   */
+  boolean needsRecordedDigest(LoadRecord load) {
+    return load.digest() != ChunkDigests.UNKNOWN
+        && getNextChunk() <= getCommittedChunkCount(load)
+        && partitions.stream().anyMatch(cursor -> cursor.load().releasedSequence() > 0)
+        && getMaxClock() / 1000 - load.openedAtMillis() < ProducerId.Kind.LOAD.getRetentionMillis();
+  }
+
+  /**
+   * Gives each partition that has all chunks of the complete {@code load} a released cursor with
+   * the recorded digest and no hashes. One that still has its cursor may release it at any moment.
+   */
+  LoadCursors withRecordedDigest(LoadRecord load) {
+    long endSequence = getCommittedChunkCount(load) + 1;
+    var released =
+        new CursorResponse(
+            endSequence,
+            getMaxClock(),
+            load.digest(),
+            0,
+            0,
+            new CursorResponse.Load(0, load.rowVersion(), Long.MAX_VALUE, endSequence));
+    return new LoadCursors(
+        epoch,
+        partitions.stream()
+            .map(cursor -> getSavedSequence(cursor) == endSequence ? released : cursor)
+            .toList());
+  }
+
+  private static long getSavedSequence(CursorResponse cursor) {
+    return Math.max(cursor.sequence(), cursor.load().releasedSequence());
+  }
+
+  /** Returns whether {@code partition} refuses even the chunks that it has. */
+  boolean isReleased(int partition) {
+    return partitions.get(partition).load().releasedSequence() > 0;
   }
 
   /** Returns whether a partition has no cursor, and has not released one either. */

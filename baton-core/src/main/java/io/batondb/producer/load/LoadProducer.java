@@ -144,10 +144,13 @@ public final class LoadProducer {
       window.clear();
       windowBytes = 0;
     }
-    session = new Session(opened, cursors);
+    boolean needsRecordedDigest = cursors.needsRecordedDigest(opened);
+    session =
+        new Session(opened, needsRecordedDigest ? cursors.withRecordedDigest(opened) : cursors);
     session.verifying =
-        !cursors.canCompareAllChunks()
-            && cursors.getMostAdvanced().digest() != ChunkDigests.UNKNOWN;
+        needsRecordedDigest
+            || (!cursors.canCompareAllChunks()
+                && cursors.getMostAdvanced().digest() != ChunkDigests.UNKNOWN);
     if (session.verifying) {
       session.verifyInput();
     } else {
@@ -218,6 +221,7 @@ public final class LoadProducer {
       if (isFinal && isStandbyWaitOver()) {
         requests.completeLoad(
             firstUncommittedChunk - 1,
+            digests.getDigest(firstUncommittedChunk - 1),
             _ -> {
               stop();
               listener.onCompleted(getProgress());

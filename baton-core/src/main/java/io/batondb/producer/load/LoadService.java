@@ -202,7 +202,9 @@ public final class LoadService {
                             target.loadId(), cursors.getNextChunk()));
                   } else {
                     requests.completeLoad(
-                        chunkCount, _ -> reportProgress(requests, cursors, onProgress));
+                        chunkCount,
+                        cursors.getMostAdvanced().digest(),
+                        _ -> reportProgress(requests, cursors, onProgress));
                   }
                 }));
   }

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param cancelled whether servers refuse the load's chunks; a complete load is never cancelled
  * @param endedAtMillis when the load was completed or cancelled, or 0 if that is not recorded
  * @param openedEpoch no chunk was saved in an earlier epoch; 0 if that is not known
+ * @param digest the digest of the chunks of a complete load, or 0 if that is not recorded
  */
 public record LoadRecord(
     int tableId,
@@ -21,9 +22,10 @@ public record LoadRecord(
     @Nullable Long chunkCount,
     boolean cancelled,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) long endedAtMillis,
-    @JsonInclude(JsonInclude.Include.NON_DEFAULT) long openedEpoch) {
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) long openedEpoch,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) long digest) {
 
-  /** Creates a record without an end time and an epoch. */
+  /** Creates a record without the optional fields. */
   public LoadRecord(
       int tableId,
       String loadId,
@@ -31,7 +33,7 @@ public record LoadRecord(
       long openedAtMillis,
       @Nullable Long chunkCount,
       boolean cancelled) {
-    this(tableId, loadId, rowVersion, openedAtMillis, chunkCount, cancelled, 0, 0);
+    this(tableId, loadId, rowVersion, openedAtMillis, chunkCount, cancelled, 0, 0, 0);
   }
 
   /** Creates the record of an open load. */
@@ -41,6 +43,11 @@ public record LoadRecord(
 
   /** Returns the record of the complete load, or throws CONFLICT if it has ended in another way. */
   public LoadRecord complete(long finalChunkCount) {
+    return complete(finalChunkCount, 0);
+  }
+
+  /** Like {@link #complete(long)}, and records the digest of the chunks. */
+  public LoadRecord complete(long finalChunkCount, long finalDigest) {
     requireNotCancelled();
     if (chunkCount != null && chunkCount != finalChunkCount) {
       throw BatonException.conflict(
@@ -48,7 +55,15 @@ public record LoadRecord(
           loadId, chunkCount, finalChunkCount);
     }
     return new LoadRecord(
-        tableId, loadId, rowVersion, openedAtMillis, finalChunkCount, false, 0, openedEpoch);
+        tableId,
+        loadId,
+        rowVersion,
+        openedAtMillis,
+        finalChunkCount,
+        false,
+        0,
+        openedEpoch,
+        finalDigest);
   }
 
   /** Returns the record of the cancelled load, or throws CONFLICT if it is complete. */
@@ -57,7 +72,8 @@ public record LoadRecord(
       throw BatonException.conflict(
           "loadId=%s is already complete with chunkCount=%d", loadId, chunkCount);
     }
-    return new LoadRecord(tableId, loadId, rowVersion, openedAtMillis, null, true, 0, openedEpoch);
+    return new LoadRecord(
+        tableId, loadId, rowVersion, openedAtMillis, null, true, 0, openedEpoch, 0);
   }
 
   public LoadRecord withEndTime(long timeMillis) {
@@ -69,12 +85,21 @@ public record LoadRecord(
         chunkCount,
         cancelled,
         timeMillis,
-        openedEpoch);
+        openedEpoch,
+        digest);
   }
 
   public LoadRecord withOpenedEpoch(long epoch) {
     return new LoadRecord(
-        tableId, loadId, rowVersion, openedAtMillis, chunkCount, cancelled, endedAtMillis, epoch);
+        tableId,
+        loadId,
+        rowVersion,
+        openedAtMillis,
+        chunkCount,
+        cancelled,
+        endedAtMillis,
+        epoch,
+        digest);
   }
 
   /** Returns whether the load is complete or cancelled, after which its record never changes. */

@@ -163,8 +163,15 @@ public sealed interface AdminRequest extends Message {
   /**
    * Closes the load and returns a {@link LoadResponse}. CONFLICT if it was closed with another
    * chunk count.
+   *
+   * @param digest the digest of all chunks, or 0 if it is unknown
    */
-  record CompleteLoad(int tableId, String loadId, long chunkCount) implements AdminRequest {}
+  record CompleteLoad(int tableId, String loadId, long chunkCount, long digest)
+      implements AdminRequest {
+    public CompleteLoad(int tableId, String loadId, long chunkCount) {
+      this(tableId, loadId, chunkCount, 0);
+    }
+  }
 
   /**
    * Makes servers refuse the load's chunks from the moment they learn of it, and returns a {@link

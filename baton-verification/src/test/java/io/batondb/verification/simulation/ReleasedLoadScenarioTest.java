@@ -6,7 +6,12 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import io.batondb.core.common.CursorSettings;
 import io.batondb.core.common.NodeSettings;
 import io.batondb.producer.Destination;
+import io.batondb.producer.load.ChunkSource;
+import io.batondb.producer.load.LoadListener;
+import io.batondb.producer.load.LoadProducer;
 import io.batondb.producer.load.LoadProgress;
+import io.batondb.producer.load.LoadSettings;
+import io.batondb.protocol.BatonException;
 import io.batondb.protocol.message.AdminRequest;
 import io.batondb.protocol.message.ProducerId;
 import io.batondb.protocol.runtime.Lane;
@@ -21,7 +26,11 @@ import io.batondb.verification.simulation.workload.SideTableClient;
 import io.batondb.verification.simulation.workload.SideTableClient.Mutation;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Chunks that are sent again after the memory for the cursors of loads has become scarce. */
 final class ReleasedLoadScenarioTest {
@@ -157,20 +166,108 @@ final class ReleasedLoadScenarioTest {
     assertThat(simulation.awaitResult(client.completeLoad(LOAD_ID, 2L))).isEqualTo(expected);
   }
 
+  private Scheduler.Cancellable blockStreamOfServer(String serverName) {
+    return simulation
+        .getNetwork()
+        .block(
+            PathFilter.between(
+                    machine -> machine.getName().equals(serverName),
+                    Deployment.selectSite(Deployment.WEST))
+                .restrictToLane(Lane.STREAM));
+  }
+
+  private static List<Mutation> createRows(String value) {
+    return IntStream.range(2, 18).mapToObj(key -> new Mutation(key, value)).toList();
+  }
+
+  /** The partitions that {@code serverName} leads lose chunk 2, and the others release the load. */
+  private void loseSecondChunkAfterARelease(String serverName) {
+    startSimulation(1);
+    simulation.awaitResult(client.putChunk(LOAD_ID, 1, createRows("first")));
+    simulation.runFor(Duration.ofSeconds(1));
+    Scheduler.Cancellable cut = blockStreamOfServer(serverName);
+    simulation.awaitResult(client.putChunk(LOAD_ID, 2, createRows("second")));
+    simulation.awaitResult(client.completeLoad(LOAD_ID, 2L));
+    releaseEarlierLoads();
+    loseWrites(() -> {});
+    cut.cancel();
+    assertThat(readValues()).containsOnly("first", "second");
+  }
+
+  private List<String> readValues() {
+    return createRows("").stream()
+        .map(row -> simulation.awaitResult(client.readValue(row.key())).orElseThrow())
+        .toList();
+  }
+
+  /** Runs the load as {@code baton load} does, with one chunk for each of {@code values}. */
+  private void runLoader(String... values) {
+    var result = new CompletableFuture<LoadProgress>();
+    ChunkSource source =
+        (chunkNumber, onChunk, _) ->
+            onChunk.accept(
+                chunkNumber > values.length
+                    ? null
+                    : client.createChunk(createRows(values[(int) chunkNumber - 1])));
+    var listener =
+        new LoadListener() {
+          @Override
+          public void onCompleted(LoadProgress progress) {
+            result.complete(progress);
+          }
+
+          @Override
+          public void onFailure(BatonException exception) {
+            result.completeExceptionally(exception);
+          }
+        };
+    new LoadProducer(
+            client.getRouter(),
+            client.createTarget(LOAD_ID),
+            LoadSettings.DEFAULT,
+            source,
+            listener)
+        .start();
+    simulation.awaitResult(result);
+  }
+
+  /** One of the servers leads the load's anchor partition. */
+  @ParameterizedTest(name = "serverName={0}")
+  @ValueSource(strings = {"east-1", "east-2", "east-3"})
+  void loaderRestoresLostChunksAfterOtherPartitionsHaveReleasedTheLoad(String serverName) {
+    loseSecondChunkAfterARelease(serverName);
+    assertThat(catchThrowable(() -> runLoader("first", "other")))
+        .hasMessageContaining("other content");
+    assertThat(catchThrowable(() -> runLoader("other", "second")))
+        .hasMessageContaining("other content");
+    assertThat(readValues()).containsOnly("first", "second");
+
+    runLoader("first", "second");
+
+    assertThat(readValues()).containsOnly("second");
+  }
+
+  /** See journal/released-load-reports-first-chunk.md. */
+  @Test
+  @ExpectedFailure("the refusal of the lost chunk")
+  void httpCallerRestoresALostChunkAfterOtherPartitionsHaveReleasedTheLoad() {
+    loseSecondChunkAfterARelease("east-1");
+
+    assertThat(
+            catchThrowable(
+                () -> simulation.awaitResult(client.putChunk(LOAD_ID, 2, createRows("second")))))
+        .as("the refusal of the lost chunk")
+        .isNull();
+    assertThat(readValues()).containsOnly("second");
+  }
+
   /** The partitions that have every chunk must keep their cursors, and with them the hashes. */
   @SeededTest
   void completeLoadThatOnlySomePartitionsLostRunsAgainAfterARelease(long seed) {
     startSimulation(seed);
     putChunk(LOAD_ID, 1, PUT);
     simulation.runFor(Duration.ofSeconds(1));
-    Scheduler.Cancellable cut =
-        simulation
-            .getNetwork()
-            .block(
-                PathFilter.between(
-                        machine -> machine.getName().equals("east-1"),
-                        Deployment.selectSite(Deployment.WEST))
-                    .restrictToLane(Lane.STREAM));
+    Scheduler.Cancellable cut = blockStreamOfServer("east-1");
     putChunk(LOAD_ID, 2, DELETE);
     simulation.runFor(Duration.ofMillis(100));
     Scheduler.Cancellable fullCut = Scenario.blockStream(simulation);

@@ -14,9 +14,9 @@ import io.batondb.protocol.Message;
 import io.batondb.protocol.cluster.Problem;
 import io.batondb.protocol.message.AdminRequest;
 import io.batondb.protocol.message.Batch;
-import io.batondb.protocol.message.ProducerId;
 import io.batondb.protocol.message.LookupRequest;
 import io.batondb.protocol.message.LookupResponse;
+import io.batondb.protocol.message.ProducerId;
 import io.batondb.protocol.message.SalvageRequest;
 import io.batondb.protocol.message.WriteRequest;
 import io.batondb.protocol.message.WriteResponse;
@@ -220,22 +220,28 @@ class SalvageScenarioTest {
     setClockOffsets(offset);
     simulation.runUntil(
         "the row had a version from the future",
-        () -> ((WriteResponse) writeRow(value, RowBlock.NO_VERSION)).receipt().version()
+        () ->
+            ((WriteResponse) writeRow(value, RowBlock.NO_VERSION)).receipt().version()
                 > router.getScheduler().getWallMicros() + offset.toMillis() * 500);
     setClockOffsets(Duration.ZERO);
     damageEveryCopy();
-    var salvaged = (SalvageRequest.Response) salvagePage(simulation.getPair().getServers(EAST).getFirst());
+    var salvaged =
+        (SalvageRequest.Response) salvagePage(simulation.getPair().getServers(EAST).getFirst());
     RowBlock.Reader row = salvaged.page().rows().createReader();
     assertThat(row.advance()).isTrue();
     emptyPartition();
     assertThat(writeRow(null, RowBlock.NO_VERSION)).isInstanceOf(WriteResponse.class);
     simulation.runFor(offset);
 
-    assertThat(writeRow(value, row.getVersion(RowBlock.NO_VERSION))).isInstanceOf(WriteResponse.class);
+    assertThat(writeRow(value, row.getVersion(RowBlock.NO_VERSION)))
+        .isInstanceOf(WriteResponse.class);
 
     var lookup = new LookupRequest(partition, catalog.getTable("target").id(), List.of(KEY));
-    RowBlock.Reader stored = ((LookupResponse) callServer(Destination.OWNER_LEADER, lookup)).rows().createReader();
-    assertThat(stored.advance() && !stored.isDelete()).as("whether the deleted row is back").isFalse();
+    RowBlock.Reader stored =
+        ((LookupResponse) callServer(Destination.OWNER_LEADER, lookup)).rows().createReader();
+    assertThat(stored.advance() && !stored.isDelete())
+        .as("whether the deleted row is back")
+        .isFalse();
   }
 
   private void setClockOffsets(Duration offset) {

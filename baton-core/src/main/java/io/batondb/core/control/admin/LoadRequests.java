@@ -91,7 +91,8 @@ final class LoadRequests {
         request.tableId(),
         request.loadId(),
         responder,
-        load -> requireLoad(load, request.loadId()).complete(request.chunkCount()));
+        load ->
+            requireLoad(load, request.loadId()).complete(request.chunkCount(), request.digest()));
   }
 
   void cancelLoad(AdminRequest.CancelLoad request, Responder responder) {

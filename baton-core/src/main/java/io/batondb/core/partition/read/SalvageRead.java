@@ -13,10 +13,9 @@ import io.batondb.protocol.cluster.LossReport;
 import io.batondb.protocol.cluster.Role;
 import io.batondb.protocol.cluster.RoleRecord;
 import io.batondb.protocol.message.SalvageRequest;
-import io.batondb.protocol.schema.SalvagePage;
 import io.batondb.protocol.schema.RowBlock;
-
 import io.batondb.protocol.schema.RowRange;
+import io.batondb.protocol.schema.SalvagePage;
 import org.jspecify.annotations.Nullable;
 
 /** Answers a {@link SalvageRequest} from the applied rows, without a leader. */
@@ -61,7 +60,10 @@ public final class SalvageRead {
             page ->
                 counted.respond(
                     new SalvageRequest.Response(
-                        limitVersions(page, nowMicros), head.position(), head.timeMillis(), retention.horizon())));
+                        limitVersions(page, nowMicros),
+                        head.position(),
+                        head.timeMillis(),
+                        retention.horizon())));
   }
 
   /**
