@@ -15,9 +15,15 @@ without `--skip-before` stalls at an older row for that partition, and its error
 link restore those rows.
 
 **Cost:** The partition does not know which tables had deletes, or existed. So every link with such old rows needs `--skip-before` once,
-also a later one, until the stream has had 128 further role changes or gaps. One more field in `CursorResponse`.
+also a later one. Two more fields in `CursorResponse`.
 
-**Remaining:** A `--skip-before` from before the recovery counts as the operator's choice. Later deletes come back only with the salvage
-file, so until it is loaded, a running link's rows are visible.
+**The second fix:** Any `--skip-before` counted as the operator's choice, also one from before the recovery. The source now stores when the option was
+passed, and the target reports the time of its recovery. An earlier option skips its rows, and stalls at the other old ones. Passing the same time again
+resumes the link. The links document has one more optional field, and an option that an earlier release stored counts as earlier.
 
-**Test:** `LinkRecoveryScenarioTest`. Its `#skipTimeFromBefore*` is expected to fail.
+The target's epoch would need no clock, but `inbound resume` does not contact the target, and the source's view of it may be old.
+
+**Remaining:** The two times are from different clusters, so an option that was passed while the source's agreed time was wrong can be misplaced by that error.
+Later deletes come back only with the salvage file, so until it is loaded, a running link's rows are visible.
+
+**Test:** `LinkRecoveryScenarioTest`.

@@ -27,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -193,9 +194,14 @@ class ClientCoreTest {
   @ValueSource(ints = {-1, 0, 1, 2, 3, 5, 8})
   void writesToATableThatWasCreatedAgainKeepTheirOrder(int pushIndex) {
     recreateTable();
+    assertOrderedWrites(pushIndex, fixture::putValue);
+  }
+
+  /** A server pushes the new catalog after the write with {@code pushIndex}. */
+  private void assertOrderedWrites(int pushIndex, IntFunction<CompletableFuture<Receipt>> write) {
     var results = new ArrayList<CompletableFuture<Receipt>>();
     for (int index = 0; index < 40; index++) {
-      results.add(fixture.putValue(index));
+      results.add(write.apply(index));
       if (index == pushIndex) {
         fixture.pair.getServer(1).pushMessage(fixture.pair.catalog);
       }
@@ -211,23 +217,14 @@ class ClientCoreTest {
   @ValueSource(ints = {-1, 0, 1, 2, 3, 5, 8})
   void rowsThatOnlyTheNewSchemaCanEncodeKeepTheirOrder(int pushIndex) {
     recreateTableWithTextValues();
-    var results = new ArrayList<CompletableFuture<Receipt>>();
-    for (int index = 0; index < 40; index++) {
-      results.add(
-          core.put(
-              TABLE,
-              index % 2 == 0
-                  ? Map.of("parcel", "a", "step", 1, "value", "text")
-                  : Map.of("parcel", "a", "step", 1)));
-      if (index == pushIndex) {
-        fixture.pair.getServer(1).pushMessage(fixture.pair.catalog);
-      }
-      fixture.scheduler.runFor(Duration.ofNanos(300_000));
-    }
-    assertThat(results.stream().map(fixture::awaitResult).toList())
-        .extracting(Receipt::position)
-        .doesNotHaveDuplicates()
-        .isSorted();
+    assertOrderedWrites(
+        pushIndex,
+        index ->
+            core.put(
+                TABLE,
+                index % 2 == 0
+                    ? Map.of("parcel", "a", "step", 1, "value", "text")
+                    : Map.of("parcel", "a", "step", 1)));
   }
 
   @Test

@@ -174,7 +174,8 @@ final class PartitionFormats {
 
   static void writeCursorResponse(CursorResponse response, ByteBuf buffer) {
     buffer.writeLong(response.sequence()).writeLong(response.clock()).writeLong(response.digest());
-    buffer.writeLong(response.maxLostHorizon()).writeLong(response.roleVersion());
+    buffer.writeLong(response.maxLostHorizon()).writeLong(response.restartTimeMillis());
+    buffer.writeLong(response.roleVersion());
     CursorResponse.Load load = response.load();
     buffer.writeLong(load.epoch()).writeLong(load.rowVersion());
     buffer.writeLong(load.firstHashedSequence()).writeLong(load.releasedSequence());
@@ -182,6 +183,7 @@ final class PartitionFormats {
 
   static CursorResponse readCursorResponse(ByteBuf buffer) {
     return new CursorResponse(
+        buffer.readLong(),
         buffer.readLong(),
         buffer.readLong(),
         buffer.readLong(),

@@ -335,6 +335,7 @@ final class ScriptedPair {
           process.getWallMicros() + partition,
           computeDigest(stream),
           0,
+          0,
           roles.version(),
           stream.isEmpty()
               ? CursorResponse.Load.NONE

@@ -62,14 +62,32 @@ final class LinkRecoveryScenarioTest {
   }
 
   @Test
-  @ExpectedFailure("the rows of the target")
   void skipTimeFromBeforeTheRecoveryDoesNotLetALinkUndoADelete() {
-    deleteRowInTarget(1);
+    long horizon = deleteRowInTarget(1);
     fixture.changeLinks(new AdminRequest.UpdateLink(LinkFixture.LINK, false, 1L));
 
     emptyTarget();
 
     assertThat(fixture.readTargetValues()).as("the rows of the target").doesNotContainKey("p1");
+    fixture.waitForError("--skip-before");
+    fixture.setPaused(true);
+    fixture.setPaused(false);
+    fixture.events.runFor(Duration.ofSeconds(5));
+    assertThat(fixture.readTargetValues()).doesNotContainKey("p1");
+    fixture.changeLinks(new AdminRequest.UpdateLink(LinkFixture.LINK, false, horizon));
+    fixture.verifyTarget();
+  }
+
+  @Test
+  void skipTimeThatIsRepeatedAfterTheRecoveryResumesTheLink() {
+    var request = new AdminRequest.UpdateLink(LinkFixture.LINK, false, deleteRowInTarget(1));
+    fixture.changeLinks(request);
+    emptyTarget();
+    fixture.waitForError("--skip-before");
+
+    fixture.changeLinks(request);
+
+    fixture.verifyTarget();
   }
 
   /** The first batch continues the cursor 0, which an emptied partition has too. */

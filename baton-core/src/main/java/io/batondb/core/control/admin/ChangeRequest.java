@@ -78,10 +78,18 @@ final class ChangeRequest {
           changeLinks(
               responder,
               (links, catalog) ->
-                  LinkChanges.createLink(links, catalog, context.metadata().getRoles(), create));
+                  LinkChanges.createLink(
+                      links,
+                      catalog,
+                      context.metadata().getRoles(),
+                      create,
+                      context.clock()::requireTimeMicros));
       case AdminRequest.UpdateLink update ->
           changeLinks(
-              responder, (links, catalog) -> LinkChanges.updateLink(links, catalog, update));
+              responder,
+              (links, catalog) ->
+                  LinkChanges.updateLink(
+                      links, catalog, update, context.clock()::requireTimeMicros));
       case AdminRequest.DropLink drop ->
           changeLinks(
               responder,

@@ -14,9 +14,9 @@ import io.batondb.protocol.schema.Catalog;
 import io.batondb.protocol.schema.Table;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -32,13 +32,21 @@ final class LinkChanges {
   private LinkChanges() {}
 
   static InboundLinks createLink(
-      InboundLinks stored, Catalog catalog, RoleRecord roles, AdminRequest.CreateLink request) {
-    InboundLink link = request.link();
+      InboundLinks stored,
+      Catalog catalog,
+      RoleRecord roles,
+      AdminRequest.CreateLink request,
+      LongSupplier getTimeMicros) {
+    InboundLink link =
+        request.link().withSkipTime(request.link().skipBeforeMicros(), getTimeMicros);
     validateLink(link, roles);
     List<TableBinding> bindings = acceptStaleRows(stored, catalog, link, request.acceptedTables());
     InboundLink existing = stored.findLink(link.name());
     if (existing != null) {
-      if (!existing.withState(link.paused(), existing.skipBeforeMicros()).equals(link)) {
+      if (!existing
+          .withPaused(link.paused())
+          .withSkipTime(existing.skipBeforeMicros(), link::skipSetAtMicros)
+          .equals(link)) {
         throw BatonException.conflict(
             "link=%s exists with other settings: %s", link.name(), existing);
       }
@@ -130,17 +138,20 @@ final class LinkChanges {
   }
 
   static InboundLinks updateLink(
-      InboundLinks stored, Catalog catalog, AdminRequest.UpdateLink update) {
+      InboundLinks stored,
+      Catalog catalog,
+      AdminRequest.UpdateLink update,
+      LongSupplier getTimeMicros) {
     InboundLink link = stored.findLink(update.name());
     if (link == null) {
       throw new BatonException(
           ErrorCode.NOT_FOUND,
           "link=%s does not exist; see 'baton inbound list'".formatted(update.name()));
     }
+    Long skipBeforeMicros = update.skipBeforeMicros();
     InboundLink next =
-        link.withState(
-            update.paused(),
-            Objects.requireNonNullElse(update.skipBeforeMicros(), link.skipBeforeMicros()));
+        (skipBeforeMicros == null ? link : link.withSkipTime(skipBeforeMicros, getTimeMicros))
+            .withPaused(update.paused());
     return stored.withContents(
         stored.links().stream().map(other -> other.equals(link) ? next : other).toList(),
         stored.unlinkedTables(),

@@ -24,7 +24,7 @@ final class CursorScan {
   private final TargetRange range;
   private final List<Scheduler.Cancellable> calls = new ArrayList<>();
   private final long[] branchIds;
-  private final long[] maxLostHorizons;
+  private final LostHorizon[] lostHorizons;
   private int pendingCount;
   private long maxClock;
   private long maxRoleVersion;
@@ -34,7 +34,7 @@ final class CursorScan {
     this.producer = producer;
     this.range = range;
     branchIds = new long[range.size()];
-    maxLostHorizons = new long[range.size()];
+    lostHorizons = new LostHorizon[range.size()];
   }
 
   boolean isRunning() {
@@ -63,7 +63,8 @@ final class CursorScan {
               response -> {
                 cursors[cursorIndex] = response.sequence();
                 branchIds[cursorIndex] = response.digest();
-                maxLostHorizons[cursorIndex] = response.maxLostHorizon();
+                lostHorizons[cursorIndex] =
+                    new LostHorizon(response.maxLostHorizon(), response.restartTimeMillis());
                 maxClock = Math.max(maxClock, response.clock());
                 maxRoleVersion = Math.max(maxRoleVersion, response.roleVersion());
                 if (--pendingCount == 0) {
@@ -89,9 +90,9 @@ final class CursorScan {
         .findFirst();
   }
 
-  /** Returns the {@link CursorResponse#maxLostHorizon} of each partition at the last scan. */
-  long[] copyMaxLostHorizons() {
-    return maxLostHorizons.clone();
+  /** Returns the lost horizon of each partition at the last scan. */
+  List<LostHorizon> copyLostHorizons() {
+    return List.of(lostHorizons);
   }
 
   /** Returns the highest {@link CursorResponse#clock} of the last scan. */

@@ -23,10 +23,10 @@ final class RowSender {
 
   private final TargetRange range;
 
-  /** The target's epoch when the cursors and {@link #maxLostHorizons} were read. */
+  /** The target's epoch when the cursors and {@link #lostHorizons} were read. */
   private final long scanEpoch;
 
-  private final long[] maxLostHorizons;
+  private final List<LostHorizon> lostHorizons;
   private final Listener listener;
   private final LongUnaryOperator getBranchId;
   private final List<TargetPartition> partitions = new ArrayList<>();
@@ -49,14 +49,14 @@ final class RowSender {
       TargetRange range,
       long scanEpoch,
       long[] cursors,
-      long[] maxLostHorizons,
+      List<LostHorizon> lostHorizons,
       TableMapping mapping,
       LongUnaryOperator getBranchId,
       Listener listener) {
     this.getBranchId = getBranchId;
     this.range = range;
     this.scanEpoch = scanEpoch;
-    this.maxLostHorizons = maxLostHorizons;
+    this.lostHorizons = lostHorizons;
     this.mapping = mapping;
     this.listener = listener;
     for (int index = 0; index < cursors.length; index++) {
@@ -158,16 +158,18 @@ final class RowSender {
 
   private void addRow(
       TargetPartition partition, long sequence, RowBlock rows, RowBlock.Reader row, long version) {
+    if (version < mapping.minVersion()) {
+      return;
+    }
     int index = range.getIndex(rows.data(), row.getKeyOffset());
-    if (mapping.minVersion() == 0 && version < maxLostHorizons[index]) {
+    LostHorizon lostHorizon = lostHorizons.get(index);
+    if (lostHorizon.refusesRow(version, mapping)) {
       throw BatonException.conflict(
-          "a recovery has emptied partition=%d of the target, which lost its horizon, so rows before time=%s could undo a delete; continue with 'baton inbound resume --skip-before TIME', where TIME is the horizon that 'baton salvage' printed, that time if you do not know it, or 1970-01-02T00:00:00Z if the table had none",
-          range.firstPartition() + index, Timestamps.toInstant(maxLostHorizons[index]));
+          "a recovery has emptied partition=%d of the target, which lost its horizon, so rows before time=%s could undo a delete; continue with 'baton inbound resume --skip-before TIME', where TIME is the horizon that 'baton salvage' printed, that time if you do not know it, or 1970-01-02T00:00:00Z if the table had none; a --skip-before from before that recovery does not count",
+          range.firstPartition() + index, Timestamps.toInstant(lostHorizon.maxVersion()));
     }
-    if (version >= mapping.minVersion()) {
-      partition.addRow(
-          sequence, output -> mapping.mapper().addMapped(rows.data(), row, version, output));
-    }
+    partition.addRow(
+        sequence, output -> mapping.mapper().addMapped(rows.data(), row, version, output));
   }
 
   /**

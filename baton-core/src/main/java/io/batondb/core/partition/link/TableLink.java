@@ -135,14 +135,12 @@ final class TableLink implements RowSender.Listener {
     activeScanDueNanos = context.getNanoTime();
     try {
       TableMapping next =
-          TableMapping.create(
-              sourceTable,
-              targetTable,
-              getTargetView().catalog().version(),
-              link.skipBeforeMicros());
+          TableMapping.create(sourceTable, targetTable, getTargetView().catalog().version(), link);
 
       missingBinding = target.getBinder().isBound(binding, link.name()) ? null : binding;
-      if (mapping == null || mapping.minVersion() != next.minVersion()) {
+      if (mapping == null
+          || mapping.minVersion() != next.minVersion()
+          || mapping.minVersionSetAtMicros() != next.minVersionSetAtMicros()) {
         error = null;
       }
       mapping = next;
@@ -302,7 +300,7 @@ final class TableLink implements RowSender.Listener {
             range,
             epoch,
             cursors,
-            activeScan.copyMaxLostHorizons(),
+            activeScan.copyLostHorizons(),
             mapping,
             endPosition -> log.getState().getBranches().getBranchId(endPosition),
             this);

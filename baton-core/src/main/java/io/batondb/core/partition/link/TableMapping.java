@@ -1,6 +1,7 @@
 package io.batondb.core.partition.link;
 
 import io.batondb.protocol.BatonException;
+import io.batondb.protocol.cluster.InboundLink;
 import io.batondb.protocol.schema.ExpiryRule;
 import io.batondb.protocol.schema.RowCodec;
 import io.batondb.protocol.schema.RowMapper;
@@ -13,21 +14,28 @@ import java.util.Objects;
  *
  * @param catalogVersion the version of the target's catalog that has {@code target}
  * @param minVersion rows with a lower version are not sent
+ * @param minVersionSetAtMicros see {@link InboundLink#skipSetAtMicros}
  */
 record TableMapping(
-    Table source, Table target, long catalogVersion, long minVersion, RowMapper mapper) {
+    Table source,
+    Table target,
+    long catalogVersion,
+    long minVersion,
+    long minVersionSetAtMicros,
+    RowMapper mapper) {
   /**
    * Matches the columns.
    *
    * @throws BatonException if the target cannot take the source's rows
    */
-  static TableMapping create(Table source, Table target, long catalogVersion, long minVersion) {
+  static TableMapping create(Table source, Table target, long catalogVersion, InboundLink link) {
     validateExpiry(source.schema(), target.schema());
     return new TableMapping(
         source,
         target,
         catalogVersion,
-        minVersion,
+        link.skipBeforeMicros(),
+        link.skipSetAtMicros(),
         new RowMapper(source.schema(), target.schema()));
   }
 

@@ -257,6 +257,7 @@ public final class ReadPath {
                       context.clock().requireTimeMicros()),
                   cursor == null ? 0 : cursor.computeDigest(),
                   state.computeMaxLostHorizon(context.settings().tombstoneGrace().toMillis()),
+                  state.getRestartTimeMillis(),
                   context.getView().getRoles().version(),
                   describeLoad(request.producer(), sequence == 0 ? null : cursor)));
         });
