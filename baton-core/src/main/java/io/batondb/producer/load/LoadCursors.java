@@ -126,6 +126,7 @@ record LoadCursors(long epoch, List<CursorResponse> partitions) {
             load.digest(),
             0,
             0,
+            0,
             new CursorResponse.Load(0, load.rowVersion(), Long.MAX_VALUE, endSequence));
     return new LoadCursors(
         epoch,
