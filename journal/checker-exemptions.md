@@ -39,6 +39,26 @@ No fault of the product. Every seed that failed was a fault of a check:
 With the export of replaced replicas removed from the product, `IntactDiskCheck` failed 2 of 300 `MAJORITY_LOSS` seeds; most such seeds erase the disks that had the rows.
 The other narrowed checks were not tried against a planted fault.
 
+## A second pass
+
+A second reader (a model) found that several of the new forms were still wider than their reasons.
+
+| check | before | now |
+| --- | --- | --- |
+| `RoleTransitionCheck` | The Active could begin an epoch at any time. | A server of the Active must have restarted in the previous epoch. |
+| A discarded witness | Any `rejoin --discard` justified a report of every partition. | Most of that partition's replicas must have crashed before the witness had a copy again, and the stream must not have continued since. This found a [false report](false-report-after-discard.md). |
+| Staleness | Half of it was compared with the bound, so one wrong clock could add 10 s. | 5 s. With several wrong clocks, only the offset counts twice. |
+| A link's backfill | No inbound row of the run was checked in the stream. | Those from before the lost rows must be complete, in order and unique, and no refused write may arrive at any time. |
+| `CheckpointWorkload` | It skipped a cluster that had gone Offline during the request. | Only after a failover or a loss. |
+| `StatusCommandTest` | It repeated a wrong output for 2 minutes. | It repeats only an output whose switchover is blocked, as by a starved server. The first other one must be right. |
+| `HttpProducerCases` | It retried every 503. | It retries only one that wraps the expected conflict. |
+
+Since a restart without a witness begins an epoch, `ForkScenarioTest` had lost its forks within one epoch. They still occur if a server that was cut off before the
+copies outlives the restore: it counts as a witness. `ForkScenarioTest#*WithinOneEpoch*` covers them. Their report still
+[covers surviving writes](stream-forks.md#the-writes-that-a-resolution-keeps), as `MAY_BE_LOST`, which is an expected failure again.
+
+`ExemptionTest` plants the faults of the first two rows. The other rows were not tried against a planted fault.
+
 ## What remains, and why
 
 - A partition whose report covers surviving rows has no model of its stream, so order, exactly-once and the report's counts are not checked there.
@@ -48,6 +68,8 @@ The other narrowed checks were not tried against a planted fault.
   or below a watermark. The simulator checks both.
 - A read that may show a replayed row counts as stale on real processes, because the history does not know the replay's version.
 - The simulator's last check reads every block, as `baton verify` does, and so triggers the repair of damage that nothing else has read.
+- `TimeCheck` compares a staleness only with the age of the run, so it finds none that is too low.
+- `RoleTransitionCheck` does not model whether a restart had a witness. `RestoredMajorityScenarioTest#onlyARestartWithout*` tests that.
 - With several wrong clocks, `TimeCheck` does not model which of them the agreed time may follow.
 - `ROLLBACK` restores no disks while a server is down. Without that condition 300 seeds of it passed, but the change shifts the schedules of the other seeds, and those were not run.
 - No test is known to reach a rewind that finds expired rows reclaimed beyond the cut. One was tried, and the rewind was possible: the comparison is with the time of the

@@ -133,6 +133,10 @@ public final class RemoteLeader {
   /** See {@link io.batondb.core.common.RestartEvidence#needsStandby}. */
   public void setConfirmationRequired(boolean required) {
     confirmationRequired = required;
+    if (!required) {
+      // The stream has continued, so a later leadership has no wait to end with a report.
+      unwitnessedEpoch = 0;
+    }
   }
 
   /** Requires a confirmation, for which the reports so far are too old. */

@@ -2,10 +2,11 @@ package io.batondb.verification.simulation.check;
 
 import io.batondb.core.message.PartitionRecovery;
 import io.batondb.protocol.cluster.LossReport;
-import io.batondb.protocol.cluster.Role;
+import io.batondb.protocol.cluster.ServerInfo;
 import io.batondb.verification.simulation.cluster.SimulatedPair;
-import java.util.HashMap;
-import java.util.Map;
+import io.batondb.verification.simulation.cluster.SimulatedServer;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.LongPredicate;
 import java.util.function.LongUnaryOperator;
@@ -20,23 +21,47 @@ final class LossCauses {
   private final SimulatedPair pair;
   private final LongUnaryOperator getLossTime;
 
-  /** When each cluster last went Offline. */
-  private final Map<String, OfflineStart> offlineStarts = new HashMap<>();
+  private final List<Crash> crashes = new ArrayList<>();
 
-  private record OfflineStart(long epoch, long generation) {}
+  /**
+   * A replica's restart after a crash.
+   *
+   * @param maxPosition an upper bound of the partition's stream at the restart
+   * @param emptyGeneration the first generation of the other cluster that can have reported an
+   *     empty stream since then, because its data was discarded
+   */
+  private record Crash(
+      ServerInfo server, int partition, long epoch, long maxPosition, long emptyGeneration) {}
 
   /** {@code getLossTime} maps the epoch of a report to the time at which that began. */
   LossCauses(SimulatedPair pair, LongUnaryOperator getLossTime) {
     this.pair = pair;
     this.getLossTime = getLossTime;
-    pair.addRoleObserver((previous, next) -> {
-      for (String cluster : pair.getClusters()) {
-        if (next.getRole(cluster) == Role.OFFLINE && previous.getRole(cluster) != Role.OFFLINE) {
-          long generation = pair.getTopology().getGeneration(cluster);
-          offlineStarts.put(cluster, new OfflineStart(previous.epoch(), generation));
-        }
+    pair.addRestartObserver((server, afterCrash) -> {
+      if (afterCrash) {
+        recordCrash(server);
       }
     });
+  }
+
+  private void recordCrash(SimulatedServer server) {
+    String cluster = server.getInfo().cluster();
+    String witness = pair.getRoles().getPeer(cluster);
+    for (int partition = 0; witness != null && partition < pair.getPartitionCount(); partition++) {
+      if (pair.getTopology().getReplicas(cluster, partition).contains(server.getInfo().id())) {
+        long generation = pair.getTopology().getGeneration(witness);
+        boolean empty =
+            generation > 1
+                && pair.getLogs().getLastPosition(pair.getGroup(witness, partition)) == 0;
+        crashes.add(
+            new Crash(
+                server.getInfo(),
+                partition,
+                pair.getRoles().epoch(),
+                pair.getMaxPosition(partition),
+                empty ? generation : generation + 1));
+      }
+    }
   }
 
   /** Call it when {@code report} is created without a failover. */
@@ -61,13 +86,24 @@ final class LossCauses {
                 && (recovery.owner() || recovery.epoch() >= report.epoch()));
   }
 
-  /** After a crash of the Active, {@code rejoin --discard} removes its only witness. */
+  /**
+   * Returns whether a majority of the partition's replicas have crashed, and {@code rejoin
+   * --discard} has removed their only witness before their stream continued.
+   */
   boolean hasDiscardedWitness(LossReport report, int partition) {
     String witness = Objects.requireNonNull(pair.getRoles().getPeer(report.cluster()));
-    OfflineStart start = offlineStarts.get(witness);
-    return start != null
-        && pair.getTopology().getGeneration(witness) > start.generation()
-        && isFirstReport(report, partition, epoch -> epoch > start.epoch());
+    List<Crash> unwitnessedCrashes =
+        crashes.stream()
+            .filter(crash ->
+                crash.partition() == partition
+                    && crash.server().cluster().equals(report.cluster())
+                    && crash.emptyGeneration() <= pair.getTopology().getGeneration(witness)
+                    && isFirstReport(report, partition, epoch -> epoch > crash.epoch()))
+            .toList();
+    long cutPosition = report.partitions().get(partition).cutPosition();
+    return 2 * unwitnessedCrashes.stream().map(crash -> crash.server().id()).distinct().count()
+            > pair.getReplicas(report.cluster(), partition).size()
+        && unwitnessedCrashes.stream().anyMatch(crash -> cutPosition <= crash.maxPosition());
   }
 
   private boolean hasUnreportedRestore(LossReport report, int partition) {

@@ -238,7 +238,7 @@ public final class DurableLogs {
   }
 
   /** Returns the end of the stream in the log of {@code group} that is latest in Raft's order. */
-  long getLastPosition(Group group) {
+  public long getLastPosition(Group group) {
     return findLatestLog(group)
         .map(log -> DurableRange.findFloor(log, Long.MAX_VALUE))
         .map(DurableRange::endPosition)

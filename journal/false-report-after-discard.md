@@ -1,0 +1,17 @@
+# A discard of the Standby caused a false loss report
+
+**Found by:** the simulator, in 3 of 100 seeds with accidents, once `LossCauses` accepted a discarded witness only during the partition's wait for it.
+
+**How it showed:** After `rejoin --discard`, a partition that had been writable for seconds stopped, began an epoch, and reported a possible loss with an
+incomplete export. No row was lost.
+
+**Cause:** A server went down while the Active awaited the Standby, and so still had the mark of that wait at its next start. As a follower it saw the
+empty Standby, and recorded that its only witness was gone. The leader's next record ended the wait, but not that record. The replica acted on it when it became the leader.
+
+**Fix:** The end of the wait also clears that record. Such a late report had its cut at the head, so it never covered a receipt.
+
+**Cost:** None.
+
+**What remains:** If that server leads before it has seen the stream continue, it still reports. It cannot tell that case from a real wait.
+
+**Test:** `DiscardedWitnessScenarioTest#serverThatHasMissedTheConfirmationReportsNoLoss` fails without the fix.
