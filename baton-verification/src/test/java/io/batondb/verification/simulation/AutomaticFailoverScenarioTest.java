@@ -110,6 +110,22 @@ class AutomaticFailoverScenarioTest {
   }
 
   @SeededTest
+  void proofThatARestartHasLostCausesARollback(long seed) {
+    Simulation simulation = createSimulation(seed);
+    SimulatedPair pair = simulation.getPair();
+    pair.getServers(EAST).forEach(SimulatedServer::kill);
+    simulation.runUntil("the failover had started", () -> pair.getRoles().transition() != null);
+
+    pair.getServers(WEST).forEach(SimulatedServer::kill);
+    pair.getServers(WEST).forEach(SimulatedServer::start);
+    simulation.runFor(OBSERVATION_TIME.multipliedBy(2));
+
+    assertThat(pair.getRoles().transition()).isNull();
+    assertThat(pair.getRoles().getActive()).isEqualTo(EAST);
+    Scenario.completeFailover(simulation);
+  }
+
+  @SeededTest
   void refusedSwitchoverDuringTheOutageDoesNotPreventTheFailover(long seed) {
     Simulation simulation = createSimulation(seed);
     SimulatedPair pair = simulation.getPair();

@@ -19,11 +19,16 @@ import org.jspecify.annotations.Nullable;
  * loss bound. Nothing is lost yet, and a failover that the policy no longer allows rolls back.
  */
 final class AutomaticTakeover {
+  /** An election delays the proof of the bound. A restart of a leader loses it for good. */
+  private static final long PROOF_TIMEOUT_MILLIS = 15_000;
+
   private final ControlContext context;
   private final Controller controller;
   private final ServerActivity activity;
   private final LossBound lossBound;
   private boolean reading;
+  private long decidedRolesVersion;
+  private long firstDecisionMillis;
   private RoleStore.@Nullable Document policyDocument;
 
   AutomaticTakeover(ControlContext context, Controller controller) {
@@ -84,6 +89,10 @@ final class AutomaticTakeover {
         document.version() == 0
             ? FailoverPolicy.MANUAL
             : Json.decode(document.data(), FailoverPolicy.class);
+    if (decidedRolesVersion != roles.version()) {
+      decidedRolesVersion = roles.version();
+      firstDecisionMillis = context.waitClock().getMillis();
+    }
     OptionalLong lossMillis = lossBound.findMaxLossMillis(status);
     if (!policy.automatic()) {
       controller.abort(roles, "automatic failover has been turned off");
@@ -91,6 +100,9 @@ final class AutomaticTakeover {
       if (context.peers().isAnyAlive(roles.getOwner())) {
         controller.abort(
             roles, "the loss is unknown, and cluster=" + roles.getOwner() + " has returned");
+      } else if (context.waitClock().getMillis() - firstDecisionMillis > PROOF_TIMEOUT_MILLIS) {
+        controller.abort(
+            roles, "the loss is unknown, so a failover needs 'baton failover --accept-data-loss'");
       }
     } else if (lossMillis.getAsLong() > policy.maxLossMillis()) {
       controller.abort(
