@@ -70,6 +70,30 @@ class GrantorRemovalScenarioTest {
     simulation.finishAndVerify();
   }
 
+  @SeededTest
+  void addedServerThatHasNotStartedBecomesNoGrantor(long seed) {
+    var simulation =
+        new Simulation(new EventQueue(seed), DeploymentSettings.DEFAULT.withServerCount(1));
+    SimulatedPair pair = simulation.getPair();
+    Scenario.writeToEveryPartition(simulation);
+    List<RoleRecord.Grantors> grantors = pair.getRoles().grantors();
+    Machine firstMachine = pair.getServers(WEST).getFirst().getMachine();
+    simulation
+        .getNetwork()
+        .block(
+            PathFilter.around(machine ->
+                !machine.equals(firstMachine)
+                    && pair.getServers(WEST).stream()
+                        .anyMatch(server -> server.getMachine().equals(machine))));
+
+    simulation.awaitResult(simulation.getOperator().addServer(WEST));
+    simulation.runFor(Duration.ofSeconds(5));
+
+    assertThat(pair.getRoles().grantors()).isEqualTo(grantors);
+    pair.getServers(EAST).forEach(SimulatedServer::kill);
+    Scenario.completeFailover(simulation);
+  }
+
   /** West's grantors have no replica, so its partition keeps a majority without them. */
   private static Simulation createSimulation(long seed) {
     var simulation =

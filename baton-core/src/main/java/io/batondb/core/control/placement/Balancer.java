@@ -64,9 +64,7 @@ public final class Balancer {
     List<Integer> usableIds =
         findServers(
             topology,
-            serverId ->
-                !topology.drainingServerIds().contains(serverId)
-                    && getHeartbeatAgeMillis(serverId) < 1000);
+            serverId -> !topology.drainingServerIds().contains(serverId) && isResponsive(serverId));
     Set<Integer> vacatedIds =
         Set.copyOf(
             findServers(
@@ -118,6 +116,12 @@ public final class Balancer {
         .map(ServerInfo::id)
         .filter(filter)
         .toList();
+  }
+
+  /** The age of a server that has sent no heartbeat counts from its addition, or this start. */
+  private boolean isResponsive(int serverId) {
+    return getHeartbeatAgeMillis(serverId) < 1000
+        && (serverId == context.self().id() || context.peers().isAlive(serverId));
   }
 
   private long getHeartbeatAgeMillis(int serverId) {
