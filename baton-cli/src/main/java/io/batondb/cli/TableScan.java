@@ -57,7 +57,9 @@ public record TableScan(PairSession session, TableHandle table, @Nullable String
               table.table().id(),
               consistency,
               range,
-              Limits.MAX_PAGE_ROWS);
+              Math.min(
+                  Limits.MAX_PAGE_ROWS,
+                  Limits.getMaxDecodedRowCount(table.table().schema().columns().size())));
         };
     Destination destination =
         cluster == null ? Destination.OWNER_LEADER : new Destination.Leader(cluster);

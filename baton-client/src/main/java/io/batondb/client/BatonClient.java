@@ -168,7 +168,8 @@ public final class BatonClient implements AutoCloseable {
    */
   public Stream<Map<String, @Nullable Object>> queryAll(
       String table, KeyRange range, ReadOptions options) {
-    return streamRows(options, pageOptions -> query(table, range, pageOptions));
+    KeyRange copy = new RowCopier().copyRange(range);
+    return streamRows(options, pageOptions -> query(table, copy, pageOptions));
   }
 
   /** Returns one page of the whole table, in the order of the partition key's hash. */

@@ -25,12 +25,6 @@ final class PageReader {
   /** Bounds the time for one page if the range is sparse. */
   private static final int MAX_REQUEST_COUNT = 16;
 
-  /**
-   * Bounds the memory of a page of a wide table, whose null columns take no space until they are
-   * decoded.
-   */
-  private static final int MAX_CELL_COUNT = 256_000;
-
   /** A decoded cell is an entry of a linked map, and perhaps a boxed value. */
   private static final long DECODED_CELL_BYTES = 80;
 
@@ -67,7 +61,9 @@ final class PageReader {
     this.range = range;
     this.options = options;
     this.deadlineNanos = deadlineNanos;
-    rowLimit = Math.min(options.limit(), MAX_CELL_COUNT / table.table().schema().columns().size());
+    rowLimit =
+        Math.min(
+            options.limit(), Limits.getMaxDecodedRowCount(table.table().schema().columns().size()));
   }
 
   CompletableFuture<Page> readPage() {

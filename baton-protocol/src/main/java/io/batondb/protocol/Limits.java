@@ -32,5 +32,15 @@ public final class Limits {
   /** Each has at most 1 MiB, so they fit in half of a role store member's smallest heap. */
   public static final int RETAINED_LOSS_REPORT_COUNT = 128;
 
+  private static final int MAX_PAGE_CELL_COUNT = 256_000;
+
   private Limits() {}
+
+  /**
+   * Returns the most rows to request for one page that is decoded whole. The null columns of a wide
+   * table take no space until then, so {@link #MAX_PAGE_BYTES} does not bound them.
+   */
+  public static int getMaxDecodedRowCount(int columnCount) {
+    return MAX_PAGE_CELL_COUNT / columnCount;
+  }
 }

@@ -53,6 +53,23 @@ abstract class ClientCases {
   }
 
   @Test
+  void queryAllCopiesItsKeyForAllPages() {
+    var schema =
+        new TableSchema(
+            List.of(new Column("id", ColumnType.BLOB), new Column("step", ColumnType.BIGINT)),
+            "id",
+            List.of("step"));
+    String name = client.createTable(table + "_blobs", schema).name();
+    byte[] key = {1};
+    LongStream.range(0, 3).forEach(step -> client.put(name, Map.of("id", key, "step", step)));
+
+    var rows = client.queryAll(name, KeyRange.of(key), ReadOptions.STRONG.withLimit(1));
+    key[0] = 2;
+
+    assertThat(rows.map(row -> row.get("step"))).containsExactly(0L, 1L, 2L);
+  }
+
+  @Test
   void rowsArePutQueriedAndDeleted() {
     List<WriteResult> results =
         client.putAll(

@@ -3,7 +3,9 @@ package io.batondb.verification.commands;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.batondb.cli.ExitStatus;
+import io.batondb.cli.PairSession;
 import io.batondb.cli.Polling;
+import io.batondb.cli.TableScan;
 import io.batondb.cli.local.LocalDeployment;
 import io.batondb.cli.local.LocalSettings;
 import io.batondb.cli.local.Site;
@@ -22,6 +24,8 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AutoClose;
@@ -181,6 +185,26 @@ final class PairCommandsTest {
     commands.expectSuccess("table drop notes --confirm notes");
     assertThat(commands.runForJson("table list").findValuesAsString("name"))
         .doesNotContain("notes");
+  }
+
+  @Test
+  void exportOfAWideTableReadsPagesWithFewRows(@TempDir Path files) throws Exception {
+    String columns =
+        IntStream.range(0, 1000).mapToObj("c%d:bigint"::formatted).collect(Collectors.joining(","));
+    commands.expectSuccess("table create wide --partition-key c0 --columns " + columns);
+    List<String> rows = IntStream.range(0, 2000).mapToObj("{\"c0\":%d}"::formatted).toList();
+    commands.expectSuccess(
+        "load wide --allow-missing-columns " + Files.write(files.resolve("rows.jsonl"), rows));
+
+    var pageRowCounts = new CopyOnWriteArrayList<Integer>();
+    try (var session =
+        new PairSession(deployment.getClientConfig(Site.EAST), PairSession.DEFAULT_TIMEOUT)) {
+      new TableScan(session, session.resolveTable("wide"), null)
+          .readAll(page -> pageRowCounts.add(page.rowCount()));
+    }
+
+    assertThat(pageRowCounts).allMatch(rowCount -> rowCount <= 256);
+    assertThat(commands.expectSuccess("export wide").out().lines()).hasSameSizeAs(rows);
   }
 
   @Test
