@@ -25,6 +25,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
@@ -53,6 +54,7 @@ final class FakePair implements Transport {
           ErrorCode.OUTCOME_UNKNOWN,
           ErrorCode.NOT_LEADER);
 
+  Set<String> grants = Set.of();
   final Scheduler scheduler;
   final List<FakeServer> servers = new ArrayList<>();
   final List<FakePartition> partitions;
@@ -92,6 +94,11 @@ final class FakePair implements Transport {
             partitionCount,
             servers.stream().map(server -> server.info).toList(),
             placement);
+  }
+
+  @Override
+  public Set<String> getGrants() {
+    return grants;
   }
 
   @Override

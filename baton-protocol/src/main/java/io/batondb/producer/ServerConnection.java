@@ -23,6 +23,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -92,6 +93,7 @@ final class ServerConnection implements ConnectionListener {
   private boolean forbidden;
 
   private long firstForbiddenNanos;
+  private Set<String> dialedGrants = Set.of();
 
   private boolean pingInFlight;
   private int unresponsiveTicks;
@@ -187,6 +189,7 @@ final class ServerConnection implements ConnectionListener {
     reconnectBackoff.cancel();
     dialNanos = scheduler.getNanoTime();
     forbidden = false;
+    dialedGrants = transport.getGrants();
     unresponsiveTicks = 0;
     pingUnresponsiveTicks = 0;
     stallDetector.restartTimeout();
@@ -260,8 +263,11 @@ final class ServerConnection implements ConnectionListener {
     if (connection == null) {
       return;
     }
+    if (!transport.getGrants().equals(dialedGrants)) {
+      requestRedial();
+    }
     if (forbidden && isRedialDue()) {
-      disconnect("has refused a permission, and is dialed again with the current certificate");
+      disconnect("is dialed again for the permissions of the current certificate");
       return;
     }
     unresponsiveTicks++;
@@ -275,6 +281,13 @@ final class ServerConnection implements ConnectionListener {
       disconnect("was silent for %d ms".formatted(STALL_TIMEOUT.toMillis()));
     } else if (established && ++pingUnresponsiveTicks == UNRESPONSIVE_TICKS) {
       host.onStateChange();
+    }
+  }
+
+  private void requestRedial() {
+    if (!forbidden) {
+      forbidden = true;
+      firstForbiddenNanos = scheduler.getNanoTime();
     }
   }
 
@@ -333,11 +346,8 @@ final class ServerConnection implements ConnectionListener {
       // The view must have the catalog before the caller acts on the response.
       receivePush(envelope.body());
     }
-    if (!forbidden
-        && envelope.body() instanceof Failure failure
-        && failure.code() == ErrorCode.FORBIDDEN) {
-      forbidden = true;
-      firstForbiddenNanos = scheduler.getNanoTime();
+    if (envelope.body() instanceof Failure failure && failure.code() == ErrorCode.FORBIDDEN) {
+      requestRedial();
     }
     Consumer<Message> attempt = attempts.remove(envelope.requestId());
     if (attempt != null) {

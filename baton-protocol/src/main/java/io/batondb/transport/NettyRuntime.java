@@ -23,9 +23,11 @@ import io.netty.util.NetUtil;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
@@ -123,7 +125,23 @@ public final class NettyRuntime implements AutoCloseable {
   }
 
   public Transport getTransport() {
-    return this::connect;
+    return new Transport() {
+      @Override
+      public Connection connect(String address, Lane lane, ConnectionListener listener) {
+        return NettyRuntime.this.connect(address, lane, listener);
+      }
+
+      @Override
+      public Set<String> getGrants() {
+        return security.getGrants();
+      }
+
+      @Override
+      public boolean isCertificateExpired() {
+        Instant expiry = security.getCertificateExpiry();
+        return expiry != null && expiry.isBefore(Instant.now());
+      }
+    };
   }
 
   public TransportSecurity getSecurity() {

@@ -10,6 +10,7 @@ import io.netty.handler.ssl.OpenSsl;
 import java.net.InetAddress;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -69,6 +70,11 @@ public final class TransportSecurity {
   /** Returns the implementation of TLS, for the log. */
   public String describeProvider() {
     return handlers == null ? "off" : OpenSsl.isAvailable() ? OpenSsl.versionString() : "JDK";
+  }
+
+  /** Returns the grants of the certificate that is now in use, or none without TLS. */
+  Set<String> getGrants() {
+    return directory == null ? Set.of() : directory.getGrants();
   }
 
   /** Returns when the certificate that is now in use expires, or null without TLS. */

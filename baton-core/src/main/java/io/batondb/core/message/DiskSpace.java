@@ -44,8 +44,13 @@ public record DiskSpace(long freeBytes, long spareBytes, long reserveBytes, long
     return freeBytes >= getFloorBytes() / 4;
   }
 
+  /** Returns the space that is compared with the reserve. */
+  public long getWritableBytes() {
+    return freeBytes + Math.min(spareBytes, reserveBytes / 2);
+  }
+
   private long getBytesAboveReserve() {
-    return freeBytes - (reserveBytes - Math.min(spareBytes, reserveBytes / 2));
+    return getWritableBytes() - reserveBytes;
   }
 
   private long getFloorBytes() {

@@ -149,6 +149,7 @@ final class RunningNode {
     problemSources.add(restartGuard);
     problemSources.add(context.storeAudit());
     problemSources.add(peers);
+    problemSources.add(new CertificateCheck(self, environment.transport()));
     observer = new ServerObserver(context, shardContext, shard);
     leaderPolicy =
         new LeaderPolicy(context, shardContext, shard, observer::sampleServingPartitions);
@@ -463,7 +464,7 @@ final class RunningNode {
             log.getSizeBytes(),
             budgetBytes,
             logGrowth.estimateRemainingSeconds(budgetBytes),
-            log.getUsableDiskBytes(),
+            shardContext.getDiskSpace().getWritableBytes(),
             context.settings().diskReserveBytes()));
   }
 

@@ -26,7 +26,9 @@ public record Problem(
     /** Blocked if the problem is in either cluster. */
     SWITCHOVER,
     /** Blocked if the problem is in the Standby. */
-    FAILOVER
+    FAILOVER,
+    /** If the problem is in the Standby, a switchover is blocked, and a failover is at risk. */
+    PROMOTION
   }
 
   /** A class of problems. It blocks an action if that action fails while the problem exists. */
@@ -55,12 +57,15 @@ public record Problem(
     /** A server has been much slower than its peers for 10 s, and has passed on its leaderships. */
     SLOW_SERVER,
 
+    /** A server's certificate has expired, so it makes and accepts no new connection. */
+    CERTIFICATE_EXPIRED(Action.PROMOTION),
+
     /** A partition's leader has no lease. */
     NO_LEASE(Action.WRITE),
     /** No server has a session with a member of the role store. */
     ROLE_STORE_MEMBER_UNREACHABLE,
     /** The role store has an older version of a document than a server, or other content. */
-    ROLE_STORE_CONFLICT,
+    ROLE_STORE_CONFLICT(Action.SWITCHOVER, Action.PROMOTION),
     /** Two servers have different role records of one version. */
     ROLE_RECORD_CONFLICT(Action.SWITCHOVER),
     /** A replica's log or rows are damaged. */

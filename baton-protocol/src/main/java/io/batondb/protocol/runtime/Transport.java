@@ -1,5 +1,7 @@
 package io.batondb.protocol.runtime;
 
+import java.util.Set;
+
 /**
  * Opens connections for one state machine. All calls and callbacks are on its {@link Scheduler}'s
  * thread.
@@ -11,4 +13,14 @@ public interface Transport {
    * ConnectionListener#onClose}.
    */
   Connection connect(String address, Lane lane, ConnectionListener listener);
+
+  /** Returns the grants of the certificate that a new connection would present. */
+  default Set<String> getGrants() {
+    return Set.of();
+  }
+
+  /** Returns whether this process presents a certificate that has expired. */
+  default boolean isCertificateExpired() {
+    return false;
+  }
 }

@@ -17,6 +17,7 @@ import java.util.concurrent.CopyOnWriteArraySet;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import javax.net.ssl.KeyManager;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManager;
@@ -38,7 +39,8 @@ public final class TlsDirectory {
       Executors.newSingleThreadScheduledExecutor(
           new DefaultThreadFactory("baton-tls-reload", true));
 
-  private record Loaded(Credential credential, X509ExtendedTrustManager trustManager) {}
+  private record Loaded(
+      Credential credential, X509ExtendedTrustManager trustManager, Set<String> grants) {}
 
   private final Path path;
   private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
@@ -70,6 +72,11 @@ public final class TlsDirectory {
 
   public Credential getCredential() {
     return loaded.credential();
+  }
+
+  /** Returns the grants of {@link #getCredential}, without parsing it. */
+  public Set<String> getGrants() {
+    return loaded.grants();
   }
 
   /**
@@ -118,7 +125,12 @@ public final class TlsDirectory {
           "the certificate in tlsDirectory=%s expired at %s; renew it with 'baton certs issue'",
           path, credential.getExpiry());
     }
-    return new Loaded(credential, credential.createTrustManager());
+    return new Loaded(
+        credential,
+        credential.createTrustManager(),
+        credential.getIdentity().grants().stream()
+            .map(Grant::toString)
+            .collect(Collectors.toUnmodifiableSet()));
   }
 
   private static List<String> readFiles(Path path) {

@@ -46,6 +46,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Nested;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
 
 /** Every refusal on every port of real processes, each next to the case that is accepted. */
 final class TlsTest {
@@ -374,6 +375,31 @@ final class TlsTest {
                 .runForJson("status")
                 .toString()
                 .contains("ROLE_STORE_MEMBER_UNREACHABLE");
+          });
+    } finally {
+      deployment.issueCertificate(identity, Instant.now().plusSeconds(3600));
+    }
+    commands.waitUntilHealthy();
+  }
+
+  @Test
+  void standbyWithAnExpiredCertificateIsNotReadyForAPromotion() throws Exception {
+    Identity identity = Credential.read(deployment.getTlsDirectory("west-2")).getIdentity();
+    TlsProbe probe = TlsProbe.create(server.tlsDirectory());
+    String address = deployment.readServerConfig("west-2").address();
+    try {
+      var expiry = new AtomicReference<>(Instant.MIN);
+      waitUntil(
+          "status blocks the switchover",
+          () -> {
+            // A server that has missed the validity period ignores the certificate.
+            if (Instant.now().isAfter(expiry.get()) && probe.isAccepted(address)) {
+              expiry.set(Instant.now().plusSeconds(5));
+              deployment.issueCertificate(identity, expiry.get());
+            }
+            JsonNode status = commands.runForJson("status");
+            return status.get("switchoverBlockers").toString().contains("CERTIFICATE_EXPIRED")
+                && status.at("/readiness/failover").asString().equals("atRisk");
           });
     } finally {
       deployment.issueCertificate(identity, Instant.now().plusSeconds(3600));

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.batondb.core.common.NodeSettings;
 import io.batondb.core.message.PeerMessage;
+import io.batondb.core.node.metrics.NodeMetrics;
 import io.batondb.protocol.cluster.PairStatus;
 import io.batondb.protocol.cluster.Problem;
 import io.batondb.protocol.cluster.RoleChange;
@@ -20,6 +21,7 @@ import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -48,6 +50,20 @@ final class DiskSpaceScenarioTest extends RetentionFixture {
     return Scenario.createSettings(checkpointInterval, MAX_PUSH_BYTES)
         .withDiskLimits(Long.MAX_VALUE, RESERVE_BYTES)
         .withRebuildDelay(Duration.ofSeconds(3));
+  }
+
+  @Test
+  void freeSpaceMetricFollowsTheFileSystemOfTheRows() {
+    startWithTable(1, 1, Duration.ofSeconds(1));
+    SimulatedServer server = simulation.getPair().getServers().getFirst();
+    server.getDisk().limitRowFileSystem(2 * RESERVE_BYTES);
+
+    var metrics = new CompletableFuture<NodeMetrics>();
+    Objects.requireNonNull(server.findNode())
+        .collectMetrics(result -> metrics.complete(result.orElseThrow()));
+
+    assertThat(awaitResult(metrics).log().freeDiskBytes())
+        .isBetween(RESERVE_BYTES, 2 * RESERVE_BYTES);
   }
 
   private CompletableFuture<?> putRow() {

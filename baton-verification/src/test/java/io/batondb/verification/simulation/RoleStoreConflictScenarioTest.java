@@ -9,6 +9,7 @@ import io.batondb.core.control.port.RoleStore;
 import io.batondb.core.node.Node;
 import io.batondb.protocol.Json;
 import io.batondb.protocol.cluster.FailoverPolicy;
+import io.batondb.protocol.cluster.Readiness;
 import io.batondb.protocol.cluster.RoleRecord;
 import io.batondb.verification.simulation.cluster.SimulatedPair;
 import io.batondb.verification.simulation.cluster.SimulatedServer;
@@ -101,6 +102,20 @@ class RoleStoreConflictScenarioTest {
 
     assertThat(change).isNotDone();
     assertThat(store.getDocument(Documents.FAILOVER_POLICY).version()).isZero();
+  }
+
+  @Test
+  void storeWithoutARoleRecordIsReadyForNoRoleChange() {
+    simulation.runFor(Duration.ofSeconds(2));
+    assertThat(Scenario.getStatus(simulation).readiness().failover())
+        .isEqualTo(Readiness.Verdict.READY);
+
+    store.corruptDocument(new RoleStore.Document(Documents.ROLES, 0, new byte[0]));
+    simulation.runFor(Duration.ofSeconds(3));
+
+    assertThat(Scenario.getStatus(simulation).readiness())
+        .extracting(Readiness::switchover, Readiness::failover)
+        .containsExactly(Readiness.Verdict.BLOCKED, Readiness.Verdict.AT_RISK);
   }
 
   @Test

@@ -228,6 +228,7 @@ public final class PairEvaluation {
       warnings.addAll(roleStore.findSiteLossWarnings(owner.getName(), standby.getName()));
     }
     warnings.addAll(standby.describeObstacles());
+    warnings.addAll(describeProblems(Problem.Action.PROMOTION, standby));
     return warnings;
   }
 
@@ -241,6 +242,7 @@ public final class PairEvaluation {
     if (peer != null) {
       blockers.addAll(owner.findRoleChangeBlockers());
       blockers.addAll(peer.describeObstacles());
+      blockers.addAll(describeProblems(Problem.Action.PROMOTION, peer));
     }
     for (ClusterEvaluation cluster : clusters) {
       cluster.getPartitions().stream()

@@ -19,6 +19,7 @@ public final class SimulatedDisk {
   private DiskImage image = new DiskImage();
   private long extraLatencyNanos;
   private long rowBytes;
+  private long rowFileSystemBytes = Long.MAX_VALUE;
   private int flushBacklogCount;
   private int trackerCount;
   private int openedSnapshotCount;
@@ -112,6 +113,16 @@ public final class SimulatedDisk {
 
   public long getUsableBytes() {
     return Collections.min(usableByteLimits) - (rowBytes == 0 ? 0 : rowBytes * image.countRows());
+  }
+
+  /** Returns the free space for row files, which may be on a file system of their own. */
+  long getUsableRowBytes() {
+    return Math.min(getUsableBytes(), rowFileSystemBytes);
+  }
+
+  /** Puts the row files on a file system of their own, with {@code byteCount} of free space. */
+  public void limitRowFileSystem(long byteCount) {
+    rowFileSystemBytes = byteCount;
   }
 
   /** Makes each stored row take {@code byteCount} of the free space. By default, none does. */

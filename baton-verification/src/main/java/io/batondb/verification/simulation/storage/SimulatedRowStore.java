@@ -226,7 +226,7 @@ public final class SimulatedRowStore implements RowStore {
   /** The simulation has no segments or files. */
   @Override
   public long getFreeDiskBytes() {
-    return disk.getUsableBytes();
+    return disk.getUsableRowBytes();
   }
 
   @Override
