@@ -26,4 +26,11 @@ link's delay twice. A progress report has 40 more bytes, and `status --json` has
 the correction, understates its staleness by the step. So do records that are in flight during the correction, until the next report
 arrives.
 
+**A second attempt, undone:** A Standby replica refused stale reads from its start until `CatchUpProof` had a time for its position. The remaining case then
+passed, and so did the scenarios of clocks, maintenance and rejoins. But a Standby that restarts while its Active is lost, or after a fork, never gets that proof.
+`export --cluster` uses stale reads, so it could no longer save the rows that only this cluster has. That would trade a wrong staleness for lost rows.
+
+Two other designs were not built. Answering with an unknown staleness needs a new value in the client's and the HTTP interface. A record of each backward step in
+the role store would reach a starting server, but not if every server was down at the step.
+
 **Test:** `CorrectedClockScenarioTest`. The remaining case is its expected failure.
