@@ -107,7 +107,7 @@ final class RecoverRoleStoreCommand implements Subcommand {
 
     output.printResult(
         plan,
-        "The servers have the roles %s at epoch %d. No row is lost, but the history of role changes and the ids of retired loads are.\n"
+        "The servers have the roles %s at epoch %d. No row is lost, but the history of role changes is.\n"
                 .formatted(roles.roles(), roles.epoch())
             + (plan.restored()
                 ? "Restored the role store."
