@@ -46,7 +46,7 @@ A second reader (a model) found that several of the new forms were still wider t
 | check | before | now |
 | --- | --- | --- |
 | `RoleTransitionCheck` | The Active could begin an epoch at any time. | A server of the Active must have restarted in the previous epoch. |
-| A discarded witness | Any `rejoin --discard` justified a report of every partition. | Most of that partition's replicas must have crashed before the witness had a copy again, and the stream must not have continued since. This found a [false report](false-report-after-discard.md). |
+| A discarded witness | Any `rejoin --discard` justified a report of every partition. | Most of that partition's replicas must have crashed before the witness had a copy again, and one of them must have followed the continued stream for at most 1 s. Without that second, 1 of about 2,300 seeds failed: its replica became the leader before it could know. This found a [false report](false-report-after-discard.md). |
 | Staleness | Half of it was compared with the bound, so one wrong clock could add 10 s. | 5 s. With several wrong clocks, only the offset counts twice. |
 | A link's backfill | No inbound row of the run was checked in the stream. | Those from before the lost rows must be complete, in order and unique, and no refused write may arrive at any time. |
 | `CheckpointWorkload` | It skipped a cluster that had gone Offline during the request. | Only after a failover or a loss. |

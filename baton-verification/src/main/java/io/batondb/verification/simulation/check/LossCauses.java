@@ -1,13 +1,18 @@
 package io.batondb.verification.simulation.check;
 
 import io.batondb.core.message.PartitionRecovery;
+import io.batondb.core.node.Node;
+import io.batondb.core.partition.log.AppliedLog;
 import io.batondb.protocol.cluster.LossReport;
 import io.batondb.protocol.cluster.ServerInfo;
 import io.batondb.verification.simulation.cluster.SimulatedPair;
 import io.batondb.verification.simulation.cluster.SimulatedServer;
+import io.batondb.verification.simulation.runtime.EventQueue;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongPredicate;
 import java.util.function.LongUnaryOperator;
 import java.util.function.Predicate;
@@ -18,6 +23,11 @@ import java.util.function.Predicate;
  * repair, and that of the other side of a fork.
  */
 final class LossCauses {
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
+
+  /** A replica needs a further record, and a later tick, to notice that its stream continues. */
+  private static final Duration CONFIRMATION_DELAY = Duration.ofSeconds(1);
+
   private final SimulatedPair pair;
   private final LongUnaryOperator getLossTime;
 
@@ -26,12 +36,12 @@ final class LossCauses {
   /**
    * A replica's restart after a crash.
    *
-   * @param maxPosition an upper bound of the partition's stream at the restart
+   * @param maxPosition an upper bound of the partition's stream at the end of the replica's wait
    * @param emptyGeneration the first generation of the other cluster that can have reported an
    *     empty stream since then, because its data was discarded
    */
   private record Crash(
-      ServerInfo server, int partition, long epoch, long maxPosition, long emptyGeneration) {}
+      ServerInfo server, int partition, long epoch, AtomicLong maxPosition, long emptyGeneration) {}
 
   /** {@code getLossTime} maps the epoch of a report to the time at which that began. */
   LossCauses(SimulatedPair pair, LongUnaryOperator getLossTime) {
@@ -53,14 +63,38 @@ final class LossCauses {
         boolean empty =
             generation > 1
                 && pair.getLogs().getLastPosition(pair.getGroup(witness, partition)) == 0;
-        crashes.add(
+        var crash =
             new Crash(
                 server.getInfo(),
                 partition,
                 pair.getRoles().epoch(),
-                pair.getMaxPosition(partition),
-                empty ? generation : generation + 1));
+                new AtomicLong(Long.MAX_VALUE),
+                empty ? generation : generation + 1);
+        crashes.add(crash);
+        watchReplica(
+            crash,
+            server,
+            Objects.requireNonNull(server.findNode()),
+            pair.getMaxPosition(partition));
       }
+    }
+  }
+
+  /**
+   * Ends the wait of {@code crash} once {@code node} has ended or passed {@code restartPosition}.
+   */
+  private void watchReplica(Crash crash, SimulatedServer server, Node node, long restartPosition) {
+    Runnable endWait = () -> crash.maxPosition().set(pair.getMaxPosition(crash.partition()));
+    if (!node.equals(server.findNode())) {
+      endWait.run();
+      return;
+    }
+    EventQueue events = Objects.requireNonNull(server.getMachine().findProcess()).getEvents();
+    AppliedLog log = node.findLog(crash.partition());
+    if (log != null && log.getHead().position() > restartPosition) {
+      events.schedule(CONFIRMATION_DELAY, endWait);
+    } else {
+      events.schedule(POLL_INTERVAL, () -> watchReplica(crash, server, node, restartPosition));
     }
   }
 
@@ -88,7 +122,7 @@ final class LossCauses {
 
   /**
    * Returns whether a majority of the partition's replicas have crashed, and {@code rejoin
-   * --discard} has removed their only witness before their stream continued.
+   * --discard} has removed their only witness before one of them had seen the stream continue.
    */
   boolean hasDiscardedWitness(LossReport report, int partition) {
     String witness = Objects.requireNonNull(pair.getRoles().getPeer(report.cluster()));
@@ -103,7 +137,7 @@ final class LossCauses {
     long cutPosition = report.partitions().get(partition).cutPosition();
     return 2 * unwitnessedCrashes.stream().map(crash -> crash.server().id()).distinct().count()
             > pair.getReplicas(report.cluster(), partition).size()
-        && unwitnessedCrashes.stream().anyMatch(crash -> cutPosition <= crash.maxPosition());
+        && unwitnessedCrashes.stream().anyMatch(crash -> cutPosition <= crash.maxPosition().get());
   }
 
   private boolean hasUnreportedRestore(LossReport report, int partition) {
