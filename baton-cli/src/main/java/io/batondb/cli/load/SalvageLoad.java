@@ -53,16 +53,20 @@ final class SalvageLoad {
       throws IOException, InterruptedException {
     String name = table.table().name();
     output.printProgress("restoring salvaged rows into %s with their own versions".formatted(name));
-    var restorer = new SalvageRestorer(session, table, rowsPerSecond);
-    try {
-      readLines(new RowCodec(table.table().schema()), restorer::addLine);
-      restorer.sendPendingLines();
-    } catch (BatonException failure) {
-      throw new BatonException(
-          failure.getCode(),
-          failure.getMessage() + "; the restore is incomplete, and can be run again");
+    Boolean replicated;
+    while (true) {
+      var restorer = new SalvageRestorer(session, table, rowsPerSecond);
+      sendLines(table, restorer);
+      replicated = restorer.awaitStandby(standbyTimeout);
+      if (!restorer.mayHaveLostBatches()) {
+        break;
+      }
+      if (!paths.stream().allMatch(Files::isRegularFile)) {
+        throw BatonException.conflict(
+            "a failover or a recovery may have lost rows, and a pipe cannot be read twice; run the load again");
+      }
+      output.printProgress("a failover or a recovery may have lost rows; sending the files again");
     }
-    Boolean replicated = restorer.awaitStandby(standbyTimeout);
     if (Boolean.FALSE.equals(replicated)) {
       output.printProgress(
           "The Standby has NOT confirmed every row. Keep the files until it has, and load them again after a forced failover.");
@@ -73,8 +77,22 @@ final class SalvageLoad {
     return ExitStatus.OK;
   }
 
+  private void sendLines(LoadTable table, SalvageRestorer restorer)
+      throws IOException, InterruptedException {
+    try {
+      readLines(new RowCodec(table.table().schema()), restorer::addLine);
+      restorer.sendPendingLines();
+    } catch (BatonException failure) {
+      throw new BatonException(
+          failure.getCode(),
+          failure.getMessage() + "; the restore is incomplete, and can be run again");
+    }
+  }
+
   private void readLines(RowCodec codec, LineConsumer consumer)
       throws IOException, InterruptedException {
+    rowCount = 0;
+    deleteCount = 0;
     for (Path path : paths) {
       try (InputStream file = Files.newInputStream(path);
           var reader =

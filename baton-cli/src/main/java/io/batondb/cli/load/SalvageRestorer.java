@@ -5,6 +5,8 @@ import io.batondb.cli.Polling;
 import io.batondb.cli.SalvageLine;
 import io.batondb.producer.Destination;
 import io.batondb.protocol.BatonException;
+import io.batondb.protocol.Message;
+import io.batondb.protocol.cluster.PairView;
 import io.batondb.protocol.cluster.Role;
 import io.batondb.protocol.cluster.RoleRecord;
 import io.batondb.protocol.message.Batch;
@@ -13,9 +15,9 @@ import io.batondb.protocol.message.CursorRequest;
 import io.batondb.protocol.message.CursorResponse;
 import io.batondb.protocol.message.LookupRequest;
 import io.batondb.protocol.message.LookupResponse;
+import io.batondb.protocol.message.Ping;
 import io.batondb.protocol.message.ProducerId;
 import io.batondb.protocol.message.WriteRequest;
-import io.batondb.protocol.message.WriteResponse;
 import io.batondb.protocol.schema.RowBlock;
 import io.batondb.protocol.schema.RowKeys;
 import java.io.IOException;
@@ -31,7 +33,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Writes salvaged rows and deletes with their own versions, which only a producer of kind INBOUND
- * can. The versions make a second run harmless, so it keeps no record of its progress.
+ * can. The versions make a second run harmless, so it keeps no record of its progress. After a
+ * failover or a recovery it sends nothing more, and a new one must start from the first line.
  */
 final class SalvageRestorer {
   private static final int MAX_BATCH_BYTES = 1 << 20;
@@ -39,6 +42,7 @@ final class SalvageRestorer {
   private final PairSession session;
   private final LoadTable table;
   private final double rowsPerSecond;
+  private final long lossEpoch;
   private final ProducerId producer =
       new ProducerId(
           ProducerId.Kind.INBOUND,
@@ -52,10 +56,21 @@ final class SalvageRestorer {
   private int partition;
   private int pendingBytes;
 
-  SalvageRestorer(PairSession session, LoadTable table, double rowsPerSecond) {
+  SalvageRestorer(PairSession session, LoadTable table, double rowsPerSecond)
+      throws InterruptedException {
+    lossEpoch = session.getView().roles().getLastLossEpoch();
     this.session = session;
     this.table = table;
     this.rowsPerSecond = rowsPerSecond;
+  }
+
+  /** Returns whether a loss report has begun since this restorer's start. */
+  boolean mayHaveLostBatches() throws InterruptedException {
+    return hasLaterLoss(session.getView());
+  }
+
+  private boolean hasLaterLoss(PairView view) {
+    return view.roles().getLastLossEpoch() != lossEpoch;
   }
 
   void addLine(SalvageLine line) throws InterruptedException {
@@ -70,11 +85,19 @@ final class SalvageRestorer {
     pendingBytes += line.key().length + (line.value() == null ? 0 : line.value().length);
   }
 
-  /** Returns once the Active has saved every line that was added. */
+  /**
+   * Returns once the Active has saved every line that was added, or {@link #mayHaveLostBatches}.
+   */
   void sendPendingLines() throws InterruptedException {
-    if (pendingLines.isEmpty()) {
-      return;
+    if (!pendingLines.isEmpty() && !mayHaveLostBatches()) {
+      sendBatch();
     }
+    pendingLines.clear();
+    pendingBytes = 0;
+  }
+
+  /** After a loss, the batch could get SEQUENCE_GAP until its deadline, so a ping replaces it. */
+  private void sendBatch() throws InterruptedException {
     long endNanos = System.nanoTime() + (long) (pendingLines.size() * 1e9 / rowsPerSecond);
     long previous = sequencesByPartition.getOrDefault(partition, 0L);
     var batch =
@@ -84,12 +107,13 @@ final class SalvageRestorer {
     PairSession.await(
         session.send(
             Destination.OWNER_LEADER,
-            view -> new WriteRequest(target, view.roles().epoch(), table.catalogVersion(), batch),
-            WriteResponse.class,
+            view ->
+                hasLaterLoss(view)
+                    ? new Ping()
+                    : new WriteRequest(target, view.roles().epoch(), table.catalogVersion(), batch),
+            Message.class,
             session.getTimeout()));
     sequencesByPartition.put(partition, batch.sequence());
-    pendingLines.clear();
-    pendingBytes = 0;
     TimeUnit.NANOSECONDS.sleep(endNanos - System.nanoTime());
   }
 
@@ -122,7 +146,8 @@ final class SalvageRestorer {
   /**
    * Waits until the Standby has every batch, for at most {@code timeout} for each partition.
    *
-   * @return whether it has, or null for a single cluster
+   * @return whether it has, or null for a single cluster; unspecified if {@link
+   *     #mayHaveLostBatches}
    */
   @Nullable Boolean awaitStandby(Duration timeout) throws IOException, InterruptedException {
     RoleRecord roles = session.getView().roles();
@@ -133,7 +158,10 @@ final class SalvageRestorer {
     for (Map.Entry<Integer, Long> sent : sequencesByPartition.entrySet()) {
       if (roles.getRole(standby) == Role.OFFLINE
           || !Polling.waitUntil(
-              timeout, () -> fetchSequence(standby, sent.getKey(), timeout) >= sent.getValue())) {
+              timeout,
+              () ->
+                  mayHaveLostBatches()
+                      || fetchSequence(standby, sent.getKey(), timeout) >= sent.getValue())) {
         return false;
       }
     }

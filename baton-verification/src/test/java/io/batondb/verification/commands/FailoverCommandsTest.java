@@ -3,6 +3,7 @@ package io.batondb.verification.commands;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.batondb.cli.ExitStatus;
+import io.batondb.cli.Polling;
 import io.batondb.cli.local.LocalDeployment;
 import io.batondb.cli.local.LocalSettings;
 import io.batondb.protocol.Json;
@@ -13,6 +14,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -115,6 +117,36 @@ final class FailoverCommandsTest {
     assertThat(history.findValuesAsString("kind"))
         .containsExactly("failover", "rejoin", "switchover");
     assertThat(history.at("/0/lossReport/lostRowCount").asLong()).isEqualTo(5);
+  }
+
+  @Test
+  void loadOfASalvageFileSendsItsLostRowsAgain() throws Exception {
+    commands.expectSuccess(
+        "table create restored --columns id:text,step:bigint --partition-key id");
+    List<String> rows =
+        IntStream.range(0, 60).mapToObj("{\"id\":\"%d\",\"step\":1}"::formatted).toList();
+    commands.expectSuccess("load scans " + Files.write(directory.resolve("rows.jsonl"), rows));
+    Path file = directory.resolve("salvaged.jsonl");
+    commands.expectSuccess("salvage scans --partition 0 --rows " + file);
+    deployment.kill(WEST_SERVERS);
+
+    CompletableFuture<JsonNode> load =
+        CompletableFuture.supplyAsync(
+            () -> commands.runForJson("load restored --rate 4 --timeout 2m " + file),
+            task -> new Thread(task).start());
+    assertThat(
+            Polling.waitUntil(
+                CommandRunner.TIMEOUT, () -> !commands.runForJson("export restored").isEmpty()))
+        .isTrue();
+    deployment.kill(EAST_SERVERS);
+    deployment.start(WEST_SERVERS);
+    commands.waitForStatus(
+        "a failover can run", status -> status.get("failoverBlockers").isEmpty());
+    commands.expectSuccess("failover --to west --accept-data-loss");
+
+    int lineCount = Files.readAllLines(file).size();
+    assertThat(load.join().get("rowCount").asInt()).isEqualTo(lineCount);
+    assertThat(commands.runForJson("export restored")).hasSize(lineCount);
   }
 
   private List<String> exportLostRows() throws IOException {
