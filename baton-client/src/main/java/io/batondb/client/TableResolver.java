@@ -47,8 +47,11 @@ final class TableResolver {
   private final Router router;
   private final Map<String, TableHandle> handles = new HashMap<>();
 
-  /** By table name. A queue exists only while it is being served. */
-  private final Map<String, Deque<Lookup>> queues = new HashMap<>();
+  /** Lookups that need no order have a queue of their own, so that they delay no write. */
+  private record QueueKey(String table, boolean ordered) {}
+
+  /** A queue exists only while it is being served. */
+  private final Map<QueueKey, Deque<Lookup>> queues = new HashMap<>();
 
   private long catalogVersion = -1;
 
@@ -62,17 +65,18 @@ final class TableResolver {
    */
   void resolve(Lookup lookup) {
     if (!tryResolve(lookup)) {
-      enqueueLookup(lookup);
+      enqueueLookup(new QueueKey(lookup.table(), false), lookup);
     }
   }
 
   /**
-   * Like {@link #resolve}, but after all earlier lookups of the table, so that writes keep their
-   * order.
+   * Like {@link #resolve}, but after all earlier such lookups of the table, so that writes keep
+   * their order.
    */
   void resolveInOrder(Lookup lookup) {
-    if (queues.containsKey(lookup.table()) || !tryResolve(lookup)) {
-      enqueueLookup(lookup);
+    var key = new QueueKey(lookup.table(), true);
+    if (queues.containsKey(key) || !tryResolve(lookup)) {
+      enqueueLookup(key, lookup);
     }
   }
 
@@ -137,42 +141,43 @@ final class TableResolver {
     return codec;
   }
 
-  private void enqueueLookup(Lookup lookup) {
-    boolean isServed = queues.containsKey(lookup.table());
-    Deque<Lookup> queue = queues.computeIfAbsent(lookup.table(), table -> new ArrayDeque<>());
+  private void enqueueLookup(QueueKey key, Lookup lookup) {
+    boolean isServed = queues.containsKey(key);
+    Deque<Lookup> queue = queues.computeIfAbsent(key, absent -> new ArrayDeque<>());
     queue.add(lookup);
     if (!isServed) {
-      fetchCatalog(lookup.table(), queue);
+      fetchCatalog(key, queue);
     }
   }
 
-  private void fetchCatalog(String table, Deque<Lookup> queue) {
+  private void fetchCatalog(QueueKey key, Deque<Lookup> queue) {
     // The fetch is recent enough only for the lookups that arrived before it began.
     int coveredCount = queue.size();
     long deadlineNanos = queue.getFirst().deadlineNanos();
-    Consumer<BatonException> onFailure = exception -> failExpiredLookups(table, queue, exception);
+    Consumer<BatonException> onFailure = exception -> failExpiredLookups(key, queue, exception);
     if (router.getView() == null) {
-      router.awaitView(deadlineNanos, view -> drainQueue(table, queue, 0), onFailure);
+      router.awaitView(deadlineNanos, view -> drainQueue(key, queue, 0), onFailure);
     } else {
       router.call(
           Destination.ANY_SERVER,
           new AdminRequest.GetCatalog(),
           Catalog.class,
           deadlineNanos,
-          catalog -> drainQueue(table, queue, coveredCount),
+          catalog -> drainQueue(key, queue, coveredCount),
           onFailure);
     }
   }
 
-  private void failExpiredLookups(String table, Deque<Lookup> queue, BatonException exception) {
+  private void failExpiredLookups(QueueKey key, Deque<Lookup> queue, BatonException exception) {
     long nowNanos = router.getScheduler().getNanoTime();
     do {
       queue.removeFirst().onFailure().accept(exception);
     } while (!queue.isEmpty() && queue.getFirst().deadlineNanos() <= nowNanos);
-    drainQueue(table, queue, 0);
+    drainQueue(key, queue, 0);
   }
 
-  private void drainQueue(String table, Deque<Lookup> queue, int coveredCount) {
+  private void drainQueue(QueueKey key, Deque<Lookup> queue, int coveredCount) {
+    String table = key.table();
     for (int index = 0; !queue.isEmpty(); index++) {
       Lookup lookup = queue.getFirst();
       if (index < coveredCount) {
@@ -185,11 +190,11 @@ final class TableResolver {
           lookup.onResolved().accept(handle);
         }
       } else if (!tryResolve(lookup)) {
-        fetchCatalog(table, queue);
+        fetchCatalog(key, queue);
         return;
       }
       queue.removeFirst();
     }
-    queues.remove(table);
+    queues.remove(key);
   }
 }

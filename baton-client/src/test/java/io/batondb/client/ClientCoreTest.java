@@ -242,6 +242,16 @@ class ClientCoreTest {
   }
 
   @Test
+  void readWithAnInvalidKeyDelaysNoWrite() {
+    Duration expected = fixture.measureSuccess(fixture.putValue(1));
+
+    var read = core.get(TABLE, Map.of("parcel", "a", "step", "text"), ReadOptions.STRONG);
+
+    assertThat(fixture.measureSuccess(fixture.putValue(2))).isEqualTo(expected);
+    assertThat(fixture.awaitFailure(read).getCode()).isEqualTo(ErrorCode.INVALID_REQUEST);
+  }
+
+  @Test
   void pageTokenIsValidOnlyForTheTableThatHasIssuedIt() {
     putSteps(2);
     ReadOptions firstRow = ReadOptions.STRONG.withLimit(1);
