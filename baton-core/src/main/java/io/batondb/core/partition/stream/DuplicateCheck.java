@@ -38,7 +38,7 @@ public final class DuplicateCheck {
         batch.sequence() - NamedWrite.SEQUENCE_OFFSET,
         hasOtherContent
             ? "was used for other content"
-            : "is not above the producer's last sequence and cannot be verified as a retry",
+            : "is not above the producer's last sequence and cannot be verified as a retry (an earlier attempt may have been applied)",
         cursor - NamedWrite.SEQUENCE_OFFSET);
   }
 
