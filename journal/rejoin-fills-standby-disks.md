@@ -27,6 +27,7 @@ only within a few GiB of it. A running merge keeps its whole reservation, so a r
 tester's case took 40 s.
 
 **Still open:** Reservations are not stored, and the stream and clients' writes do not observe them. A merge whose space they or other files
-have taken waits, with `COPY_LACKS_SPACE`, until space is added.
+have taken waits, with `COPY_LACKS_SPACE`, until space is added. `SnapshotSpaceScenarioTest#streamLeaves*` is an expected failure. A running
+merge keeps its whole reservation, so observing it would refuse writes for which there is space. No fix was tried.
 
 **Tests:** `DiskSpaceScenarioTest#rejoin*` and `WriteAheadLogTest#sparesGiveUp*`.

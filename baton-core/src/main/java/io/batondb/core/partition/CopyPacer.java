@@ -19,6 +19,7 @@ public final class CopyPacer {
   private long intervalIndex;
   private long currentBytes;
   private long previousBytes;
+  private long lastPageIntervalIndex = Long.MIN_VALUE;
 
   public CopyPacer(Scheduler scheduler) {
     this.scheduler = scheduler;
@@ -29,9 +30,16 @@ public final class CopyPacer {
     currentBytes += byteCount;
   }
 
-  /** Returns whether the reports of the free space include all rows that have been appended. */
-  public boolean isIdle() {
-    return getRecentBytes() == 0;
+  /** Marks the current interval as one in which a page of a snapshot has been appended. */
+  public void recordSnapshotPage() {
+    advanceInterval();
+    lastPageIntervalIndex = intervalIndex;
+  }
+
+  /** Returns whether the reports of the free space may lack a page of a snapshot. */
+  public boolean hasRecentSnapshotPage() {
+    advanceInterval();
+    return lastPageIntervalIndex >= intervalIndex - 1;
   }
 
   /** Returns the space above the floor that each replica needs for a further {@code byteCount}. */

@@ -108,6 +108,12 @@ public record ShardContext(
     return condition.test(getDiskSpace());
   }
 
+  /** Returns whether a server of {@code partition} in this cluster sends no heartbeats. */
+  public boolean hasDeadReplica(int partition) {
+    return getView().getTopology().getReplicas(self.cluster(), partition).stream()
+        .anyMatch(serverId -> serverId != self.id() && !peers.isAlive(serverId));
+  }
+
   /** Returns the space that the servers of {@code partition} have reserved for merges. */
   public long sumMergeBytes(int partition) {
     long byteCount = mergeReservations.getTotalBytes();

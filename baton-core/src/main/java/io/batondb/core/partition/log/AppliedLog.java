@@ -58,6 +58,7 @@ public final class AppliedLog {
   private long appliedIndex;
   private long appliedTerm;
   private long checkpointedIndex;
+  private long snapshotIndex;
   private long installCount;
   private long checkpointedInstallCount;
   private long checkpointedDropCount;
@@ -215,6 +216,11 @@ public final class AppliedLog {
 
   long getCheckpointedIndex() {
     return checkpointedIndex;
+  }
+
+  /** Returns the index of the last entry since start-up that has installed staged rows, or 0. */
+  long getSnapshotIndex() {
+    return snapshotIndex;
   }
 
   EntryDecoder getDecoder() {
@@ -391,11 +397,13 @@ public final class AppliedLog {
       case LocalCommand.InstallIncrement(byte[] encodedState) -> {
         installState(encodedState);
         keyspaces.installStagedIncrement(getHead().position());
+        snapshotIndex = appliedIndex;
       }
       case LocalCommand.Suspend(Suspension next) -> suspension = next.mergeWith(findSuspension());
       case LocalCommand.InstallState(boolean staged, byte[] encodedState) -> {
         if (staged) {
           keyspaces.installStaged();
+          snapshotIndex = appliedIndex;
         }
         installState(encodedState);
         keyspaces.setCopiedPosition(getHead().position());

@@ -15,6 +15,9 @@ public final class LogTrimmer {
   private long countedCacheBytes;
   private boolean rewriting;
 
+  /** Whether a replica has been dead since the staging of a snapshot in this log began. */
+  private boolean snapshotMissed;
+
   /** The base at which the log was too large to rewrite. */
   private long oversizedBaseIndex = -1;
 
@@ -49,14 +52,16 @@ public final class LogTrimmer {
   }
 
   /**
-   * Truncates the entries that the leader has released, and all others up to {@code budgetIndex}.
+   * Truncates the entries that the leader has released, and all others up to {@code budgetIndex} or
+   * to the end of a snapshot that a replica has missed.
    *
    * @return whether the state must be checkpointed before the log can be truncated that far
    */
   public boolean releaseDisk(long budgetIndex) {
+    long missedIndex = findMissedSnapshotIndex();
     long releasedIndex =
         Math.max(
-            raft.getCompactableIndex(),
+            Math.max(raft.getCompactableIndex(), missedIndex),
             budgetIndex == 0 ? 0 : positionIndex.findCeilingIndex(budgetIndex));
     long limit =
         Math.min(
@@ -66,9 +71,23 @@ public final class LogTrimmer {
     if (baseIndex > raft.getBaseIndex() && baseIndex <= limit) {
       raft.compactLog(baseIndex);
     }
-    return budgetIndex > 0
-        && log.getCheckpointedIndex()
-            < Math.min(log.getAppliedIndex(), Math.max(releasedIndex, budgetIndex));
+    return log.getCheckpointedIndex() < missedIndex
+        || (budgetIndex > 0
+            && log.getCheckpointedIndex()
+                < Math.min(log.getAppliedIndex(), Math.max(releasedIndex, budgetIndex)));
+  }
+
+  /**
+   * Returns the last index of an installed snapshot that was not checked against the disk of a dead
+   * replica, or 0. That replica must fetch a snapshot of its own, which it can discard if it does
+   * not fit. It could neither discard nor reorder committed entries.
+   */
+  private long findMissedSnapshotIndex() {
+    boolean hasSnapshot =
+        log.getSnapshotIndex() > raft.getBaseIndex()
+            || log.getKeyspaces().findStagedTables() != null;
+    snapshotMissed = hasSnapshot && (snapshotMissed || context.hasDeadReplica(log.getPartition()));
+    return snapshotMissed ? log.getSnapshotIndex() : 0;
   }
 
   /**

@@ -76,6 +76,7 @@ final class StandbySink implements SnapshotFetcher.Sink {
 
   /**
    * One page follows each pause, so that a snapshot that does not fit reaches the floor and fails.
+   * The streams of other partitions may never pause, so only the pages of snapshots count.
    */
   @Override
   public int limitWindow(int pageCount) {
@@ -84,7 +85,7 @@ final class StandbySink implements SnapshotFetcher.Sink {
         && !context.canAppendCopy(log.getPartition(), (long) count * Limits.MAX_PAGE_BYTES)) {
       count /= 2;
     }
-    return count == 0 && context.copyPacer().isIdle() ? 1 : count;
+    return count == 0 && !context.copyPacer().hasRecentSnapshotPage() ? 1 : count;
   }
 
   @Override
@@ -110,6 +111,7 @@ final class StandbySink implements SnapshotFetcher.Sink {
   @Override
   public void addRows(boolean staged, int tableId, RowPage page) {
     hasStagedRows = true;
+    context.copyPacer().recordSnapshotPage();
     tail.appendLocal(new LocalCommand.StageRows(tableId, page.rows()));
   }
 
