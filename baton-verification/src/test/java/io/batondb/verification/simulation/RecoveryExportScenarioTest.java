@@ -5,9 +5,13 @@ import static io.batondb.verification.simulation.ForkScenarioTest.writeHop;
 import static io.batondb.verification.simulation.cluster.Deployment.EAST;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.batondb.core.common.NodeSettings;
 import io.batondb.producer.loss.MarkedRow;
 import io.batondb.protocol.cluster.LossReport;
 import io.batondb.protocol.cluster.Problem;
+import io.batondb.protocol.message.Envelope;
+import io.batondb.protocol.message.LostRow;
+import io.batondb.protocol.message.WriteRequest;
 import io.batondb.protocol.runtime.Lane;
 import io.batondb.protocol.runtime.Scheduler;
 import io.batondb.verification.history.Write;
@@ -22,6 +26,7 @@ import io.batondb.verification.simulation.runtime.PathFilter;
 import io.batondb.verification.simulation.workload.RowKey;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -79,6 +84,62 @@ class RecoveryExportScenarioTest {
     simulation.getPair().getLossReports().forEach(simulation::replayLoss);
 
     requireRows(simulation, lost);
+  }
+
+  /** Only the deletion of its rows, which follows their export, frees the replica's disk. */
+  @SeededTest
+  void replacedReplicaWithAFullDiskExportsItsRows(long seed) {
+    var simulation = new Simulation(seed);
+    List<Write> lost = replaceReplicasWithWrites(simulation);
+    SimulatedServer returning = simulation.getPair().getServers(EAST).getFirst();
+    var _ = returning.getDisk().limitUsableBytes(NodeSettings.DEFAULT.diskReserveBytes() / 2);
+
+    returning.start();
+
+    simulation.runFor(SETTLE_TIME);
+    LossReport report = simulation.getPair().getStoredLossReport(2);
+    assertThat(simulation.awaitResult(simulation.getOperator().scanLoss(report, false)))
+        .as("the exported rows")
+        .hasSameSizeAs(lost);
+  }
+
+  /** At this heap, a failover's exports run one at a time. See journal/catch-up-reads-in-sum.md. */
+  @Test
+  @ExpectedFailure("the partitions with unconfirmed rows")
+  void replacedReplicasOfASmallServerExportInTurn() {
+    var simulation =
+        new Simulation(
+            new EventQueue(1),
+            DeploymentSettings.DEFAULT.withNode(NodeSettings.forHeap(256 << 20)));
+    replaceReplicasWithWrites(simulation);
+    List<SimulatedServer> east = simulation.getPair().getServers(EAST);
+    var partitions = new HashSet<Integer>();
+    simulation
+        .getNetwork()
+        .addObserver((_, _, message) -> {
+          if (message instanceof Envelope(_, WriteRequest write)
+              && LostRow.isExportTable(write.batch().tableId())
+              && partitions.add(write.partition())) {
+            var _ = east.getLast().getDisk().addLatency(Duration.ofSeconds(1));
+          }
+        });
+
+    east.getFirst().start();
+
+    simulation.runUntil("an export had begun", () -> !partitions.isEmpty());
+    simulation.runFor(Duration.ofMillis(500));
+    assertThat(partitions).as("the partitions with unconfirmed rows").hasSize(1);
+  }
+
+  /** Returns the writes that only the first two servers have. Both are stopped. */
+  private static List<Write> replaceReplicasWithWrites(Simulation simulation) {
+    List<SimulatedServer> east = simulation.getPair().getServers(EAST);
+    Scheduler.Cancellable lag = stopLastServerAndStream(simulation);
+    List<Write> lost = writeHop(simulation, 1);
+    east.subList(0, 2).forEach(SimulatedServer::cutPower);
+    east.getLast().start();
+    recoverAndWrite(simulation, lag);
+    return lost;
   }
 
   @SeededTest

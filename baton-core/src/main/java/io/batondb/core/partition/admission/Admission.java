@@ -22,6 +22,7 @@ import io.batondb.protocol.cluster.Role;
 import io.batondb.protocol.cluster.Transition;
 import io.batondb.protocol.message.Batch;
 import io.batondb.protocol.message.ChunkDigests;
+import io.batondb.protocol.message.LostRow;
 import io.batondb.protocol.message.ProducerId;
 import io.batondb.protocol.message.WriteRequest;
 import java.util.List;
@@ -362,7 +363,8 @@ final class Admission {
     if (context.memory().isLogBehind(batch, bulkThrottle.mustYield(kind))) {
       return "the write-ahead log of server=" + context.self().name() + " is behind";
     }
-    if (diskFull) {
+    // A replaced replica has no vote, and frees its disk only after its export.
+    if (diskFull && (!LostRow.isExportTable(batch.tableId()) || tail.hasVoterWithFullDisk())) {
       return "a disk of partition=" + log.getPartition() + " is nearly full";
     }
     return context.memory().getCursors().findRefusal(batch, newProducer);

@@ -1,5 +1,6 @@
 package io.batondb.core.partition.log;
 
+import io.batondb.core.message.MemberIds;
 import io.batondb.core.message.RoleEntry;
 import io.batondb.core.message.Suspension;
 import io.batondb.core.partition.ShardContext;
@@ -450,6 +451,14 @@ public final class StreamTail {
    */
   public boolean hasLocalCapacity() {
     return raft.getLastIndex() - log.getAppliedIndex() < MAX_PENDING_LOCAL_ENTRIES;
+  }
+
+  /** Returns whether the disk of this leader or of a live voter has reached its reserve. */
+  public boolean hasVoterWithFullDisk() {
+    return context.isDiskFull()
+        || raft.getMembership().voters().stream()
+            .map(MemberIds::getServerId)
+            .anyMatch(serverId -> context.peers().getDiskSpace(serverId).isFull());
   }
 
   /** Returns whether each live replica has space for rows that the other cluster has committed. */
