@@ -12,4 +12,11 @@ permits for such reads, like `MemoryLimits.tryStartApplyRead`, would bound them.
 congested connection, or every partition would soon hold some.
 
 **The other sites of this kind, by reading only:** Checkpoint and salvage pages count in `ResponseBudget`. `TimeRepair` and `ReplacedLogExport`
-hold one page per partition, and have no limit in sum. They were not tried.
+held one page per partition, without a limit in sum.
+
+**`TimeRepair` is fixed.** In the simulator, the repair of 64 partitions put 48 MiB into the queue of a log whose limit is 16 MiB. A scan now reads
+only with one of a few permits, and while the log is not behind. A small heap thus repairs four pages in 50 ms at most. The test is `TimeRepairMemoryScenarioTest`.
+
+**`ReplacedLogExport` is open.** It holds a page until the Active confirms it, so it would need a permit for the whole export. A replica has no step
+that ends its export when it is removed or when a second recovery begins, and a leaked permit would stop the exports of failovers. No fix was tried.
+`RecoveryExportScenarioTest#replacedReplicasOfASmallServer*` is an expected failure.

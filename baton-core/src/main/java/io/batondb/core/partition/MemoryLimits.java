@@ -37,6 +37,7 @@ public final class MemoryLimits {
   private long pendingBytes;
   private long heldBytes;
   private int applyReadCount;
+  private int repairReadCount;
 
   public MemoryLimits(NodeSettings settings, LogStore logStore) {
     this.logStore = logStore;
@@ -92,7 +93,7 @@ public final class MemoryLimits {
 
   /** Counts a read of entries to apply, unless too many are being read or decoded. */
   public boolean tryStartApplyRead() {
-    if (applyReadCount >= Math.max(MIN_APPLY_READ_COUNT, writeLimitBytes / APPLY_READ_BYTES)) {
+    if (applyReadCount >= getMaxReadCount()) {
       return false;
     }
     applyReadCount++;
@@ -101,6 +102,23 @@ public final class MemoryLimits {
 
   public void finishApplyRead() {
     applyReadCount--;
+  }
+
+  /** Counts a read of a page for a time repair, unless too many are being read or logged. */
+  public boolean tryStartRepairRead() {
+    if (repairReadCount >= getMaxReadCount() || logStore.getPendingBytes() > writeLimitBytes) {
+      return false;
+    }
+    repairReadCount++;
+    return true;
+  }
+
+  public void finishRepairRead() {
+    repairReadCount--;
+  }
+
+  private long getMaxReadCount() {
+    return Math.max(MIN_APPLY_READ_COUNT, writeLimitBytes / APPLY_READ_BYTES);
   }
 
   public boolean canAdmit(Batch batch, boolean yielding) {

@@ -56,10 +56,12 @@ abstract class RetentionFixture {
   }
 
   void startSimulation(long seed, int serverCount, NodeSettings node) {
-    simulation =
-        new Simulation(
-            new EventQueue(seed),
-            new DeploymentSettings(serverCount, 2, 1, 1, Duration.ofMillis(35), 4 << 20, node));
+    startSimulation(
+        seed, new DeploymentSettings(serverCount, 2, 1, 1, Duration.ofMillis(35), 4 << 20, node));
+  }
+
+  void startSimulation(long seed, DeploymentSettings settings) {
+    simulation = new Simulation(new EventQueue(seed), settings);
     process = simulation.getDeployment().addClientMachine("application", EAST).startProcess();
     router = simulation.getPair().startRouter(process, null);
     client = new ClientCore(router, LONG_TIMEOUT);
@@ -67,6 +69,14 @@ abstract class RetentionFixture {
 
   <T> T awaitResult(CompletableFuture<T> future) {
     return simulation.awaitResult(future, LONG_TIMEOUT);
+  }
+
+  void setClockOffsets(Duration offset) {
+    simulation
+        .getDeployment()
+        .getServers()
+        .forEach(server -> server.getMachine().setClockOffset(offset));
+    simulation.getPair().getRoleStore().getMachine().setClockOffset(offset);
   }
 
   Instant getTime() {

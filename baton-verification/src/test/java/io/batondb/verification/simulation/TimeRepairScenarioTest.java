@@ -76,14 +76,6 @@ final class TimeRepairScenarioTest extends RetentionFixture {
     simulation.runUntil("status named both partitions", () -> countProblems() == 2);
   }
 
-  private void setClockOffsets(Duration offset) {
-    simulation
-        .getDeployment()
-        .getServers()
-        .forEach(server -> server.getMachine().setClockOffset(offset));
-    simulation.getPair().getRoleStore().getMachine().setClockOffset(offset);
-  }
-
   private boolean isInFuture(StoredRow row) {
     return row.version() / 1000 > process.getWallMillis() + Duration.ofMinutes(1).toMillis();
   }

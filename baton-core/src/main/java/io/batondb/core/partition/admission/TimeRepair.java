@@ -200,21 +200,31 @@ public final class TimeRepair implements ProblemSource {
     // The previous table may have been dropped during its scan.
     RowRange range = tableId == scanningTableId ? remainingRange : RowRange.ALL;
     var query = new RowQuery(tableId, range, Limits.MAX_PAGE_ROWS, true);
-    startRead(
-        tableId,
-        current ->
-            context
-                .rowStore()
-                .read(
-                    log.getKeyspaces().getLive(),
-                    query,
-                    page -> {
-                      if (finishRead(current)) {
-                        appendScannedRows(tableId, page, current);
-                        scanNextPage();
-                      }
-                    },
-                    () -> cancelRead(current)));
+    startRead(tableId, current -> readPage(query, current));
+  }
+
+  /** Without memory for the page, the next tick begins its read again. */
+  private void readPage(RowQuery query, ExclusiveRead current) {
+    if (!context.memory().tryStartRepairRead()) {
+      cancelRead(current);
+      return;
+    }
+    context
+        .rowStore()
+        .read(
+            log.getKeyspaces().getLive(),
+            query,
+            page -> {
+              context.memory().finishRepairRead();
+              if (finishRead(current)) {
+                appendScannedRows(query.tableId(), page, current);
+                scanNextPage();
+              }
+            },
+            () -> {
+              context.memory().finishRepairRead();
+              cancelRead(current);
+            });
   }
 
   private void appendScannedRows(int tableId, RowPage page, ExclusiveRead finished) {
