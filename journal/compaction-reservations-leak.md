@@ -20,4 +20,7 @@ test for idleness: a refused compaction sleeps, and counts as running.
 
 **Cost:** About 190 native calls each 100 ms. An automatic compaction that is picked during the search is repeated a second later.
 
+**Disproved:** A tester suspected that the flush of a range delete during the search stops all writes, as RocksDB's manual says of a flush above the limit.
+Without `paranoid_checks` it does not: `BackgroundWorkTest#flushAboveTheSpaceLimit*`.
+
 **Test:** `BackgroundWorkTest#automaticFullCompaction*`. The tester's case was not run again on real processes.

@@ -22,7 +22,8 @@ thread would block the deletions that free space.
 
 **Remaining:** If the other writer takes the ballast's space too, the server answers nothing until there is space. Java tells `ENOSPC` only by
 its text, so with translated system messages the server exits as before. The first start of a new server, and the extraction of native
-libraries into a full temporary directory, can still fail.
+libraries into a full temporary directory, can still fail. `WriteAheadLogTest#logOpensOnADiskWithout*` and
+`StartSpaceTest#startWaitsAfterATranslated*` are expected failures.
 
 **Tests:** `BackgroundWorkTest#flushWaits*`, `WriteAheadLogTest#fullDiskDelays*` and `#closeOnAFullDisk*`, `BatonServerTest#storeThatFails*`,
 `StartSpaceTest`. On a real server, a preloaded library failed writes, fsyncs, links and creations with `ENOSPC` under load.

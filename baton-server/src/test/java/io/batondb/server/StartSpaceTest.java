@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -50,6 +51,23 @@ class StartSpaceTest {
     });
 
     assertThat(ballastStates).containsExactly(true, false, false, false);
+  }
+
+  /** An open bug: see journal/full-disk-halts-flush.md. */
+  @Test
+  @Tag("expected-failure")
+  void startWaitsAfterATranslatedMessageOfAFullDisk() {
+    var failure = new IOException("Aucun espace disponible sur le périphérique");
+    var attemptCount = new AtomicInteger();
+
+    assertThatThrownBy(() ->
+            space.runStart(() -> {
+              if (attemptCount.incrementAndGet() == 1) {
+                throw failure;
+              }
+            }))
+        .as("an expected failure; remove the mark if the bug is fixed")
+        .isSameAs(failure);
   }
 
   @Test

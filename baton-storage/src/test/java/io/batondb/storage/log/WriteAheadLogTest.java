@@ -10,6 +10,7 @@ import io.batondb.raft.LogEntry;
 import io.batondb.raft.LogPoint;
 import io.batondb.raft.LogWrite;
 import io.batondb.raft.RecoveredLog;
+import io.batondb.storage.files.FullDiskRetry;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -19,6 +20,7 @@ import java.util.Map;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -289,6 +291,20 @@ class WriteAheadLogTest {
       assertThat(restarted.readRecoveredEntries(0))
           .hasSizeGreaterThanOrEqualTo(driver.getDurableCount());
     }
+  }
+
+  /** An open bug: see journal/full-disk-halts-flush.md. */
+  @Test
+  @Tag("expected-failure")
+  void logOpensOnADiskWithoutAFreeByte() throws IOException {
+    try (LogDriver driver = new LogDriver(directory)) {
+      writeUntilDiskIsFull(driver);
+    }
+    directory.limitFreeSpace(0);
+
+    assertThatThrownBy(() -> new LogDriver(directory).close())
+        .as("an expected failure; remove the mark if the bug is fixed")
+        .matches(FullDiskRetry::isCausedByFullDisk);
   }
 
   @Test

@@ -26,7 +26,11 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.rocksdb.ColumnFamilyHandle;
+import org.rocksdb.FlushOptions;
+import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
+import org.rocksdb.WriteOptions;
 
 /** Compactions, scans and estimates on one family, with a simulated amount of free space. */
 @Timeout(120)
@@ -164,6 +168,27 @@ final class BackgroundWorkTest {
     assertThat(files.getManualCompactions().compactFamily(family, 0, true)).isFalse();
     setFreeBytes(neededBytes + 100_000);
     assertThat(files.getManualCompactions().compactFamily(family, 0, true)).isTrue();
+  }
+
+  /** The measurement of the leak lowers RocksDB's space limit to the size of the files. */
+  @Test
+  void flushAboveTheSpaceLimitStopsNoWrites(@TempDir Path otherDirectory) throws Exception {
+    var handles = new ArrayList<ColumnFamilyHandle>();
+    try (var options = new RocksOptions(new RowStoreSettings(1 << 20, 8 << 20, 2, 2));
+        RocksDB database = options.openDatabase(otherDirectory, handles);
+        var writeOptions = new WriteOptions().setDisableWAL(true);
+        var flushOptions = new FlushOptions()) {
+      options.getReservationLeak().setLimit(1);
+
+      for (int count = 0; count < 3; count++) {
+        database.deleteRange(writeOptions, new byte[] {1}, new byte[] {2});
+        database.flush(flushOptions);
+        assertThat(options.getFileManager().isMaxAllowedSpaceReached()).isTrue();
+      }
+
+      assertThat(database.getLongProperty("rocksdb.background-errors")).isZero();
+      handles.forEach(ColumnFamilyHandle::close);
+    }
   }
 
   @Test
