@@ -185,7 +185,8 @@ final class DiskSpaceScenarioTest extends RetentionFixture {
     List<SimulatedServer> west = simulation.getPair().getServers(WEST);
     Scenario.stopGracefully(simulation, west);
     var random = new Random(1);
-    byte[] note = new byte[LARGE_ROW_BYTES];
+    // A flush does not compress Base64, which has four characters for three bytes.
+    byte[] note = new byte[LARGE_ROW_BYTES / 4 * 3];
     for (int count = 0; count < 400; count++) {
       Map<String, Object> row = createRow(nextParcel++, Instant.EPOCH, getTime());
       random.nextBytes(note);

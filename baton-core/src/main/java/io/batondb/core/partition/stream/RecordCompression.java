@@ -7,6 +7,8 @@ import com.github.luben.zstd.util.Native;
 import io.batondb.protocol.schema.RowBlock;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import net.jpountz.lz4.LZ4Compressor;
+import net.jpountz.lz4.LZ4Factory;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +28,12 @@ public final class RecordCompression {
    */
   private static final int MAX_EXPANSION = 4;
 
+  /** What a file adds to a row: above all its partition key's hash, its lengths and its filter. */
+  private static final long ROW_OVERHEAD_BYTES = 24;
+
+  /** For a block's trailer and its entry in the index. */
+  private static final long BLOCK_OVERHEAD_BYTES = 128;
+
   private static final int SAMPLE_COUNT = 8;
   private static final int SAMPLE_BYTES = 8 << 10;
   private static final int HEADER_BYTES = 2 * Integer.BYTES;
@@ -33,6 +41,10 @@ public final class RecordCompression {
       ThreadLocal.withInitial(ZstdCompressCtx::new);
   private static final ThreadLocal<ZstdDecompressCtx> DECOMPRESSOR =
       ThreadLocal.withInitial(ZstdDecompressCtx::new);
+
+  /** A flush writes its files with LZ4, which has no entropy coding. */
+  private static final LZ4Compressor FLUSH_COMPRESSOR =
+      LZ4Factory.fastestInstance().fastCompressor();
 
   private RecordCompression() {}
 
@@ -69,23 +81,25 @@ public final class RecordCompression {
   }
 
   /**
-   * Estimates the size of {@code rows} in row files, from samples of the size of their blocks. The
-   * hash selects the offsets, so that no layout of the rows biases the sum over many pages.
+   * Estimates the size of {@code rows} in flushed files, from samples of the size of their blocks.
+   * The hash selects the offsets, so that no layout of the rows biases the sum over many pages.
    */
   public static long estimateStoredBytes(RowBlock rows) {
     int sampleBytes = Math.min(rows.length(), SAMPLE_BYTES);
     int offsetCount = rows.length() - sampleBytes + 1;
     int firstOffset = Math.floorMod(rows.computeHash(), offsetCount);
-    var output = new byte[(int) Zstd.compressBound(sampleBytes)];
-    ZstdCompressCtx compressor = COMPRESSOR.get().setLevel(1);
+    var output = new byte[FLUSH_COMPRESSOR.maxCompressedLength(sampleBytes)];
     long frameBytes = 0;
     for (int count = 0; count < SAMPLE_COUNT; count++) {
       int offset =
           rows.offset() + (firstOffset + count * (offsetCount / SAMPLE_COUNT)) % offsetCount;
-      frameBytes +=
-          compressor.compressByteArray(output, 0, output.length, rows.data(), offset, sampleBytes);
+      int length = FLUSH_COMPRESSOR.compress(rows.data(), offset, sampleBytes, output, 0);
+      // A flush compresses a block only if that saves an eighth.
+      frameBytes += length > sampleBytes - sampleBytes / 8 ? sampleBytes : length;
+      frameBytes += BLOCK_OVERHEAD_BYTES * sampleBytes / SAMPLE_BYTES;
     }
-    return Math.ceilDiv(frameBytes * rows.length(), Math.max(1, SAMPLE_COUNT * sampleBytes));
+    return Math.ceilDiv(frameBytes * rows.length(), Math.max(1, SAMPLE_COUNT * sampleBytes))
+        + ROW_OVERHEAD_BYTES * rows.rowCount();
   }
 
   /** Returns the original of the compressed body at {@code offset}. */
