@@ -10,4 +10,7 @@ stayed refused.
 **Open:** No fix was tried. It needs a compaction of one file at a time, and RocksDB's universal compaction drops the rows only together
 with the newer file that has their range tombstone. Adding disk space ends the state, and no row is lost.
 
-**Test:** `BackgroundWorkTest#deletedHalfOfAFamily*`, an expected failure.
+**Also after a discarded snapshot,** as a tester of recent fixes suspected. Its rows are freed at once only if their files have no other rows. Within twice the
+reserve the others stay, and the next attempt has that much less space. In [one rejoin](stream-starves-snapshots.md), the last partition no longer fitted.
+
+**Tests:** `BackgroundWorkTest#deletedHalfOfAFamily*` and `#discardedSnapshotBeside*`, both expected failures.

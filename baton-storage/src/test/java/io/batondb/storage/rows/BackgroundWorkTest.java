@@ -63,18 +63,31 @@ final class BackgroundWorkTest {
   /** Ingests consecutive keys of one partition key, as deletes if {@code valueBytes} is 0. */
   private void ingestRows(int firstKey, int rowCount, int valueBytes)
       throws IOException, RocksDBException {
+    ingestRows(SEGMENT_ID, firstKey, rowCount, valueBytes);
+  }
+
+  private void ingestRows(long segmentId, int firstKey, int rowCount, int valueBytes)
+      throws IOException, RocksDBException {
     try (TableWriter file = files.createFile()) {
+      if (segmentId != SEGMENT_ID) {
+        // A flush writes all segments of a shard to one file.
+        file.addEntry(TableWriter.Operation.MERGE, createKey(SEGMENT_ID, 0), new byte[1]);
+      }
       for (int index = firstKey; index < firstKey + rowCount; index++) {
         byte[] value = new byte[valueBytes];
         random.nextBytes(value);
         file.addEntry(
             valueBytes == 0 ? TableWriter.Operation.DELETE : TableWriter.Operation.MERGE,
-            ByteBuffer.allocate(20).putLong(SEGMENT_ID).putLong(7).putInt(index).array(),
+            createKey(segmentId, index),
             value);
       }
-      family.getSegmentIds().add(SEGMENT_ID);
+      family.getSegmentIds().add(segmentId);
       files.ingestFile(family, file);
     }
+  }
+
+  private static byte[] createKey(long segmentId, int index) {
+    return ByteBuffer.allocate(20).putLong(segmentId).putLong(7).putInt(index).array();
   }
 
   private void setFreeBytes(long byteCount) {
@@ -105,6 +118,28 @@ final class BackgroundWorkTest {
     setFreeBytes(RESERVE_BYTES);
 
     var _ = files.getManualCompactions().compactFamily(family, 1_000_000, true);
+
+    long sizeBytes = files.getSizeBytes(family);
+    assertThatThrownBy(() -> assertThat(sizeBytes).as("sizeBytes").isLessThan(1_100_000))
+        .as("an expected failure; remove the mark if the bug is fixed")
+        .hasMessageContaining("sizeBytes");
+  }
+
+  /** An open bug: see journal/dropped-table-frees-no-full-disk.md. */
+  @Test
+  @Tag("expected-failure")
+  void discardedSnapshotBesideLiveRowsIsFreedNearTheReserve() throws Exception {
+    long stagedId = SEGMENT_ID + FamilyName.SHARD_COUNT;
+    ingestRows(0, 1000, 1000);
+    for (int flush = 0; flush < 4; flush++) {
+      ingestRows(stagedId, 250 * flush, 250, 1000);
+    }
+    setFreeBytes(2 * RESERVE_BYTES);
+
+    try (var workers = new Workers(Runnable::run, _ -> {}, new StoreDirectory(directory))) {
+      new SpaceReclaimer(files, workers, () -> {}).deleteSegments(List.of(stagedId));
+    }
+    var _ = files.getManualCompactions().compactFamily(family, family.getGarbageBytes(), true);
 
     long sizeBytes = files.getSizeBytes(family);
     assertThatThrownBy(() -> assertThat(sizeBytes).as("sizeBytes").isLessThan(1_100_000))
