@@ -9,4 +9,7 @@ also that of another partition's stream.
 
 **Fix:** Only the pages of snapshots end it. It costs nothing.
 
+**The tester's case** no longer freezes, but with its 230 MiB the last partition did not fit beside [discarded rows](dropped-table-frees-no-full-disk.md). With 270 MiB,
+the rejoin ended after 90 s, and without the fix only after the writes had stopped.
+
 **Test:** `SnapshotSpaceScenarioTest#snapshotThatDoesNotFit*`.
