@@ -21,6 +21,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 
 /** A link whose source was written while its clocks were ahead, and is then repaired. */
@@ -164,12 +165,7 @@ final class LinkTimeRepairScenarioTest {
 
   @SeededTest
   void expiredRowsKeepTheirOrderAcrossTwoRepairs(long seed) {
-    createLink(seed, NodeSettings.DEFAULT);
-    replaceTable(fixture.source, RowKey.SCHEMA.withTtl(TTL));
-    replaceTable(fixture.target, RowKey.SCHEMA);
-    fixture.putRows(1, 10);
-    fixture.verifyTarget();
-    fixture.setPaused(true);
+    pauseLinkOfExpiringTable(seed);
     for (int round = 0; round < 2; round++) {
       moveSourceToTheFuture();
       fixture.putRows(2 - round, 10);
@@ -183,6 +179,54 @@ final class LinkTimeRepairScenarioTest {
     fixture.setPaused(false);
 
     fixture.verifyTarget();
+  }
+
+  @SeededTest
+  void expiredRowsOfLoadsAndClientsKeepTheOrderOfTheirVersions(long seed) {
+    pauseLinkOfExpiringTable(seed);
+    moveSourceToTheFuture();
+    long firstVersion = putRowsAndGetVersion(6);
+    long secondVersion = putRowsAndGetVersion(4);
+    fixture.putRows(2, 10);
+    fixture.deleteRow(1);
+    String clientValue = fixture.expectedValues.get("p0");
+    fixture.loadRows(3, 10, secondVersion);
+    String secondLoadValue = fixture.expectedValues.get("p2");
+    fixture.loadRows(3, 10, firstVersion);
+    fixture.expectedValues.putAll(Map.of("p0", clientValue, "p2", secondLoadValue));
+    fixture.expectedValues.remove("p1");
+    restartSource(Duration.ZERO);
+    cut.cancel();
+    fixture.runUntil("the loads were repaired", () -> !requestLoadRepair());
+    repairSource();
+    fixture.events.runFor(TTL.multipliedBy(3));
+
+    fixture.setPaused(false);
+
+    fixture.verifyTarget();
+  }
+
+  private void pauseLinkOfExpiringTable(long seed) {
+    createLink(seed, NodeSettings.DEFAULT);
+    replaceTable(fixture.source, RowKey.SCHEMA.withTtl(TTL));
+    replaceTable(fixture.target, RowKey.SCHEMA);
+    fixture.putRows(1, 10);
+    fixture.verifyTarget();
+    fixture.setPaused(true);
+  }
+
+  /** Returns a version above those of the rows, and below those of later writes. */
+  private long putRowsAndGetVersion(int keyCount) {
+    long version =
+        fixture
+            .awaitResult(
+                fixture.source.client().putAll(LinkFixture.TABLE, fixture.createRows(keyCount, 10)))
+            .stream()
+            .mapToLong(result -> Objects.requireNonNull(result.receipt()).version())
+            .max()
+            .orElseThrow();
+    fixture.events.runFor(Duration.ofMillis(10));
+    return version + 1;
   }
 
   private void replaceTable(LinkFixture.Side side, TableSchema schema) {
@@ -235,6 +279,17 @@ final class LinkTimeRepairScenarioTest {
     fixture.deleteRow(1);
 
     fixture.verifyTarget();
+  }
+
+  private boolean requestLoadRepair() {
+    return fixture
+            .call(
+                fixture.source,
+                Destination.ANY_SERVER,
+                new AdminRequest.RepairLoads(),
+                AdminRequest.LoadRepairStep.class)
+            .endedLoad()
+        != null;
   }
 
   private boolean requestRepair() {

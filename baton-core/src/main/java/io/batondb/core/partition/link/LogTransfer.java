@@ -110,10 +110,13 @@ final class LogTransfer implements Transfer {
     }
     Runnable releaseRead = memory.tryReserveRead();
     if (releaseRead != null && !hasAllRepairs) {
-      repairReader.read(
+      repairReader.readWhile(
           READ_BYTES,
-          records -> {
-            records.forEach(unrepairedRows::addRepair);
+          record -> {
+            unrepairedRows.scanRecord(record);
+            return true;
+          },
+          () -> {
             releaseRead.run();
             context.scheduler().execute(this::readRows);
           });

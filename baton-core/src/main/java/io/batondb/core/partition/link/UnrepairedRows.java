@@ -13,8 +13,6 @@ import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
-import java.util.NavigableMap;
-import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -32,9 +30,7 @@ final class UnrepairedRows {
   private final RowSender sender;
   private final Consumer<BatonException> onFailure;
   private final Deque<LogRow> rows = new ArrayDeque<>();
-
-  /** The version of each repair that {@link #addRepair} was given, by the position of its start. */
-  private final NavigableMap<Long, Long> repairVersions = new TreeMap<>();
+  private final RepairedVersions repairedVersions;
 
   private long byteCount;
   private boolean closed;
@@ -53,13 +49,12 @@ final class UnrepairedRows {
     this.tableId = tableId;
     this.sender = sender;
     this.onFailure = onFailure;
+    repairedVersions = new RepairedVersions(log, tableId);
   }
 
-  /** Takes note of {@code record} if it begins a repair. All of them precede the first batch. */
-  void addRepair(StreamRecord record) {
-    if (record.beginsRepair()) {
-      repairVersions.put(record.getEndPosition(), record.getTimeMillis() * 1000);
-    }
+  /** Takes every record up to the last repair, before the first {@link #addBatch}. */
+  void scanRecord(StreamRecord record) {
+    repairedVersions.addRecord(record);
   }
 
   /** Queues the rows of {@code batch}, if it is of this table. */
@@ -135,11 +130,7 @@ final class UnrepairedRows {
         hasStoredRow = stored.advance();
       } else {
         // The row has expired here, but the target may have a longer time to live.
-        forwardRow(
-            row,
-            row.value(),
-            repairVersions.tailMap(row.position()).values().stream()
-                .reduce(Long.MAX_VALUE, Math::min));
+        forwardRow(row, row.value(), repairedVersions.lowerVersion(row.version(), row.position()));
       }
       rows.removeFirst();
     }
