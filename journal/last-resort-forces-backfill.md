@@ -8,7 +8,6 @@ the target back before that position, and the link then needs a backfill.
 **Decision:** That breaks no promise. A link promises to send lost rows again, and to backfill beyond its log. Only a log that is never released could avoid it.
 The simulator shows that the backfill restores the lost rows and deletes. The manual did not list this cause of a backfill, and now does.
 
-**Its limit,** by reading: If the target goes back by more than the source's grace period, the source may have collected a tombstone, and that delete stays lost. It is
-inside the range that `--accept-data-loss` has given up and reported.
+**Its limit:** If the target goes back by more than the source's grace period, the source may have collected a tombstone. [The table then stalls](promoted-target-keeps-deleted-rows.md).
 
 **Test:** `LinkRecoveryScenarioTest#rowsAndDeletesThatALastResortHasLost*`. A fork was not run; the link sees only lower cursors in both cases.

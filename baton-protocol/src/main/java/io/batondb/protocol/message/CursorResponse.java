@@ -25,7 +25,8 @@ public record CursorResponse(
     Load load)
     implements Message {
   /**
-   * What only a load's cursor has.
+   * What only a load's cursor has. That of an inbound link has {@code rowVersion} alone: the
+   * highest version of its last batch, or the source's time if that was empty.
    *
    * @param epoch the epoch in which the last chunk was saved, or 0 if a replay may have skipped it;
    *     only earlier releases read it

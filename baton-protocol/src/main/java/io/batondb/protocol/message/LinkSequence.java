@@ -60,6 +60,10 @@ public final class LinkSequence {
     return (sequence & STEP_MASK) == 0;
   }
 
+  public static boolean isAnnouncement(long sequence) {
+    return (sequence & STEP_MASK) == ANNOUNCEMENT_STEP;
+  }
+
   /** Returns the position of {@code sequence}, rounded down if it is incomplete. */
   public static long getPosition(long sequence) {
     return sequence >> STEP_BITS;

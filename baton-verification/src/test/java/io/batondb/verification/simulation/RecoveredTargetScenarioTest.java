@@ -4,10 +4,12 @@ import static io.batondb.verification.simulation.cluster.Deployment.EAST;
 import static io.batondb.verification.simulation.cluster.Deployment.WEST;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.batondb.protocol.message.AdminRequest;
 import io.batondb.verification.simulation.Scenario.SeededTest;
 import io.batondb.verification.simulation.cluster.SimulatedServer;
 import io.batondb.verification.simulation.operator.Operator;
 import java.time.Duration;
+import java.util.List;
 
 /** A last resort in the target of an inbound link loses rows that the source has released. */
 class RecoveredTargetScenarioTest {
@@ -24,8 +26,52 @@ class RecoveredTargetScenarioTest {
     fixture.verifyTarget();
   }
 
+  @SeededTest
+  void linkStallsIfAPromotionHasLostADeleteWhoseTombstoneIsCollected(long seed) {
+    LinkFixture fixture = loseDeliveredRows(createFixture(seed), 200, 100_000);
+
+    fixture.waitForError("the target has lost deletes");
+
+    assertThat(fixture.getStatus().pendingPositions()).isNull();
+    if (seed % 2 == 0) {
+      fixture.awaitResult(fixture.target.client().dropTable(LinkFixture.TABLE));
+      fixture.createTargetTable();
+    } else {
+      fixture.expectedValues.put("p15", fixture.readTargetValues().get("p15"));
+      fixture.changeLinks(
+          new AdminRequest.UpdateLink(LinkFixture.LINK, false, null, List.of(LinkFixture.TABLE)));
+    }
+    fixture.verifyTarget();
+  }
+
+  @SeededTest
+  void collectedTombstoneThatTheTargetHasDoesNotStallABackfill(long seed) {
+    LinkFixture fixture = createFixture(seed);
+    fixture.createTargetTable();
+    fixture.createLink();
+    fixture.deleteRow(1000);
+    fixture.events.runFor(Duration.ofSeconds(40));
+    fixture.setPaused(true);
+    fixture.deleteRow(1001);
+    fixture.putRows(200, 100_000);
+    fixture.waitForTruncation();
+    fixture.waitForTruncation();
+
+    fixture.setPaused(false);
+
+    fixture.verifyTarget();
+    assertThat(fixture.countBackfillPages()).isPositive();
+  }
+
+  private static LinkFixture createFixture(long seed) {
+    return new LinkFixture(seed, 1 << 20, Duration.ofSeconds(4));
+  }
+
   private static LinkFixture loseDeliveredRows(long seed) {
-    var fixture = new LinkFixture(seed);
+    return loseDeliveredRows(new LinkFixture(seed), 60, 10);
+  }
+
+  private static LinkFixture loseDeliveredRows(LinkFixture fixture, int keyCount, int valueBytes) {
     fixture.createTargetTable();
     fixture.createLink();
     fixture.putRows(20, 10);
@@ -33,7 +79,7 @@ class RecoveredTargetScenarioTest {
     Operator operator = fixture.createOperator();
     fixture.awaitResult(operator.startOffline());
     fixture.target.pair().getServers(WEST).forEach(SimulatedServer::kill);
-    fixture.putRows(60, 10);
+    fixture.putRows(keyCount, valueBytes);
     fixture.deleteRow(15);
     fixture.verifyTarget();
     fixture.waitForTruncation();

@@ -78,6 +78,66 @@ final class RelinkScenarioTest {
   }
 
   @SeededTest
+  void newLinkWithoutTheSkipTimeStallsUntilTheTableIsSentAgain(long seed) {
+    LinkFixture fixture = createDeliveredRows(seed);
+    skipChanges(fixture);
+    dropLink(fixture);
+
+    fixture.createLink();
+
+    requireStallAtSkippedRows(fixture);
+    fixture.changeLinks(new AdminRequest.UpdateLink(LINK, false, null, List.of(TABLE)));
+    fixture.verifyTarget();
+    dropLink(fixture);
+    fixture.createLink();
+    fixture.verifyTarget();
+  }
+
+  @SeededTest
+  void lowerSkipTimeStallsUntilItIsRaisedOrTheTargetHasANewTable(long seed) {
+    LinkFixture fixture = createDeliveredRows(seed);
+    long skipBeforeMicros = skipChanges(fixture);
+    fixture.changeLinks(new AdminRequest.UpdateLink(LINK, false, 1L));
+    requireStallAtSkippedRows(fixture);
+    fixture.changeLinks(new AdminRequest.UpdateLink(LINK, false, skipBeforeMicros));
+    waitForEmptyBacklog(fixture);
+    fixture.changeLinks(new AdminRequest.UpdateLink(LINK, false, 1L));
+    requireStallAtSkippedRows(fixture);
+
+    fixture.awaitResult(fixture.target.client().dropTable(TABLE));
+    fixture.createTargetTable();
+
+    fixture.verifyTarget();
+  }
+
+  /** Returns the skip time, which follows a put, an update and a delete that the target lacks. */
+  private static long skipChanges(LinkFixture fixture) {
+    fixture.setPaused(true);
+    fixture.putRows(KEY_COUNT + 2, 10);
+    fixture.deleteRow(0);
+    fixture.events.runFor(Duration.ofSeconds(1));
+    long skipBeforeMicros = fixture.source.router().getScheduler().getWallMicros();
+    fixture.changeLinks(new AdminRequest.UpdateLink(LINK, false, skipBeforeMicros));
+    fixture.events.runFor(Duration.ofSeconds(15));
+    waitForEmptyBacklog(fixture);
+    assertThat(fixture.readTargetValues()).containsKey("p0");
+    return skipBeforeMicros;
+  }
+
+  private static void waitForEmptyBacklog(LinkFixture fixture) {
+    fixture.runUntil(
+        "the link had no backlog",
+        () -> Long.valueOf(0).equals(fixture.getStatus().pendingPositions()));
+    assertThat(fixture.getStatus().errors()).isEmpty();
+  }
+
+  private static void requireStallAtSkippedRows(LinkFixture fixture) {
+    fixture.waitForError("has skipped the rows and deletes before");
+    fixture.events.runFor(Duration.ofSeconds(2));
+    assertThat(fixture.getStatus().pendingPositions()).isNull();
+  }
+
+  @SeededTest
   void tableWithoutDeletesIsLinkedAgainAtAnyTime(long seed) {
     LinkFixture fixture = createDeliveredRows(seed);
     dropLink(fixture);

@@ -40,7 +40,8 @@ final class LinkChanges {
     InboundLink link =
         request.link().withSkipTime(request.link().skipBeforeMicros(), getTimeMicros);
     validateLink(link, roles);
-    List<TableBinding> bindings = acceptStaleRows(stored, catalog, link, request.acceptedTables());
+    List<TableBinding> bindings =
+        acceptStaleRows(stored.bindings(), catalog, link, request.acceptedTables());
     InboundLink existing = stored.findLink(link.name());
     if (existing != null) {
       if (!existing
@@ -65,6 +66,12 @@ final class LinkChanges {
       throw BatonException.invalid("the source has reached the limit of %d links", MAX_LINK_COUNT);
     }
     requireNoMissedDeletes(stored, catalog, request);
+    for (String name : stored.listTablesWithMissedDeletes(link, catalog)) {
+      bindings.replaceAll(binding ->
+          binding.hasName(link.targetPairId(), name)
+              ? binding.withAcceptanceTime(getTimeMicros.getAsLong())
+              : binding);
+    }
     Set<Integer> linkedIds = collectTableIds(catalog, link::includesTable);
     return stored.withContents(
         Stream.concat(stored.links().stream(), Stream.of(link)).toList(),
@@ -78,8 +85,8 @@ final class LinkChanges {
 
   /** Returns the bindings, in which each of {@code names} has the source's current table. */
   private static List<TableBinding> acceptStaleRows(
-      InboundLinks stored, Catalog catalog, InboundLink link, List<String> names) {
-    var bindings = new ArrayList<>(stored.bindings());
+      List<TableBinding> stored, Catalog catalog, InboundLink link, List<String> names) {
+    var bindings = new ArrayList<>(stored);
     for (String name : names) {
       Table table = link.includesTable(name) ? catalog.findTable(name) : null;
       if (table == null) {
@@ -89,10 +96,21 @@ final class LinkChanges {
       }
       bindings.replaceAll(binding ->
           binding.hasName(link.targetPairId(), name)
-              ? binding.withSourceTableId(table.id())
+              ? binding.acceptStaleRows(table.id(), link)
               : binding);
     }
     return bindings;
+  }
+
+  /** Returns the bindings, in which the tables of {@code link} keep its skip time. */
+  private static List<TableBinding> recordSkipTime(InboundLinks stored, InboundLink link) {
+    return stored.bindings().stream()
+        .map(binding ->
+            binding.targetPairId().equals(link.targetPairId())
+                    && link.includesTable(binding.table())
+                ? binding.withSkipTime(link.skipBeforeMicros())
+                : binding)
+        .toList();
   }
 
   private static void requireNoMissedDeletes(
@@ -152,10 +170,14 @@ final class LinkChanges {
     InboundLink next =
         (skipBeforeMicros == null ? link : link.withSkipTime(skipBeforeMicros, getTimeMicros))
             .withPaused(update.paused());
+    List<TableBinding> bindings =
+        next.skipBeforeMicros() < link.skipBeforeMicros()
+            ? recordSkipTime(stored, link)
+            : stored.bindings();
     return stored.withContents(
         stored.links().stream().map(other -> other.equals(link) ? next : other).toList(),
         stored.unlinkedTables(),
-        acceptStaleRows(stored, catalog, link, update.acceptedTables()));
+        acceptStaleRows(bindings, catalog, next, update.acceptedTables()));
   }
 
   /** Records the link's tables as unlinked, and forgets those that the source has dropped. */
@@ -179,6 +201,8 @@ final class LinkChanges {
           name, unlinkedTables.size(), MAX_UNLINKED_TABLE_COUNT);
     }
     return stored.withContents(
-        stored.links().stream().filter(other -> !other.equals(link)).toList(), unlinkedTables);
+        stored.links().stream().filter(other -> !other.equals(link)).toList(),
+        unlinkedTables,
+        recordSkipTime(stored, link));
   }
 }

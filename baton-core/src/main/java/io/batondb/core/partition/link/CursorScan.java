@@ -1,6 +1,8 @@
 package io.batondb.core.partition.link;
 
 import io.batondb.core.message.BranchHistory;
+import io.batondb.core.partition.stream.TableHorizon;
+import io.batondb.core.partition.stream.TableState;
 import io.batondb.producer.Destination;
 import io.batondb.producer.Router;
 import io.batondb.protocol.BatonException;
@@ -24,6 +26,10 @@ final class CursorScan {
   private final TargetRange range;
   private final List<Scheduler.Cancellable> calls = new ArrayList<>();
   private final long[] branchIds;
+
+  /** The version of each cursor's last batch, or 0 if unknown. */
+  private final long[] versions;
+
   private final LostHorizon[] lostHorizons;
   private int pendingCount;
   private long maxClock;
@@ -34,6 +40,7 @@ final class CursorScan {
     this.producer = producer;
     this.range = range;
     branchIds = new long[range.size()];
+    versions = new long[range.size()];
     lostHorizons = new LostHorizon[range.size()];
   }
 
@@ -63,6 +70,7 @@ final class CursorScan {
               response -> {
                 cursors[cursorIndex] = response.sequence();
                 branchIds[cursorIndex] = response.digest();
+                versions[cursorIndex] = response.load().rowVersion();
                 lostHorizons[cursorIndex] =
                     new LostHorizon(response.maxLostHorizon(), response.restartTimeMillis());
                 maxClock = Math.max(maxClock, response.clock());
@@ -88,6 +96,31 @@ final class CursorScan {
             branches.isOnOtherBranch(LinkSequence.getPosition(cursors[index]), branchIds[index]))
         .mapToLong(index -> LinkSequence.getPosition(cursors[index]))
         .findFirst();
+  }
+
+  /**
+   * Returns whether the source may have collected a tombstone of {@code table} that follows one of
+   * the last scan's {@code cursors}. It collects only below a horizon whose record all cursors have
+   * passed, so this needs a cursor that has gone back.
+   */
+  boolean precedesCollectedTombstones(long[] cursors, TableState table) {
+    TableHorizon horizon = table.getHorizon();
+    for (int index = 0; index < cursors.length; index++) {
+      long position = LinkSequence.getPosition(cursors[index]);
+      if (position == 0 || position >= table.getHorizonPosition()) {
+        continue;
+      }
+      // The pages of a backfill come in the order of their keys, so their versions show no
+      // progress.
+      boolean hasVersion = versions[index] > 0 && LinkSequence.isComplete(cursors[index]);
+      if (hasVersion
+          ? versions[index] < horizon.reclaimVersion()
+          : !LinkSequence.isAnnouncement(cursors[index])
+              && horizon.reclaimVersion() == horizon.version()) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Returns the lost horizon of each partition at the last scan. */

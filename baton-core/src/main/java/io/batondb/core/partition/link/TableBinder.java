@@ -3,12 +3,15 @@ package io.batondb.core.partition.link;
 import io.batondb.core.partition.ShardContext;
 import io.batondb.producer.Router;
 import io.batondb.protocol.BatonException;
+import io.batondb.protocol.Timestamps;
+import io.batondb.protocol.cluster.InboundLink;
 import io.batondb.protocol.cluster.InboundLinks;
 import io.batondb.protocol.cluster.TableBinding;
 import io.batondb.protocol.message.ProducerId;
 import io.batondb.protocol.schema.Catalog;
 import io.batondb.protocol.schema.Table;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -20,6 +23,9 @@ import org.jspecify.annotations.Nullable;
  * Checks and stores the {@link TableBinding}s of one target. All partitions of a server share it.
  */
 final class TableBinder {
+  static final String LOST_DELETES_MESSAGE =
+      "the target has lost deletes whose tombstones the source has collected, as after a recovery from an old copy, so it may have deleted rows";
+
   /** Keeps the document within the role store's limit of 1 MB. */
   private static final int MAX_BINDING_COUNT = 2048;
 
@@ -51,9 +57,11 @@ final class TableBinder {
   /**
    * Returns whether {@code binding} is stored, so that rows may be sent.
    *
-   * @throws BatonException if the target's table has the rows of another source table
+   * @throws BatonException if the target's table has the rows of another source table, or may
+   *     differ from the source's although its cursors advance
    */
-  boolean isBound(TableBinding binding, String linkName) {
+  boolean isBound(TableBinding binding, InboundLink link) {
+    String linkName = link.name();
     TableBinding stored = findBinding(context.getView().getLinksDocument().bindings(), binding);
     if (stored == null || stored.targetTableId() != binding.targetTableId()) {
       return false;
@@ -65,8 +73,18 @@ final class TableBinder {
     }
     if (stored.rolledBack()) {
       throw BatonException.conflict(
-          "the source has lost rows that the target has received, as after a restore from a backup; drop the table in the target and create it again, or keep those rows and send the table again with 'baton inbound resume %s --accept-stale-rows %s'",
-          linkName, binding.table());
+          "%s; drop the table in the target and create it again, or keep those rows and send the table again with 'baton inbound resume %s --accept-stale-rows %s'",
+          stored.deletesLost()
+              ? LOST_DELETES_MESSAGE
+              : "the source has lost rows that the target has received, as after a restore from a backup",
+          linkName,
+          binding.table());
+    }
+    if (stored.hasSkippedRowsOf(link)) {
+      Instant skipTime = Timestamps.toInstant(stored.skippedBeforeMicros());
+      throw BatonException.conflict(
+          "an earlier --skip-before has skipped the rows and deletes before time=%s; drop the table in the target and create it again, or send it again without the deletes whose tombstones the source has collected with 'baton inbound resume %s --accept-stale-rows %s', or omit them with 'baton inbound resume %s --skip-before %s'",
+          skipTime, linkName, binding.table(), linkName, skipTime);
     }
     return stored.equals(binding);
   }
@@ -83,20 +101,11 @@ final class TableBinder {
   TableBinding createBinding(String targetPairId, Table source, int targetTableId) {
     List<Long> lossEpochs = context.getView().getRoles().lossEpochs();
     long lossEpoch = lossEpochs.isEmpty() ? 0 : lossEpochs.getLast();
-    var first =
-        new TableBinding(
-            targetPairId, source.name(), source.id(), targetTableId, false, 0, lossEpoch);
+    var first = new TableBinding(targetPairId, source.name(), source.id(), targetTableId);
     TableBinding stored = findBinding(context.getView().getLinksDocument().bindings(), first);
-    return stored == null || stored.targetTableId() != targetTableId
-        ? first
-        : new TableBinding(
-            targetPairId,
-            source.name(),
-            source.id(),
-            targetTableId,
-            false,
-            stored.generation(),
-            lossEpoch);
+    return (stored == null || stored.targetTableId() != targetTableId ? first : stored)
+        .withSourceTableId(source.id())
+        .withLossEpoch(lossEpoch);
   }
 
   private static @Nullable TableBinding findBinding(List<TableBinding> bindings, TableBinding key) {
@@ -173,7 +182,10 @@ final class TableBinder {
         binding.targetPairId().equals(targetPairId) && isDropped(binding, targetCatalog));
     for (TableBinding binding : requested.values()) {
       if (binding.rolledBack() && findBinding(bindings, binding) != null) {
-        bindings.replaceAll(other -> other.markRolledBack().equals(binding) ? binding : other);
+        bindings.replaceAll(other ->
+            other.markRolledBack().equals(binding) || other.markDeletesLost().equals(binding)
+                ? binding
+                : other);
       } else if (findBinding(bindings, binding) == null
           && !isDropped(binding, targetCatalog)
           && bindings.size() < MAX_BINDING_COUNT) {

@@ -3,6 +3,7 @@ package io.batondb.core.partition.link;
 import io.batondb.core.partition.ShardContext;
 import io.batondb.core.partition.log.AppliedLog;
 import io.batondb.core.partition.log.StreamReader;
+import io.batondb.core.partition.stream.TableState;
 import io.batondb.producer.Destination;
 import io.batondb.protocol.BatonException;
 import io.batondb.protocol.cluster.InboundLink;
@@ -54,6 +55,9 @@ final class TableLink implements RowSender.Listener {
   private final LinkMemory.Account memory;
   private boolean paused;
   private long epoch;
+
+  /** Whether the cursors may have passed rows that are to be sent, so the backlog is unknown. */
+  private boolean hasSkippedRows;
 
   /** Null while the schemas do not match. */
   private @Nullable TableMapping mapping;
@@ -132,12 +136,13 @@ final class TableLink implements RowSender.Listener {
   /** Takes the current settings and schemas. A transfer continues unless they forbid it. */
   void configure(InboundLink link, Table sourceTable, Table targetTable) {
     paused = link.paused();
+    hasSkippedRows = binding.hasSkippedRowsOf(link);
     activeScanDueNanos = context.getNanoTime();
     try {
       TableMapping next =
           TableMapping.create(sourceTable, targetTable, getTargetView().catalog().version(), link);
 
-      missingBinding = target.getBinder().isBound(binding, link.name()) ? null : binding;
+      missingBinding = target.getBinder().isBound(binding, link) ? null : binding;
       if (mapping == null
           || mapping.minVersion() != next.minVersion()
           || mapping.minVersionSetAtMicros() != next.minVersionSetAtMicros()) {
@@ -250,6 +255,7 @@ final class TableLink implements RowSender.Listener {
     long sentPosition = rollbackDetector.getMaxSentPosition(producer);
     if (highestCursor > LinkSequence.forAnnouncement(LinkSequence.forPosition(sentPosition))) {
       reportRollback(
+          binding.markRolledBack(),
           BatonException.invalid(
               "the target has position=%d, but the source has sent at most position=%d",
               LinkSequence.getPosition(highestCursor), sentPosition));
@@ -259,6 +265,7 @@ final class TableLink implements RowSender.Listener {
         activeScan.findForkedPosition(cursors, log.getState().getBranches());
     if (forkedPosition.isPresent()) {
       reportRollback(
+          binding.markRolledBack(),
           BatonException.invalid(
               "the target has received position=%d from a stream that the source has lost",
               forkedPosition.getAsLong()));
@@ -284,6 +291,11 @@ final class TableLink implements RowSender.Listener {
     if (needsBackfill) {
       confirmedPosition = null;
       snapshotPosition = 0;
+      if (hasLostDeletes(cursors)) {
+        reportRollback(
+            binding.markDeletesLost(), BatonException.conflict(TableBinder.LOST_DELETES_MESSAGE));
+        return;
+      }
     } else {
       confirmPosition(position);
     }
@@ -317,6 +329,14 @@ final class TableLink implements RowSender.Listener {
                 this::onFailure);
   }
 
+  /** Returns whether a backfill would lack tombstones that follow one of {@code cursors}. */
+  private boolean hasLostDeletes(long[] cursors) {
+    TableState table = log.getState().getTables().get(source.id());
+    return table != null
+        && table.getHorizon().reclaimVersion() > binding.acceptedAtMicros()
+        && activeScan.precedesCollectedTombstones(cursors, table);
+  }
+
   /** A repair lowers the source's versions, but not those that the target has received. */
   private boolean isAwaitingRepair() {
     return log.getState().getRepair().running() || log.isInFuture();
@@ -332,9 +352,8 @@ final class TableLink implements RowSender.Listener {
         : Math.max(activeClock, standbyClock);
   }
 
-  private void reportRollback(BatonException cause) {
-    rollbackDetector.confirmLeadership(
-        () -> target.getBinder().requestBinding(binding.markRolledBack()));
+  private void reportRollback(TableBinding marked, BatonException cause) {
+    rollbackDetector.confirmLeadership(() -> target.getBinder().requestBinding(marked));
     if (mapping == null) {
       // The table has stalled already, and its error names the remedy.
       activeScanDueNanos = computeDueNanos(retryMillis);
@@ -451,7 +470,9 @@ final class TableLink implements RowSender.Listener {
     return new PairStatus.LinkStatus(
         linkName,
         paused,
-        confirmedPosition == null ? null : log.getHead().position() - confirmedPosition,
+        confirmedPosition == null || hasSkippedRows
+            ? null
+            : log.getHead().position() - confirmedPosition,
         needsBackfill ? 1 : 0,
         transfer instanceof Backfill backfill ? backfill.getRowCount() : 0,
         errors);
