@@ -1,5 +1,6 @@
 package io.batondb.core.message;
 
+import io.batondb.core.control.port.RoleStore;
 import io.batondb.protocol.Message;
 import io.batondb.protocol.cluster.PairStatus;
 import io.batondb.protocol.cluster.Problem;
@@ -9,6 +10,7 @@ import io.batondb.protocol.schema.RowPage;
 import io.batondb.raft.RaftMessage;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -219,14 +221,26 @@ public sealed interface PeerMessage extends Message {
   record DrainNotice(long epoch, long recoveryVersion, List<RoleChange.Watermark> partitions)
       implements PeerMessage {}
 
-  /** Asks for a {@link CopyList}. */
-  record CopyListRequest(long requestId) implements PeerMessage {}
+  /**
+   * Asks for a {@link CopyList}.
+   *
+   * @param documentVersions by path, the versions of the sender's copies of the role store
+   *     documents that it requests too, or null
+   */
+  record CopyListRequest(long requestId, @Nullable Map<String, Long> documentVersions)
+      implements PeerMessage {}
 
   /**
    * The sender's replicas. Those that the recoveries of {@code recoveryVersion} replace have
    * stopped.
+   *
+   * @param document one of the requested documents that the sender has in a later version, or null
    */
-  record CopyList(long requestId, long recoveryVersion, List<ReplicaCopy> copies)
+  record CopyList(
+      long requestId,
+      long recoveryVersion,
+      List<ReplicaCopy> copies,
+      RoleStore.@Nullable Document document)
       implements PeerMessage {}
 
   /** Asks for a {@link DefinitionResponse}. */

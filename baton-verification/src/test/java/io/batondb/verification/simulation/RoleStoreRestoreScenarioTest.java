@@ -7,13 +7,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.batondb.client.ClientCore;
 import io.batondb.core.control.metadata.Documents;
 import io.batondb.core.control.port.RoleStore;
+import io.batondb.protocol.Json;
 import io.batondb.protocol.Receipt;
+import io.batondb.protocol.cluster.FailoverPolicy;
+import io.batondb.protocol.cluster.LossReport;
 import io.batondb.protocol.cluster.RoleChange;
+import io.batondb.protocol.runtime.Scheduler;
 import io.batondb.protocol.schema.Table;
 import io.batondb.verification.simulation.Scenario.SeededTest;
 import io.batondb.verification.simulation.cluster.SimulatedServer;
+import io.batondb.verification.simulation.runtime.Machine;
+import io.batondb.verification.simulation.runtime.PathFilter;
 import io.batondb.verification.simulation.workload.RowKey;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -88,6 +95,67 @@ class RoleStoreRestoreScenarioTest {
     Scenario.writeToEveryPartition(simulation);
     servers.forEach(server -> server.findNode().setSavedTables(List.of(table)));
     simulation.awaitResult(write);
+  }
+
+  @SeededTest
+  void restoreThroughAServerThatWasCutOffKeepsAutomaticFailoverOff(long seed) {
+    var simulation = new Simulation(seed);
+    simulation.awaitResult(
+        simulation.getOperator().setFailoverPolicy(new FailoverPolicy(true, 8000, 10_000)));
+    simulation.runFor(Duration.ofSeconds(1));
+    Scheduler.Cancellable cut = cutFromRoleStore(simulation, WEST);
+    simulation.awaitResult(simulation.getOperator().setFailoverPolicy(FailoverPolicy.MANUAL));
+
+    byte[] restored = eraseAndRestore(simulation, Documents.FAILOVER_POLICY, WEST, cut);
+
+    assertThat(Json.decode(restored, FailoverPolicy.class)).isEqualTo(FailoverPolicy.MANUAL);
+  }
+
+  @SeededTest
+  void restoreThroughAServerThatWasCutOffKeepsAReportFinal(long seed) {
+    var simulation = new Simulation(seed);
+    Scenario.writeToEveryPartition(simulation);
+    var cuts = new ArrayList<Scheduler.Cancellable>();
+    simulation
+        .getPair()
+        .getRoleStore()
+        .addObserver(document -> {
+          if (cuts.isEmpty()
+              && document.path().equals(Documents.getLossPath(2))
+              && document.version() == 2) {
+            cuts.add(cutFromRoleStore(simulation, EAST));
+          }
+        });
+    Scenario.completeFailover(simulation);
+    LossReport report = Scenario.awaitFinalReport(simulation);
+
+    byte[] restored =
+        eraseAndRestore(simulation, Documents.getLossPath(report.epoch()), EAST, cuts.getFirst());
+
+    assertThat(Json.decode(restored, LossReport.class)).isEqualTo(report);
+  }
+
+  /** Returns the document at {@code path} after a restore through a server of {@code cluster}. */
+  private static byte[] eraseAndRestore(
+      Simulation simulation, String path, String cluster, Scheduler.Cancellable cut) {
+    simulation.runFor(Duration.ofSeconds(1));
+    var store = simulation.getPair().getRoleStore();
+    store.eraseDocuments();
+    cut.cancel();
+    assertThat(
+            simulation.awaitResult(simulation.getOperator().restoreRoleStore(cluster)).restored())
+        .isTrue();
+    return store.getDocument(path).data();
+  }
+
+  private static Scheduler.Cancellable cutFromRoleStore(Simulation simulation, String cluster) {
+    List<Machine> machines =
+        simulation.getPair().getServers(cluster).stream().map(SimulatedServer::getMachine).toList();
+    return simulation
+        .getNetwork()
+        .block(
+            PathFilter.between(
+                machines::contains, simulation.getPair().getRoleStore().getMachine()::equals));
   }
 
   private static void setSavedRoleVersion(Simulation simulation, String cluster, long version) {

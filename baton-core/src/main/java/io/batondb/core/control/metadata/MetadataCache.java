@@ -27,9 +27,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -191,7 +193,7 @@ public final class MetadataCache {
   }
 
   /** Takes {@code document}, which the store once had, if it is newer than this server's copy. */
-  void offerDocument(RoleStore.Document document) {
+  public void offerDocument(RoleStore.Document document) {
     receiversByPath.getOrDefault(document.path().split("/", 2)[0], _ -> {}).accept(document);
   }
 
@@ -382,6 +384,13 @@ public final class MetadataCache {
   public List<CachedDocument> listDocuments() {
     var documents = new ArrayList<>(loads.listDocuments());
     documents.addAll(loads.getRetiredLoads().listDocuments());
+    documents.addAll(listUnauditedDocuments());
+    documents.addAll(listAuditedDocuments());
+    return documents;
+  }
+
+  private List<CachedDocument> listUnauditedDocuments() {
+    var documents = new ArrayList<CachedDocument>();
     documents.add(
         new CachedDocument(Documents.FORMAT, getStoreGeneration(), DocumentFormat.CURRENT));
     documents.add(
@@ -389,8 +398,29 @@ public final class MetadataCache {
     lossReportsByEpoch.forEach((epoch, report) ->
         documents.add(
             new CachedDocument(Documents.getLossPath(epoch), report.isFinal() ? 2 : 1, report)));
-    documents.addAll(listAuditedDocuments());
     return documents;
+  }
+
+  /**
+   * Returns the versions by path of the documents that heartbeats do not spread. A missing one has
+   * 0.
+   */
+  public Map<String, Long> getUnsharedVersions() {
+    var versions = new TreeMap<String, Long>();
+    getRoles().lossEpochs().forEach(epoch -> versions.put(Documents.getLossPath(epoch), 0L));
+    listUnauditedDocuments().forEach(document -> versions.put(document.path(), document.version()));
+    versions.put(Documents.FAILOVER_POLICY, getFailoverPolicyVersion());
+    return versions;
+  }
+
+  /** Returns a document whose path is in {@code versions} with a lower version, or null. */
+  public RoleStore.@Nullable Document findNewerDocument(Map<String, Long> versions) {
+    return Stream.concat(listUnauditedDocuments().stream(), listAuditedDocuments().stream())
+        .filter(
+            document -> document.version() > versions.getOrDefault(document.path(), Long.MAX_VALUE))
+        .findFirst()
+        .map(CachedDocument::encode)
+        .orElse(null);
   }
 
   /** Returns the version of the format document, which each restore of the store raises. */

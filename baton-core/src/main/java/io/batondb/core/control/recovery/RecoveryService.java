@@ -13,19 +13,23 @@ import io.batondb.core.message.ReplicaCopy;
 import io.batondb.protocol.BatonException;
 import io.batondb.protocol.Diagnostics;
 import io.batondb.protocol.ErrorCode;
+import io.batondb.protocol.Message;
 import io.batondb.protocol.cluster.RecoveryPlan;
 import io.batondb.protocol.cluster.RoleRecord;
 import io.batondb.protocol.cluster.ServerInfo;
 import io.batondb.protocol.cluster.Topology;
 import io.batondb.protocol.message.AdminRequest;
 import io.batondb.protocol.message.Failure;
+import io.batondb.protocol.runtime.Lane;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.LongFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -48,6 +52,11 @@ public final class RecoveryService {
   private final ControlContext context;
   private final TransitionRequests transitions;
   private final PeerPoll<PeerMessage.CopyList, Survey> surveys;
+
+  /** The surveys that also fetch the peers' later copies of documents. */
+  private final PeerPoll<PeerMessage.CopyList, Survey> documentSurveys;
+
+  private final Supplier<List<ReplicaCopy>> listCopies;
   private final RecoverySteps steps;
 
   /** {@code listCopies} describes this server's replicas. */
@@ -57,19 +66,31 @@ public final class RecoveryService {
       Supplier<List<ReplicaCopy>> listCopies) {
     this.context = context;
     this.transitions = transitions;
-    surveys =
-        new PeerPoll<>(
-            context,
-            PeerMessage.CopyListRequest::new,
-            requestId ->
-                new PeerMessage.CopyList(
-                    requestId, context.metadata().getRoles().recoveryVersion(), listCopies.get()),
-            responses ->
-                new Survey(
-                    context.metadata().getTopology(),
-                    context.metadata().getRecoveries(),
-                    responses));
+    this.listCopies = listCopies;
+    surveys = createPoll(requestId -> new PeerMessage.CopyListRequest(requestId, null));
+    documentSurveys =
+        createPoll(requestId ->
+            new PeerMessage.CopyListRequest(requestId, context.metadata().getUnsharedVersions()));
     steps = new RecoverySteps(context, surveys);
+  }
+
+  private PeerPoll<PeerMessage.CopyList, Survey> createPoll(LongFunction<Message> createRequest) {
+    return new PeerPoll<>(
+        context,
+        createRequest,
+        requestId -> createResponse(requestId, null),
+        responses ->
+            new Survey(
+                context.metadata().getTopology(), context.metadata().getRecoveries(), responses));
+  }
+
+  private PeerMessage.CopyList createResponse(
+      long requestId, @Nullable Map<String, Long> documentVersions) {
+    return new PeerMessage.CopyList(
+        requestId,
+        context.metadata().getRoles().recoveryVersion(),
+        listCopies.get(),
+        documentVersions == null ? null : context.metadata().findNewerDocument(documentVersions));
   }
 
   /** Runs every 200 ms. */
@@ -78,11 +99,20 @@ public final class RecoveryService {
   }
 
   public void respondToRequest(int serverId, PeerMessage.CopyListRequest request) {
-    surveys.respondToRequest(serverId, request.requestId());
+    context
+        .peers()
+        .send(
+            serverId,
+            Lane.CONTROL,
+            createResponse(request.requestId(), request.documentVersions()));
   }
 
   public void receiveCopies(int serverId, PeerMessage.CopyList copies) {
+    if (copies.document() != null) {
+      context.metadata().offerDocument(copies.document());
+    }
     surveys.receiveResponse(serverId, copies.requestId(), copies);
+    documentSurveys.receiveResponse(serverId, copies.requestId(), copies);
   }
 
   public void recoverPartitions(AdminRequest.RecoverPartitions request, Responder responder) {
@@ -148,10 +178,10 @@ public final class RecoveryService {
         });
   }
 
-  /** Servers that are connected have the same documents, and one that has stopped has none. */
+  /** Restores the latest documents of the running servers. One that has stopped has none. */
   public void restoreRoleStore(AdminRequest.RestoreRoleStore request, Responder responder) {
     RoleStore store = context.roleStore();
-    collectSurvey(
+    collectDocuments(
         responder,
         (cutLimit, survey) ->
             store.read(
@@ -217,14 +247,33 @@ public final class RecoveryService {
 
   /** Calls {@code onSurvey} unless the role record or the topology changes during the survey. */
   private void collectSurvey(Responder responder, BiConsumer<CutLimit, Survey> onSurvey) {
-    collectSurvey(responder, 1, onSurvey);
+    collectSurvey(surveys, responder, 1, onSurvey);
+  }
+
+  /** A response has at most one document, so the survey repeats until it brings none. */
+  private void collectDocuments(Responder responder, BiConsumer<CutLimit, Survey> onSurvey) {
+    Map<String, Long> versions = context.metadata().getUnsharedVersions();
+    collectSurvey(
+        documentSurveys,
+        responder,
+        1,
+        (cutLimit, survey) -> {
+          if (versions.equals(context.metadata().getUnsharedVersions())) {
+            onSurvey.accept(cutLimit, survey);
+          } else {
+            collectDocuments(responder, onSurvey);
+          }
+        });
   }
 
   private void collectSurvey(
-      Responder responder, int surveyCount, BiConsumer<CutLimit, Survey> onSurvey) {
+      PeerPoll<PeerMessage.CopyList, Survey> poll,
+      Responder responder,
+      int surveyCount,
+      BiConsumer<CutLimit, Survey> onSurvey) {
     RoleRecord roles = context.metadata().getRoles();
     long topologyVersion = context.metadata().getTopology().version();
-    surveys.collectResult(survey -> {
+    poll.collectResult(survey -> {
       CutLimit cutLimit = CutLimit.find(context.metadata(), context.self().id());
       if (cutLimit == null
           || !cutLimit.roles().equals(roles)
@@ -233,7 +282,8 @@ public final class RecoveryService {
       } else if (survey.hasUnreadLog() && surveyCount < MAX_SURVEY_COUNT) {
         context
             .scheduler()
-            .schedule(SURVEY_INTERVAL, () -> collectSurvey(responder, surveyCount + 1, onSurvey));
+            .schedule(
+                SURVEY_INTERVAL, () -> collectSurvey(poll, responder, surveyCount + 1, onSurvey));
       } else {
         onSurvey.accept(cutLimit, survey);
       }

@@ -167,6 +167,14 @@ public final class Operator {
         cluster, new AdminRequest.PromoteCluster(transition, true, poweredOff, true));
   }
 
+  /** Runs {@code recover role-store --accept-data-loss} on a server of {@code cluster}. */
+  public CompletableFuture<AdminRequest.RoleStorePlan> restoreRoleStore(String cluster) {
+    return callServer(
+        new Destination.AnyServer(cluster),
+        new AdminRequest.RestoreRoleStore(true, false),
+        AdminRequest.RoleStorePlan.class);
+  }
+
   private CompletableFuture<RecoveryPlan> requestPlan(String cluster, AdminRequest request) {
     return callServer(new Destination.AnyServer(cluster), request, RecoveryPlan.class)
         .whenComplete((plan, failure) ->

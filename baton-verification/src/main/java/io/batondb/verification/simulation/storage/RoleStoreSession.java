@@ -94,9 +94,15 @@ final class RoleStoreSession implements RoleStore {
   private void queueNotification(Watch watch, Document document, long lagNanos) {
     if (process.isAlive()) {
       long delayNanos = drawDelayNanos() + lagNanos;
+      int eraseCount = store.getEraseCount();
       notifications.add(
           new Notification(
-              events.getNanoTime() + delayNanos, () -> watch.listener().accept(document)));
+              events.getNanoTime() + delayNanos,
+              () -> {
+                if (store.getEraseCount() == eraseCount) {
+                  watch.listener().accept(document);
+                }
+              }));
       events.scheduleNanos(delayNanos, this::deliverNotifications);
     }
   }

@@ -7,12 +7,18 @@ import io.batondb.verification.simulation.runtime.Network;
 import io.batondb.verification.simulation.runtime.SimulatedProcess;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 
 /**
  * A linearizable role store on one machine. Network conditions on that machine apply to its
@@ -29,8 +35,10 @@ public final class SimulatedRoleStore {
   private final List<Consumer<RoleStore.Document>> observers = new ArrayList<>();
   private final List<Consumer<RoleStore.Document>> sessionObservers = new ArrayList<>();
   private final List<ReadLag> readLags = new ArrayList<>();
+  private final Map<String, RoleStore.Document> erasedDocumentsByPath = new HashMap<>();
   private int instabilityCount;
   private int discardCount;
+  private int eraseCount;
 
   public SimulatedRoleStore(Network network, Machine machine) {
     this.network = network;
@@ -105,6 +113,18 @@ public final class SimulatedRoleStore {
     discardCount++;
   }
 
+  /** Loses all documents, and the notifications and transactions that are pending. */
+  public void eraseDocuments() {
+    getPaths().forEach(path -> erasedDocumentsByPath.put(path, getDocument(path)));
+    revisionsByPath.clear();
+    eraseCount++;
+    discardLateTransactions();
+  }
+
+  int getEraseCount() {
+    return eraseCount;
+  }
+
   /** Restores the documents of {@code timeNanos}, and notifies no observer. */
   public void discardRevisionsAfter(long timeNanos) {
     revisionsByPath
@@ -113,36 +133,51 @@ public final class SimulatedRoleStore {
             revisions -> revisions.removeIf(revision -> revision.committedAtNanos() > timeNanos));
   }
 
-  /** Applies a transaction at once. */
+  /** Applies a transaction at once. As in ZooKeeper, each operation sees the earlier ones. */
   public RoleStore.Outcome applyTransaction(List<RoleStore.Operation> operations) {
-    if (!operations.stream().allMatch(this::hasExpectedVersion)) {
-      return RoleStore.Outcome.CONFLICT;
-    }
-    var documents = new ArrayList<RoleStore.Document>();
+    var documentsByPath = new LinkedHashMap<String, RoleStore.Document>();
     for (RoleStore.Operation operation : operations) {
+      if (!hasExpectedVersion(
+          operation, path -> documentsByPath.getOrDefault(path, getDocument(path)).version())) {
+        return RoleStore.Outcome.CONFLICT;
+      }
       if (operation instanceof RoleStore.Put put) {
-        documents.add(new RoleStore.Document(put.path(), put.expectedVersion() + 1, put.data()));
+        documentsByPath.put(
+            put.path(), new RoleStore.Document(put.path(), put.expectedVersion() + 1, put.data()));
       } else if (operation instanceof RoleStore.Delete delete) {
-        documents.add(new RoleStore.Document(delete.path(), 0, new byte[0]));
+        documentsByPath.put(delete.path(), new RoleStore.Document(delete.path(), 0, new byte[0]));
       }
     }
+    Collection<RoleStore.Document> documents = documentsByPath.values();
     for (RoleStore.Document document : documents) {
       revisionsByPath
           .computeIfAbsent(document.path(), _ -> new ArrayList<>())
           .add(new Revision(network.getEvents().getNanoTime(), document));
     }
-    documents.forEach(document -> observers.forEach(observer -> observer.accept(document)));
+    documents.forEach(document ->
+        (isErasedDocument(document) ? sessionObservers : observers)
+            .forEach(observer -> observer.accept(document)));
     return RoleStore.Outcome.COMMITTED;
   }
 
-  private boolean hasExpectedVersion(RoleStore.Operation operation) {
+  /** An exact restore of a document is no new version. */
+  private boolean isErasedDocument(RoleStore.Document document) {
+    RoleStore.Document erased = erasedDocumentsByPath.get(document.path());
+    return erased != null
+        && erased.version() == document.version()
+        && Arrays.equals(erased.data(), document.data());
+  }
+
+  private static boolean hasExpectedVersion(
+      RoleStore.Operation operation, ToLongFunction<String> getVersion) {
     return switch (operation) {
       case RoleStore.Check check ->
           check.expectedVersion() > 0
-              && getDocument(check.path()).version() == check.expectedVersion();
+              && getVersion.applyAsLong(check.path()) == check.expectedVersion();
       case RoleStore.Delete delete ->
-          hasExpectedVersion(new RoleStore.Check(delete.path(), delete.expectedVersion()));
-      case RoleStore.Put put -> getDocument(put.path()).version() == put.expectedVersion();
+          hasExpectedVersion(
+              new RoleStore.Check(delete.path(), delete.expectedVersion()), getVersion);
+      case RoleStore.Put put -> getVersion.applyAsLong(put.path()) == put.expectedVersion();
     };
   }
 
