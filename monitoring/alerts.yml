@@ -93,7 +93,7 @@ groups:
         for: 15m
         labels: {severity: warning}
         annotations:
-          summary: '{{ $value }} partitions led by {{ $labels.instance }} have a replica that is silent or behind.'
+          summary: '{{ $value }} partitions led by {{ $labels.instance }} have a replica that is missing, silent or behind.'
       - alert: BatonFrequentElections
         expr: increase(baton_elections_total[10m]) > 2 * baton_replicas
         for: 5m

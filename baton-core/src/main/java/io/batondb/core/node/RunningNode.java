@@ -442,6 +442,7 @@ final class RunningNode {
     return new NodeMetrics(
         context.getCluster(),
         context.metadata().getRoles(),
+        context.metadata().getTopology(),
         status,
         createReport(0),
         requests.copyCounters(),

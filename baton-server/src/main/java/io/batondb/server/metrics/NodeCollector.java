@@ -258,8 +258,8 @@ record NodeCollector(NodeMetrics node, MetricFamilies families) {
         PairStatus.PartitionStatus::awaitsSnapshot);
     addPartitionCount(
         "under_replicated_partitions",
-        "Led partitions with a voter that is silent or behind.",
-        status -> status.caughtUpIds().size() < status.voterIds().size());
+        "Led partitions with a replica that is missing, silent or behind.",
+        node::isUnderReplicated);
   }
 
   private void addPartitionCount(

@@ -1,11 +1,13 @@
 package io.batondb.core.node.metrics;
 
 import io.batondb.core.common.ResourceUsage;
+import io.batondb.core.control.topology.Placement;
 import io.batondb.core.message.PeerMessage;
 import io.batondb.core.partition.timing.StageMetrics;
 import io.batondb.core.port.RowStoreMetrics;
 import io.batondb.protocol.cluster.PairStatus;
 import io.batondb.protocol.cluster.RoleRecord;
+import io.batondb.protocol.cluster.Topology;
 import java.util.List;
 import java.util.Map;
 
@@ -19,6 +21,7 @@ import java.util.Map;
 public record NodeMetrics(
     String cluster,
     RoleRecord roles,
+    Topology topology,
     PairStatus status,
     PeerMessage.Report report,
     Map<RequestKind, RequestCounters> requests,
@@ -32,6 +35,16 @@ public record NodeMetrics(
     List<ResourceUsage> resources,
     RowStoreMetrics rows,
     Log log) {
+  /** Returns whether a replica of the led {@code partition} is missing, silent or behind. */
+  public boolean isUnderReplicated(PairStatus.PartitionStatus partition) {
+    // A move places one replica more for a while, and a recovery leaves a single voter.
+    int placedCount =
+        Math.min(
+            topology.getReplicas(cluster, partition.partition()).size(),
+            Placement.getReplicaCount(topology, cluster));
+    return partition.caughtUpIds().size() < Math.max(partition.voterIds().size(), placedCount);
+  }
+
   /** The write-ahead log and its disk. */
   public record Log(
       long sizeBytes,

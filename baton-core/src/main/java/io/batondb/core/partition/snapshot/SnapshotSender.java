@@ -5,6 +5,7 @@ import io.batondb.core.message.PeerMessage;
 import io.batondb.core.partition.ShardContext;
 import io.batondb.core.partition.log.AppliedLog;
 import io.batondb.protocol.runtime.Lane;
+import io.batondb.raft.Incarnations;
 import io.batondb.raft.RaftNode;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -53,7 +54,11 @@ public final class SnapshotSender {
    * cluster needs one.
    */
   public void offerSnapshots(int remoteServerId) {
-    if (log.isDamaged()) {
+    // After a restart, a recovered group's leader applies the old group's entries again. Every
+    // member refuses a snapshot of another incarnation.
+    if (log.isDamaged()
+        || Incarnations.getIncarnation(log.getAppliedPoint().term())
+            != Incarnations.getIncarnation(raft.getTerm())) {
       close();
       return;
     }
