@@ -40,6 +40,7 @@ final class LostRangeExport {
   private final StreamReader reader;
   private final LostRowExtractor extractor;
   private final StoredTailScan storedRows;
+  private final EarlierExports earlierExports;
   private final boolean complete;
   private final Scheduler.Cancellable cursorCall;
   private List<LossReport.Count> counts = List.of();
@@ -77,6 +78,7 @@ final class LostRangeExport {
     complete = log.getFirstPosition() <= cutPosition && cutPosition <= log.getHead().position();
     reader = Objects.requireNonNull(log.openReader(Math.max(cutPosition, log.getFirstPosition())));
     storedRows = new StoredTailScan(context, log, cutPosition, reader.getPosition());
+    earlierExports = new EarlierExports(context, router, log.getPartition(), this::close);
     // The cursor of an export that began later than this one would hide the rows before its start.
     // Stored rows have no sequence that replicas share, so their export never resumes another.
     RandomGenerator random = context.scheduler().getRandom();
@@ -112,7 +114,7 @@ final class LostRangeExport {
   private void readRows() {
     stepCount++;
     TargetPartition current = target;
-    if (current == null || current.hasUnsentRanges()) {
+    if (current == null || current.hasUnsentRanges() || !earlierExports.isConfirmed()) {
       return;
     }
     if (reader.getPosition() >= log.getHead().position() && storedRows.canRead()) {
@@ -123,8 +125,9 @@ final class LostRangeExport {
   }
 
   /** Stored rows take the sequences after the seal. */
-  private void addStoredRows(TargetPartition current, List<LostRow> rows) {
+  private void addStoredRows(TargetPartition current, List<LostRow> page) {
     if (!failed) {
+      List<LostRow> rows = earlierExports.divertRows(page, this::readRows);
       rows.forEach(row -> current.addRow(reader.getPosition() + ++storedRowCount, row::addTo));
       sendRows(current, rows);
     }
@@ -138,7 +141,8 @@ final class LostRangeExport {
             close();
             return;
           }
-          List<LostRow> rows = extractor.extractRows(records);
+          List<LostRow> rows =
+              earlierExports.divertRows(extractor.extractRows(records), this::readRows);
           rows.forEach(row -> current.addRow(row.position() + storedRowCount, row::addTo));
           sendRows(current, rows);
         });
@@ -167,6 +171,7 @@ final class LostRangeExport {
     return target != null
         && reader.getPosition() >= log.getHead().position()
         && storedRows.isFinished()
+        && earlierExports.isConfirmed()
         && target.getConfirmedSequence() == Long.MAX_VALUE;
   }
 
@@ -195,6 +200,7 @@ final class LostRangeExport {
   void close() {
     failed = true;
     cursorCall.cancel();
+    earlierExports.close();
     if (target != null) {
       target.close();
       target = null;

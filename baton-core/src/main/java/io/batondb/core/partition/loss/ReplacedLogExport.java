@@ -8,20 +8,16 @@ import io.batondb.core.partition.link.TargetPartition;
 import io.batondb.core.partition.log.AppliedLog;
 import io.batondb.core.partition.log.EntryDecoder;
 import io.batondb.core.partition.stream.StreamRecord;
-import io.batondb.producer.PartitionWrite;
-import io.batondb.producer.ProducerPipeline;
 import io.batondb.producer.Router;
 import io.batondb.protocol.cluster.LossReport;
 import io.batondb.protocol.cluster.RoleRecord;
 import io.batondb.protocol.cluster.Topology;
 import io.batondb.protocol.cluster.Transition;
 import io.batondb.protocol.message.LostRow;
-import io.batondb.protocol.message.ProducerId;
 import io.batondb.raft.LogEntry;
 import io.batondb.raft.RaftNode;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,6 +36,7 @@ public final class ReplacedLogExport {
   private final LostRowExtractor extractor;
   private final StoredTailScan storedRows;
   private final TargetPartition target;
+  private final EarlierExports earlierExports;
   private long nextIndex;
   private long rowCount;
   private boolean reading;
@@ -62,15 +59,15 @@ public final class ReplacedLogExport {
     storedRows = new StoredTailScan(context, log, getCutPosition(), log.getFirstPosition());
     nextIndex = raft.getBaseIndex() + 1;
     this.router = router;
-    RandomGenerator random = context.scheduler().getRandom();
-    var producer = new ProducerId(ProducerId.Kind.INBOUND, random.nextLong(), random.nextLong());
-    int tableId = LostRow.getExportTableId(report.epoch());
     target =
-        new TargetPartition(
-            ProducerPipeline.forProducer(router, partition, producer, READ_BYTES, _ -> close()),
-            0,
-            (rows, _) -> new PartitionWrite(tableId, 0, rows),
-            _ -> close());
+        EarlierExports.createTarget(
+            context,
+            router,
+            partition,
+            LostRow.getExportTableId(report.epoch()),
+            READ_BYTES,
+            this::close);
+    earlierExports = new EarlierExports(context, router, partition, this::close);
   }
 
   /**
@@ -174,7 +171,9 @@ public final class ReplacedLogExport {
   private void sendRows(List<LostRow> rows) {
     reading = false;
     if (!closed) {
-      rows.forEach(row -> target.addRow(++rowCount, row::addTo));
+      earlierExports
+          .divertRows(rows, this::advance)
+          .forEach(row -> target.addRow(++rowCount, row::addTo));
       target.endRange(rowCount, false);
       target.sendRanges(this::advance);
       context.scheduler().execute(this::advance);
@@ -186,7 +185,10 @@ public final class ReplacedLogExport {
   }
 
   private boolean isIdle() {
-    return !closed && !reading && target.getConfirmedSequence() == Long.MAX_VALUE;
+    return !closed
+        && !reading
+        && target.getConfirmedSequence() == Long.MAX_VALUE
+        && earlierExports.isConfirmed();
   }
 
   /** Returns whether the Active has saved every readable row. */
@@ -202,5 +204,6 @@ public final class ReplacedLogExport {
   public void close() {
     closed = true;
     target.close();
+    earlierExports.close();
   }
 }

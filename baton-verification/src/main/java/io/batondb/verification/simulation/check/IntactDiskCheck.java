@@ -53,7 +53,13 @@ public final class IntactDiskCheck {
                 .toList();
         rows.getLostRows(report).stream()
             .filter(row -> isRequired(report, row))
-            .forEach(row -> requireExport(report, row, exported));
+            .forEach(row -> {
+              if (row.isExported()) {
+                requireRestoredExport(report, row);
+              } else {
+                requireExport(report, row, exported);
+              }
+            });
       }
     }
   }
@@ -65,6 +71,23 @@ public final class IntactDiskCheck {
         && holdersByRow.getOrDefault(row.getReceipt(), Set.of()).stream()
             .anyMatch(holder ->
                 holder.server().getInfo().cluster().equals(report.cluster()) && holder.isIntact());
+  }
+
+  /** A row of an earlier export returns to its own table, unless it is a stored chunk's marker. */
+  private void requireRestoredExport(LossReport report, StreamRow lost) {
+    StoredRow row = lost.row();
+    if (!lost.decodeLostRow().isStoredChunk()
+        && rows.getAllRows().stream()
+            .filter(other -> other.epoch() >= report.epoch())
+            .map(StreamRow::row)
+            .noneMatch(other ->
+                other.tableId() == row.tableId()
+                    && Arrays.equals(other.key(), row.key())
+                    && other.version() >= row.version())) {
+      throw new AssertionError(
+          "P7: an intact disk had %s, which has not returned to its export after %s"
+              .formatted(lost, report));
+    }
   }
 
   private void requireExport(LossReport report, StreamRow lost, List<LostRow> exported) {

@@ -336,7 +336,8 @@ public final class LossCheck {
     for (LossReport report : pair.getLossReports()) {
       List<StreamRow> lostRows = rows.getLostRows(report);
       checkReceipts(report, lostRows);
-      checkExport(report, lostRows);
+      checkExport(report, lostRows.stream().filter(row -> !row.isExported()).toList());
+      checkEarlierExports(report, lostRows);
     }
   }
 
@@ -394,6 +395,31 @@ public final class LossCheck {
               .findFirst()
               .equals(Optional.of(report))) {
         StreamCheck.requireRow(write, rowsByReceipt.get(receipt));
+      }
+    }
+  }
+
+  /**
+   * A complete export of {@code report} has written the rows of earlier exports in its tail back to
+   * their tables. A later loss may have taken them again.
+   */
+  private void checkEarlierExports(LossReport report, List<StreamRow> lostRows) {
+    if (!Boolean.TRUE.equals(report.exportComplete())) {
+      return;
+    }
+    Set<StoredRow> restored =
+        rows.getAllRows().stream()
+            .filter(row -> row.isExported() && row.epoch() >= report.epoch())
+            .map(row -> row.row().withoutPosition())
+            .collect(Collectors.toSet());
+    for (StreamRow row : lostRows) {
+      if (row.isExported()
+          && !row.decodeLostRow().isStoredChunk()
+          && row.row().tableId() > LostRow.getExportTableId(pair.getRoles().retiredLossEpoch())
+          && !restored.contains(row.row().withoutPosition())) {
+        throw new AssertionError(
+            "P7: %s is in the tail of %s, and has not returned to its export"
+                .formatted(row, report));
       }
     }
   }
