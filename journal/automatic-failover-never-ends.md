@@ -7,6 +7,7 @@
 **Cause:** The proof of the loss bound is in a leader's memory, and needs a round trip to the Active. Without it, `AutomaticTakeover` waited, unless the old Active returned.
 
 **Fix:** After 15 s without the proof, the failover rolls back, and an operator can run one. The wait covers an election.
+An operator's command within that time follows the automatic failover, exits with 3 and the reason, and must be repeated; the tester's script shows that.
 
 **Not done:** Letting the operator's command replace the automatic failover. That would save the 15 s, but adds a transition to the role protocol.
 
