@@ -12,6 +12,7 @@ import io.batondb.verification.simulation.runtime.PathFilter;
 import io.batondb.verification.simulation.storage.DiskImage;
 import java.time.Duration;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -148,6 +149,37 @@ class RestartScenarioTest {
 
     Scenario.writeToEveryPartition(simulation);
     finishWithoutLoss(simulation);
+  }
+
+  @Test
+  void recordOfADeadServerConfirmsADiskThatStartsAlone() {
+    requireWritesAfterStarts(1);
+  }
+
+  /** See journal/second-restart-forgets-exclusions.md. */
+  @Test
+  @ExpectedFailure("writes after startCount=2")
+  void recordOfADeadServerConfirmsADiskThatStartsAloneTwice() {
+    requireWritesAfterStarts(2);
+  }
+
+  private static void requireWritesAfterStarts(int startCount) {
+    var simulation = new Simulation(1);
+    List<SimulatedServer> east = writeAndKill(simulation, 1);
+    east.getFirst().cutPower();
+    Scheduler.Cancellable isolation = isolateServer(simulation, east.getLast());
+    for (int count = 0; count < startCount; count++) {
+      east.get(1).cutPower();
+      east.get(1).start();
+      simulation.runFor(EXCLUSION_DELAY);
+    }
+
+    isolation.cancel();
+
+    simulation.runFor(Duration.ofSeconds(30));
+    assertThat(Scenario.getStatus(simulation).writable())
+        .as("writes after startCount=%d", startCount)
+        .isTrue();
   }
 
   @SeededTest
