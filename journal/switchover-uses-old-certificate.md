@@ -10,6 +10,9 @@
 
 **Not done:** Dialing all connections after one `FORBIDDEN`. A refusal from before the renewal would leave them with the old certificate.
 
+**The first fix had a race.** The tester's script still failed on another machine: the grants changed before the TLS contexts had been rebuilt, and a connection that
+was dialed in between kept the old certificate. They now change afterwards.
+
 **Cost:** One handshake per server after a change of grants.
 
-**Test:** `GrantChangeTest`.
+**Test:** `GrantChangeTest`, `CertsCommandTest.newGrantsAreReportedOnly*`.

@@ -26,6 +26,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -113,6 +114,20 @@ final class CertsCommandTest {
     assertThatThrownBy(() -> TlsDirectory.open(expired)).hasMessageContaining("PKCS #8");
     assertThatThrownBy(() -> TlsDirectory.open(directory.resolve("missing")))
         .hasMessageContaining("missing/tls.crt");
+  }
+
+  @Test
+  void newGrantsAreReportedOnlyOnceTheListenersHaveTheCredential() {
+    runCerts("issue a --grant orders:read");
+    TlsDirectory tls = TlsDirectory.open(directory.resolve("a"));
+    var grantCounts = new CopyOnWriteArrayList<Integer>();
+    tls.addListener(() -> grantCounts.add(tls.getGrants().size()));
+
+    runCerts("issue a --grant orders:read,write");
+    tls.reloadIfChanged();
+
+    assertThat(grantCounts).first().isEqualTo(1);
+    assertThat(tls.getGrants()).hasSize(2);
   }
 
   @Test

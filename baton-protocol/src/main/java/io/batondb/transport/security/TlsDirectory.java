@@ -39,13 +39,13 @@ public final class TlsDirectory {
       Executors.newSingleThreadScheduledExecutor(
           new DefaultThreadFactory("baton-tls-reload", true));
 
-  private record Loaded(
-      Credential credential, X509ExtendedTrustManager trustManager, Set<String> grants) {}
+  private record Loaded(Credential credential, X509ExtendedTrustManager trustManager) {}
 
   private final Path path;
   private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
   private final Set<String> ownHosts = new CopyOnWriteArraySet<>();
   private volatile Loaded loaded;
+  private volatile Set<String> grants;
   private List<String> fileContents;
   private List<String> refusedContents = List.of();
 
@@ -53,6 +53,7 @@ public final class TlsDirectory {
     this.path = path;
     fileContents = readFiles(path);
     loaded = loadCredential(path);
+    grants = parseGrants();
   }
 
   /**
@@ -74,9 +75,12 @@ public final class TlsDirectory {
     return loaded.credential();
   }
 
-  /** Returns the grants of {@link #getCredential}, without parsing it. */
+  /**
+   * Returns the grants of the last credential that all listeners have, so a new connection presents
+   * them.
+   */
   public Set<String> getGrants() {
-    return loaded.grants();
+    return grants;
   }
 
   /**
@@ -125,12 +129,13 @@ public final class TlsDirectory {
           "the certificate in tlsDirectory=%s expired at %s; renew it with 'baton certs issue'",
           path, credential.getExpiry());
     }
-    return new Loaded(
-        credential,
-        credential.createTrustManager(),
-        credential.getIdentity().grants().stream()
-            .map(Grant::toString)
-            .collect(Collectors.toUnmodifiableSet()));
+    return new Loaded(credential, credential.createTrustManager());
+  }
+
+  private Set<String> parseGrants() {
+    return getCredential().getIdentity().grants().stream()
+        .map(Grant::toString)
+        .collect(Collectors.toUnmodifiableSet());
   }
 
   private static List<String> readFiles(Path path) {
@@ -171,6 +176,7 @@ public final class TlsDirectory {
       loaded = next;
       fileContents = contents;
       listeners.forEach(Runnable::run);
+      grants = parseGrants();
       LOGGER.info(
           "reloaded tlsDirectory={}; the certificate expires at {}",
           path,
