@@ -384,9 +384,12 @@ final class TlsTest {
 
   @Test
   void standbyWithAnExpiredCertificateIsNotReadyForAPromotion() throws Exception {
-    Identity identity = Credential.read(deployment.getTlsDirectory("west-2")).getIdentity();
+    // Another test switches over.
+    String eastRole = commands.runForJson("status").at("/clusters/east/role").asString();
+    String name = eastRole.equals("Standby") ? "east-2" : "west-2";
+    Identity identity = Credential.read(deployment.getTlsDirectory(name)).getIdentity();
     TlsProbe probe = TlsProbe.create(server.tlsDirectory());
-    String address = deployment.readServerConfig("west-2").address();
+    String address = deployment.readServerConfig(name).address();
     try {
       var expiry = new AtomicReference<>(Instant.MIN);
       waitUntil(
