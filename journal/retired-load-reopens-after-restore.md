@@ -13,7 +13,7 @@ A restore writes the shards first, and from files it takes the union of their bi
 **Rejected:**
 
 - Refusing only old ids after a restore. An id has no time, and refusing all would end all loading.
-- Plain copies. A shard with one id has up to 2 KiB, so some thousand retired loads would add 11 MB to the file that each role change waits for. The copies are deflated.
+- Plain copies. A shard with one id has up to 2 KiB, so some thousand retired loads would add 11 MB to the file that each role change waits for. The copies are compressed.
 - Reading all shards again on each new connection, which would delay the requests of a failover. Only a server that has missed changes of loads reads them again,
   one a second.
 

@@ -1,6 +1,5 @@
 package io.batondb.core.message;
 
-import io.batondb.core.control.port.RoleStore;
 import io.batondb.protocol.Message;
 import io.batondb.protocol.cluster.PairStatus;
 import io.batondb.protocol.cluster.Problem;
@@ -240,7 +239,7 @@ public sealed interface PeerMessage extends Message {
       long requestId,
       long recoveryVersion,
       List<ReplicaCopy> copies,
-      RoleStore.@Nullable Document document)
+      @Nullable DocumentCopy document)
       implements PeerMessage {}
 
   /** Asks for a {@link DefinitionResponse}. */

@@ -7,6 +7,7 @@ import io.batondb.core.control.disk.ServerRecord;
 import io.batondb.core.control.metadata.Documents;
 import io.batondb.core.control.port.RoleStore;
 import io.batondb.core.control.transition.TransitionRequests;
+import io.batondb.core.message.DocumentCopy;
 import io.batondb.core.message.PeerMessage;
 import io.batondb.core.message.Recoveries;
 import io.batondb.core.message.ReplicaCopy;
@@ -86,11 +87,15 @@ public final class RecoveryService {
 
   private PeerMessage.CopyList createResponse(
       long requestId, @Nullable Map<String, Long> documentVersions) {
+    RoleStore.Document document =
+        documentVersions == null ? null : context.metadata().findNewerDocument(documentVersions);
     return new PeerMessage.CopyList(
         requestId,
         context.metadata().getRoles().recoveryVersion(),
         listCopies.get(),
-        documentVersions == null ? null : context.metadata().findNewerDocument(documentVersions));
+        document == null
+            ? null
+            : new DocumentCopy(document.path(), document.version(), document.data()));
   }
 
   /** Runs every 200 ms. */
@@ -108,8 +113,11 @@ public final class RecoveryService {
   }
 
   public void receiveCopies(int serverId, PeerMessage.CopyList copies) {
-    if (copies.document() != null) {
-      context.metadata().offerDocument(copies.document());
+    DocumentCopy copy = copies.document();
+    if (copy != null) {
+      context
+          .metadata()
+          .offerDocument(new RoleStore.Document(copy.path(), copy.version(), copy.data()));
     }
     surveys.receiveResponse(serverId, copies.requestId(), copies);
     documentSurveys.receiveResponse(serverId, copies.requestId(), copies);
