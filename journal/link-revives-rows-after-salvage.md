@@ -14,8 +14,8 @@ without `--skip-before` stalls at an older row for that partition, and its error
 **Rejected:** A refusal by the target. The true horizon is often far lower, or the table had none, and the operator must be able to let the
 link restore those rows.
 
-**Cost:** The partition does not know which tables had deletes, or existed. So every link with such old rows needs `--skip-before` once,
-also a later one. Two more fields in `CursorResponse`.
+**Cost:** The partition does not know which tables had deletes. So every link with such old rows needs `--skip-before` once,
+also a later one, unless [its target table is newer](emptied-partition-refuses-old-load.md). Two more fields in `CursorResponse`.
 
 **The second fix:** Any `--skip-before` counted as the operator's choice, also one from before the recovery. The source now stores when the option was
 passed, and the target reports the time of its recovery. An earlier option skips its rows, and stalls at the other old ones. Passing the same time again

@@ -17,10 +17,9 @@ below that, unless the load was open at the recovery and had held the horizon be
 - a complete load to which the leader had given a cursor while it released those of other loads;
 - any load after 128 further role changes or gaps, when the branch history had dropped the time of the recovery. The state now keeps that time.
 
-**Rejected:** Exempting every open load. One that the true horizon had refused stays open. Exempting tables that were created after the recovery: a
-table has no creation time.
+**Rejected:** Exempting every open load. One that the true horizon had refused stays open.
 
-**Cost:** The refusal is permanent, also for a table without deletes and for a later one. Such a load needs a later `--as-of`. An operator who knows that
+**Cost:** The refusal is permanent, also for a table without deletes, but [not for a later one](emptied-partition-refuses-old-load.md). Such a load needs a later `--as-of`. An operator who knows that
 older rows are valid can give them a `$version`, as in a salvage file. The state of an emptied partition has 8 more bytes.
 
 **Test:** `OldLoadScenarioTest#*EmptiedPartition*`.

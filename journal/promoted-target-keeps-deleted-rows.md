@@ -13,7 +13,7 @@ after a rollback, with its own error, and has the same remedies. A new link with
 
 **Rejected:**
 - Keeping tombstones while the Standby is Offline has no bound, and does not cover other old copies.
-- Positions alone do not suffice. The source knows only where its latest horizon was set, and a paused link is before that too.
+- The position of the latest horizon does not suffice: a paused link is before that too. [Versions alone did not either](old-rows-stall-backfill.md).
 
 **Limits,** by reading: A cursor in a backfill, in the 10 s after it, or in a target of an earlier release has no usable version. It is compared by its position, which
 decides only while the source has collected up to its latest horizon, and not before the backfill's first page. A cursor that has expired counts as an empty table.

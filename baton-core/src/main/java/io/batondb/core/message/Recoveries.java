@@ -39,6 +39,12 @@ public record Recoveries(
     return null;
   }
 
+  /** Returns false if no last resort has ever affected {@code partition}, in either cluster. */
+  public boolean mayHaveEmptied(int partition) {
+    return promotionId != null
+        || partitions.stream().anyMatch(recovery -> recovery.partition() == partition);
+  }
+
   /**
    * Returns the version that follows {@code roles}, in which {@code changed} replace the earlier
    * entries of their partitions.

@@ -5,6 +5,7 @@ import io.batondb.protocol.ErrorCode;
 import io.batondb.protocol.cluster.LoadRecord;
 import io.batondb.protocol.message.ChunkDigests;
 import io.batondb.protocol.message.CursorResponse;
+import io.batondb.protocol.message.LostHorizon;
 import io.batondb.protocol.message.ProducerId;
 import java.util.Collections;
 import java.util.Comparator;
@@ -124,8 +125,7 @@ record LoadCursors(long epoch, List<CursorResponse> partitions) {
             endSequence,
             getMaxClock(),
             load.digest(),
-            0,
-            0,
+            LostHorizon.NONE,
             0,
             new CursorResponse.Load(0, load.rowVersion(), Long.MAX_VALUE, endSequence));
     return new LoadCursors(

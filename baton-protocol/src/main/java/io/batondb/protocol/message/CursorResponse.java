@@ -10,19 +10,10 @@ import io.batondb.protocol.Message;
  *     clock
  * @param digest for a load, the digest of all its chunks; for an inbound link, the {@link
  *     Batch#contentHash} of its last batch; 0 if unknown
- * @param maxLostHorizon if a recovery has emptied the partition, the highest horizon that a table
- *     can have had before, else 0
- * @param restartTimeMillis the time of that recovery, else 0
  * @param roleVersion the version of the server's role record
  */
 public record CursorResponse(
-    long sequence,
-    long clock,
-    long digest,
-    long maxLostHorizon,
-    long restartTimeMillis,
-    long roleVersion,
-    Load load)
+    long sequence, long clock, long digest, LostHorizon lostHorizon, long roleVersion, Load load)
     implements Message {
   /**
    * What only a load's cursor has. That of an inbound link has {@code rowVersion} alone: the
@@ -39,6 +30,6 @@ public record CursorResponse(
   }
 
   public CursorResponse(long sequence, long clock) {
-    this(sequence, clock, 0, 0, 0, 0, Load.NONE);
+    this(sequence, clock, 0, LostHorizon.NONE, 0, Load.NONE);
   }
 }

@@ -24,9 +24,7 @@ public record CatalogDelta(
       TableSchema schema = table.schema();
       var allColumns = new ArrayList<>(schema.columns().subList(0, firstIndex));
       allColumns.addAll(columns);
-      return new Table(
-          tableId,
-          table.name(),
+      return table.withSchema(
           new TableSchema(
               List.copyOf(allColumns),
               schema.partitionKey(),

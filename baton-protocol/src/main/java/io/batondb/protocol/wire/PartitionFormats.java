@@ -13,6 +13,7 @@ import io.batondb.protocol.message.ChunkDigests;
 import io.batondb.protocol.message.Consistency;
 import io.batondb.protocol.message.CursorRequest;
 import io.batondb.protocol.message.CursorResponse;
+import io.batondb.protocol.message.LostHorizon;
 import io.batondb.protocol.message.ProducerId;
 import io.batondb.protocol.message.ReadRequest;
 import io.batondb.protocol.message.ReadResponse;
@@ -174,8 +175,9 @@ final class PartitionFormats {
 
   static void writeCursorResponse(CursorResponse response, ByteBuf buffer) {
     buffer.writeLong(response.sequence()).writeLong(response.clock()).writeLong(response.digest());
-    buffer.writeLong(response.maxLostHorizon()).writeLong(response.restartTimeMillis());
-    buffer.writeLong(response.roleVersion());
+    LostHorizon lostHorizon = response.lostHorizon();
+    buffer.writeLong(lostHorizon.maxVersion()).writeLong(lostHorizon.restartTimeMillis());
+    buffer.writeLong(lostHorizon.restartEpoch()).writeLong(response.roleVersion());
     CursorResponse.Load load = response.load();
     buffer.writeLong(load.epoch()).writeLong(load.rowVersion());
     buffer.writeLong(load.firstHashedSequence()).writeLong(load.releasedSequence());
@@ -186,8 +188,7 @@ final class PartitionFormats {
         buffer.readLong(),
         buffer.readLong(),
         buffer.readLong(),
-        buffer.readLong(),
-        buffer.readLong(),
+        new LostHorizon(buffer.readLong(), buffer.readLong(), buffer.readLong()),
         buffer.readLong(),
         new CursorResponse.Load(
             buffer.readLong(), buffer.readLong(), buffer.readLong(), buffer.readLong()));

@@ -22,6 +22,7 @@ import io.batondb.protocol.message.CursorResponse;
 import io.batondb.protocol.message.Envelope;
 import io.batondb.protocol.message.Failure;
 import io.batondb.protocol.message.LeaderUpdate;
+import io.batondb.protocol.message.LostHorizon;
 import io.batondb.protocol.message.WriteRequest;
 import io.batondb.protocol.message.WriteResponse;
 import io.batondb.protocol.runtime.Connection;
@@ -334,8 +335,7 @@ final class ScriptedPair {
           stream.size(),
           process.getWallMicros() + partition,
           computeDigest(stream),
-          0,
-          0,
+          LostHorizon.NONE,
           roles.version(),
           stream.isEmpty()
               ? CursorResponse.Load.NONE

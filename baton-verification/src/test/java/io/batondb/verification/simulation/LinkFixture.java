@@ -22,6 +22,7 @@ import io.batondb.protocol.cluster.PairStatus;
 import io.batondb.protocol.message.AdminRequest;
 import io.batondb.protocol.message.Envelope;
 import io.batondb.protocol.message.LinkSequence;
+import io.batondb.protocol.message.TimeRepairRequest;
 import io.batondb.protocol.message.WriteRequest;
 import io.batondb.protocol.schema.Catalog;
 import io.batondb.protocol.schema.RowBlock;
@@ -245,6 +246,22 @@ final class LinkFixture {
   /** Runs until the source has saved its state and truncated what it may. */
   void waitForTruncation() {
     events.runFor(NodeSettings.DEFAULT.checkpointInterval().plusSeconds(5));
+  }
+
+  void setClockOffsets(Duration offset) {
+    deployment.getServers().forEach(server -> server.getMachine().setClockOffset(offset));
+    source.pair().getRoleStore().getMachine().setClockOffset(offset);
+    target.pair().getRoleStore().getMachine().setClockOffset(offset);
+  }
+
+  /** Returns whether the repair of the partition's time is running. */
+  boolean requestRepair(Side side, int partition) {
+    return call(
+            side,
+            Destination.OWNER_LEADER,
+            new TimeRepairRequest(partition),
+            TimeRepairRequest.Response.class)
+        .repairing();
   }
 
   long getSourceLogBytes() {

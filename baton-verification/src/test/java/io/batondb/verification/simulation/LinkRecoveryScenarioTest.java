@@ -90,6 +90,49 @@ final class LinkRecoveryScenarioTest {
     fixture.verifyTarget();
   }
 
+  @Test
+  void tableThatIsCreatedAfterTheRecoveryTakesOldRows() {
+    fixture = new LinkFixture(1, 1, 1, NodeSettings.DEFAULT.withTombstoneGrace(GRACE_PERIOD));
+    fixture.putRows(2, 10);
+    emptyTarget();
+
+    fixture.createTargetTable();
+    fixture.createLink();
+
+    fixture.verifyTarget();
+  }
+
+  /** The skip time that precedes the recovery has a later time than the repair. */
+  @Test
+  void recoveryUnderFastClocksRefusesOnlyRowsFromBeforeTheTimeRepair() {
+    long horizon = deleteRowInTarget(1);
+    fixture.setClockOffsets(Duration.ofHours(1));
+    fixture.events.runFor(Duration.ofSeconds(10));
+    fixture.changeLinks(new AdminRequest.UpdateLink(LinkFixture.LINK, true, 1L));
+    emptyTarget();
+    List<SimulatedServer> servers =
+        fixture.deployment.getServers().stream()
+            .filter(server -> server.findNode() != null)
+            .toList();
+    servers.forEach(SimulatedServer::kill);
+    fixture.setClockOffsets(Duration.ZERO);
+    servers.forEach(SimulatedServer::start);
+    repairTime(fixture.target);
+    repairTime(fixture.source);
+
+    fixture.setPaused(false);
+
+    fixture.waitForError("--skip-before");
+    assertThat(fixture.readTargetValues()).doesNotContainKey("p1");
+    fixture.changeLinks(new AdminRequest.UpdateLink(LinkFixture.LINK, false, horizon));
+    fixture.verifyTarget();
+  }
+
+  private void repairTime(LinkFixture.Side side) {
+    assertThat(fixture.requestRepair(side, 0)).as("the time needs a repair").isTrue();
+    fixture.runUntil("the repair had ended", () -> !fixture.requestRepair(side, 0));
+  }
+
   /** The first batch continues the cursor 0, which an emptied partition has too. */
   @ParameterizedTest(name = "backfill={0}")
   @ValueSource(booleans = {false, true})

@@ -88,7 +88,8 @@ final class LinkTimeRepairScenarioTest {
         .contains("'baton repair-time' there first");
     fixture.runUntil(
         "the target was repaired",
-        () -> !requestRepair(fixture.target, 0) && !requestRepair(fixture.target, 1));
+        () ->
+            !fixture.requestRepair(fixture.target, 0) && !fixture.requestRepair(fixture.target, 1));
     fixture.awaitResult(
         fixture
             .target
@@ -107,7 +108,8 @@ final class LinkTimeRepairScenarioTest {
     fixture.deleteRow(1);
     fixture.runUntil(
         "the target was repaired",
-        () -> !requestRepair(fixture.target, 0) && !requestRepair(fixture.target, 1));
+        () ->
+            !fixture.requestRepair(fixture.target, 0) && !fixture.requestRepair(fixture.target, 1));
 
     assertThatThrownBy(
             () -> {
@@ -129,11 +131,11 @@ final class LinkTimeRepairScenarioTest {
 
   private void deliverRowsFromTheFuture(long seed) {
     createLink(seed, NodeSettings.DEFAULT);
-    setClockOffsets(OFFSET.multipliedBy(2));
+    fixture.setClockOffsets(OFFSET.multipliedBy(2));
     fixture.events.runFor(Duration.ofSeconds(10));
     fixture.putRows(3, 10);
     fixture.verifyTarget();
-    setClockOffsets(Duration.ZERO);
+    fixture.setClockOffsets(Duration.ZERO);
     fixture.events.runFor(Duration.ofSeconds(10));
   }
 
@@ -235,12 +237,6 @@ final class LinkTimeRepairScenarioTest {
     fixture.awaitResult(side.client().createTable(LinkFixture.TABLE, schema));
   }
 
-  private void setClockOffsets(Duration offset) {
-    fixture.deployment.getServers().forEach(server -> server.getMachine().setClockOffset(offset));
-    fixture.source.pair().getRoleStore().getMachine().setClockOffset(offset);
-    fixture.target.pair().getRoleStore().getMachine().setClockOffset(offset);
-  }
-
   private void startLink(long seed) {
     createLink(seed, NodeSettings.DEFAULT);
     moveSourceToTheFuture();
@@ -293,16 +289,6 @@ final class LinkTimeRepairScenarioTest {
   }
 
   private boolean requestRepair() {
-    return requestRepair(fixture.source, 0);
-  }
-
-  private boolean requestRepair(LinkFixture.Side side, int partition) {
-    return fixture
-        .call(
-            side,
-            Destination.OWNER_LEADER,
-            new TimeRepairRequest(partition),
-            TimeRepairRequest.Response.class)
-        .repairing();
+    return fixture.requestRepair(fixture.source, 0);
   }
 }

@@ -11,6 +11,7 @@ import io.batondb.core.message.BranchHistory;
 import io.batondb.producer.Destination;
 import io.batondb.protocol.message.AdminRequest;
 import io.batondb.protocol.message.ProducerId;
+import io.batondb.protocol.runtime.Lane;
 import io.batondb.verification.simulation.cluster.DeploymentSettings;
 import io.batondb.verification.simulation.cluster.SimulatedServer;
 import io.batondb.verification.simulation.runtime.EventQueue;
@@ -116,6 +117,39 @@ final class OldLoadScenarioTest {
         });
 
     assertRowIsDeleted();
+  }
+
+  @Test
+  void tableThatIsCreatedAfterTheRecoveryTakesAnOldLoad() {
+    long rowVersion = completeFirstLoad(SHORT_GRACE);
+    deleteRowAndEmptyPartitions();
+    client = new SideTableClient(simulation.getDeployment(), simulation.getPair(), "depot");
+    simulation.awaitResult(client.createTable(Destination.ANY_SERVER));
+
+    assertOldLoadIsSaved(rowVersion);
+  }
+
+  @Test
+  void pairThatFailsOverBeforeItsFirstRecordTakesAnOldLoad() {
+    simulation =
+        new Simulation(
+            new EventQueue(1),
+            DeploymentSettings.DEFAULT,
+            deployment ->
+                deployment
+                    .getNetwork()
+                    .block(deployment.selectReplicationLink().restrictToLane(Lane.STREAM)));
+    client = new SideTableClient(simulation.getDeployment(), simulation.getPair(), "depot");
+    simulation.awaitResult(client.createTable(Destination.ANY_SERVER));
+    Scenario.completeFailover(simulation);
+
+    assertOldLoadIsSaved(client.getTimeMicros() - Duration.ofDays(30).toMillis() * 1000);
+  }
+
+  private void assertOldLoadIsSaved(long rowVersion) {
+    simulation.awaitResult(client.openLoad("backdated", rowVersion));
+    putChunk("backdated", "january");
+    assertThat(simulation.awaitResult(client.readValue(KEY))).contains("january");
   }
 
   @Test

@@ -4,6 +4,7 @@ import static io.batondb.verification.simulation.cluster.Deployment.EAST;
 import static io.batondb.verification.simulation.cluster.Deployment.WEST;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.batondb.core.common.NodeSettings;
 import io.batondb.protocol.message.AdminRequest;
 import io.batondb.verification.simulation.Scenario.SeededTest;
 import io.batondb.verification.simulation.cluster.SimulatedServer;
@@ -59,6 +60,44 @@ class RecoveredTargetScenarioTest {
 
     fixture.setPaused(false);
 
+    fixture.verifyTarget();
+    assertThat(fixture.countBackfillPages()).isPositive();
+  }
+
+  /**
+   * The partition without the delete gets only old rows, in a batch that passes the horizon's
+   * record.
+   */
+  @SeededTest
+  void oldRowsInTheLastBatchDoNotStallABackfill(long seed) {
+    var fixture =
+        new LinkFixture(
+            seed,
+            1,
+            2,
+            NodeSettings.DEFAULT
+                .withDiskLimits(1 << 20, 1 << 20)
+                .withTombstoneGrace(Duration.ofSeconds(4)));
+    fixture.createTargetTable();
+    fixture.createLink();
+    fixture.verifyTarget();
+    fixture.setPaused(true);
+    long rowVersion = fixture.source.router().getScheduler().getWallMicros() - 3_600_000_000L;
+    fixture.loadRows(20, 10, rowVersion);
+    fixture.deleteRow(1000);
+    fixture.events.runFor(Duration.ofSeconds(10));
+    fixture.changeLinks(new AdminRequest.UpdateLink(LinkFixture.LINK, false, null));
+    fixture.runUntil("the target had the rows", () -> fixture.readTargetValues().size() == 20);
+    fixture.setPaused(true);
+    fixture.events.runFor(Duration.ofSeconds(40));
+    fixture.deleteRow(1001);
+    fixture.putRows(200, 100_000);
+    fixture.waitForTruncation();
+    fixture.waitForTruncation();
+
+    fixture.setPaused(false);
+
+    assertThat(fixture.getStatus().errors()).isEmpty();
     fixture.verifyTarget();
     assertThat(fixture.countBackfillPages()).isPositive();
   }

@@ -17,9 +17,10 @@ final class CatalogChanges {
 
   private CatalogChanges() {}
 
-  static Catalog createTable(Catalog catalog, String name, TableSchema schema, long maxTableCount) {
+  static Catalog createTable(
+      Catalog catalog, String name, TableSchema schema, long epoch, long maxTableCount) {
     Names.validate("table", name);
-    var table = new Table(catalog.nextTableId(), name, new RowCodec(schema).getSchema());
+    var table = new Table(catalog.nextTableId(), name, new RowCodec(schema).getSchema(), epoch);
     Table existing = catalog.findTable(name);
     if (existing == null) {
       if (catalog.tables().size() >= maxTableCount) {
@@ -57,7 +58,7 @@ final class CatalogChanges {
                 schema.sortKey(),
                 schema.ttl(),
                 schema.ttlColumn()));
-    var changed = new Table(tableId, table.name(), codec.getSchema());
+    Table changed = table.withSchema(codec.getSchema());
     return createNext(
         catalog,
         catalog.nextTableId(),

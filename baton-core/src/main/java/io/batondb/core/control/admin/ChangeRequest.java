@@ -18,7 +18,6 @@ import io.batondb.protocol.message.AdminRequest;
 import io.batondb.protocol.schema.Catalog;
 import java.util.List;
 import java.util.function.BiFunction;
-import java.util.function.UnaryOperator;
 
 /** Applies one attempt of an {@link AdminRequest.Change}. */
 final class ChangeRequest {
@@ -48,17 +47,20 @@ final class ChangeRequest {
       case AdminRequest.CreateTable create ->
           changeCatalog(
               responder,
-              catalog ->
+              (catalog, update) ->
                   CatalogChanges.createTable(
                       catalog,
                       create.name(),
                       create.schema(),
+                      update.get(Documents.ROLES, RoleRecord.class).epoch(),
                       TableLimit.getMaxTableCount(context)));
       case AdminRequest.AddColumn add ->
           changeCatalog(
-              responder, catalog -> CatalogChanges.addColumn(catalog, add.tableId(), add.column()));
+              responder,
+              (catalog, _) -> CatalogChanges.addColumn(catalog, add.tableId(), add.column()));
       case AdminRequest.DropTable drop ->
-          changeCatalog(responder, catalog -> CatalogChanges.dropTable(catalog, drop.tableId()));
+          changeCatalog(
+              responder, (catalog, _) -> CatalogChanges.dropTable(catalog, drop.tableId()));
       case AdminRequest.SetFailoverPolicy set -> setFailoverPolicy(set.policy(), responder);
       case AdminRequest.AddServer add ->
           changeTopology(
@@ -120,12 +122,10 @@ final class ChangeRequest {
             change.apply(topology, update.get(Documents.ROLES, RoleRecord.class)));
   }
 
-  private void changeCatalog(Responder responder, UnaryOperator<Catalog> change) {
+  private void changeCatalog(
+      Responder responder, BiFunction<Catalog, DocumentUpdate, Catalog> change) {
     changeDocument(
-        barrier.delayResponse(responder),
-        List.of(Documents.CATALOG),
-        Catalog.class,
-        (catalog, _) -> change.apply(catalog));
+        barrier.delayResponse(responder), List.of(Documents.CATALOG), Catalog.class, change);
   }
 
   private void changeLinks(

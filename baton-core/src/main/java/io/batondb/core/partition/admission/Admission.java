@@ -22,6 +22,7 @@ import io.batondb.protocol.cluster.Role;
 import io.batondb.protocol.cluster.Transition;
 import io.batondb.protocol.message.Batch;
 import io.batondb.protocol.message.ChunkDigests;
+import io.batondb.protocol.message.LostHorizon;
 import io.batondb.protocol.message.LostRow;
 import io.batondb.protocol.message.ProducerId;
 import io.batondb.protocol.message.WriteRequest;
@@ -290,11 +291,13 @@ final class Admission {
    * trailed the time by a grace period, and could not pass the version of an open load.
    */
   private void requireAboveLostHorizon(Batch chunk) {
-    long graceMillis = context.settings().tombstoneGrace().toMillis();
-    long maxLostHorizon = log.getState().computeMaxLostHorizon(graceMillis);
-    if (chunk.version() >= maxLostHorizon) {
+    LostHorizon lostHorizon = log.computeLostHorizon();
+    if (chunk.version() >= lostHorizon.maxVersion()
+        || !lostHorizon.coversRow(
+            context.getView().getCatalog().getTable(chunk.tableId()), chunk.version())) {
       return;
     }
+    long graceMillis = context.settings().tombstoneGrace().toMillis();
     LoadRecord load = context.loads().findRecord(chunk.producer());
     boolean hasHeldHorizon =
         load != null
@@ -302,10 +305,10 @@ final class Admission {
             && chunk.version() >= (load.openedAtMillis() - graceMillis) * 1000;
     if (!hasHeldHorizon) {
       throw BatonException.conflict(
-          "rows of time=%s could undo a delete: a recovery has emptied partition=%d, which may have collected its tombstones up to horizon=%s; cancel this load if it is open, and use a new load id with a later --as-of or none",
+          "rows of time=%s could undo a delete: a recovery has emptied partition=%d, which may have collected its tombstones up to horizon=%s; cancel this load if it is open, and use a new load id with that horizon as --as-of, which replaces the writes before it; to keep the rows' time, load a new table, or, if none of them was deleted, a file in the format of 'baton salvage'",
           Timestamps.toInstant(chunk.version()),
           log.getPartition(),
-          Timestamps.toInstant(maxLostHorizon));
+          Timestamps.toInstant(lostHorizon.maxVersion()));
     }
   }
 

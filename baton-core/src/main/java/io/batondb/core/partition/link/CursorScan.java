@@ -10,6 +10,7 @@ import io.batondb.protocol.message.Consistency;
 import io.batondb.protocol.message.CursorRequest;
 import io.batondb.protocol.message.CursorResponse;
 import io.batondb.protocol.message.LinkSequence;
+import io.batondb.protocol.message.LostHorizon;
 import io.batondb.protocol.message.ProducerId;
 import io.batondb.protocol.runtime.Scheduler;
 import java.util.ArrayList;
@@ -71,8 +72,7 @@ final class CursorScan {
                 cursors[cursorIndex] = response.sequence();
                 branchIds[cursorIndex] = response.digest();
                 versions[cursorIndex] = response.load().rowVersion();
-                lostHorizons[cursorIndex] =
-                    new LostHorizon(response.maxLostHorizon(), response.restartTimeMillis());
+                lostHorizons[cursorIndex] = response.lostHorizon();
                 maxClock = Math.max(maxClock, response.clock());
                 maxRoleVersion = Math.max(maxRoleVersion, response.roleVersion());
                 if (--pendingCount == 0) {
@@ -105,9 +105,11 @@ final class CursorScan {
    */
   boolean precedesCollectedTombstones(long[] cursors, TableState table) {
     TableHorizon horizon = table.getHorizon();
+    long reclaimPosition =
+        table.getReclaimPosition() > 0 ? table.getReclaimPosition() : table.getHorizonPosition();
     for (int index = 0; index < cursors.length; index++) {
       long position = LinkSequence.getPosition(cursors[index]);
-      if (position == 0 || position >= table.getHorizonPosition()) {
+      if (position == 0 || position >= reclaimPosition) {
         continue;
       }
       // The pages of a backfill come in the order of their keys, so their versions show no

@@ -1,5 +1,6 @@
 package io.batondb.core.partition.link;
 
+import io.batondb.core.partition.stream.RepairState;
 import io.batondb.producer.PartitionWrite;
 import io.batondb.producer.ProducerPipeline;
 import io.batondb.producer.Router;
@@ -7,10 +8,12 @@ import io.batondb.protocol.BatonException;
 import io.batondb.protocol.Timestamps;
 import io.batondb.protocol.message.Batch;
 import io.batondb.protocol.message.LinkSequence;
+import io.batondb.protocol.message.LostHorizon;
 import io.batondb.protocol.message.ProducerId;
 import io.batondb.protocol.schema.RowBlock;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongSupplier;
 import java.util.function.LongUnaryOperator;
 
 /**
@@ -29,6 +32,7 @@ final class RowSender {
   private final List<LostHorizon> lostHorizons;
   private final Listener listener;
   private final LongUnaryOperator getBranchId;
+  private final LongSupplier getTimeMillis;
   private final List<TargetPartition> partitions = new ArrayList<>();
   private TableMapping mapping;
   private long progressTimeMillis;
@@ -52,8 +56,10 @@ final class RowSender {
       List<LostHorizon> lostHorizons,
       TableMapping mapping,
       LongUnaryOperator getBranchId,
+      LongSupplier getTimeMillis,
       Listener listener) {
     this.getBranchId = getBranchId;
+    this.getTimeMillis = getTimeMillis;
     this.range = range;
     this.scanEpoch = scanEpoch;
     this.lostHorizons = lostHorizons;
@@ -163,13 +169,23 @@ final class RowSender {
     }
     int index = range.getIndex(rows.data(), row.getKeyOffset());
     LostHorizon lostHorizon = lostHorizons.get(index);
-    if (lostHorizon.refusesRow(version, mapping)) {
+    if (lostHorizon.coversRow(mapping.target(), version) && !hasLaterSkipTime(lostHorizon)) {
       throw BatonException.conflict(
           "a recovery has emptied partition=%d of the target, which lost its horizon, so rows before time=%s could undo a delete; continue with 'baton inbound resume --skip-before TIME', where TIME is the horizon that 'baton salvage' printed, that time if you do not know it, or 1970-01-02T00:00:00Z if the table had none; a --skip-before from before that recovery does not count",
           range.firstPartition() + index, Timestamps.toInstant(lostHorizon.maxVersion()));
     }
     partition.addRow(
         sequence, output -> mapping.mapper().addMapped(rows.data(), row, version, output));
+  }
+
+  /**
+   * Only a skip time from after the recovery is the operator's decision about the rows below its
+   * lost horizon. One that was passed under a fast clock may be from before it.
+   */
+  private boolean hasLaterSkipTime(LostHorizon lostHorizon) {
+    long setAtMillis = mapping.minVersionSetAtMicros() / 1000;
+    return setAtMillis >= lostHorizon.restartTimeMillis()
+        && !RepairState.isInFuture(setAtMillis, getTimeMillis.getAsLong());
   }
 
   /**

@@ -315,6 +315,7 @@ final class TableLink implements RowSender.Listener {
             activeScan.copyLostHorizons(),
             mapping,
             endPosition -> log.getState().getBranches().getBranchId(endPosition),
+            context::getTimeMillis,
             this);
     transfer =
         reader == null

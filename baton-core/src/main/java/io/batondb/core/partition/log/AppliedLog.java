@@ -16,6 +16,7 @@ import io.batondb.core.port.RowBatch;
 import io.batondb.core.port.RowStore;
 import io.batondb.protocol.BatonException;
 import io.batondb.protocol.ErrorCode;
+import io.batondb.protocol.message.LostHorizon;
 import io.batondb.protocol.schema.RowBlock;
 import io.batondb.raft.LogEntry;
 import io.batondb.raft.LogPoint;
@@ -180,6 +181,24 @@ public final class AppliedLog {
 
   private long getConfirmedTimeMillis() {
     return context.clock().isConfirmed() ? context.getTimeMillis() : 0;
+  }
+
+  /**
+   * Returns the horizon that a recovery has lost. Without a recovery, a stream begins after epoch 1
+   * only if a failover precedes its first record, and then no tombstone has been collected.
+   */
+  public LostHorizon computeLostHorizon() {
+    long restartTimeMillis = state.getRestartTimeMillis();
+    if (restartTimeMillis == 0 || !context.getView().recoveries().mayHaveEmptied(getPartition())) {
+      return LostHorizon.NONE;
+    }
+    // A repair lowers a horizon to its own time, and not to one grace period before.
+    long horizonMillis =
+        state.limitToRepairTime(restartTimeMillis - context.settings().tombstoneGrace().toMillis());
+    return new LostHorizon(
+        Math.max(0, horizonMillis) * 1000,
+        state.limitToRepairTime(restartTimeMillis),
+        state.getFirstEpoch());
   }
 
   /** Returns whether the stream time needs a repair. */

@@ -256,8 +256,7 @@ public final class ReadPath {
                       context.loads().raiseClock(state.getClock()),
                       context.clock().requireTimeMicros()),
                   cursor == null ? 0 : cursor.computeDigest(),
-                  state.computeMaxLostHorizon(context.settings().tombstoneGrace().toMillis()),
-                  state.getRestartTimeMillis(),
+                  log.computeLostHorizon(),
                   context.getView().getRoles().version(),
                   describeLoad(request.producer(), sequence == 0 ? null : cursor)));
         });

@@ -125,7 +125,7 @@ public final class HorizonPlanner {
    * period, so that its salvaged rows can return with their versions.
    */
   private boolean isAwaitingSalvagedRows() {
-    long restartMillis = state.getRestartTimeMillis();
+    long restartMillis = state.limitToRepairTime(state.getRestartTimeMillis());
     return restartMillis > 0 && restartMillis > state.getHead().timeMillis() - graceMillis;
   }
 

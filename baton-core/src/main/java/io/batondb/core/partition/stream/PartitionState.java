@@ -161,7 +161,7 @@ public final class PartitionState {
     return otherEpoch > head.role().epoch() ? -1 : Long.MAX_VALUE;
   }
 
-  /** Returns the time at which a recovery has begun this stream again, after epoch 1, or 0. */
+  /** Returns the time of the first record if its epoch is above 1, as after a recovery, or 0. */
   public long getRestartTimeMillis() {
     return restartTimeMillis;
   }
@@ -171,9 +171,18 @@ public final class PartitionState {
     return getSharedLimit(1) == 0 ? branches.getBranchTimeMillis(1) : 0;
   }
 
-  /** Returns the highest horizon that a table can have had before such a recovery, or 0. */
-  public long computeMaxLostHorizon(long graceMillis) {
-    return Math.max(0, getRestartTimeMillis() - graceMillis) * 1000;
+  /** Returns {@code timeMillis}, or the time of the last repair if that is lower. */
+  public long limitToRepairTime(long timeMillis) {
+    return repair.version() == 0 ? timeMillis : Math.min(timeMillis, repair.version() / 1000);
+  }
+
+  /** Returns the epoch of the first record, or a later one once the role history has dropped it. */
+  public long getFirstEpoch() {
+    return roleHistory.stream()
+        .filter(role -> role.position() > 0)
+        .mapToLong(RoleEntry::epoch)
+        .findFirst()
+        .orElse(0);
   }
 
   /**
@@ -345,9 +354,8 @@ public final class PartitionState {
     cutVersions.writeTo(output);
     WireFields.writeNullable(cutState, output, (state, buffer) -> state.writeTo(buffer, parts));
     stagedPages.writeTo(output, parts);
-    if (restartTimeMillis != 0) {
-      output.writeLong(restartTimeMillis);
-    }
+    output.writeLong(restartTimeMillis);
+    tables.values().forEach(table -> output.writeLong(table.getReclaimPosition()));
     parts.addFirst(ByteBufUtil.getBytes(output));
     return new EncodedState(parts);
   }
@@ -412,6 +420,9 @@ public final class PartitionState {
       state.cutVersions.addCut(0, activationVersion);
     }
     state.restartTimeMillis = input.isReadable() ? input.readLong() : state.findRestartTimeMillis();
+    if (input.isReadable()) {
+      state.tables.values().forEach(table -> table.setReclaimPosition(input.readLong()));
+    }
     state.cursors.packCursors(Long.MAX_VALUE);
     return state;
   }

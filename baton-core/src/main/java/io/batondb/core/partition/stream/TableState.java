@@ -10,6 +10,7 @@ public final class TableState {
   private long lastDeleteVersion;
   private TableHorizon horizon = TableHorizon.NONE;
   private long horizonPosition;
+  private long reclaimPosition;
 
   TableState(long firstPosition) {
     this.firstPosition = firstPosition;
@@ -32,6 +33,18 @@ public final class TableState {
   /** Returns the position of the record that set the horizon's version. */
   public long getHorizonPosition() {
     return horizonPosition;
+  }
+
+  /**
+   * Returns a position that no collected tombstone follows, or 0 if none is collected or an earlier
+   * release has saved the state since.
+   */
+  public long getReclaimPosition() {
+    return reclaimPosition;
+  }
+
+  void setReclaimPosition(long position) {
+    reclaimPosition = position;
   }
 
   /**
@@ -74,6 +87,9 @@ public final class TableState {
         || next.reclaimVersion() > next.version()) {
       throw new IllegalStateException(
           "%s at position=%d cannot follow %s".formatted(next, position, horizon));
+    }
+    if (next.reclaimVersion() > horizon.reclaimVersion()) {
+      reclaimPosition = next.reclaimVersion() <= horizon.version() ? horizonPosition : position;
     }
     setHorizon(next, position);
   }
