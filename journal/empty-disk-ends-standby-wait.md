@@ -15,8 +15,9 @@ Reading the code gave three more ways, which the simulator showed in every seed:
 
 **Fix:** A crashed voter hears from every other one before it votes, so it is the one that knows. It now also counts itself after it has become certain,
 and each voter that answers as uncertain or without its log, unless an exclusion covers that voter. If that is a majority, its vote carries the wait to
-the candidate (`RaftEnvelope.unconfirmedEpoch`). Every quorum has such a vote, in each later election too. A candidate ignores it if its stream has reached
-a later epoch, so a voter that has missed `recover fork` starts no second wait.
+the candidate (`RaftEnvelope.standbyWait`). Every quorum has such a vote, in each later election too. A candidate ignores it if its stream has reached
+a later epoch, so a voter that has missed `recover fork` starts no second wait. That failed
+[after the voter's restart](returning-voter-restarts-standby-wait.md), for [a moved replica](moved-replica-counts-as-crashed.md) and for [a paused leader](paused-leader-skips-standby-wait.md).
 
 **Cost:** A crash together with another replica's disk replacement waits for an unreachable Standby, as two crashes do. Such a vote has 8 more bytes.
 

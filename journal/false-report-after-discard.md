@@ -12,6 +12,7 @@ empty Standby, and recorded that its only witness was gone. The leader's next re
 
 **Cost:** None.
 
-**What remains:** If that server leads before it has seen the stream continue, it still reports. It cannot tell that case from a real wait.
+**What remains:** If that server leads before it has seen the stream continue, it still reports. The log
+now [stores the wait's position](returning-voter-restarts-standby-wait.md), so a server that knew it ends the wait within 200 ms of catching up. The rest has no test.
 
 **Test:** `DiscardedWitnessScenarioTest#serverThatHasMissedTheConfirmationReportsNoLoss` fails without the fix.

@@ -6,7 +6,7 @@ public record LogPoint(long index, long term) {
   public static final LogPoint ORIGIN = new LogPoint(0, 0);
 
   /** Returns whether a log that ends here is as up to date as one that ends at {@code other}. */
-  boolean isAtLeast(LogPoint other) {
+  public boolean isAtLeast(LogPoint other) {
     return term > other.term || (term == other.term && index >= other.index);
   }
 }

@@ -145,6 +145,11 @@ public final class RaftNode {
     roles.beginEra();
   }
 
+  /** Continues in the next term, so that the present leader needs a new election. */
+  public void advanceTerm() {
+    roles.advanceTerm();
+  }
+
   /**
    * Reports that an entry of {@code term} does not continue the applied state. Returns whether a
    * later era explains that: a restored majority may have used the term twice. The node is then

@@ -119,6 +119,13 @@ final class RoleMachine {
     startElection(VoteKind.TRANSFER);
   }
 
+  /** See {@link RaftNode#advanceTerm}. */
+  void advanceTerm() {
+    if (!left) {
+      adoptTerm(state.getTerm() + 1);
+    }
+  }
+
   /** See {@link RaftNode#markDiverged}. */
   boolean markDiverged(long term) {
     diverged |= leader == null && Eras.isInLaterEra(state.getTerm(), term);

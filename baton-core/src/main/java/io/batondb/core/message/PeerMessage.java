@@ -70,8 +70,8 @@ public sealed interface PeerMessage extends Message {
   /**
    * A message of one partition's Raft group.
    *
-   * @param unconfirmedEpoch with a vote, the epoch since which the sender knows that the group must
-   *     wait for the Standby, else 0
+   * @param standbyWait with a vote, the wait that the sender knows of, else {@link
+   *     StandbyWait#NONE}
    */
   record RaftEnvelope(
       int partition,
@@ -79,7 +79,7 @@ public sealed interface PeerMessage extends Message {
       long toMemberId,
       long durableSequence,
       RaftMessage message,
-      long unconfirmedEpoch)
+      StandbyWait standbyWait)
       implements ForPartition {}
 
   /**

@@ -135,8 +135,9 @@ public final class PeerMessages {
     output.writeLong(envelope.durableSequence()).ensureWritable(length);
     envelope.message().writeTo(output.nioBuffer(output.writerIndex(), length));
     output.writerIndex(output.writerIndex() + length);
-    if (envelope.unconfirmedEpoch() != 0) {
-      output.writeLong(envelope.unconfirmedEpoch());
+    StandbyWait wait = envelope.standbyWait();
+    if (wait.epoch() != 0) {
+      output.writeLong(wait.epoch()).writeLong(wait.position());
     }
   }
 
@@ -148,8 +149,14 @@ public final class PeerMessages {
     ByteBuffer body = input.readSlice(input.readableBytes()).nioBuffer();
     RaftMessage message = RaftMessage.readFrom(body);
     long unconfirmedEpoch = body.remaining() >= Long.BYTES ? body.getLong() : 0;
+    long position = body.remaining() >= Long.BYTES ? body.getLong() : Long.MAX_VALUE;
     return new RaftEnvelope(
-        partition, fromMemberId, toMemberId, durableSequence, message, unconfirmedEpoch);
+        partition,
+        fromMemberId,
+        toMemberId,
+        durableSequence,
+        message,
+        new StandbyWait(unconfirmedEpoch, position));
   }
 
   private static void writePush(StreamPush push, ByteBuf output) {

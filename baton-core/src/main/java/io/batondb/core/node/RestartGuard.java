@@ -9,6 +9,7 @@ import io.batondb.core.control.disk.VoterExclusions;
 import io.batondb.core.message.DiskObservation;
 import io.batondb.core.message.MemberIds;
 import io.batondb.core.message.PeerMessage;
+import io.batondb.core.message.StandbyWait;
 import io.batondb.core.partition.shard.Replica;
 import io.batondb.core.partition.shard.Shard;
 import io.batondb.protocol.cluster.Problem;
@@ -71,7 +72,7 @@ final class RestartGuard implements ProblemSource {
               envelope.fromMemberId(),
               0,
               new RaftMessage.LogMissing(query.term(), query.nonce()),
-              0);
+              StandbyWait.NONE);
       context.peers().send(MemberIds.getServerId(response.toMemberId()), Lane.RAFT, response);
     }
   }

@@ -16,15 +16,19 @@ import io.batondb.protocol.runtime.Scheduler;
 import io.batondb.raft.RaftMessage;
 import io.batondb.verification.history.Write;
 import io.batondb.verification.simulation.Scenario.SeededTest;
+import io.batondb.verification.simulation.cluster.DeploymentSettings;
 import io.batondb.verification.simulation.cluster.SimulatedPair;
 import io.batondb.verification.simulation.cluster.SimulatedServer;
 import io.batondb.verification.simulation.fault.ClusterBackup;
 import io.batondb.verification.simulation.operator.Operator;
+import io.batondb.verification.simulation.runtime.EventQueue;
 import io.batondb.verification.simulation.runtime.Machine;
 import io.batondb.verification.simulation.runtime.PathFilter;
 import io.batondb.verification.simulation.storage.DiskImage;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
 /** Every disk of the Active may be an old copy, and no running server has seen the later disks. */
@@ -130,6 +134,34 @@ class RestoredMajorityScenarioTest {
     getRestoredServers(simulation).forEach(SimulatedServer::start);
 
     requireWaitForOfflineCluster(simulation, writes);
+  }
+
+  @SeededTest
+  void pausedLeaderDoesNotEndTheWait(long seed) {
+    var simulation = new Simulation(seed);
+    SimulatedPair pair = simulation.getPair();
+    SimulatedServer survivor = pair.getServers(EAST).getLast();
+    List<SimulatedServer> restored = getRestoredServers(simulation);
+    Scenario.writeToEveryPartition(simulation);
+    var backup = new ClusterBackup(simulation.getDeployment(), pair, restored);
+    simulation.runFor(ClusterBackup.COPY_DELAY.minusMillis(1));
+    Scheduler.Cancellable loss = isolateSurvivor(simulation);
+    Scheduler.Cancellable pause =
+        Objects.requireNonNull(survivor.getMachine().findProcess()).pause();
+    simulation.runFor(Duration.ofSeconds(3));
+    List<Write> writes = writeHop(simulation, 1);
+    simulation.runFor(Duration.ofSeconds(3));
+    backup.restoreCopiesBeside(survivor);
+    restored.getLast().getDisk().restoreImage(new DiskImage());
+    simulation.runFor(Duration.ofSeconds(1));
+    loss.cancel();
+    restored.forEach(SimulatedServer::start);
+    simulation.runFor(Duration.ofSeconds(15));
+
+    pause.cancel();
+
+    simulation.runFor(Duration.ofSeconds(3));
+    requireWaitForStandby(simulation, writes);
   }
 
   private static void requireWaitBesideLateSurvivor(long seed, boolean withRestart) {
@@ -333,6 +365,56 @@ class RestoredMajorityScenarioTest {
     lag.cancel();
 
     writeHop(simulation, 3);
+  }
+
+  @SeededTest
+  void voterThatWasStoppedBeforeTheOperatorsDecisionStartsNoSecondWait(long seed) {
+    requireNoSecondWait(
+        seed, simulation -> simulation.awaitResult(simulation.getOperator().resolveFork(EAST)));
+  }
+
+  @SeededTest
+  void voterThatWasStoppedBeforeTheConfirmationStartsNoSecondWait(long seed) {
+    requireNoSecondWait(
+        seed, simulation -> simulation.getPair().getServers(WEST).forEach(SimulatedServer::start));
+  }
+
+  private static void requireNoSecondWait(long seed, Consumer<Simulation> endWait) {
+    var simulation = new Simulation(seed);
+    List<SimulatedServer> east = simulation.getPair().getServers(EAST);
+    restoreWithoutStandby(simulation);
+    Scenario.stopGracefully(simulation, List.of(east.getLast()));
+    simulation.runFor(Duration.ofSeconds(3));
+    endWait.accept(simulation);
+    writeHop(simulation, 2);
+    simulation.runFor(Duration.ofSeconds(3));
+    simulation.getPair().getServers(WEST).forEach(SimulatedServer::cutPower);
+    east.getFirst().cutPower();
+    simulation.runFor(Duration.ofSeconds(3));
+
+    east.getLast().start();
+
+    writeHop(simulation, 3);
+  }
+
+  @SeededTest
+  void movedReplicaDoesNotCountAsCrashed(long seed) {
+    var simulation =
+        new Simulation(new EventQueue(seed), DeploymentSettings.DEFAULT.withServerCount(4));
+    List<SimulatedServer> east = simulation.getPair().getServers(EAST);
+    simulation.getPair().getServers(WEST).forEach(SimulatedServer::cutPower);
+    east.getFirst().cutPower();
+    writeHop(simulation, 1);
+    simulation.awaitResult(simulation.getOperator().drainServer(east.get(1).toString()));
+    simulation.runFor(Duration.ofSeconds(15));
+    Scenario.stopGracefully(simulation, List.of(east.get(2)));
+    simulation.runFor(Duration.ofSeconds(3));
+
+    east.getFirst().start();
+    simulation.runFor(Duration.ofSeconds(15));
+    east.get(2).start();
+
+    writeHop(simulation, 2);
   }
 
   @SeededTest

@@ -28,6 +28,9 @@ public final class RemoteLeader {
   private final long startNanos;
   private @Nullable Long firstLeadershipNanos;
 
+  /** The time of the last {@link #requireNewReport}. */
+  private @Nullable Long reportRequiredNanos;
+
   /** The latest point that the other cluster has ever reported as applied. */
   private StreamPoint witnessed = StreamPoint.ORIGIN;
 
@@ -44,13 +47,16 @@ public final class RemoteLeader {
   }
 
   /**
-   * Records {@code next} unless a leader of a later term is still reporting, and returns whether it
-   * did.
+   * Records {@code next} unless a leader of a later term is still reporting, or it is too old to
+   * end a wait, and returns whether it did.
    */
   public boolean recordProgress(int fromServerId, PeerMessage.StreamProgress next) {
     witnessed = witnessed.selectLater(next.applied());
     if (!context.getRole().isOwner()) {
       reportedFuturePoint = reportedFuturePoint.selectLater(next.lastFuturePoint());
+    }
+    if (isConfirmationMissing() && mayPrecedeWait(next.echo())) {
+      return false;
     }
     if (isConfirmationMissing() && next.applied().position() == 0 && hasDiscardedData()) {
       unwitnessedEpoch = context.getView().getRoles().epoch();
@@ -63,6 +69,12 @@ public final class RemoteLeader {
     serverId = fromServerId;
     heardAtNanos = context.getNanoTime();
     return true;
+  }
+
+  /** A report that the network has delayed since before the crashes confirms nothing. */
+  private boolean mayPrecedeWait(PeerMessage.Stamp echo) {
+    return reportRequiredNanos != null
+        && !(context.peers().isOwnStamp(echo) && echo.nanos() >= reportRequiredNanos);
   }
 
   private boolean hasDiscardedData() {
@@ -142,6 +154,7 @@ public final class RemoteLeader {
   /** Requires a confirmation, for which the reports so far are too old. */
   public void requireNewReport() {
     confirmationRequired = true;
+    reportRequiredNanos = context.getNanoTime();
     progress = null;
     unwitnessedEpoch = 0;
   }

@@ -318,6 +318,8 @@ public final class StreamWitness {
     boolean settled =
         applied != null
             && applied.equals(suspension)
+            // The new era begins with a suspension, which an earlier report would not cover.
+            && !eraDue
             && coverage.hasAllReportsAfter(applied.epoch())
             // A report may have arrived since the last update of the state.
             && !coverage.isReported(applied);

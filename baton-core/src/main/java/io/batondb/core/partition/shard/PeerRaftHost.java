@@ -3,6 +3,7 @@ package io.batondb.core.partition.shard;
 import io.batondb.core.message.DiskSpace;
 import io.batondb.core.message.MemberIds;
 import io.batondb.core.message.PeerMessage;
+import io.batondb.core.message.StandbyWait;
 import io.batondb.core.message.Suspension;
 import io.batondb.core.partition.ShardContext;
 import io.batondb.core.partition.log.EntryDecoder;
@@ -15,6 +16,7 @@ import io.batondb.raft.RaftMessage;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
 /** Connects one Raft member to the server's clock and peer network. */
@@ -22,7 +24,7 @@ public record PeerRaftHost(
     ShardContext context,
     int partition,
     LongSupplier memberId,
-    LongSupplier unconfirmedEpoch,
+    Supplier<StandbyWait> standbyWait,
     Runnable onFlushRequested)
     implements RaftHost {
   private static final Duration CONGESTION_RETRY_DELAY = Duration.ofMillis(2);
@@ -54,7 +56,7 @@ public record PeerRaftHost(
             toMemberId,
             durableSequence,
             message,
-            isVote ? unconfirmedEpoch.getAsLong() : 0);
+            isVote ? standbyWait.get() : StandbyWait.NONE);
     context.peers().send(MemberIds.getServerId(toMemberId), Lane.RAFT, envelope);
   }
 

@@ -5,6 +5,7 @@ import io.batondb.core.common.Responder;
 import io.batondb.core.message.MemberIds;
 import io.batondb.core.message.PeerMessage;
 import io.batondb.core.message.ReplicaCopy;
+import io.batondb.core.message.StandbyWait;
 import io.batondb.core.partition.ShardContext;
 import io.batondb.core.partition.admission.WritePath;
 import io.batondb.core.partition.log.AppliedLog;
@@ -74,11 +75,7 @@ public final class Replica implements PendingCheckpoint.Source {
             context.settings().raft(),
             context.logStore(),
             new PeerRaftHost(
-                context,
-                partition,
-                this::getMemberId,
-                this::getUnconfirmedEpoch,
-                this::requestFlush));
+                context, partition, this::getMemberId, this::getStandbyWait, this::requestFlush));
     log = new AppliedLog(groupId, raft, context, new LogListener());
     applyPacer = new ApplyPacer(context.scheduler(), raft, log);
     trimmer = new LogTrimmer(context, raft, log);
@@ -392,8 +389,8 @@ public final class Replica implements PendingCheckpoint.Source {
     return raft.getSelfId();
   }
 
-  private long getUnconfirmedEpoch() {
-    return restartCheck.getUnconfirmedEpoch();
+  private StandbyWait getStandbyWait() {
+    return restartCheck.getStandbyWait();
   }
 
   /** See {@link GroupMembers#renewMember}. */

@@ -3,6 +3,7 @@ package io.batondb.core.partition.shard;
 import io.batondb.core.common.DiskIdentity;
 import io.batondb.core.common.IdentityStore;
 import io.batondb.core.common.RestartEvidence;
+import io.batondb.core.message.StandbyWait;
 import io.batondb.core.partition.ShardContext;
 import io.batondb.core.partition.log.Keyspaces;
 import io.batondb.core.partition.log.ReplicaCheckpoint;
@@ -14,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +38,7 @@ final class ReplicaDirectory {
   private List<Replica> replicas = List.of();
   private List<Integer> placedPartitions = List.of();
   private long topologyVersion;
+  private Map<Integer, StandbyWait> recordedWaits = Map.of();
   private boolean awaitingStandby;
   private boolean standbyRecorded;
 
@@ -69,14 +72,24 @@ final class ReplicaDirectory {
     List<RestartCheck> checks = replicas.stream().map(Replica::getRestartCheck).toList();
     checks.forEach(RestartCheck::checkProgress);
     boolean unconfirmed = !checks.stream().allMatch(RestartCheck::isConfirmed);
-    if (unconfirmed != awaitingStandby) {
+    if (unconfirmed != awaitingStandby || (unconfirmed && !collectWaits().equals(recordedWaits))) {
       setAwaitingStandby(unconfirmed);
     }
   }
 
   private void setAwaitingStandby(boolean next) {
     awaitingStandby = next;
-    writeFlag(ServerLog.UNCONFIRMED_STREAMS_GROUP_ID, next);
+    recordedWaits = collectWaits();
+    writeState(
+        ServerLog.UNCONFIRMED_STREAMS_GROUP_ID,
+        next ? StoredWaits.encodeWaits(recordedWaits) : NO_STATE);
+  }
+
+  private Map<Integer, StandbyWait> collectWaits() {
+    var waits = new TreeMap<Integer, StandbyWait>();
+    replicas.forEach(replica ->
+        waits.put(replica.getPartition(), replica.getRestartCheck().getWaitForRestart()));
+    return waits;
   }
 
   /** Tells the next start whether the other cluster may have records that this disk lacks. */
@@ -89,7 +102,10 @@ final class ReplicaDirectory {
   }
 
   private void writeFlag(int groupId, boolean value) {
-    byte[] state = value ? new byte[] {1} : NO_STATE;
+    writeState(groupId, value ? new byte[] {1} : NO_STATE);
+  }
+
+  private void writeState(int groupId, byte[] state) {
     context.logStore().write(new LogWrite(groupId, null, List.of(), state), () -> {});
   }
 

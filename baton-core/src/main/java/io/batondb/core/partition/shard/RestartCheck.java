@@ -4,9 +4,11 @@ import io.batondb.core.common.RestartEvidence;
 import io.batondb.core.common.VoterExclusion;
 import io.batondb.core.message.MemberIds;
 import io.batondb.core.message.PeerMessage;
+import io.batondb.core.message.StandbyWait;
 import io.batondb.core.partition.ShardContext;
 import io.batondb.core.partition.log.AppliedLog;
 import io.batondb.core.partition.replication.RemoteLeader;
+import io.batondb.core.partition.stream.StreamHead;
 import io.batondb.core.port.ServerLog;
 import io.batondb.protocol.cluster.RoleRecord;
 import io.batondb.raft.Membership;
@@ -16,6 +18,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.LongPredicate;
+import org.jspecify.annotations.Nullable;
 
 /** Decides who must confirm a replica's log after a crash. See journal/restored-disk-forks.md. */
 public final class RestartCheck {
@@ -26,7 +29,19 @@ public final class RestartCheck {
   private final Set<Long> crashedMemberIds = new HashSet<>();
   private LongPredicate isCovered = _ -> false;
   private boolean hadStandby;
-  private long unconfirmedEpoch;
+
+  /** The wait for the Standby, or {@link StandbyWait#NONE}. */
+  private StandbyWait wait = StandbyWait.NONE;
+
+  /** Whether votes carry {@link #wait}. */
+  private boolean waitAnnounced;
+
+  /** Whether only this replica's count of crashes requires the wait. */
+  private boolean waitRevocable;
+
+  /** Set from a start after a crash until the replica is current. */
+  private @Nullable VoterReports reports;
+
   private long firstCurrentPosition = Long.MAX_VALUE;
 
   RestartCheck(ShardContext context, RaftNode raft, AppliedLog log, RemoteLeader remote) {
@@ -50,12 +65,18 @@ public final class RestartCheck {
     if (raft.isUncertain()) {
       crashedMemberIds.add(selfId);
       hadStandby = evidence.hadStandby();
+      reports =
+          new VoterReports(raft.getMembership().voters(), raft.getLogPoint(raft.getLastIndex()));
     }
     long epoch = context.getView().getRoles().epoch();
-    if (context.logStore().hasRecoveredState(ServerLog.UNCONFIRMED_STREAMS_GROUP_ID)) {
-      unconfirmedEpoch = epoch;
+    waitAnnounced = context.logStore().hasRecoveredState(ServerLog.UNCONFIRMED_STREAMS_GROUP_ID);
+    if (evidence.needsStandby()) {
+      StandbyWait stored = StoredWaits.findWait(context.logStore(), log.getPartition());
+      // After an unwitnessed crash, the disk may be a copy from a wait that has ended since.
+      boolean newWait = evidence.unwitnessed() && !evidence.complete();
+      wait = stored == null || newWait ? StandbyWait.forEpoch(epoch) : stored;
     }
-    remote.setConfirmationRequired(evidence.needsStandby());
+    remote.setConfirmationRequired(wait.epoch() > 0);
     remote.setRestartEpoch(evidence.unwitnessed() ? epoch : 0);
   }
 
@@ -66,21 +87,72 @@ public final class RestartCheck {
    */
   void observeMessage(PeerMessage.RaftEnvelope envelope) {
     long memberId = envelope.fromMemberId();
-    long voterEpoch = envelope.unconfirmedEpoch();
-    // A stream that has reached a later epoch has continued since the voter's wait began.
-    if (voterEpoch > 0 && voterEpoch >= log.getHead().role().epoch() && !isCurrent()) {
-      requireConfirmation(voterEpoch);
+    StandbyWait voterWait = envelope.standbyWait();
+    StreamHead head = log.getHead();
+    if (voterWait.isPendingAt(head.role().epoch(), head.position()) && !isCurrent()) {
+      requireConfirmation(voterWait.epoch());
+      waitRevocable = false;
     }
-    if (!isEvidenceOfCrash(memberId, envelope.message()) || isCurrent()) {
-      return;
+    if (isEvidenceOfCrash(memberId, envelope.message()) && !isCurrent()) {
+      recordCrash(memberId);
     }
+    if (reports != null) {
+      reports.recordMessage(memberId, envelope.message());
+      checkMembership(reports, memberId, envelope.message());
+      deposeEarlierLeader(reports, envelope.message());
+    }
+  }
+
+  private void recordCrash(long memberId) {
     crashedMemberIds.add(memberId);
-    List<Long> voters = raft.getMembership().voters();
     RoleRecord roles = context.getView().getRoles();
-    if (voters.stream().filter(crashedMemberIds::contains).count() > voters.size() / 2
+    if (isMajority(raft.getMembership().voters(), crashedMemberIds::contains)
         && (roles.hasStandby(context.getCluster()) || (hadStandby && !isCovered.test(memberId)))) {
+      waitRevocable |= !remote.isConfirmationRequired();
       requireConfirmation(roles.epoch());
     }
+  }
+
+  /**
+   * A replica that has moved to another server is missing too. The wait is revoked once the later
+   * membership is known to have no majority of crashed voters.
+   */
+  private void checkMembership(VoterReports current, long senderId, RaftMessage message) {
+    if (!waitRevocable || !current.hasMissingLog()) {
+      return;
+    }
+    List<Long> voters = current.listSuccessorVoters();
+    LongPredicate mayHaveCrashed =
+        id -> crashedMemberIds.contains(id) || !(current.hasReport(id) || isCovered.test(id));
+    if (!voters.isEmpty() && !isMajority(voters, mayHaveCrashed)) {
+      crashedMemberIds.retainAll(voters);
+      endWait();
+    } else if (message instanceof RaftMessage.LogReport) {
+      voters.stream()
+          .filter(id -> !isMember(id) && !current.hasReport(id))
+          .forEach(raft::probeMember);
+    } else if (!current.hasReport(senderId)
+        && (message instanceof RaftMessage.VoteRequest
+            || message instanceof RaftMessage.AppendRequest)) {
+      // The answer to a pre-vote follows the probe, so the report precedes the request for a vote.
+      raft.probeMember(senderId);
+    }
+  }
+
+  /** A leader that was paused during the crashes needs no vote, so it would miss the wait. */
+  private void deposeEarlierLeader(VoterReports current, RaftMessage message) {
+    if (message instanceof RaftMessage.AppendRequest
+        && waitAnnounced
+        && message.term() == raft.getTerm()
+        && message.term() <= current.getLeaderTerm()
+        && isMajority(raft.getMembership().voters(), crashedMemberIds::contains)
+        && current.listSuccessorVoters().isEmpty()) {
+      raft.advanceTerm();
+    }
+  }
+
+  private static boolean isMajority(List<Long> voters, LongPredicate condition) {
+    return voters.stream().filter(condition::test).count() > voters.size() / 2;
   }
 
   /** A probe has the nonce 0, and so has its response. */
@@ -95,16 +167,29 @@ public final class RestartCheck {
   }
 
   private void requireConfirmation(long epoch) {
-    unconfirmedEpoch = Math.max(unconfirmedEpoch, epoch);
+    wait = StandbyWait.forEpoch(Math.max(wait.epoch(), epoch));
+    waitAnnounced = true;
     if (!remote.isConfirmationRequired()) {
       firstCurrentPosition = Long.MAX_VALUE;
       remote.requireNewReport();
     }
   }
 
-  /** See {@link PeerMessage.RaftEnvelope#unconfirmedEpoch}. */
-  long getUnconfirmedEpoch() {
-    return unconfirmedEpoch;
+  private void endWait() {
+    wait = StandbyWait.NONE;
+    waitAnnounced = false;
+    waitRevocable = false;
+    remote.setConfirmationRequired(false);
+  }
+
+  /** See {@link PeerMessage.RaftEnvelope#standbyWait}. */
+  StandbyWait getStandbyWait() {
+    return waitAnnounced ? wait : StandbyWait.NONE;
+  }
+
+  /** Returns the wait with which this replica's next run must start. */
+  StandbyWait getWaitForRestart() {
+    return wait;
   }
 
   public boolean isAwaitingStandby() {
@@ -126,11 +211,16 @@ public final class RestartCheck {
     if (isCurrent()) {
       crashedMemberIds.clear();
       hadStandby = false;
+      reports = null;
+      waitRevocable = false;
       long position = log.getHead().position();
       firstCurrentPosition = Math.min(firstCurrentPosition, position);
+      if (position > wait.position()) {
+        endWait();
+      } else if (wait.epoch() > 0) {
+        wait = wait.limitPosition(position);
+      }
       if (position > firstCurrentPosition) {
-        unconfirmedEpoch = 0;
-        remote.setConfirmationRequired(false);
         remote.setRestartEpoch(0);
       }
     }

@@ -3,6 +3,7 @@ package io.batondb.core.partition.admission;
 import static io.batondb.core.node.ServerFixture.PEER_IDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.batondb.core.message.StandbyWait;
 import io.batondb.core.node.ServerFixture;
 import io.batondb.core.partition.ShardContext;
 import io.batondb.core.partition.log.AppliedLog;
@@ -26,7 +27,11 @@ abstract class LeaderTestBase {
           context.settings().raft(),
           context.logStore(),
           new PeerRaftHost(
-              context, 0, () -> 1, () -> 0, () -> server.scheduler.execute(this::flushLog)));
+              context,
+              0,
+              () -> 1,
+              () -> StandbyWait.NONE,
+              () -> server.scheduler.execute(this::flushLog)));
   final AppliedLog log =
       new AppliedLog(
           0,

@@ -2,6 +2,7 @@ package io.batondb.core.partition.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.batondb.core.message.StandbyWait;
 import io.batondb.core.node.ServerFixture;
 import io.batondb.core.partition.ShardContext;
 import io.batondb.core.partition.log.AppliedLog;
@@ -20,7 +21,8 @@ class ApplyPacerTest implements AppliedLog.Listener {
   private final ServerFixture server = new ServerFixture();
   private final ShardContext context = server.shardContext;
   private final Membership membership = new Membership(List.of(1L, 2L, 3L), List.of());
-  private final PeerRaftHost host = new PeerRaftHost(context, 0, () -> 1, () -> 0, () -> {});
+  private final PeerRaftHost host =
+      new PeerRaftHost(context, 0, () -> 1, () -> StandbyWait.NONE, () -> {});
   private final RaftNode raft =
       new RaftNode(0, 1, membership, context.settings().raft(), context.logStore(), host);
   private final AppliedLog log = new AppliedLog(0, raft, context, this);
