@@ -16,5 +16,6 @@ without a witness, reset the position, because the disk may be a copy from an ea
 **Rejected:** The voter's position or term at the start of its wait. A survivor that was cut off can have later records from before the crashes.
 
 **What remains:** A voter that stops before it has followed any leader of the wait knows no position. If the Standby ends that wait, the vote can start a needless one.
+`#voterThatHasFollowedNoLeader*` is expected to fail.
 
 **Tests:** `RestoredMajorityScenarioTest#voterThatWasStoppedBefore*` fail without the fix.

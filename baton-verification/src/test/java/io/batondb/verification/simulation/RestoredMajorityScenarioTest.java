@@ -28,7 +28,6 @@ import io.batondb.verification.simulation.storage.DiskImage;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
 /** Every disk of the Active may be an old copy, and no running server has seen the later disks. */
@@ -369,32 +368,76 @@ class RestoredMajorityScenarioTest {
 
   @SeededTest
   void voterThatWasStoppedBeforeTheOperatorsDecisionStartsNoSecondWait(long seed) {
-    requireNoSecondWait(
-        seed, simulation -> simulation.awaitResult(simulation.getOperator().resolveFork(EAST)));
+    var simulation = new Simulation(seed);
+    restoreWithoutStandby(simulation);
+
+    stopVoterAndEndWait(
+        simulation, () -> simulation.awaitResult(simulation.getOperator().resolveFork(EAST)));
+
+    writeHop(simulation, 3);
   }
 
+  /** No write is missing, so the confirmation begins no epoch. */
   @SeededTest
   void voterThatWasStoppedBeforeTheConfirmationStartsNoSecondWait(long seed) {
-    requireNoSecondWait(
-        seed, simulation -> simulation.getPair().getServers(WEST).forEach(SimulatedServer::start));
+    var simulation = new Simulation(seed);
+    cutPowerOfPair(simulation);
+    simulation.getPair().getServers(EAST).forEach(SimulatedServer::start);
+    simulation.runFor(Duration.ofSeconds(10));
+
+    stopVoterAndEndWait(
+        simulation, () -> simulation.getPair().getServers(WEST).forEach(SimulatedServer::start));
+
+    assertThat(writeHop(simulation, 3)).allMatch(write -> write.getReceipt().epoch() == 1);
   }
 
-  private static void requireNoSecondWait(long seed, Consumer<Simulation> endWait) {
-    var simulation = new Simulation(seed);
+  /** See journal/returning-voter-restarts-standby-wait.md. */
+  @Test
+  @ExpectedFailure("writable after the confirmation")
+  void voterThatHasFollowedNoLeaderOfTheWaitStartsNoSecondWait() {
+    var simulation = new Simulation(1);
+    Machine voter = simulation.getPair().getServers(EAST).getLast().getMachine();
+    cutPowerOfPair(simulation);
+    Scheduler.Cancellable loss =
+        simulation
+            .getNetwork()
+            .dropMessages((machine, message) ->
+                machine.equals(voter)
+                    && message instanceof PeerMessage.RaftEnvelope envelope
+                    && envelope.message() instanceof RaftMessage.AppendRequest);
+    simulation.getPair().getServers(EAST).forEach(SimulatedServer::start);
+    simulation.runFor(Duration.ofSeconds(10));
+
+    stopVoterAndEndWait(
+        simulation,
+        () -> {
+          loss.cancel();
+          simulation.getPair().getServers(WEST).forEach(SimulatedServer::start);
+        });
+
+    simulation.runFor(Duration.ofSeconds(20));
+    assertThat(Scenario.getStatus(simulation).writable())
+        .as("writable after the confirmation")
+        .isTrue();
+  }
+
+  private static void cutPowerOfPair(Simulation simulation) {
+    writeHop(simulation, 1);
+    simulation.getPair().getServers().forEach(SimulatedServer::cutPower);
+  }
+
+  /** Ends with the start of the stopped voter, while west and another voter are down. */
+  private static void stopVoterAndEndWait(Simulation simulation, Runnable endWait) {
     List<SimulatedServer> east = simulation.getPair().getServers(EAST);
-    restoreWithoutStandby(simulation);
     Scenario.stopGracefully(simulation, List.of(east.getLast()));
     simulation.runFor(Duration.ofSeconds(3));
-    endWait.accept(simulation);
+    endWait.run();
     writeHop(simulation, 2);
     simulation.runFor(Duration.ofSeconds(3));
     simulation.getPair().getServers(WEST).forEach(SimulatedServer::cutPower);
     east.getFirst().cutPower();
     simulation.runFor(Duration.ofSeconds(3));
-
     east.getLast().start();
-
-    writeHop(simulation, 3);
   }
 
   @SeededTest
