@@ -14,4 +14,4 @@
 
 **Tests.** `RoleStoreRestoreScenarioTest#restoreThroughAServerThatWasCutOff*` fail without the fix. For them, the simulated store can lose its data, and evaluates the operations of a transaction in order, as ZooKeeper does.
 
-**Not examined.** Whether such a server lacks load records or retired load ids.
+**Missed.** Such a server can also [lack load records and retired load ids](restore-reopens-cancelled-load.md).

@@ -225,8 +225,10 @@ public sealed interface PeerMessage extends Message {
    *
    * @param documentVersions by path, the versions of the sender's copies of the role store
    *     documents that it requests too, or null
+   * @param lastLoadPath requests the page of load documents after this path, unless null
    */
-  record CopyListRequest(long requestId, @Nullable Map<String, Long> documentVersions)
+  record CopyListRequest(
+      long requestId, @Nullable Map<String, Long> documentVersions, @Nullable String lastLoadPath)
       implements PeerMessage {}
 
   /**
@@ -234,12 +236,14 @@ public sealed interface PeerMessage extends Message {
    * stopped.
    *
    * @param document one of the requested documents that the sender has in a later version, or null
+   * @param loadDocuments the requested page of load documents, or null
    */
   record CopyList(
       long requestId,
       long recoveryVersion,
       List<ReplicaCopy> copies,
-      @Nullable DocumentCopy document)
+      @Nullable DocumentCopy document,
+      @Nullable List<DocumentCopy> loadDocuments)
       implements PeerMessage {}
 
   /** Asks for a {@link DefinitionResponse}. */

@@ -6,12 +6,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.batondb.client.ClientCore;
 import io.batondb.core.control.metadata.Documents;
+import io.batondb.core.control.metadata.RetiredLoads;
 import io.batondb.core.control.port.RoleStore;
 import io.batondb.protocol.Json;
 import io.batondb.protocol.Receipt;
 import io.batondb.protocol.cluster.FailoverPolicy;
+import io.batondb.protocol.cluster.LoadRecord;
 import io.batondb.protocol.cluster.LossReport;
 import io.batondb.protocol.cluster.RoleChange;
+import io.batondb.protocol.message.ProducerId;
 import io.batondb.protocol.runtime.Scheduler;
 import io.batondb.protocol.schema.Table;
 import io.batondb.verification.simulation.Scenario.SeededTest;
@@ -24,6 +27,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 
 /** What a restore of the role store relies on, and what it leaves behind. */
 class RoleStoreRestoreScenarioTest {
@@ -133,6 +137,68 @@ class RoleStoreRestoreScenarioTest {
         eraseAndRestore(simulation, Documents.getLossPath(report.epoch()), EAST, cuts.getFirst());
 
     assertThat(Json.decode(restored, LossReport.class)).isEqualTo(report);
+  }
+
+  /** The log of load changes lists none of these records, as after a gap. They fill two pages. */
+  @SeededTest
+  void restoreThroughAServerThatWasCutOffKeepsTheLoadRecords(long seed) {
+    var simulation = new Simulation(seed);
+    Scenario.writeToEveryPartition(simulation);
+    var load = new LoadRecord(1, "cancelled", 1, 1);
+    putLoad(simulation, load);
+    simulation.runFor(Duration.ofSeconds(1));
+    Scheduler.Cancellable cut = cutFromRoleStore(simulation, WEST);
+    putLoad(simulation, load.cancel());
+    List<LoadRecord> openLoads =
+        IntStream.range(0, 1500)
+            .mapToObj(index -> new LoadRecord(1, "open" + index, 1, 1))
+            .toList();
+    openLoads.forEach(openLoad -> putLoad(simulation, openLoad));
+
+    byte[] restored = eraseAndRestore(simulation, getPath(load), WEST, cut);
+
+    assertThat(Json.decode(restored, LoadRecord.class)).isEqualTo(load.cancel());
+    assertThat(openLoads).allMatch(openLoad -> getLoadVersion(simulation, openLoad) == 1);
+  }
+
+  @SeededTest
+  void restoreThroughAServerThatWasCutOffKeepsALoadRetired(long seed) {
+    var simulation = new Simulation(seed);
+    Scenario.writeToEveryPartition(simulation);
+    var load = new LoadRecord(1, "retired", 1, 1);
+    putLoad(simulation, load);
+    simulation.runFor(Duration.ofSeconds(1));
+    Scheduler.Cancellable cut = cutFromRoleStore(simulation, WEST);
+    ProducerId producer = ProducerId.forLoad(load.tableId(), load.loadId());
+    String shardPath = RetiredLoads.getPath(producer);
+    simulation
+        .getPair()
+        .getRoleStore()
+        .applyTransaction(
+            List.of(
+                new RoleStore.Delete(getPath(load), 1),
+                Documents.put(shardPath, 0, RetiredLoads.EMPTY.withLoad(producer))));
+
+    byte[] restored = eraseAndRestore(simulation, shardPath, WEST, cut);
+
+    assertThat(getLoadVersion(simulation, load)).isZero();
+    assertThat(Json.decode(restored, RetiredLoads.class).mayContain(producer)).isTrue();
+  }
+
+  private static String getPath(LoadRecord load) {
+    return Documents.getLoadPath(load.tableId(), load.loadId());
+  }
+
+  private static long getLoadVersion(Simulation simulation, LoadRecord load) {
+    return simulation.getPair().getRoleStore().getDocument(getPath(load)).version();
+  }
+
+  private static void putLoad(Simulation simulation, LoadRecord load) {
+    simulation
+        .getPair()
+        .getRoleStore()
+        .applyTransaction(
+            List.of(Documents.put(getPath(load), getLoadVersion(simulation, load), load)));
   }
 
   /** Returns the document at {@code path} after a restore through a server of {@code cluster}. */

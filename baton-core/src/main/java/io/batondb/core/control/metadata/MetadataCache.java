@@ -382,10 +382,16 @@ public final class MetadataCache {
 
   /** Returns this server's copies with the versions that they had in the role store. */
   public List<CachedDocument> listDocuments() {
-    var documents = new ArrayList<>(loads.listDocuments());
-    documents.addAll(loads.getRetiredLoads().listDocuments());
+    var documents = new ArrayList<>(listLoadDocuments());
     documents.addAll(listUnauditedDocuments());
     documents.addAll(listAuditedDocuments());
+    return documents;
+  }
+
+  /** Returns the load records and the shards of the retired loads. */
+  public List<CachedDocument> listLoadDocuments() {
+    var documents = new ArrayList<>(loads.listDocuments());
+    documents.addAll(loads.getRetiredLoads().listDocuments());
     return documents;
   }
 

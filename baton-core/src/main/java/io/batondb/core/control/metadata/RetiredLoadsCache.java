@@ -35,6 +35,11 @@ public final class RetiredLoadsCache {
         document.path(), Json.decode(document.data(), RetiredLoadsCopy.class).decompressShard());
   }
 
+  public boolean mayContain(ProducerId load) {
+    RetiredLoadsCopy copy = shardsByPath.get(RetiredLoads.getPath(load));
+    return copy != null && copy.decompressShard().mayContain(load);
+  }
+
   private void mergeShard(String path, RetiredLoads shard) {
     RetiredLoadsCopy copy = shardsByPath.get(path);
     RetiredLoads known = copy == null ? RetiredLoads.EMPTY : copy.decompressShard();

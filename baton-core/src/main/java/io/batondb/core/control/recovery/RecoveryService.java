@@ -58,6 +58,7 @@ public final class RecoveryService {
   private final PeerPoll<PeerMessage.CopyList, Survey> documentSurveys;
 
   private final Supplier<List<ReplicaCopy>> listCopies;
+  private final List<LoadDocumentFetch> loadFetches = new ArrayList<>();
   private final RecoverySteps steps;
 
   /** {@code listCopies} describes this server's replicas. */
@@ -68,10 +69,11 @@ public final class RecoveryService {
     this.context = context;
     this.transitions = transitions;
     this.listCopies = listCopies;
-    surveys = createPoll(requestId -> new PeerMessage.CopyListRequest(requestId, null));
+    surveys = createPoll(requestId -> new PeerMessage.CopyListRequest(requestId, null, null));
     documentSurveys =
         createPoll(requestId ->
-            new PeerMessage.CopyListRequest(requestId, context.metadata().getUnsharedVersions()));
+            new PeerMessage.CopyListRequest(
+                requestId, context.metadata().getUnsharedVersions(), null));
     steps = new RecoverySteps(context, surveys);
   }
 
@@ -79,14 +81,14 @@ public final class RecoveryService {
     return new PeerPoll<>(
         context,
         createRequest,
-        requestId -> createResponse(requestId, null),
+        requestId -> createResponse(requestId, null, null),
         responses ->
             new Survey(
                 context.metadata().getTopology(), context.metadata().getRecoveries(), responses));
   }
 
   private PeerMessage.CopyList createResponse(
-      long requestId, @Nullable Map<String, Long> documentVersions) {
+      long requestId, @Nullable Map<String, Long> documentVersions, @Nullable String lastLoadPath) {
     RoleStore.Document document =
         documentVersions == null ? null : context.metadata().findNewerDocument(documentVersions);
     return new PeerMessage.CopyList(
@@ -95,7 +97,8 @@ public final class RecoveryService {
         listCopies.get(),
         document == null
             ? null
-            : new DocumentCopy(document.path(), document.version(), document.data()));
+            : new DocumentCopy(document.path(), document.version(), document.data()),
+        lastLoadPath == null ? null : LoadDocumentFetch.listPage(context.metadata(), lastLoadPath));
   }
 
   /** Runs every 200 ms. */
@@ -109,7 +112,8 @@ public final class RecoveryService {
         .send(
             serverId,
             Lane.CONTROL,
-            createResponse(request.requestId(), request.documentVersions()));
+            createResponse(
+                request.requestId(), request.documentVersions(), request.lastLoadPath()));
   }
 
   public void receiveCopies(int serverId, PeerMessage.CopyList copies) {
@@ -121,6 +125,7 @@ public final class RecoveryService {
     }
     surveys.receiveResponse(serverId, copies.requestId(), copies);
     documentSurveys.receiveResponse(serverId, copies.requestId(), copies);
+    List.copyOf(loadFetches).forEach(fetch -> fetch.receiveResponse(serverId, copies));
   }
 
   public void recoverPartitions(AdminRequest.RecoverPartitions request, Responder responder) {
@@ -188,6 +193,20 @@ public final class RecoveryService {
 
   /** Restores the latest documents of the running servers. One that has stopped has none. */
   public void restoreRoleStore(AdminRequest.RestoreRoleStore request, Responder responder) {
+    var fetch = new LoadDocumentFetch(context);
+    if (!request.confirmed()) {
+      restoreDocuments(request, fetch, responder);
+      return;
+    }
+    loadFetches.add(fetch);
+    fetch.fetchPages(() -> {
+      loadFetches.remove(fetch);
+      restoreDocuments(request, fetch, responder);
+    });
+  }
+
+  private void restoreDocuments(
+      AdminRequest.RestoreRoleStore request, LoadDocumentFetch fetch, Responder responder) {
     RoleStore store = context.roleStore();
     collectDocuments(
         responder,
@@ -217,14 +236,19 @@ public final class RecoveryService {
                     responder.respond(
                         new AdminRequest.RoleStorePlan(
                             !isComplete || isOlder, blockers.describe(), false));
+                  } else if (!fetch.hasAllPages(survey)) {
+                    responder.fail(
+                        ErrorCode.UNAVAILABLE,
+                        "a running server has not sent all of its load records");
                   } else {
                     LOGGER.warn(
                         "the operator restores the role store at role version={}",
                         cutLimit.roles().version());
                     RoleStoreRestore.run(
                         store,
-                        RoleStoreCopy.create(
-                            context.self().name(), context.metadata().listDocuments()),
+                        fetch.mergeWithCopy(
+                            RoleStoreCopy.create(
+                                context.self().name(), context.metadata().listDocuments())),
                         restored -> {
                           if (restored) {
                             responder.respond(

@@ -2,8 +2,6 @@ package io.batondb.core.control.recovery;
 
 import io.batondb.core.control.metadata.CachedDocument;
 import io.batondb.core.control.metadata.Documents;
-import io.batondb.core.control.metadata.RetiredLoads;
-import io.batondb.core.control.metadata.RetiredLoadsCache;
 import io.batondb.core.control.port.RoleStore;
 import io.batondb.protocol.BatonException;
 import io.batondb.protocol.Json;
@@ -11,10 +9,7 @@ import io.batondb.protocol.cluster.RoleRecord;
 import io.batondb.protocol.cluster.ServerInfo;
 import io.batondb.protocol.cluster.Topology;
 import io.batondb.protocol.schema.Catalog;
-import java.util.Comparator;
 import java.util.List;
-import java.util.TreeMap;
-import java.util.function.BinaryOperator;
 
 /** The latest documents of the role store that the servers with {@code serverNames} have seen. */
 public record RoleStoreCopy(List<String> serverNames, List<RoleStore.Document> documents) {
@@ -42,25 +37,14 @@ public record RoleStoreCopy(List<String> serverNames, List<RoleStore.Document> d
       throw BatonException.invalid(
           "the copies have pairIds=%s; expected those of one pair", pairIds);
     }
-    var latest = new TreeMap<String, RoleStore.Document>();
-    var retiredLoads = new RetiredLoadsCache();
-    for (RoleStoreCopy copy : copies) {
-      for (RoleStore.Document document : copy.documents()) {
-        if (RetiredLoads.isShardPath(document.path())) {
-          retiredLoads.offerCopy(document);
-        } else {
-          latest.merge(
-              document.path(),
-              document,
-              BinaryOperator.maxBy(Comparator.comparingLong(RoleStore.Document::version)));
-        }
-      }
-    }
-    retiredLoads.listDocuments().forEach(shard -> latest.put(shard.path(), shard.encode()));
-    latest.computeIfPresent(Documents.CATALOG, (_, catalog) -> skipTableIds(catalog));
+    var merged = new MergedDocuments();
+    copies.forEach(copy -> merged.addDocuments(copy.documents()));
     return new RoleStoreCopy(
         copies.stream().flatMap(copy -> copy.serverNames().stream()).toList(),
-        List.copyOf(latest.values()));
+        merged.listDocuments().stream()
+            .map(document ->
+                document.path().equals(Documents.CATALOG) ? skipTableIds(document) : document)
+            .toList());
   }
 
   private static RoleStore.Document skipTableIds(RoleStore.Document document) {
