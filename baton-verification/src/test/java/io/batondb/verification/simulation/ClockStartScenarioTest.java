@@ -5,17 +5,25 @@ import static io.batondb.verification.simulation.cluster.Deployment.WEST;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.batondb.core.common.NodeSettings;
 import io.batondb.protocol.ErrorCode;
 import io.batondb.protocol.cluster.Problem;
 import io.batondb.protocol.runtime.Scheduler;
 import io.batondb.verification.simulation.Scenario.SeededTest;
 import io.batondb.verification.simulation.check.TimeCheck;
+import io.batondb.verification.simulation.cluster.DeploymentSettings;
 import io.batondb.verification.simulation.cluster.SimulatedPair;
 import io.batondb.verification.simulation.cluster.SimulatedServer;
+import io.batondb.verification.simulation.workload.ClientWorkload;
+import io.batondb.verification.simulation.workload.LoadWorkload;
+import io.batondb.verification.simulation.workload.RowKey;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
 
 /** Servers that start with wrong wall clocks, and so have no agreed time to keep. */
 final class ClockStartScenarioTest extends ClockFixture {
@@ -87,6 +95,56 @@ final class ClockStartScenarioTest extends ClockFixture {
 
     assertRowsSurvive();
     assertThat(listSubjects(Problem.Kind.SITE_CLOCK_OFFSET)).containsExactly(EAST);
+  }
+
+  @SeededTest
+  void timeOfACorrectedRoleStoreIsReplacedWhileTheSitesDisagree(long seed) {
+    startWithSpareServers(seed);
+    LoadWorkload loader = simulation.getWorkloads().addLoader(EAST);
+    loader.startLoad(40);
+    simulation.runUntil("a chunk was committed", () -> loader.getCommittedChunkCount() > 0);
+    stepClocks(getServers(seed % 2 == 0 ? EAST : WEST), Duration.ofSeconds(17));
+    Scheduler.Cancellable error = stepRoleStoreClock(Duration.ofMinutes(-16));
+    restartEastWithSpareServerFirst();
+
+    error.cancel();
+    restartServers(getServers(WEST));
+
+    simulation.runUntil("the load was complete", loader::isIdle);
+    assertThat(haveTime(simulation.getPair().getServers(), Duration.ZERO)).isTrue();
+  }
+
+  @Test
+  @ExpectedFailure("the agreed time is the true time")
+  void serverWithoutReplicasDoesNotSpreadTheTimeOfASlowRoleStore() {
+    startWithSpareServers(1);
+    stepRoleStoreClock(Duration.ofMinutes(-16));
+
+    restartEastWithSpareServerFirst();
+    simulation.runFor(FAULT_DURATION);
+
+    assertThat(haveTime(getServers(EAST), Duration.ZERO))
+        .as("the agreed time is the true time")
+        .isTrue();
+  }
+
+  /** Starts a pair in which one server of each cluster has no replica. */
+  private void startWithSpareServers(long seed) {
+    NodeSettings node = Scenario.checkpointEvery(Duration.ofSeconds(1));
+    startSimulation(seed, new DeploymentSettings(4, 1, 1, 1, Duration.ofMillis(35), 4 << 20, node));
+    Scenario.writeKeys(simulation, RowKey.listKeys(), ClientWorkload::delete);
+    simulation.runFor(Duration.ofSeconds(2));
+  }
+
+  /** Kills all servers, and lets one that has no stream time choose the agreed time. */
+  private void restartEastWithSpareServerFirst() {
+    Map<Boolean, List<SimulatedServer>> serversByIsSpare =
+        getServers(EAST).stream()
+            .collect(Collectors.partitioningBy(server -> server.findRows(0) == null));
+    simulation.getPair().getServers().forEach(SimulatedServer::kill);
+    Objects.requireNonNull(serversByIsSpare.get(true)).getFirst().start();
+    simulation.runFor(Duration.ofSeconds(6));
+    restartServers(Objects.requireNonNull(serversByIsSpare.get(false)));
   }
 
   @SeededTest
