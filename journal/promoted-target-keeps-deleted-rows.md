@@ -16,7 +16,8 @@ after a rollback, with its own error, and has the same remedies. A new link with
 - The position of the latest horizon does not suffice: a paused link is before that too. [Versions alone did not either](old-rows-stall-backfill.md).
 
 **Limits,** by reading: A cursor in a backfill, in the 10 s after it, or in a target of an earlier release has no usable version. It is compared by its position, which
-decides only while the source has collected up to its latest horizon, and not before the backfill's first page. A cursor that has expired counts as an empty table.
+decides only while the source has collected up to its latest horizon, and not before the backfill's first page. A cursor that has expired counts as an empty table,
+[unless stale rows were accepted](new-generation-hides-lost-deletes.md). [A delete with an old version](old-delete-escapes-lost-delete-check.md) goes undetected.
 
 **Cost:** Two optional fields in the links' document. The table may stall although the lost tombstones had no row in the target.
 

@@ -1,5 +1,7 @@
 package io.batondb.protocol.cluster;
 
+import java.util.function.LongSupplier;
+
 /**
  * The source table whose rows a table of {@code targetPairId} has received. A link matches tables
  * by name, so only this shows that the source's table has been dropped and created again. It is
@@ -15,7 +17,8 @@ package io.batondb.protocol.cluster;
  *     collected
  * @param skippedBeforeMicros the highest skip time of this generation that has been lowered or
  *     dropped with its link, or 0; the cursors have passed the rows before it
- * @param acceptedAtMicros when a new link was last allowed to miss the earlier deletes, or 0
+ * @param acceptedAtMicros when a new link or new cursors were last allowed to miss the earlier
+ *     deletes, or 0
  */
 public record TableBinding(
     String targetPairId,
@@ -76,7 +79,12 @@ public record TableBinding(
 
   /** Returns whether the cursors may have passed rows that {@code link} does not skip. */
   public boolean hasSkippedRowsOf(InboundLink link) {
-    return skippedBeforeMicros > link.skipBeforeMicros();
+    return skippedBeforeMicros > Math.max(0, link.skipBeforeMicros());
+  }
+
+  /** Returns whether a target partition without this binding's cursors may still have rows. */
+  public boolean mayHaveRowsWithoutCursor() {
+    return generation > 0 || acceptedAtMicros > 0;
   }
 
   public TableBinding withSkipTime(long skipBeforeMicros) {
@@ -88,12 +96,16 @@ public record TableBinding(
     return withHistory(generation, skippedBeforeMicros, timeMicros);
   }
 
-  /** Returns the binding with which {@code link} sends the present rows of {@code tableId}. */
-  public TableBinding acceptStaleRows(int tableId, InboundLink link) {
+  /**
+   * Returns the binding with which {@code link} sends the present rows of {@code tableId}. If it
+   * begins with new cursors, it has the time of this acceptance.
+   */
+  public TableBinding acceptStaleRows(int tableId, InboundLink link, LongSupplier getTimeMicros) {
     TableBinding next = withSourceTableId(tableId);
-    return rolledBack || hasSkippedRowsOf(link)
-        ? next.withHistory(generation + 1, 0, acceptedAtMicros)
-        : next;
+    if (rolledBack || hasSkippedRowsOf(link)) {
+      return next.withHistory(generation + 1, 0, getTimeMicros.getAsLong());
+    }
+    return tableId == sourceTableId ? next : next.withAcceptanceTime(getTimeMicros.getAsLong());
   }
 
   private TableBinding withHistory(

@@ -195,14 +195,29 @@ final class LinkFixture {
                 codec.encodeKey(Map.of("parcel", row.get("parcel"), "hop", 0L)),
                 codec.encodeValue(row),
                 RowBlock.NO_VERSION));
-    LoadChunk chunk = LoadChunk.split(rows.build(), source.pair().getPartitionCount());
+    loadBlock(rows.build(), version);
+  }
+
+  /** Like {@link #deleteRow}, as a bulk load with {@code version}. */
+  void loadDelete(int key, long version) {
+    expectedValues.remove("p" + key);
+    var rows = new RowBlock.Builder();
+    rows.add(
+        new RowCodec(RowKey.SCHEMA).encodeKey(new RowKey("p" + key, 0).toColumns()),
+        null,
+        RowBlock.NO_VERSION);
+    loadBlock(rows.build(), version);
+  }
+
+  private void loadBlock(RowBlock rows, long version) {
+    LoadChunk chunk = LoadChunk.split(rows, source.pair().getPartitionCount());
     Catalog catalog =
         call(source, Destination.ANY_SERVER, new AdminRequest.GetCatalog(), Catalog.class);
     var load =
         new LoadTarget(
             Objects.requireNonNull(catalog.findTable(TABLE)).id(),
             catalog.version(),
-            "load-" + writeCount,
+            "load-" + ++writeCount,
             version);
     var result = new CompletableFuture<LoadProgress>();
     new LoadProducer(

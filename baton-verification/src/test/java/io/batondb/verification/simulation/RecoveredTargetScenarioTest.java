@@ -9,8 +9,12 @@ import io.batondb.protocol.message.AdminRequest;
 import io.batondb.verification.simulation.Scenario.SeededTest;
 import io.batondb.verification.simulation.cluster.SimulatedServer;
 import io.batondb.verification.simulation.operator.Operator;
+import io.batondb.verification.simulation.workload.RowKey;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
 
 /** A last resort in the target of an inbound link loses rows that the source has released. */
 class RecoveredTargetScenarioTest {
@@ -29,8 +33,110 @@ class RecoveredTargetScenarioTest {
 
   @SeededTest
   void linkStallsIfAPromotionHasLostADeleteWhoseTombstoneIsCollected(long seed) {
-    LinkFixture fixture = loseDeliveredRows(createFixture(seed), 200, 100_000);
+    verifyStallAndRemedy(loseDeliveredRows(createFixture(seed), 200, 100_000), seed);
+  }
 
+  /** The promoted cluster has the table's rows, but only the previous generation's cursors. */
+  @SeededTest
+  void linkStallsIfAPromotionHasLostANewGenerationAndItsDelete(long seed) {
+    LinkFixture fixture = createFixture(seed);
+    loseDeliveredRows(fixture, 200, 100_000, () -> startNewGeneration(fixture));
+
+    verifyStallAndRemedy(fixture, seed);
+  }
+
+  @SeededTest
+  void linkStallsIfAPromotionHasLostARecreatedSourceTableAndItsDelete(long seed) {
+    LinkFixture fixture = createFixture(seed);
+    loseDeliveredRows(
+        fixture,
+        200,
+        100_000,
+        () -> {
+          fixture.awaitResult(fixture.source.client().dropTable(LinkFixture.TABLE));
+          fixture.awaitResult(
+              fixture.source.client().createTable(LinkFixture.TABLE, RowKey.SCHEMA));
+          fixture.waitForError("dropped and created again");
+          acceptStaleRows(fixture, null);
+        });
+
+    verifyStallAndRemedy(fixture, seed);
+  }
+
+  /** See journal/old-delete-escapes-lost-delete-check.md. */
+  @Test
+  @ExpectedFailure("the keys of a target whose link reports no error")
+  void linkStallsIfAPromotionHasLostADeleteWithAnOldVersion() {
+    LinkFixture fixture = createFixture(1);
+    long nowMicros = fixture.source.router().getScheduler().getWallMicros();
+    fixture.createTargetTable();
+    fixture.createLink();
+    fixture.loadRows(20, 10, nowMicros - 7_200_000_000L);
+    fixture.events.runFor(Duration.ofSeconds(20));
+    fixture.verifyTarget();
+
+    promoteOfflineStandby(
+        fixture,
+        () -> {
+          fixture.loadDelete(15, nowMicros - 3_600_000_000L);
+          fixture.putRows(10, 500_000);
+        });
+    fixture.events.runFor(Duration.ofSeconds(60));
+
+    if (fixture.getStatus().errors().isEmpty()) {
+      assertThat(fixture.readTargetValues().keySet())
+          .as("the keys of a target whose link reports no error")
+          .doesNotContain("p15");
+    }
+  }
+
+  @SeededTest
+  void tombstoneThatWasCollectedBeforeANewGenerationDoesNotStallIt(long seed) {
+    LinkFixture fixture = createFixture(seed);
+    fixture.createTargetTable();
+    fixture.createLink();
+    fixture.deleteRow(1000);
+    fixture.events.runFor(Duration.ofSeconds(40));
+    fixture.putRows(200, 100_000);
+    fixture.verifyTarget();
+    fixture.waitForTruncation();
+    fixture.waitForTruncation();
+
+    startNewGeneration(fixture);
+
+    fixture.verifyTarget();
+    assertThat(fixture.countBackfillPages()).isPositive();
+  }
+
+  @SeededTest
+  void skipTimeBefore1970DoesNotStallALink(long seed) {
+    var fixture = new LinkFixture(seed);
+    fixture.createTargetTable();
+    fixture.createLink();
+    fixture.putRows(10, 10);
+    fixture.verifyTarget();
+
+    fixture.changeLinks(new AdminRequest.UpdateLink(LinkFixture.LINK, false, -1_000_000L));
+    fixture.putRows(20, 10);
+    fixture.events.runFor(Duration.ofSeconds(2));
+
+    assertThat(fixture.getStatus().errors()).isEmpty();
+    fixture.verifyTarget();
+  }
+
+  private static void startNewGeneration(LinkFixture fixture) {
+    fixture.changeLinks(new AdminRequest.UpdateLink(LinkFixture.LINK, false, 2_000_000L));
+    acceptStaleRows(fixture, 1_000_000L);
+    fixture.events.runFor(Duration.ofSeconds(3));
+  }
+
+  private static void acceptStaleRows(LinkFixture fixture, @Nullable Long skipBeforeMicros) {
+    fixture.changeLinks(
+        new AdminRequest.UpdateLink(
+            LinkFixture.LINK, false, skipBeforeMicros, List.of(LinkFixture.TABLE)));
+  }
+
+  private static void verifyStallAndRemedy(LinkFixture fixture, long seed) {
     fixture.waitForError("the target has lost deletes");
 
     assertThat(fixture.getStatus().pendingPositions()).isNull();
@@ -39,8 +145,7 @@ class RecoveredTargetScenarioTest {
       fixture.createTargetTable();
     } else {
       fixture.expectedValues.put("p15", fixture.readTargetValues().get("p15"));
-      fixture.changeLinks(
-          new AdminRequest.UpdateLink(LinkFixture.LINK, false, null, List.of(LinkFixture.TABLE)));
+      acceptStaleRows(fixture, null);
     }
     fixture.verifyTarget();
   }
@@ -70,6 +175,30 @@ class RecoveredTargetScenarioTest {
    */
   @SeededTest
   void oldRowsInTheLastBatchDoNotStallABackfill(long seed) {
+    verifyBackfillAfterShortResumption(
+        seed,
+        fixture -> {
+          long rowVersion = fixture.source.router().getScheduler().getWallMicros() - 3_600_000_000L;
+          fixture.loadRows(20, 10, rowVersion);
+        });
+  }
+
+  /** The rows have become older than the grace period during the first pause. */
+  @SeededTest
+  void pauseRightAfterCatchingUpDoesNotStallABackfill(long seed) {
+    verifyBackfillAfterShortResumption(
+        seed,
+        fixture -> {
+          fixture.putRows(20, 10);
+          fixture.events.runFor(Duration.ofSeconds(7));
+        });
+  }
+
+  /**
+   * @param writeRows writes 20 rows while the link is paused
+   */
+  private static void verifyBackfillAfterShortResumption(
+      long seed, Consumer<LinkFixture> writeRows) {
     var fixture =
         new LinkFixture(
             seed,
@@ -82,8 +211,7 @@ class RecoveredTargetScenarioTest {
     fixture.createLink();
     fixture.verifyTarget();
     fixture.setPaused(true);
-    long rowVersion = fixture.source.router().getScheduler().getWallMicros() - 3_600_000_000L;
-    fixture.loadRows(20, 10, rowVersion);
+    writeRows.accept(fixture);
     fixture.deleteRow(1000);
     fixture.events.runFor(Duration.ofSeconds(10));
     fixture.changeLinks(new AdminRequest.UpdateLink(LinkFixture.LINK, false, null));
@@ -111,15 +239,31 @@ class RecoveredTargetScenarioTest {
   }
 
   private static LinkFixture loseDeliveredRows(LinkFixture fixture, int keyCount, int valueBytes) {
+    return loseDeliveredRows(fixture, keyCount, valueBytes, () -> {});
+  }
+
+  private static LinkFixture loseDeliveredRows(
+      LinkFixture fixture, int keyCount, int valueBytes, Runnable onStandbyOffline) {
     fixture.createTargetTable();
     fixture.createLink();
     fixture.putRows(20, 10);
     fixture.verifyTarget();
+    promoteOfflineStandby(
+        fixture,
+        () -> {
+          onStandbyOffline.run();
+          fixture.putRows(keyCount, valueBytes);
+          fixture.deleteRow(15);
+        });
+    return fixture;
+  }
+
+  /** The target loses what {@code writeRows} has written, after the source has released it. */
+  private static void promoteOfflineStandby(LinkFixture fixture, Runnable writeRows) {
     Operator operator = fixture.createOperator();
     fixture.awaitResult(operator.startOffline());
     fixture.target.pair().getServers(WEST).forEach(SimulatedServer::kill);
-    fixture.putRows(keyCount, valueBytes);
-    fixture.deleteRow(15);
+    writeRows.run();
     fixture.verifyTarget();
     fixture.waitForTruncation();
     fixture.waitForTruncation();
@@ -129,6 +273,5 @@ class RecoveredTargetScenarioTest {
     fixture.events.runFor(Duration.ofSeconds(10));
     assertThat(fixture.awaitResult(operator.promoteCluster(WEST, true)).started()).isTrue();
     fixture.events.runFor(Duration.ofSeconds(20));
-    return fixture;
   }
 }

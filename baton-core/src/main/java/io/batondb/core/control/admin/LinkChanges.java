@@ -41,7 +41,7 @@ final class LinkChanges {
         request.link().withSkipTime(request.link().skipBeforeMicros(), getTimeMicros);
     validateLink(link, roles);
     List<TableBinding> bindings =
-        acceptStaleRows(stored.bindings(), catalog, link, request.acceptedTables());
+        acceptStaleRows(stored.bindings(), catalog, link, request.acceptedTables(), getTimeMicros);
     InboundLink existing = stored.findLink(link.name());
     if (existing != null) {
       if (!existing
@@ -85,7 +85,11 @@ final class LinkChanges {
 
   /** Returns the bindings, in which each of {@code names} has the source's current table. */
   private static List<TableBinding> acceptStaleRows(
-      List<TableBinding> stored, Catalog catalog, InboundLink link, List<String> names) {
+      List<TableBinding> stored,
+      Catalog catalog,
+      InboundLink link,
+      List<String> names,
+      LongSupplier getTimeMicros) {
     var bindings = new ArrayList<>(stored);
     for (String name : names) {
       Table table = link.includesTable(name) ? catalog.findTable(name) : null;
@@ -96,7 +100,7 @@ final class LinkChanges {
       }
       bindings.replaceAll(binding ->
           binding.hasName(link.targetPairId(), name)
-              ? binding.acceptStaleRows(table.id(), link)
+              ? binding.acceptStaleRows(table.id(), link, getTimeMicros)
               : binding);
     }
     return bindings;
@@ -177,7 +181,7 @@ final class LinkChanges {
     return stored.withContents(
         stored.links().stream().map(other -> other.equals(link) ? next : other).toList(),
         stored.unlinkedTables(),
-        acceptStaleRows(bindings, catalog, next, update.acceptedTables()));
+        acceptStaleRows(bindings, catalog, next, update.acceptedTables(), getTimeMicros));
   }
 
   /** Records the link's tables as unlinked, and forgets those that the source has dropped. */

@@ -102,13 +102,20 @@ final class CursorScan {
    * Returns whether the source may have collected a tombstone of {@code table} that follows one of
    * the last scan's {@code cursors}. It collects only below a horizon whose record all cursors have
    * passed, so this needs a cursor that has gone back.
+   *
+   * @param mayHaveRowsWithoutCursor false if a cursor at position 0 shows that the target partition
+   *     has no row of the source
    */
-  boolean precedesCollectedTombstones(long[] cursors, TableState table) {
+  boolean precedesCollectedTombstones(
+      long[] cursors, TableState table, boolean mayHaveRowsWithoutCursor) {
     TableHorizon horizon = table.getHorizon();
     long reclaimPosition =
         table.getReclaimPosition() > 0 ? table.getReclaimPosition() : table.getHorizonPosition();
     for (int index = 0; index < cursors.length; index++) {
       long position = LinkSequence.getPosition(cursors[index]);
+      if (position == 0 && mayHaveRowsWithoutCursor) {
+        return true;
+      }
       if (position == 0 || position >= reclaimPosition) {
         continue;
       }

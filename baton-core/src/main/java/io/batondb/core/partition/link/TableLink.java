@@ -335,7 +335,8 @@ final class TableLink implements RowSender.Listener {
     TableState table = log.getState().getTables().get(source.id());
     return table != null
         && table.getHorizon().reclaimVersion() > binding.acceptedAtMicros()
-        && activeScan.precedesCollectedTombstones(cursors, table);
+        && activeScan.precedesCollectedTombstones(
+            cursors, table, binding.mayHaveRowsWithoutCursor());
   }
 
   /** A repair lowers the source's versions, but not those that the target has received. */
