@@ -427,12 +427,22 @@ public final class StreamTail {
    * that lacks its own records has gone back, so its export may be incomplete.
    */
   public void recordRollback() {
-    RoleEntry role = getRole();
+    recordRollback(getRole());
+  }
+
+  /**
+   * Like {@link #recordRollback()}, for records of the epoch of {@code role}. A disk may be older
+   * than its own cluster's activation, and the suspension must then cover that later epoch.
+   */
+  public void recordRollback(RoleEntry role) {
+    Suspension suspension = findSuspension();
     if (canAppend()
         && context.getRole() == Role.OFFLINE
         && role.cluster().equals(context.getCluster())
         && !role.fence()
-        && findSuspension() == null) {
+        && (suspension == null
+            || (suspension.kind() == Suspension.Kind.POSSIBLE_LOSS
+                && suspension.epoch() < role.epoch()))) {
       appendLocal(new LocalCommand.Suspend(Suspension.forPossibleLoss(role.epoch())));
     }
   }
@@ -473,6 +483,12 @@ public final class StreamTail {
     seal();
     if (!head.isContinuedBy(records.getFirst())) {
       return false;
+    }
+    for (StreamRecord record : records) {
+      if (record.getType() == StreamRecord.Type.ACTIVATE) {
+        recordRollback(
+            new RoleEntry(record.getEndPosition(), record.getEpoch(), record.getCluster(), false));
+      }
     }
     // The other cluster may advance a cursor past a batch that was never acknowledged here.
     pendingSequences.clear();

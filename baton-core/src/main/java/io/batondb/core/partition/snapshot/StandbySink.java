@@ -55,6 +55,7 @@ final class StandbySink implements SnapshotFetcher.Sink {
       if (state.getSharedLimit(tail.getRole().epoch()) > startPosition) {
         tail.recordRollback();
       }
+      state.listRoles(startPosition + 1, Long.MAX_VALUE).forEach(tail::recordRollback);
       minPosition =
           isLostRangeDiscardable.getAsBoolean()
               ? 0

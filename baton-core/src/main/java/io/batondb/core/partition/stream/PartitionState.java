@@ -202,7 +202,10 @@ public final class PartitionState {
     return !roles.isEmpty() && roles.equals(other.listRoles(fromPosition, other.head.position()));
   }
 
-  private List<RoleEntry> listRoles(long fromPosition, long toPosition) {
+  /**
+   * Returns the retained role records from {@code fromPosition} to {@code toPosition}, inclusive.
+   */
+  public List<RoleEntry> listRoles(long fromPosition, long toPosition) {
     return roleHistory.stream()
         .filter(role -> role.position() >= fromPosition && role.position() <= toPosition)
         .toList();
