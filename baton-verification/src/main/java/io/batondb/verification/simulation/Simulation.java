@@ -107,7 +107,7 @@ public final class Simulation {
     VoteCheck.install(thirdCluster, deployment.getNetwork());
     pairRows = new CommittedRows(pair, history);
     thirdRows = new CommittedRows(thirdCluster, history);
-    lossCheck = new LossCheck(pair, pairRows, history);
+    lossCheck = new LossCheck(deployment, pairRows, history);
     lossStatusCheck = new LossStatusCheck(pair, pairRows);
     intactDiskCheck = new IntactDiskCheck(pair, pairRows);
     streamCheck = new StreamCheck(deployment.getNetwork());

@@ -6,6 +6,7 @@ import static io.batondb.verification.simulation.cluster.Deployment.EAST;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.batondb.core.common.NodeSettings;
+import io.batondb.producer.Destination;
 import io.batondb.producer.loss.MarkedRow;
 import io.batondb.protocol.cluster.LossReport;
 import io.batondb.protocol.cluster.Problem;
@@ -24,6 +25,8 @@ import io.batondb.verification.simulation.runtime.EventQueue;
 import io.batondb.verification.simulation.runtime.Machine;
 import io.batondb.verification.simulation.runtime.PathFilter;
 import io.batondb.verification.simulation.workload.RowKey;
+import io.batondb.verification.simulation.workload.SideTableClient;
+import io.batondb.verification.simulation.workload.SideTableClient.Mutation;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -180,21 +183,37 @@ class RecoveryExportScenarioTest {
     requireRows(simulation, lost);
   }
 
+  /** The restarted seed keeps the rows unverified, so they are exported although they survive. */
+  @SeededTest
+  void exportHasTheUnverifiedLoadRowsOfASideTable(long seed) {
+    var simulation = new Simulation(seed);
+    var client = new SideTableClient(simulation.getDeployment(), simulation.getPair(), EAST);
+    simulation.awaitResult(client.createTable(Destination.ANY_SERVER));
+    simulation.awaitResult(client.openLoad("load", client.getTimeMicros()));
+    Scheduler.Cancellable lag = Scenario.blockStream(simulation);
+    List<Mutation> mutations = List.of(new Mutation(1, "loaded"), new Mutation(2, null));
+    simulation.awaitResult(client.putChunk("load", 1, mutations));
+    stopLastServerAndStream(simulation).cancel();
+    writeHop(simulation, 1);
+
+    List<MarkedRow> rows = recoverAndScanLoss(simulation, lag);
+
+    assertThat(rows)
+        .filteredOn(marked -> marked.row().tableId() == client.getTableId())
+        .hasSameSizeAs(mutations)
+        .noneMatch(MarkedRow::isReplayable);
+    simulation.awaitResult(client.dropTables());
+    simulation.finishAndVerify();
+  }
+
   @SeededTest
   void exportedWriteIsReplayedWithItsOwnVersion(long seed) {
     var simulation = new Simulation(seed);
-    List<SimulatedServer> east = simulation.getPair().getServers(EAST);
     Scheduler.Cancellable lag = stopLastServerAndStream(simulation);
     simulation.runFor(SETTLE_TIME);
     List<Write> lost = writeHop(simulation, 1);
-    east.subList(0, 2).forEach(SimulatedServer::cutPower);
-    east.getLast().start();
-    recoverAndWrite(simulation, lag);
-    startEast(simulation);
 
-    List<MarkedRow> rows =
-        simulation.awaitResult(
-            simulation.getOperator().scanLoss(simulation.getPair().getStoredLossReport(2), false));
+    List<MarkedRow> rows = recoverAndScanLoss(simulation, lag);
 
     assertThat(simulation.getPair().getStoredLossReport(2).mayHaveExportedRows()).isTrue();
     assertThat(rows)
@@ -225,6 +244,18 @@ class RecoveryExportScenarioTest {
     simulation.runUntil("the server was ready", returning::isReady);
 
     assertThat(returning.findRows(0)).isNull();
+  }
+
+  /** Recovers from the stopped last server, and returns the rows that the other two export. */
+  private static List<MarkedRow> recoverAndScanLoss(
+      Simulation simulation, Scheduler.Cancellable lag) {
+    List<SimulatedServer> east = simulation.getPair().getServers(EAST);
+    east.subList(0, 2).forEach(SimulatedServer::cutPower);
+    east.getLast().start();
+    recoverAndWrite(simulation, lag);
+    startEast(simulation);
+    return simulation.awaitResult(
+        simulation.getOperator().scanLoss(simulation.getPair().getStoredLossReport(2), false));
   }
 
   /** Returns the block of the stream. */

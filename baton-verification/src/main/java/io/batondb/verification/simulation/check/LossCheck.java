@@ -11,6 +11,7 @@ import io.batondb.verification.history.History;
 import io.batondb.verification.history.Read;
 import io.batondb.verification.history.Write;
 import io.batondb.verification.history.WritePath;
+import io.batondb.verification.simulation.cluster.Deployment;
 import io.batondb.verification.simulation.cluster.DurableRange;
 import io.batondb.verification.simulation.cluster.SimulatedPair;
 import io.batondb.verification.simulation.storage.StoredRow;
@@ -36,6 +37,7 @@ import java.util.stream.Stream;
  * its counts and its export hold exactly those rows, and a replay overwrites nothing newer.
  */
 public final class LossCheck {
+  private final Deployment deployment;
   private final SimulatedPair pair;
   private final CommittedRows rows;
   private final History history;
@@ -71,9 +73,10 @@ public final class LossCheck {
 
   private Set<Integer> excludedPartitions = Set.of();
 
-  /** Starts to observe {@code pair}. */
-  public LossCheck(SimulatedPair pair, CommittedRows rows, History history) {
-    this.pair = pair;
+  /** Starts to observe the pair of {@code deployment}. */
+  public LossCheck(Deployment deployment, CommittedRows rows, History history) {
+    this.deployment = deployment;
+    pair = deployment.getPair();
     this.rows = rows;
     this.history = history;
     causes = new LossCauses(pair, epoch -> Objects.requireNonNull(lossTimes.get(epoch)));
@@ -527,7 +530,8 @@ public final class LossCheck {
 
   /**
    * A committed client write must precede {@code report}, and be in no earlier one. Any other row
-   * must have the key and value of a write: a bulk row can be sent again to the same position.
+   * must have the key and value of a write, in the history or to a side table: a bulk row can be
+   * sent again to the same position.
    */
   private boolean hasOrigin(LossReport report, int partition, StoredRow row) {
     List<StreamRow> originals =
@@ -544,10 +548,11 @@ public final class LossCheck {
                       .noneMatch(epoch -> isAboveCut(epoch, partition, row.position())));
     }
     RowKey.Entry entry = RowKey.decodeEntry(row);
-    return history.getWrites().stream()
-        .filter(write -> write.getKey().equals(entry.key()))
-        .anyMatch(write ->
-            write.isDelete() ? entry.value() == null : write.getValue().equals(entry.value()));
+    return deployment.hasSideMutation(entry.key(), entry.value())
+        || history.getWrites().stream()
+            .filter(write -> write.getKey().equals(entry.key()))
+            .anyMatch(write ->
+                write.isDelete() ? entry.value() == null : write.getValue().equals(entry.value()));
   }
 
   private static boolean isReplaced(StreamRow stored, List<StreamRow> candidates) {

@@ -9,9 +9,12 @@ import io.batondb.verification.simulation.runtime.Machine;
 import io.batondb.verification.simulation.runtime.Network;
 import io.batondb.verification.simulation.runtime.PathFilter;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** A pair, and a third cluster with an inbound link to it, on one network. */
 public final class Deployment {
@@ -20,10 +23,13 @@ public final class Deployment {
   public static final String THIRD = "third";
   public static final String LINK = "inbound";
 
+  private record SideMutation(String key, @Nullable String value) {}
+
   private final Network network;
   private final SimulatedPair pair;
   private final SimulatedPair thirdCluster;
   private final List<SideWorkload> sideWorkloads = new ArrayList<>();
+  private final Set<SideMutation> sideMutations = new HashSet<>();
   private int clientMachineCount;
   private boolean lastResortsPermitted;
   private boolean rollbackUnreported;
@@ -129,6 +135,16 @@ public final class Deployment {
 
   public long getMaxRequestedVersion() {
     return maxRequestedVersion;
+  }
+
+  /** Records a put, or a delete if {@code value} is null, that is sent outside the history. */
+  public void recordSideMutation(String key, @Nullable String value) {
+    sideMutations.add(new SideMutation(key, value));
+  }
+
+  /** Returns whether {@link #recordSideMutation} was called with {@code key} and {@code value}. */
+  public boolean hasSideMutation(String key, @Nullable String value) {
+    return sideMutations.contains(new SideMutation(key, value));
   }
 
   public void addSideWorkload(SideWorkload workload) {

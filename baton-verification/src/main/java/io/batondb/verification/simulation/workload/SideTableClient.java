@@ -135,6 +135,7 @@ public final class SideTableClient {
   }
 
   public CompletableFuture<Receipt> writeRow(Mutation mutation) {
+    recordMutation(mutation);
     return mutation.value() == null
         ? client.delete(name, createKey(mutation.key()))
         : client.put(name, createRow(mutation));
@@ -211,7 +212,12 @@ public final class SideTableClient {
     return Objects.requireNonNull(router.getView()).roles().epoch();
   }
 
+  private void recordMutation(Mutation mutation) {
+    deployment.recordSideMutation(toRowKey(mutation.key()).getName(), mutation.value());
+  }
+
   RowBlock encodeRows(List<Mutation> mutations) {
+    mutations.forEach(this::recordMutation);
     var rows = new RowBlock.Builder();
     mutations.forEach(mutation ->
         rows.add(
