@@ -1,5 +1,6 @@
 package io.batondb.verification.simulation.check;
 
+import io.batondb.core.partition.log.AppliedLog;
 import io.batondb.protocol.Receipt;
 import io.batondb.protocol.cluster.LossReport;
 import io.batondb.protocol.message.LostRow;
@@ -12,6 +13,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 
 /**
@@ -28,9 +30,14 @@ public final class IntactDiskCheck {
     }
   }
 
+  private record ReportPartition(long epoch, int partition) {}
+
   private final SimulatedPair pair;
   private final CommittedRows rows;
   private final Map<Receipt, Set<Holder>> holdersByRow = new HashMap<>();
+
+  /** The highest first position of the cluster's logs when its report became final. */
+  private final Map<ReportPartition, Long> firstLogPositions = new HashMap<>();
 
   /** Starts to observe {@code pair}. */
   public IntactDiskCheck(SimulatedPair pair, CommittedRows rows) {
@@ -40,6 +47,20 @@ public final class IntactDiskCheck {
         holdersByRow
             .computeIfAbsent(server.createReceipt(partition, row), _ -> new HashSet<>())
             .add(new Holder(server, server.getDisk().getImage())));
+    pair.addLossObserver(this::recordFirstLogPositions);
+  }
+
+  private void recordFirstLogPositions(LossReport report) {
+    if (report.isFinal()) {
+      for (LossReport.Range range : report.partitions()) {
+        firstLogPositions.putIfAbsent(
+            new ReportPartition(report.epoch(), range.partition()),
+            pair.streamAppliedLogs(report.cluster(), range.partition())
+                .mapToLong(AppliedLog::getFirstPosition)
+                .max()
+                .orElse(0));
+      }
+    }
   }
 
   /** Call it once every replaced replica is deleted. A later loss of the export does not count. */
@@ -92,7 +113,7 @@ public final class IntactDiskCheck {
 
   private void requireExport(LossReport report, StreamRow lost, List<LostRow> exported) {
     StoredRow row = lost.row();
-    boolean mayHaveLeftLog = pair.hasDiscardedEntries(report.cluster());
+    boolean mayHaveLeftLog = pair.hasDiscardedEntries(report.cluster()) || isReleased(report, lost);
     if (!(mayHaveLeftLog && isBelowSurvivingRow(report, row))
         && exported.stream()
             .filter(
@@ -104,6 +125,17 @@ public final class IntactDiskCheck {
       throw new AssertionError(
           "P7: an intact disk had %s, which is not in the export of %s".formatted(lost, report));
     }
+  }
+
+  /**
+   * Returns whether the other cluster had applied {@code lost}, and a log had then released it. A
+   * last resort of that cluster can lower the cut of {@code report} below such a row.
+   */
+  private boolean isReleased(LossReport report, StreamRow lost) {
+    return rows.hasApplied(Objects.requireNonNull(pair.getRoles().getPeer(report.cluster())), lost)
+        && lost.row().position()
+            <= firstLogPositions.getOrDefault(
+                new ReportPartition(report.epoch(), lost.partition()), 0L);
   }
 
   /** A bulk row below a version from before the cut has never reached the row store. */

@@ -1,0 +1,78 @@
+package io.batondb.verification.simulation;
+
+import static io.batondb.verification.simulation.ForkScenarioTest.writeHop;
+import static io.batondb.verification.simulation.cluster.Deployment.EAST;
+import static io.batondb.verification.simulation.cluster.Deployment.WEST;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.batondb.protocol.cluster.LossReport;
+import io.batondb.protocol.message.AdminRequest;
+import io.batondb.verification.history.Write;
+import io.batondb.verification.simulation.Scenario.SeededTest;
+import io.batondb.verification.simulation.cluster.DeploymentSettings;
+import io.batondb.verification.simulation.cluster.SimulatedPair;
+import io.batondb.verification.simulation.cluster.SimulatedServer;
+import io.batondb.verification.simulation.runtime.EventQueue;
+import io.batondb.verification.simulation.storage.DiskImage;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+
+/** A last resort lowers a failover's cut below rows that the old Active's logs have released. */
+class ReleasedRowExportScenarioTest {
+  @SeededTest
+  void exportHasTheLastMutationOfEachReleasedKey(long seed) {
+    var simulation =
+        new Simulation(
+            new EventQueue(seed),
+            DeploymentSettings.DEFAULT.withNode(Scenario.checkpointEvery(Duration.ofSeconds(1))));
+    SimulatedPair pair = simulation.getPair();
+    List<Write> firstWrites = writeHop(simulation, 1);
+    List<Write> lastWrites = writeHop(simulation, 1);
+    // A log is truncated only at every 32nd entry.
+    for (int round = 0; round < 40; round++) {
+      writeHop(simulation, 0);
+    }
+    simulation.runFor(Duration.ofSeconds(5));
+    pair.getServers(EAST).forEach(SimulatedServer::cutPower);
+    long cutPosition =
+        Scenario.completeFailover(simulation).partitions().stream()
+            .mapToLong(LossReport.Range::cutPosition)
+            .max()
+            .orElseThrow();
+    pair.getServers(WEST).forEach(SimulatedServer::kill);
+    for (SimulatedServer server : pair.getServers(WEST)) {
+      server.getDisk().restoreImage(new DiskImage());
+      server.start();
+    }
+    simulation.runFor(Duration.ofSeconds(20));
+    var request = new AdminRequest.RecoverPartitions(WEST, List.of(), null, true, true, true);
+    assertThat(
+            simulation.awaitResult(simulation.getOperator().recoverPartitions(request)).started())
+        .isTrue();
+    // The streams are compared only once the new one has reached the cut.
+    for (int round = 0; round < cutPosition; round++) {
+      writeHop(simulation, 2);
+    }
+
+    pair.getServers(EAST).forEach(SimulatedServer::start);
+    simulation.runUntil(
+        "the failover's report was final", () -> pair.getLossReports().getFirst().isFinal());
+
+    LossReport report = pair.getLossReports().getFirst();
+    assertThat(pair.hasDiscardedEntries(EAST)).isFalse();
+    assertThat(report.exportComplete()).isFalse();
+    assertThat(simulation.awaitResult(simulation.getOperator().scanLoss(report, false)))
+        .extracting(marked -> marked.row().version())
+        .containsAll(listVersions(lastWrites))
+        .doesNotContainAnyElementsOf(listVersions(firstWrites));
+    Scenario.completeRejoin(simulation, false);
+    simulation.finishAndVerify();
+  }
+
+  private static List<Long> listVersions(List<Write> writes) {
+    return writes.stream()
+        .map(write -> Objects.requireNonNull(write.getReceipt()).version())
+        .toList();
+  }
+}
