@@ -341,6 +341,7 @@ public final class LossCheck {
       checkReceipts(report, lostRows);
       checkExport(report, lostRows.stream().filter(row -> !row.isExported()).toList());
       checkEarlierExports(report, lostRows);
+      checkLastPositions(report, lostRows);
     }
   }
 
@@ -403,20 +404,25 @@ public final class LossCheck {
   }
 
   /**
-   * A complete export of {@code report} has written the rows of earlier exports in its tail back to
-   * their tables. A later loss may have taken them again.
+   * The export of {@code report} has written the rows of earlier exports in its tail back to their
+   * tables. A later loss may have taken them again.
    */
   private void checkEarlierExports(LossReport report, List<StreamRow> lostRows) {
-    if (!Boolean.TRUE.equals(report.exportComplete())) {
-      return;
-    }
+    Predicate<StreamRow> isOptional =
+        Boolean.TRUE.equals(report.exportComplete())
+            ? _ -> false
+            : Objects.requireNonNull(optionalRowsByEpoch.get(report.epoch()));
     Set<StoredRow> restored =
-        rows.getAllRows().stream()
-            .filter(row -> row.isExported() && row.epoch() >= report.epoch())
-            .map(row -> row.row().withoutPosition())
-            .collect(Collectors.toSet());
+        (hasLostExport(report) || pair.getRoles().getLastLossEpoch() > report.epoch()
+                ? rows.getAllRows()
+                : rows.getSurvivingRows())
+            .stream()
+                .filter(row -> row.isExported() && row.epoch() >= report.epoch())
+                .map(row -> row.row().withoutPosition())
+                .collect(Collectors.toSet());
     for (StreamRow row : lostRows) {
       if (row.isExported()
+          && !isOptional.test(row)
           && !row.decodeLostRow().isStoredChunk()
           && row.row().tableId() > LostRow.getExportTableId(pair.getRoles().retiredLossEpoch())
           && !restored.contains(row.row().withoutPosition())) {
@@ -470,6 +476,10 @@ public final class LossCheck {
             range.lastPosition() != null && range.knownPosition() > range.lastPosition() + 1)) {
       throw new AssertionError("P7: a known position is beyond the end of " + report);
     }
+  }
+
+  private static void checkLastPositions(LossReport report, List<StreamRow> lostRows) {
+    boolean complete = Boolean.TRUE.equals(report.exportComplete());
     for (StreamRow row : lostRows) {
       Long lastPosition = report.partitions().get(row.partition()).lastPosition();
       if (lastPosition == null ? complete : row.row().position() > lastPosition) {
