@@ -11,5 +11,3 @@
 **Rejected.** Counting every truncation as discarded entries would relax the check in almost every run. The first suspect, the return of an earlier export's rows, is not involved.
 
 **Test.** `ReleasedRowExportScenarioTest` fails with the old check.
-
-**Seen on the way.** The old Active compares the streams only once the emptied one has reached the failover's cut. Until then the report is not final, so the test writes that many rows.

@@ -17,6 +17,7 @@ import io.batondb.verification.simulation.storage.DiskImage;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import org.junit.jupiter.api.Test;
 
 /** A last resort lowers a failover's cut below rows that the old Active's logs have released. */
 class ReleasedRowExportScenarioTest {
@@ -34,6 +35,42 @@ class ReleasedRowExportScenarioTest {
       writeHop(simulation, 0);
     }
     simulation.runFor(Duration.ofSeconds(5));
+    long cutPosition = failOverAndEmptyWest(simulation);
+    // The streams are compared only once the new one has reached the cut.
+    for (int round = 0; round < cutPosition; round++) {
+      writeHop(simulation, 2);
+    }
+
+    LossReport report = startEastAndAwaitReport(simulation);
+
+    assertThat(pair.hasDiscardedEntries(EAST)).isFalse();
+    assertThat(report.exportComplete()).isFalse();
+    assertThat(simulation.awaitResult(simulation.getOperator().scanLoss(report, false)))
+        .extracting(marked -> marked.row().version())
+        .containsAll(listVersions(lastWrites))
+        .doesNotContainAnyElementsOf(listVersions(firstWrites));
+    Scenario.completeRejoin(simulation, false);
+    simulation.finishAndVerify();
+  }
+
+  /** See journal/emptied-active-delays-export.md. */
+  @Test
+  @ExpectedFailure("the failover's report was final")
+  void reportBecomesFinalWhileTheEmptiedStreamIsBelowTheCut() {
+    var simulation = new Simulation(1);
+    for (int round = 0; round < 40; round++) {
+      writeHop(simulation, 0);
+    }
+    simulation.runFor(Duration.ofSeconds(5));
+    failOverAndEmptyWest(simulation);
+    writeHop(simulation, 1);
+
+    startEastAndAwaitReport(simulation);
+  }
+
+  /** Returns the highest cut of the failover. */
+  private static long failOverAndEmptyWest(Simulation simulation) {
+    SimulatedPair pair = simulation.getPair();
     pair.getServers(EAST).forEach(SimulatedServer::cutPower);
     long cutPosition =
         Scenario.completeFailover(simulation).partitions().stream()
@@ -50,24 +87,15 @@ class ReleasedRowExportScenarioTest {
     assertThat(
             simulation.awaitResult(simulation.getOperator().recoverPartitions(request)).started())
         .isTrue();
-    // The streams are compared only once the new one has reached the cut.
-    for (int round = 0; round < cutPosition; round++) {
-      writeHop(simulation, 2);
-    }
+    return cutPosition;
+  }
 
+  private static LossReport startEastAndAwaitReport(Simulation simulation) {
+    SimulatedPair pair = simulation.getPair();
     pair.getServers(EAST).forEach(SimulatedServer::start);
     simulation.runUntil(
         "the failover's report was final", () -> pair.getLossReports().getFirst().isFinal());
-
-    LossReport report = pair.getLossReports().getFirst();
-    assertThat(pair.hasDiscardedEntries(EAST)).isFalse();
-    assertThat(report.exportComplete()).isFalse();
-    assertThat(simulation.awaitResult(simulation.getOperator().scanLoss(report, false)))
-        .extracting(marked -> marked.row().version())
-        .containsAll(listVersions(lastWrites))
-        .doesNotContainAnyElementsOf(listVersions(firstWrites));
-    Scenario.completeRejoin(simulation, false);
-    simulation.finishAndVerify();
+    return pair.getLossReports().getFirst();
   }
 
   private static List<Long> listVersions(List<Write> writes) {
