@@ -49,7 +49,10 @@ other copy returns last, which independent faults did not produce. `damageBatchW
 
 ## After the fixes of the known bugs
 
-All 20 patches ran once more on c84b289, each with one to three scenario classes and 30 seeds of its accident. Each was caught. The scenarios missed
+All 20 patches were caught on f2dd084, each by six scenario classes or 100 seeds of its accident; those seeds pass without a patch. Only the scenarios caught `drop-log-fence`, `drain-wait-for-lag`,
+`ignore-other-grantors` and `ignore-store-renewals`.
+
+They had also run on c84b289, each with one to three scenario classes and 30 seeds of its accident. Each was caught. The scenarios missed
 `ignore-other-cluster-witnesses`, which failed 5 seeds. The seeds missed `drop-log-fence` and `ignore-other-grantors`, which each failed three scenario runs. No test on real processes ran.
 
 ## What the checks taught

@@ -17,7 +17,10 @@ returns only whole free pages.
 
 **Fix:** The launcher and `local up` set `MALLOC_ARENA_MAX=4` unless it is set. That took about 90 MiB off at equal allocations.
 
-**Not shown:** The run with 4 arenas lasted 10 minutes, too short for a slope. The cost of contention for the arenas was not measured.
+**Result:** `benchmarks/ageing --minutes 70` then ran 3 + 3 servers with 4 arenas, on 8 cores of their own, with 24 switchovers and 9.2 million checked writes. The largest
+server had 334 MiB outside the heap at minute 21, 328 at minute 71, and at most 358 in between. The earlier slope would have added 15 to 50 MiB. That is one run.
+
+**Not shown:** The cost of contention for the arenas was not measured.
 
 **Cause of the step:** `ChunkPool` keeps the chunks of up to three write buffers, which is 72 to 96 MiB of that heap. They are
 allocated when flushes first fall behind, as on that overloaded machine, and the run ended with 72 MiB of byte arrays. It is the row store's

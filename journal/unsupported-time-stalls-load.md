@@ -1,4 +1,4 @@
-# A time that no clock supported lasted, and stalled a load
+# A time that no clock supported lasted, and stalled a load (open)
 
 **Found by:** the simulator, in seed 5005122 with all accidents, on commit 2e9c362f.
 
@@ -10,16 +10,20 @@ stream time, so it took the earlier of its two witnesses, and the others adopted
 corrected, but one site's clocks stayed 17 s ahead. An unconfirmed time stepped only if the sites agreed, or if one site was unreachable,
 so it lasted although all three witnesses contradicted it.
 
-**Fix:** If both sites are over 5 s from an unconfirmed time, and the role store supports one of them, that site's time replaces it,
+**Attempt, undone:** If both sites are over 5 s from an unconfirmed time, and the role store supports one of them, that site's time replaces it,
 with the quality `ONE_SITE`.
 
-**Cost:** If the unconfirmed time is right and all three witnesses are wrong, two of them alike, the time now follows those two. It stays
+**Its cost:** If the unconfirmed time is right and all three witnesses are wrong, two of them alike, the time now follows those two. It stays
 unconfirmed, so nothing is reclaimed, but a time that is ahead hides rows that have expired by it.
 
-**Test:** `ClockStartScenarioTest.timeOfACorrectedRoleStoreIsReplaced*`.
+**Why it was undone:** An independent tester (a model) of this fix showed that one site suffices, since the role store's clock is that of its leader. After an outage of 40 minutes,
+a site that was 60 minutes behind replaced the time that the streams had set, and stalled a load. Replacing only forward would mend that case, but by the same
+steps one fast site could then hide rows. A stall is the lesser harm.
+
+**Test:** `ClockStartScenarioTest.timeOfACorrectedRoleStoreIsReplaced*`, expected to fail.
 
 **Wrong guess:** Four recent changes of loads were suspected. The loader behaved correctly.
 
-**Open:** The first choice is unchanged, so one slow role store clock still sets the time back until it is corrected or the other site
-returns (`ClockStartScenarioTest.serverWithoutReplicasDoesNotSpread*`, expected to fail). The later witness is no better choice, because
+**Open:** The first choice is unchanged, so one slow role store clock still sets the time back until the sites
+agree (`ClockStartScenarioTest.serverWithoutReplicasDoesNotSpread*`, expected to fail). The later witness is no better choice, because
 a time that is ahead expires rows. Heartbeats would have to carry the stream time, which was not tried.

@@ -77,10 +77,6 @@ final class TimeRules {
       return moveTo(base, localSite, localQuality);
     }
     if (base != null) {
-      ClockReading replacement = findReplacementSite(base, evidence);
-      if (replacement != null) {
-        return base.follow(replacement, TimeQuality.ONE_SITE);
-      }
       ClockReading site = findNearSite(base, evidence);
       return site == null || isForwardStepDisputed(base, site, evidence)
           ? base
@@ -177,25 +173,6 @@ final class TimeRules {
 
   private static boolean isCorrection(TimeEstimate base, @Nullable ClockReading source) {
     return source != null && source.isNear(base.reading(), MAX_CORRECTION_MICROS);
-  }
-
-  /**
-   * Returns the site that the role store supports, if {@code base} is unconfirmed and both sites
-   * contradict it. Such a time came from a clock that has been corrected since, and would otherwise
-   * last until the sites agree.
-   */
-  private static @Nullable ClockReading findReplacementSite(
-      TimeEstimate base, ClockEvidence evidence) {
-    List<ClockReading> sites = listPresent(evidence.localSite(), evidence.remoteSite());
-    ClockReading roleStore = evidence.roleStore();
-    if (base.quality() == TimeQuality.CONFIRMED
-        || roleStore == null
-        || sites.size() < 2
-        || sites.stream().anyMatch(site -> isCorrection(base, site))) {
-      return null;
-    }
-    ClockReading site = findNearest(sites, roleStore.offsetMicros());
-    return site.isNear(roleStore, MAX_CORRECTION_MICROS) ? site : null;
   }
 
   /**
