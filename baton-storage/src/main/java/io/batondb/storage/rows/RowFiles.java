@@ -300,6 +300,15 @@ final class RowFiles implements AutoCloseable {
   }
 
   /**
+   * Deletes the output of compactions that ended because their family was dropped. RocksDB finds
+   * such files only in a scan of its directory, every 6 hours or when deletions are enabled again.
+   */
+  void deleteOrphanedFiles() throws RocksDBException {
+    database.disableFileDeletions();
+    database.enableFileDeletions();
+  }
+
+  /**
    * Sets whether the writers of {@link #createFile} wait while the disk is full. Any thread may
    * call this.
    */

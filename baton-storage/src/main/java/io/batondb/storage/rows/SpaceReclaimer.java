@@ -145,7 +145,11 @@ final class SpaceReclaimer {
       families.forEach(salvages::remove);
       files.dropFamilies(families);
       // Earlier tasks may still use the handles, so the close passes through each thread's queue.
-      Workers.Task close = () -> families.forEach(files::closeFamily);
+      Workers.Task close =
+          () -> {
+            families.forEach(files::closeFamily);
+            files.deleteOrphanedFiles();
+          };
       for (Consumer<Workers.Task> thread : sweepThreads) {
         Workers.Task next = close;
         close = () -> thread.accept(next);

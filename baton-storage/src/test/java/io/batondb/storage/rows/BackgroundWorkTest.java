@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.batondb.storage.rows.table.TableWriter;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -123,6 +124,25 @@ final class BackgroundWorkTest {
     assertThatThrownBy(() -> assertThat(sizeBytes).as("sizeBytes").isLessThan(1_100_000))
         .as("an expected failure; remove the mark if the bug is fixed")
         .hasMessageContaining("sizeBytes");
+  }
+
+  @Test
+  void outputOfACompactionOfADroppedFamilyIsDeleted() throws Exception {
+    ingestRows(0, 10, 1000);
+    // Like the output of an ended compaction, it has a used number, and is in no version.
+    Path output = Files.write(directory.resolve("000002.sst"), new byte[1000]);
+
+    try (var workers = new Workers(Runnable::run, _ -> {}, new StoreDirectory(directory))) {
+      FileView view = files.openView();
+      new SpaceReclaimer(files, workers, () -> files.closeView(view))
+          .deleteSegments(List.of(SEGMENT_ID));
+      long deadlineNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(30);
+      while (Files.exists(output) && System.nanoTime() < deadlineNanos) {
+        Thread.sleep(10);
+      }
+    }
+
+    assertThat(output).doesNotExist();
   }
 
   /** An open bug: see journal/dropped-table-frees-no-full-disk.md. */
