@@ -13,4 +13,5 @@ RocksDB deletes such a file only in a scan of the directory, every 6 hours. That
 
 **Wrong guess:** A regression of the recent changes to snapshots and horizons. None of them had changed this code.
 
-**Test:** `BackgroundWorkTest.outputOfACompactionOfADroppedFamilyIsDeleted`, which plants the file.
+**Test:** `BackgroundWorkTest.outputOfACompactionOfADroppedFamilyIsDeleted`, which plants the file. With the fix, seven runs of `RetentionCommandsTest` beside the busy loops passed,
+although six servers in three of them logged that line.
