@@ -8,9 +8,9 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.extension.ExtendWith;
 
 /**
- * Marks the test of an open bug, which the README lists. The test runs, and counts as passed only
- * if the named assertion fails. It fails if it ends in any other way, so a fix must remove the
- * mark.
+ * Marks the test of an open bug, which docs/known-issues.md lists. The test runs, and counts as
+ * passed only if the named assertion fails. It fails if it ends in any other way, so a fix must
+ * remove the mark.
  */
 @Target(ElementType.METHOD)
 @Retention(RetentionPolicy.RUNTIME)
