@@ -8,7 +8,7 @@ import java.nio.file.Path;
 import java.util.Map;
 import java.util.stream.Stream;
 
-/** The zip file of a fixture's data directories. */
+/** The zip file of a fixture's data directories, without the ballast, which a start creates. */
 final class FixtureArchive {
   private FixtureArchive() {}
 
@@ -31,7 +31,7 @@ final class FixtureArchive {
         Path copy = target.resolve(source.relativize(file).toString());
         if (Files.isDirectory(file)) {
           Files.createDirectories(copy);
-        } else {
+        } else if (!file.endsWith("ballast")) {
           Files.copy(file, copy);
         }
       }

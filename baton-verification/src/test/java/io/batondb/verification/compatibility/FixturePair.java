@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.batondb.cli.ClientConfig;
 import io.batondb.cli.ExitStatus;
 import io.batondb.cli.Polling;
+import io.batondb.protocol.Json;
 import io.batondb.server.BatonServer;
 import io.batondb.server.config.PairConfig;
 import io.batondb.server.config.RoleStoreAccess;
@@ -15,6 +16,10 @@ import io.batondb.server.rolestore.RoleStoreMember;
 import io.batondb.verification.process.CommandResult;
 import io.batondb.verification.process.PortRange;
 import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -22,23 +27,29 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import tools.jackson.databind.JsonNode;
 
 /**
- * One server per cluster, one for a third cluster, and one role store member, in this process. The
- * role store holds fixed names in place of addresses, so the directories open on any ports.
+ * Up to three servers per cluster, one for a third cluster, and one role store member, in this
+ * process. The role store holds fixed names in place of addresses, so the directories open on any
+ * ports.
  */
 final class FixturePair implements AutoCloseable {
   static final List<String> CLUSTERS = List.of("east", "west");
   static final String THIRD = "third";
   static final Duration TIMEOUT = Duration.ofMinutes(2);
 
+  private static final List<String> ALL_CLUSTERS = List.of("east", "west", THIRD);
+  private static final List<String> SERVERS =
+      List.of("east-1", "east-2", "east-3", "west-1", "west-2", "west-3", "third-1");
+
   private final PortRange ports = PortRange.reserve();
   private final Path directory;
   private final Path workDirectory;
   private final RoleStoreConfig memberConfig;
 
-  private final Map<String, String> addressMap;
-  private final Map<String, BatonServer> serversByCluster = new HashMap<>();
+  private final Map<String, String> addressMap = new HashMap<>();
+  private final Map<String, BatonServer> serversByName = new HashMap<>();
   private RoleStoreMember member;
 
   /** The data is in {@code data/} of {@code workDirectory}. */
@@ -47,14 +58,7 @@ final class FixturePair implements AutoCloseable {
     directory = workDirectory.resolve("data");
     var self = new RoleStoreConfig.Member(1, getAddress(1), getAddress(2), getAddress(3));
     memberConfig = new RoleStoreConfig(1, List.of(self), directory.resolve("role-store"), Map.of());
-    addressMap =
-        Map.of(
-            "east.invalid:7000",
-            getAddress(4),
-            "west.invalid:7000",
-            getAddress(5),
-            "third.invalid:7000",
-            getAddress(6));
+    SERVERS.forEach(name -> addressMap.put(getHost(name) + ":7000", getServerAddress(name, 0)));
     new ClientConfig(List.of("east.invalid:7000", "west.invalid:7000"), addressMap)
         .write(getClientFile("client"));
     new ClientConfig(List.of("third.invalid:7000"), addressMap).write(getClientFile(THIRD));
@@ -73,26 +77,41 @@ final class FixturePair implements AutoCloseable {
     return "127.0.0.1:" + (ports.getBasePort() + index);
   }
 
+  private String getServerAddress(String name, int portOffset) {
+    return getAddress(4 + 2 * SERVERS.indexOf(name) + portOffset);
+  }
+
+  private static String getHost(String name) {
+    return name.replace("-1", "") + ".invalid";
+  }
+
+  private static String getCluster(String name) {
+    return name.substring(0, name.indexOf('-'));
+  }
+
   void create() throws IOException, InterruptedException {
     RoleStoreMember.initializeDirectory(memberConfig);
     member = RoleStoreMember.start(memberConfig, false);
     createPair("fixture", CLUSTERS);
     createPair("source", List.of(THIRD));
-    startServer(THIRD);
-    startServers();
+    for (String name : SERVERS) {
+      startServer(name);
+    }
+    waitUntilHealthy();
   }
 
   private void createPair(String name, List<String> clusters)
       throws IOException, InterruptedException {
     List<PairConfig.Server> entries =
-        clusters.stream()
-            .map(cluster ->
+        SERVERS.stream()
+            .filter(server -> clusters.contains(getCluster(server)))
+            .map(server ->
                 new PairConfig.Server(
-                    cluster + "-1",
-                    cluster,
+                    server,
+                    getCluster(server),
                     null,
-                    cluster + ".invalid:7000",
-                    cluster + ".invalid:7001"))
+                    getHost(server) + ":7000",
+                    getHost(server) + ":7001"))
             .toList();
     var config =
         new PairConfig(
@@ -103,41 +122,67 @@ final class FixturePair implements AutoCloseable {
   }
 
   void open() throws IOException, InterruptedException {
+    start();
+    waitUntilHealthy();
+  }
+
+  /** Starts the role store, and each server that has a data directory. */
+  void start() throws IOException, InterruptedException {
     member = RoleStoreMember.start(memberConfig, false);
-    if (hasThirdCluster()) {
-      startServer(THIRD);
+    for (String cluster : ALL_CLUSTERS) {
+      startCluster(cluster);
     }
-    startServers();
   }
 
   boolean hasThirdCluster() {
     return Files.exists(directory.resolve(THIRD + "-1"));
   }
 
-  void startServer(String cluster) throws IOException {
-    String name = cluster + "-1";
-    int index = List.of("east", "west", THIRD).indexOf(cluster);
+  void startCluster(String cluster) throws IOException {
+    for (String name : listServers(cluster)) {
+      startServer(name);
+    }
+  }
+
+  void stopCluster(String cluster) {
+    listServers(cluster).parallelStream().map(serversByName::get).forEach(BatonServer::close);
+    serversByName.keySet().removeAll(listServers(cluster));
+  }
+
+  private List<String> listServers(String cluster) {
+    return SERVERS.stream()
+        .filter(name -> getCluster(name).equals(cluster) && Files.exists(directory.resolve(name)))
+        .toList();
+  }
+
+  private void startServer(String name) throws IOException {
     var config =
         new ServerConfig(
             name,
-            getAddress(4 + index),
-            getAddress(7 + index),
+            getServerAddress(name, 0),
+            getServerAddress(name, 1),
             directory.resolve(name),
-            getAccess(cluster),
+            getAccess(getCluster(name)),
             addressMap,
             0);
-    serversByCluster.put(cluster, BatonServer.start(config, false));
+    serversByName.put(name, BatonServer.start(config, false));
   }
 
-  void stopServer(String cluster) {
-    serversByCluster.remove(cluster).close();
-  }
-
-  private void startServers() throws IOException, InterruptedException {
-    for (String cluster : CLUSTERS) {
-      startServer(cluster);
+  /** Sends an HTTP request to the first server of {@code cluster}, and requires status 200. */
+  JsonNode sendHttp(String cluster, String method, String path, String body, String... headers)
+      throws IOException, InterruptedException {
+    HttpRequest.Builder request =
+        HttpRequest.newBuilder(URI.create("http://" + getServerAddress(cluster + "-1", 1) + path))
+            .method(method, HttpRequest.BodyPublishers.ofString(body));
+    if (headers.length > 0) {
+      request.headers(headers);
     }
-    waitUntilHealthy();
+    try (var client = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
+      HttpResponse<String> response =
+          client.send(request.build(), HttpResponse.BodyHandlers.ofString());
+      assertThat(response.statusCode()).as(response.body()).isEqualTo(200);
+      return Json.MAPPER.readTree(response.body());
+    }
   }
 
   void waitUntilHealthy() throws IOException, InterruptedException {
@@ -180,7 +225,7 @@ final class FixturePair implements AutoCloseable {
   public void close() throws IOException {
     try (ports;
         RoleStoreMember _ = member) {
-      serversByCluster.values().forEach(BatonServer::close);
+      serversByName.values().parallelStream().forEach(BatonServer::close);
     }
   }
 }

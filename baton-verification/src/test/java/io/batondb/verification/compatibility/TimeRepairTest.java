@@ -71,13 +71,13 @@ class TimeRepairTest {
       }
       Instant time = Instant.now().truncatedTo(ChronoUnit.SECONDS);
       for (String cluster : FixturePair.CLUSTERS) {
-        pair.stopServer(cluster);
+        pair.stopCluster(cluster);
         RowStoreEdits.insertRow(
             directory.resolve("data", cluster + "-1"),
             2,
             table,
             Map.of("id", 10 + FixturePair.CLUSTERS.indexOf(cluster), "at", time));
-        pair.startServer(cluster);
+        pair.startCluster(cluster);
       }
       pair.waitUntilHealthy();
 
