@@ -1,5 +1,6 @@
 package io.batondb.bench;
 
+import io.batondb.bench.load.Timeline;
 import io.batondb.bench.load.WorkerPlan;
 import io.batondb.bench.load.Workload;
 import io.batondb.cli.ClientConfig;
@@ -36,6 +37,7 @@ import tools.jackson.core.JacksonException;
 public final class BenchCommand implements Subcommand {
   private static final int MAX_LINKED_CLIENT_COUNT = 500;
   private static final Duration MAX_PHASE_DURATION = Duration.ofHours(12);
+  private static final Duration DEFAULT_WARMUP = Duration.ofSeconds(10);
 
   @Mixin ConfigOptions config = new ConfigOptions();
   @Mixin OutputOptions output = new OutputOptions();
@@ -51,8 +53,9 @@ public final class BenchCommand implements Subcommand {
   @Option(
       names = "--warmup",
       paramLabel = "DURATION",
-      description = "Load before the measurement, which is checked too. Default: 10s.")
-  Duration warmup = Duration.ofSeconds(10);
+      description =
+          "Load before the measurement, which is checked too. Default: 10s, or --ttl and 15s.")
+  @Nullable Duration requestedWarmup;
 
   @Option(
       names = "--seed",
@@ -137,7 +140,7 @@ public final class BenchCommand implements Subcommand {
       if (keepTable || report.hasViolations()) {
         output.printProgress("The rows remain in table " + plan.table());
       } else {
-        run.dropTable();
+        run.releaseTable();
       }
       return exitStatus;
     }
@@ -149,6 +152,10 @@ public final class BenchCommand implements Subcommand {
   }
 
   private WorkerPlan createPlan() throws IOException {
+    Duration ttl = workloadOptions.ttl;
+    Duration warmup =
+        Objects.requireNonNullElse(
+            requestedWarmup, ttl == null ? DEFAULT_WARMUP : ttl.plus(Timeline.STEADY_STATE_RAMP));
     output.requireUsage(
         duration.compareTo(MAX_PHASE_DURATION) <= 0 && warmup.compareTo(MAX_PHASE_DURATION) <= 0,
         "--duration %s and --warmup %s must each be at most %s"
@@ -178,14 +185,13 @@ public final class BenchCommand implements Subcommand {
     return new WorkerPlan(
         clientConfig,
         workload.inboundRate() > 0 ? ClientConfig.read(thirdFile) : null,
-        // A worker scans its whole table, so a shared one would cost each worker the total row
-        // count.
-        "bench_" + runId + (workerCount > 1 ? "_" + workerIndex : ""),
+        "bench_" + runId,
         Objects.requireNonNullElse(seed, runId),
         warmup,
         duration,
         workload,
         0,
+        workerCount,
         0,
         findEmulatedRoundTripTime(configFile, clientConfig, workload));
   }

@@ -40,6 +40,7 @@ record BenchReport(
     long lostWriteCount,
     long wrongReadCount,
     long reportedLossCount,
+    long expiredWriteCount,
     double serverCpuMicrosPerRow,
     double generatorCpuMicrosPerRow,
     double serverCoreCount,
@@ -112,6 +113,7 @@ record BenchReport(
         result.getFindingCount(Findings.Kind.LOST_WRITE),
         result.getFindingCount(Findings.Kind.WRONG_READ),
         result.getFindingCount(Findings.Kind.REPORTED_LOSS),
+        result.getFindingCount(Findings.Kind.EXPIRED_WRITE),
         run.hasAllWorkers() ? divideRounded(serverCoreCount * seconds * 1e6, rowCount) : 0,
         divideRounded((double) result.cpuMicros(), rowCount),
         divideRounded(serverCoreCount, 1),
@@ -195,6 +197,9 @@ record BenchReport(
             lostWriteCount,
             wrongReadCount,
             failedWriteCount + failedReadCount));
+    if (expiredWriteCount > 0) {
+      text.append("%d further writes had expired before the check.%n".formatted(expiredWriteCount));
+    }
     if (reportedLossCount > 0) {
       text.append(
           "A forced failover has lost %d further writes, as its loss report says.%n"

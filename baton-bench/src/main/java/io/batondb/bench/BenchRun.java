@@ -8,13 +8,18 @@ import io.batondb.bench.load.WorkerPlan;
 import io.batondb.bench.load.WorkerResult;
 import io.batondb.cli.Durations;
 import io.batondb.cli.PairSession;
+import io.batondb.client.KeyRange;
+import io.batondb.client.ReadOptions;
 import io.batondb.protocol.BatonException;
+import io.batondb.protocol.ErrorCode;
 import io.batondb.protocol.cluster.RoleRecord;
+import io.batondb.protocol.schema.TableSchema;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -29,6 +34,8 @@ import org.jspecify.annotations.Nullable;
 final class BenchRun implements AutoCloseable {
   /** Lets the start time reach every process before it has passed. */
   private static final long START_DELAY_MILLIS = 100;
+
+  private static final String FINISHED_PARCEL_ID = "finished-workers";
 
   private final WorkerPlan plan;
   private final Distribution distribution;
@@ -59,8 +66,10 @@ final class BenchRun implements AutoCloseable {
       throw BatonException.invalid(
           "--switchover-every needs a pair, but %s has one cluster", roles.pairName());
     }
+    Duration ttl = plan.workload().ttl();
+    TableSchema schema = ttl == null ? ScanRows.SCHEMA : ScanRows.SCHEMA.withTtl(ttl);
     for (PairSession owner : tableOwners) {
-      owner.call(core -> core.createTable(plan.table(), ScanRows.SCHEMA));
+      owner.call(core -> core.createTable(plan.table(), schema));
     }
     prepareWorkers();
     long startMillis = chooseStartMillis();
@@ -138,11 +147,35 @@ final class BenchRun implements AutoCloseable {
     return results;
   }
 
-  /** Drops the table, first at the source of the inbound link. */
-  void dropTable() throws InterruptedException {
-    for (PairSession owner : tableOwners.reversed()) {
-      owner.call(core -> core.dropTable(plan.table()));
+  /** Drops the table if every other worker has released it too, first at the link's source. */
+  void releaseTable() throws InterruptedException {
+    try {
+      if (distribution.workerCount() == 1 || markFinished() == distribution.workerCount()) {
+        for (PairSession owner : tableOwners.reversed()) {
+          owner.call(core -> core.dropTable(plan.table()));
+        }
+      }
+    } catch (BatonException exception) {
+      // Another worker has found itself the last one too.
+      if (exception.getCode() != ErrorCode.NOT_FOUND) {
+        throw exception;
+      }
     }
+  }
+
+  /** Writes a row for this worker, and returns the number of such rows. */
+  private int markFinished() throws InterruptedException {
+    Map<String, Object> row =
+        Map.of(
+            "parcel_id",
+            FINISHED_PARCEL_ID,
+            "scanned_at",
+            Instant.ofEpochSecond(distribution.workerIndex()));
+    session.call(core -> core.put(plan.table(), row));
+    return session
+        .call(core -> core.query(plan.table(), KeyRange.of(FINISHED_PARCEL_ID), ReadOptions.STRONG))
+        .rows()
+        .size();
   }
 
   @Override

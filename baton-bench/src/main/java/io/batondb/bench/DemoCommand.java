@@ -29,7 +29,7 @@ import picocli.CommandLine.Option;
         "Starts a local pair, writes on every path, switches over, checks every acknowledged write, and stops.")
 public final class DemoCommand implements Subcommand {
   private static final Workload WORKLOAD =
-      new Workload(8, 500, 1000, 200, 20, 100, 1, 0, new Workload.KeyMix(10, 5, 5));
+      new Workload(8, 500, 1000, 200, 20, 100, 1, 0, new Workload.KeyMix(10, 5, 5, 0), null);
   private static final Duration WARMUP = Duration.ofSeconds(4);
   private static final Duration DURATION = Duration.ofSeconds(6);
 
@@ -88,6 +88,7 @@ public final class DemoCommand implements Subcommand {
             DURATION,
             WORKLOAD,
             0,
+            1,
             0,
             null);
     try (var run = new BenchRun(plan, Distribution.AUTOMATIC, output::printProgress)) {

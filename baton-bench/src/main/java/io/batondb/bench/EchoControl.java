@@ -153,7 +153,8 @@ public final class EchoControl implements Callable<Integer> {
   }
 
   private Report measureLatency(List<EchoClients> groups) {
-    var timeline = Timeline.create(System.currentTimeMillis(), warmup, duration);
+    var timeline =
+        Timeline.create(System.currentTimeMillis(), warmup, duration, warmup.dividedBy(2));
     var results =
         groups.stream()
             .map(group -> group.startRequests(timeline, (double) rate / threadCount))

@@ -1,7 +1,9 @@
 package io.batondb.bench;
 
 import io.batondb.bench.load.Workload;
+import io.batondb.cli.Durations;
 import io.batondb.protocol.BatonException;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +17,8 @@ import picocli.CommandLine.TypeConversionException;
  */
 final class WorkloadOptions {
   private static final int DEFAULT_PRELOAD_ROW_COUNT = 1 << 18;
+  private static final Duration MIN_TTL = Duration.ofSeconds(5);
+  private static final Duration MAX_TTL = Duration.ofHours(10);
 
   @Option(
       names = "--clients",
@@ -89,6 +93,20 @@ final class WorkloadOptions {
           "Client requests for keys that clients overwrite and delete. Default: 2, or 0 with a rate of max.")
   @Nullable Integer sharedPercent;
 
+  @Option(
+      names = "--ttl",
+      paramLabel = "DURATION",
+      converter = Durations.Positive.class,
+      description =
+          "Runs in a steady state: rows expire after this time, which a parcel's scans span. Default: never.")
+  @Nullable Duration ttl;
+
+  @Option(
+      names = "--unknown-percent",
+      paramLabel = "P",
+      description = "Look-ups of parcels that have no rows. Default: 10 with --ttl, otherwise 0.")
+  @Nullable Integer unknownPercent;
+
   /** Parses a rate per second, or {@code max}. */
   static final class RateConverter implements ITypeConverter<Double> {
     @Override
@@ -131,7 +149,13 @@ final class WorkloadOptions {
                 Objects.requireNonNullElse(
                     sharedPercent, closedLoop ? 0 : Math.min(2, 100 - hotPercent)),
                 0,
-                100 - hotPercent));
+                100 - hotPercent),
+            requireRange(
+                "--unknown-percent",
+                Objects.requireNonNullElse(unknownPercent, ttl == null ? 0 : 10),
+                0,
+                100));
+    validateTtl();
     return new Workload(
         requireRange("--clients", clientCount, 1, 1_000_000),
         writes,
@@ -146,7 +170,23 @@ final class WorkloadOptions {
                 preloadRowCount, writes == 0 && reads > 0 ? DEFAULT_PRELOAD_ROW_COUNT : 0),
             0,
             1_000_000_000),
-        keyMix);
+        keyMix,
+        ttl);
+  }
+
+  private void validateTtl() {
+    if (ttl == null) {
+      return;
+    }
+    if (ttl.compareTo(MIN_TTL) < 0 || ttl.compareTo(MAX_TTL) > 0) {
+      throw BatonException.invalid(
+          "--ttl %s must be from %s to %s",
+          Durations.format(ttl), Durations.format(MIN_TTL), Durations.format(MAX_TTL));
+    }
+    if (Arrays.asList(clientRate, bulkRate, inboundRate, httpRate).contains(Workload.MAX_RATE)) {
+      throw BatonException.invalid(
+          "--ttl spaces a parcel's scans by the write rates, so none of those can be max");
+    }
   }
 
   static int requireRange(String option, int value, int min, int max) {

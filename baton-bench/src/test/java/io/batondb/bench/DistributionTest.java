@@ -26,7 +26,7 @@ class DistributionTest {
   @Test
   void sharesOfAllWorkersAddUpToTheWorkload() {
     var workload =
-        new Workload(4001, 210_000, 0, 0, 0, 0, 2048, 1000, new Workload.KeyMix(10, 5, 2));
+        new Workload(4001, 210_000, 0, 0, 0, 0, 2048, 1000, new Workload.KeyMix(10, 5, 2, 0), null);
     var plan =
         new WorkerPlan(
             new ClientConfig(List.of("127.0.0.1:1"), Map.of()),
@@ -37,6 +37,7 @@ class DistributionTest {
             Duration.ofSeconds(1),
             workload,
             0,
+            1,
             0,
             null);
     List<WorkerPlan> plans =

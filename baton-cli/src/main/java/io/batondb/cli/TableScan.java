@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param cluster the cluster to read, or null for the Active. Reads of a Standby are stale.
  */
 public record TableScan(PairSession session, TableHandle table, @Nullable String cluster) {
-  private static final int CONCURRENCY = 16;
+  public static final int CONCURRENCY = 16;
 
   /** Receives the pages of different partitions concurrently. */
   @FunctionalInterface
@@ -31,12 +31,14 @@ public record TableScan(PairSession session, TableHandle table, @Nullable String
 
   public void readAll(PageConsumer consumer) throws InterruptedException {
     Partitions.runConcurrently(
-        table.partitionCount(), CONCURRENCY, partition -> readPartition(partition, consumer));
+        table.partitionCount(),
+        CONCURRENCY,
+        partition -> readRange(partition, RowRange.ALL, consumer));
   }
 
-  private void readPartition(int partition, PageConsumer consumer)
+  public void readRange(int partition, RowRange wholeRange, PageConsumer consumer)
       throws IOException, InterruptedException {
-    for (RowRange range = RowRange.ALL; range != null; ) {
+    for (RowRange range = wholeRange; range != null; ) {
       RowPage page = readPage(partition, range);
       consumer.accept(page.rows());
       byte[] lastKey = page.lastKey();

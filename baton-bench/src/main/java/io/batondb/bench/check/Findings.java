@@ -26,6 +26,8 @@ public final class Findings {
      * An acknowledged write that the Active lacks, and that a forced failover's loss report covers.
      */
     REPORTED_LOSS,
+    /** An acknowledged write whose time to live had ended before the final scan did. */
+    EXPIRED_WRITE,
     FAILED_WRITE,
     FAILED_READ,
     /** A request that was due, but that the generator had not sent at the end of the run. */
@@ -47,6 +49,13 @@ public final class Findings {
     counts.merge(kind, count, Long::sum);
   }
 
+  /** Counts what is no defect, and so needs no example. */
+  synchronized void addCount(Kind kind, long count) {
+    if (count > 0) {
+      counts.merge(kind, count, Long::sum);
+    }
+  }
+
   public void addFinding(Kind kind, Supplier<String> description) {
     addFindings(kind, 1, description);
   }
@@ -64,7 +73,7 @@ public final class Findings {
         || !receipts.stream().allMatch(isReportedLost)) {
       addFinding(kind, description);
     } else if (kind == Kind.LOST_WRITE) {
-      counts.merge(Kind.REPORTED_LOSS, 1L, Long::sum);
+      addCount(Kind.REPORTED_LOSS, 1);
     }
   }
 

@@ -16,8 +16,10 @@ import org.jspecify.annotations.Nullable;
  * The benchmark's table: parcel scans of about 200 bytes. Every column is a function of the seed
  * and the row's id, so a checker stores no content. The id is a series and an index in it, and
  * {@code scanned_at} encodes both.
+ *
+ * @param slice contains every parcel but the hot ones
  */
-public record ScanRows(long seed) {
+public record ScanRows(long seed, HashSlice slice, Expiry expiry) {
   public static final TableSchema SCHEMA =
       new TableSchema(
           List.of(
@@ -138,12 +140,18 @@ public record ScanRows(long seed) {
         BASE_SECONDS + rowId / MICROS_PER_SECOND, rowId % MICROS_PER_SECOND * 1000);
   }
 
+  static long getHotParcelNumber(int hotIndex) {
+    return -1L - hotIndex;
+  }
+
   /**
-   * Returns an 18-character id whose sort order is unrelated to {@code parcelNumber}. Hot parcels
-   * have negative numbers.
+   * Returns an id of 18 characters or a few more, whose sort order is unrelated to {@code
+   * parcelNumber}. Hot parcels have negative numbers, and the same id on every worker.
    */
   String formatParcelId(long parcelNumber) {
-    return "HM" + HexFormat.of().toHexDigits(RowKeys.mixBits(parcelNumber + RowKeys.mixBits(seed)));
+    String baseId =
+        "HM" + HexFormat.of().toHexDigits(RowKeys.mixBits(parcelNumber + RowKeys.mixBits(seed)));
+    return parcelNumber < 0 ? baseId : slice.findParcelId(baseId);
   }
 
   /** Returns a row. Each {@code revision} of a key has other content. */

@@ -1,5 +1,7 @@
 package io.batondb.bench.check;
 
+import static io.batondb.bench.check.ParcelOrder.SCANS_PER_PARCEL;
+
 import io.batondb.client.KeyRange;
 import io.batondb.protocol.Receipt;
 import java.util.ArrayList;
@@ -15,31 +17,35 @@ import org.jspecify.annotations.Nullable;
  * series, without limit.
  */
 public final class ScanSeries implements Series {
-  private static final int SCANS_PER_PARCEL = 8;
-  private static final int PARCELS_PER_ROUND = 1024;
+  /** Marks the numbers of parcels whose first scans precede the series, or that have no scan. */
+  private static final long PARTIAL_PARCEL_BIT = 1L << 61;
+
+  private static final long UNKNOWN_PARCEL_BIT = 1L << 62;
 
   private final int id;
   private final ScanRows rows;
   private final Findings findings;
   private final boolean hot;
-  private final int parcelsPerRound;
-  private final WriteLedger ledger = new WriteLedger();
+  private final ParcelOrder order;
+  private final WriteLedger ledger;
 
-  private ScanSeries(int id, ScanRows rows, Findings findings, boolean hot, int parcelsPerRound) {
+  private ScanSeries(int id, ScanRows rows, Findings findings, boolean hot, ParcelOrder order) {
     this.id = id;
     this.rows = rows;
     this.findings = findings;
     this.hot = hot;
-    this.parcelsPerRound = parcelsPerRound;
+    this.order = order;
+    ledger = new WriteLedger(rows.expiry());
   }
 
-  public static ScanSeries forOrdinaryParcels(int id, ScanRows rows, Findings findings) {
-    return new ScanSeries(id, rows, findings, false, PARCELS_PER_ROUND);
+  public static ScanSeries forOrdinaryParcels(
+      int id, ScanRows rows, Findings findings, ParcelOrder order) {
+    return new ScanSeries(id, rows, findings, false, order);
   }
 
   public static ScanSeries forHotParcels(
       int id, ScanRows rows, Findings findings, int parcelCount) {
-    return new ScanSeries(id, rows, findings, true, parcelCount);
+    return new ScanSeries(id, rows, findings, true, ParcelOrder.createRounds(parcelCount));
   }
 
   @Override
@@ -55,29 +61,33 @@ public final class ScanSeries implements Series {
   }
 
   private long getParcelNumber(int index) {
-    return hot ? -1L - index % parcelsPerRound : ScanRows.createRowId(id, getFirstScanIndex(index));
+    return hot
+        ? ScanRows.getHotParcelNumber(index % order.stride())
+        : getOrdinaryParcelNumber(order.getFirstScanIndex(index));
   }
 
-  private int getFirstScanIndex(int index) {
-    return index - index / parcelsPerRound % SCANS_PER_PARCEL * parcelsPerRound;
+  private long getOrdinaryParcelNumber(int firstIndex) {
+    return ScanRows.createRowId(id, Math.abs(firstIndex))
+        | (firstIndex < 0 ? PARTIAL_PARCEL_BIT : 0);
   }
 
   /**
-   * Records a load that has sent {@code sentCount} rows, of which the first {@code committedCount}
-   * are acknowledged.
+   * Records the next load, which has sent {@code sentCount} rows, of which the first {@code
+   * committedCount} are acknowledged. Its version is from between {@code startMillis} and {@code
+   * endMillis}.
    */
-  public void recordLoad(long sentCount, long committedCount) {
-    while (ledger.getWriteCount() < sentCount) {
-      int index = ledger.addWrite();
-      if (index < committedCount) {
-        ledger.markAcknowledged(index, null);
+  public void recordLoad(long sentCount, long committedCount, int startMillis, int endMillis) {
+    for (long row = 0; row < sentCount; row++) {
+      int index = ledger.addWrite(startMillis);
+      if (row < committedCount) {
+        ledger.markAcknowledged(index, null, endMillis);
       }
     }
   }
 
   @Override
   public Write beginWrite(RandomGenerator random) {
-    return new ScanWrite(ledger.addWrite());
+    return new ScanWrite(ledger.addWrite(rows.expiry().getNowMillis()));
   }
 
   /**
@@ -88,41 +98,56 @@ public final class ScanSeries implements Series {
   public Read beginRead(RandomGenerator random) {
     int writeCount = Math.max(1, ledger.getWriteCount());
     if (!hot) {
-      return new HistoryRead(getFirstScanIndex(random.nextInt(writeCount)));
+      int index = random.nextInt(Math.max(0, writeCount - order.readIndexCount()), writeCount);
+      return new HistoryRead(getParcelNumber(index), order.getFirstScanIndex(index));
     }
-    int firstRound = Math.max(0, writeCount / parcelsPerRound - SCANS_PER_PARCEL + 1);
-    return new HistoryRead(firstRound * parcelsPerRound + random.nextInt(parcelsPerRound));
+    int firstRound = Math.max(0, writeCount / order.stride() - SCANS_PER_PARCEL + 1);
+    int firstIndex = firstRound * order.stride() + random.nextInt(order.stride());
+    return new HistoryRead(getParcelNumber(firstIndex), firstIndex);
   }
 
-  private boolean isPossibleRow(int index, @Nullable Object[] values) {
-    return ledger.isPossiblyApplied(index) && createRow(index).matchesValues(values);
+  /** Reads the history of a parcel that no series writes. This series must be an ordinary one. */
+  public Read beginUnknownRead(RandomGenerator random) {
+    return new HistoryRead(
+        UNKNOWN_PARCEL_BIT | random.nextLong(UNKNOWN_PARCEL_BIT), Integer.MIN_VALUE);
+  }
+
+  private boolean isPossibleRow(int index, @Nullable Object[] values, int readMillis) {
+    return ledger.isPossiblyVisible(index, readMillis) && createRow(index).matchesValues(values);
   }
 
   @Override
-  public void recordStoredRow(int index, @Nullable Object[] values) {
-    if (isPossibleRow(index, values)) {
+  public void recordStoredRow(int index, @Nullable Object[] values, int readMillis) {
+    if (isPossibleRow(index, values, readMillis)) {
       ledger.markFound(index);
     } else {
       findings.addFinding(
           Findings.Kind.WRONG_READ,
           () ->
-              "the final scan returned a row that no write can have stored: "
+              "the final scan returned a row that no write can have stored, or that has expired: "
                   + Arrays.toString(values));
     }
   }
 
   @Override
   public long checkWrites() {
-    long acknowledgedCount = 0;
+    long checkedCount = 0;
+    long expiredCount = 0;
     for (int index = 0; index < ledger.getWriteCount(); index++) {
-      if (ledger.isAcknowledged(index)) {
-        acknowledgedCount++;
-        if (!ledger.isFound(index)) {
-          reportMissingRow(index);
-        }
+      if (!ledger.isAcknowledged(index)) {
+        continue;
+      }
+      if (ledger.isFound(index)) {
+        checkedCount++;
+      } else if (ledger.isPossiblyExpired(index)) {
+        expiredCount++;
+      } else {
+        checkedCount++;
+        reportMissingRow(index);
       }
     }
-    return acknowledgedCount;
+    findings.addCount(Findings.Kind.EXPIRED_WRITE, expiredCount);
+    return checkedCount;
   }
 
   private void reportMissingRow(int index) {
@@ -157,7 +182,7 @@ public final class ScanSeries implements Series {
 
     @Override
     public void markAcknowledged(@Nullable Receipt receipt) {
-      ledger.markAcknowledged(index, receipt);
+      ledger.markAcknowledged(index, receipt, rows.expiry().getNowMillis());
     }
 
     @Override
@@ -167,10 +192,13 @@ public final class ScanSeries implements Series {
   }
 
   private final class HistoryRead implements Read {
+    private final long parcelNumber;
     private final int firstIndex;
+    private final int startMillis = rows.expiry().getNowMillis();
     private final boolean[] required = new boolean[SCANS_PER_PARCEL];
 
-    HistoryRead(int firstIndex) {
+    HistoryRead(long parcelNumber, int firstIndex) {
+      this.parcelNumber = parcelNumber;
       this.firstIndex = firstIndex;
       for (int scan = 0; scan < SCANS_PER_PARCEL; scan++) {
         required[scan] = ledger.isAcknowledged(getIndex(scan));
@@ -178,7 +206,7 @@ public final class ScanSeries implements Series {
     }
 
     private int getIndex(int scan) {
-      return firstIndex + scan * parcelsPerRound;
+      return firstIndex + scan * order.stride();
     }
 
     private long getRowId(int scan) {
@@ -187,7 +215,7 @@ public final class ScanSeries implements Series {
 
     @Override
     public KeyRange getRange() {
-      var parcel = KeyRange.of(rows.formatParcelId(getParcelNumber(firstIndex)));
+      var parcel = KeyRange.of(rows.formatParcelId(parcelNumber));
       return hot
           ? parcel
               .withFrom(ScanRows.formatRowId(getRowId(0)))
@@ -202,9 +230,9 @@ public final class ScanSeries implements Series {
       for (int scan = 0; scan < SCANS_PER_PARCEL; scan++) {
         if (matchCount < answer.size()
             && ScanRows.parseRowId(answer.get(matchCount)) == getRowId(scan)
-            && isPossibleRow(getIndex(scan), answer.get(matchCount))) {
+            && isPossibleRow(getIndex(scan), answer.get(matchCount), startMillis)) {
           matchCount++;
-        } else if (required[scan]) {
+        } else if (required[scan] && !ledger.isPossiblyExpired(getIndex(scan))) {
           missingIndexes.add(getIndex(scan));
         }
       }

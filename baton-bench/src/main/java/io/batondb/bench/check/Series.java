@@ -51,13 +51,13 @@ public sealed interface Series permits ScanSeries, SharedKeys {
 
   /**
    * Takes a row of the final scan. Once writes have ended, several threads may call it, each for
-   * other rows.
+   * other rows. The scan began at {@code readMillis}.
    */
-  void recordStoredRow(int index, @Nullable Object[] values);
+  void recordStoredRow(int index, @Nullable Object[] values, int readMillis);
 
   /**
    * After the final scan, adds a finding for each lost write, and returns the number of
-   * acknowledged writes.
+   * acknowledged writes that it could check.
    */
   long checkWrites();
 }

@@ -38,8 +38,10 @@ public final class SharedKeys implements Series {
     this.findings = findings;
     keys =
         IntStream.range(0, KEY_COUNT)
-            .mapToObj(
-                index -> new Key(-1L - index % hotParcelCount, ScanRows.createRowId(id, index)))
+            .mapToObj(index ->
+                new Key(
+                    ScanRows.getHotParcelNumber(index % hotParcelCount),
+                    ScanRows.createRowId(id, index)))
             .toList();
   }
 
@@ -60,7 +62,7 @@ public final class SharedKeys implements Series {
   }
 
   @Override
-  public void recordStoredRow(int index, @Nullable Object[] values) {
+  public void recordStoredRow(int index, @Nullable Object[] values, int readMillis) {
     if (index < KEY_COUNT) {
       keys.get(index).storedRows.add(values);
     } else {
@@ -131,6 +133,7 @@ public final class SharedKeys implements Series {
     private final boolean delete;
     private final ScanRows.Row row;
     private final Receipt predecessor;
+    private final int sentMillis = rows.expiry().getNowMillis();
     private @Nullable Receipt receipt;
 
     KeyWrite(Key key, boolean delete) {
@@ -179,7 +182,9 @@ public final class SharedKeys implements Series {
     }
 
     boolean matchesResponse(List<@Nullable Object[]> answer) {
-      return delete ? answer.isEmpty() : answer.size() == 1 && row.matchesValues(answer.getFirst());
+      return answer.isEmpty()
+          ? delete || rows.expiry().isPossiblyExpired(sentMillis)
+          : !delete && answer.size() == 1 && row.matchesValues(answer.getFirst());
     }
   }
 

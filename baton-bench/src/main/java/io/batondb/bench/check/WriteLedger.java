@@ -6,8 +6,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The outcome and receipt of consecutive writes, in 8 bytes each. One thread owns it, except that
- * afterwards any thread may mark an entry as found.
+ * The outcome and receipt of consecutive writes, in 8 bytes each, and 8 more for their times if
+ * rows expire. One thread owns it, except that afterwards any thread may mark an entry as found.
  */
 final class WriteLedger {
   private static final int PAGE_ENTRY_COUNT = 1 << 14;
@@ -17,16 +17,28 @@ final class WriteLedger {
   private static final long ACKNOWLEDGED = 1L << 61;
   private static final long REFUSED = 1L << 62;
   private static final long FOUND = 1L << 63;
+  private static final int SENT_FIELD = 0;
+  private static final int ACKNOWLEDGED_FIELD = 1;
 
   private final List<long[]> pages = new ArrayList<>();
+  private final List<int[]> timePages = new ArrayList<>();
+  private final Expiry expiry;
   private int writeCount;
   private long maxEpoch;
 
+  WriteLedger(Expiry expiry) {
+    this.expiry = expiry;
+  }
+
   /** Adds a write of unknown outcome, and returns its index. */
-  int addWrite() {
+  int addWrite(int sentMillis) {
     if (writeCount % PAGE_ENTRY_COUNT == 0) {
       pages.add(new long[PAGE_ENTRY_COUNT]);
+      if (expiry.ttl() != null) {
+        timePages.add(new int[2 * PAGE_ENTRY_COUNT]);
+      }
     }
+    setTime(writeCount, SENT_FIELD, sentMillis);
     writeCount = Math.incrementExact(writeCount);
     return writeCount - 1;
   }
@@ -39,7 +51,8 @@ final class WriteLedger {
    * Records an acknowledgement. {@code receipt} is null on a path that sends lost rows again by
    * itself.
    */
-  void markAcknowledged(int index, @Nullable Receipt receipt) {
+  void markAcknowledged(int index, @Nullable Receipt receipt, int acknowledgedMillis) {
+    setTime(index, ACKNOWLEDGED_FIELD, acknowledgedMillis);
     long bits = 0;
     if (receipt != null) {
       maxEpoch = Math.max(maxEpoch, receipt.epoch());
@@ -60,15 +73,23 @@ final class WriteLedger {
   }
 
   boolean isAcknowledged(int index) {
-    return index < writeCount && (getBits(index) & ACKNOWLEDGED) != 0;
+    return index >= 0 && index < writeCount && (getBits(index) & ACKNOWLEDGED) != 0;
   }
 
   /**
-   * Returns whether the write has been sent, and has not failed with a promise that it was not
-   * applied.
+   * Returns whether a read that began at {@code readMillis} may return the row: it has been sent,
+   * has not failed with a promise that it was not applied, and need not have expired.
    */
-  boolean isPossiblyApplied(int index) {
-    return index < writeCount && (getBits(index) & REFUSED) == 0;
+  boolean isPossiblyVisible(int index, int readMillis) {
+    return index >= 0
+        && index < writeCount
+        && (getBits(index) & REFUSED) == 0
+        && !(isAcknowledged(index)
+            && expiry.isCertainlyExpired(getTime(index, ACKNOWLEDGED_FIELD), readMillis));
+  }
+
+  boolean isPossiblyExpired(int index) {
+    return expiry.isPossiblyExpired(getTime(index, SENT_FIELD));
   }
 
   boolean isFound(int index) {
@@ -93,6 +114,18 @@ final class WriteLedger {
 
   private static long maskBits(long value, int bitCount) {
     return value & ((1L << bitCount) - 1);
+  }
+
+  private int getTime(int index, int field) {
+    return timePages.isEmpty()
+        ? 0
+        : timePages.get(index / PAGE_ENTRY_COUNT)[index % PAGE_ENTRY_COUNT * 2 + field];
+  }
+
+  private void setTime(int index, int field, int millis) {
+    if (!timePages.isEmpty()) {
+      timePages.get(index / PAGE_ENTRY_COUNT)[index % PAGE_ENTRY_COUNT * 2 + field] = millis;
+    }
   }
 
   private long getBits(int index) {

@@ -1,5 +1,6 @@
 package io.batondb.bench.load;
 
+import io.batondb.bench.check.Expiry;
 import io.batondb.bench.check.Findings;
 import io.batondb.bench.check.ScanRows;
 import io.batondb.bench.check.ScanSeries;
@@ -13,21 +14,30 @@ import io.batondb.producer.load.LoadSettings;
 import io.batondb.protocol.BatonException;
 import io.batondb.protocol.schema.RowBlock;
 import io.batondb.protocol.schema.RowCodec;
+import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 
-/** Runs one load through the {@link Loader}, with chunks that are generated when they are due. */
+/**
+ * Runs a load through the {@link Loader}, with chunks that are generated when they are due. All
+ * rows of a load expire together, so a table with a time to live gets a sequence of loads.
+ */
 final class BulkWriter implements AutoCloseable {
   private static final int CHUNKS_PER_SECOND = 10;
   private static final int MAX_CHUNK_ROW_COUNT = 8192;
 
   /** One thread generates fewer rows than the servers accept. */
   private static final int PARALLEL_CHUNK_COUNT = 4;
+
+  private static final int LOADS_PER_TTL = 4;
 
   private final WorkerContext context;
   private final Loader loader;
@@ -39,11 +49,7 @@ final class BulkWriter implements AutoCloseable {
   private final ExecutorService threads;
   private final Map<Long, CompletableFuture<LoadChunk>> nextChunks = new ConcurrentHashMap<>();
 
-  /**
-   * The loader asks for one chunk at a time, so there is one writer. The first chunk is sent even
-   * after the end of the run.
-   */
-  private volatile long highestChunk = 1;
+  private final List<Load> loads = new CopyOnWriteArrayList<>();
 
   BulkWriter(WorkerContext context, LoadTable table) {
     this.context = context;
@@ -56,8 +62,8 @@ final class BulkWriter implements AutoCloseable {
                 .uncaughtExceptionHandler((_, failure) -> context.reportFatal(failure))
                 .factory());
     loader = new Loader(context.getPlan().config());
-    series = context.createOrdinarySeries();
     rate = context.getPlan().workload().bulkRate();
+    series = context.createOrdinarySeries(rate);
     chunkRowCount = Math.clamp((long) (rate / CHUNKS_PER_SECOND), 1, MAX_CHUNK_ROW_COUNT);
   }
 
@@ -74,51 +80,110 @@ final class BulkWriter implements AutoCloseable {
   }
 
   private Measurement runLoad(Timeline timeline) throws InterruptedException {
-    ChunkSource source =
-        (chunkNumber, onChunk, _) ->
-            threads.execute(() -> onChunk.accept(awaitChunk(chunkNumber, timeline)));
-    RunningLoad load =
-        loader.startLoad(
-            table.createTarget("bench-" + context.getPlan().processId(), null),
-            LoadSettings.DEFAULT,
-            source,
-            Loader.UNLIMITED_RATE);
+    Future<?> starter = threads.submit(() -> startLoads(timeline));
     Timeline.sleepUntil(timeline.measureNanos());
-    long warmupRowCount = load.getState().rowCount();
+    long warmupRowCount = countCommittedRows();
     Timeline.sleepUntil(timeline.endNanos());
-    long measuredRowCount = load.getState().rowCount() - warmupRowCount;
-    long committedCount = awaitCommittedCount(load);
-    series.recordLoad(highestChunk * chunkRowCount, committedCount);
+    long measuredRowCount = countCommittedRows() - warmupRowCount;
+    PairSession.await(starter);
+    for (Load load : loads) {
+      load.recordResult();
+    }
     return Measurement.forCount(measuredRowCount);
   }
 
-  /**
-   * Returns how many rows the final check must find. A load that completes has acknowledged all.
-   */
-  private long awaitCommittedCount(RunningLoad load) throws InterruptedException {
-    try {
-      PairSession.await(load.getResult());
-      return highestChunk * chunkRowCount;
-    } catch (BatonException exception) {
-      long committedCount = load.getState().rowCount();
-      context
-          .getFindings()
-          .addFindings(
-              Findings.Kind.FAILED_WRITE,
-              Math.max(1, highestChunk * chunkRowCount - committedCount),
-              () -> "the load failed: " + exception.getMessage());
-      return committedCount;
+  /** Starts each load when the previous one has read its last chunk. */
+  private void startLoads(Timeline timeline) {
+    Duration ttl = context.getPlan().workload().ttl();
+    long chunkCount =
+        ttl == null
+            ? Long.MAX_VALUE
+            : (long) Math.ceil(rate * (double) ttl.toSeconds() / LOADS_PER_TTL / chunkRowCount);
+    Load load;
+    do {
+      load = new Load(loads.size() * chunkCount, chunkCount, timeline);
+      loads.add(load);
+      load.endOfInput.join();
+    } while (load.highestChunk == chunkCount && !timeline.isAfterEnd(System.nanoTime()));
+  }
+
+  private long countCommittedRows() {
+    return loads.stream().mapToLong(load -> load.running.getState().rowCount()).sum();
+  }
+
+  /** A load of up to {@code chunkCount} chunks, which follow {@code chunkOffset} earlier ones. */
+  private final class Load {
+    private final Expiry expiry = context.getRows().expiry();
+    private final int startMillis = expiry.getNowMillis();
+    private final CompletableFuture<Boolean> endOfInput = new CompletableFuture<>();
+    private final CompletableFuture<Integer> endMillis;
+    private final RunningLoad running;
+
+    /**
+     * The loader asks for one chunk at a time, so there is one writer. The first chunk is sent even
+     * after the end of the run.
+     */
+    private volatile long highestChunk = 1;
+
+    Load(long chunkOffset, long chunkCount, Timeline timeline) {
+      ChunkSource source =
+          (chunkNumber, onChunk, _) ->
+              threads.execute(() -> {
+                LoadChunk chunk =
+                    chunkNumber > chunkCount
+                        ? null
+                        : awaitChunk(
+                            chunkOffset + chunkNumber, chunkNumber > highestChunk, timeline);
+                if (chunk == null) {
+                  endOfInput.complete(true);
+                } else {
+                  highestChunk = Math.max(highestChunk, chunkNumber);
+                }
+                onChunk.accept(chunk);
+              });
+      running =
+          loader.startLoad(
+              table.createTarget(
+                  "bench-%d-%d".formatted(context.getPlan().processId(), loads.size()), null),
+              LoadSettings.DEFAULT,
+              source,
+              Loader.UNLIMITED_RATE);
+      endMillis =
+          running
+              .getResult()
+              .handle((_, _) -> {
+                endOfInput.complete(true);
+                return expiry.getNowMillis();
+              });
+    }
+
+    /** Waits for the end, and records the rows. A load that completes has acknowledged all. */
+    void recordResult() throws InterruptedException {
+      long committedCount;
+      try {
+        PairSession.await(running.getResult());
+        committedCount = highestChunk * chunkRowCount;
+      } catch (BatonException exception) {
+        committedCount = running.getState().rowCount();
+        context
+            .getFindings()
+            .addFindings(
+                Findings.Kind.FAILED_WRITE,
+                Math.max(1, highestChunk * chunkRowCount - committedCount),
+                () -> "the load failed: " + exception.getMessage());
+      }
+      series.recordLoad(
+          highestChunk * chunkRowCount, committedCount, startMillis, endMillis.join());
     }
   }
 
   /**
-   * Returns the chunk when it is due, or null if the run is over. Time that was lost in a stall is
-   * made up.
+   * Returns the chunk when it is due, or null if it {@code isNew} and the run is over. Time that
+   * was lost in a stall is made up.
    */
-  private @Nullable LoadChunk awaitChunk(long chunkNumber, Timeline timeline) {
+  private @Nullable LoadChunk awaitChunk(long chunkNumber, boolean isNew, Timeline timeline) {
     long dueNanos = timeline.getDueNanos((double) getFirstRow(chunkNumber), rate);
-    if (chunkNumber > highestChunk
-        && (timeline.isAfterEnd(dueNanos) || timeline.isAfterEnd(System.nanoTime()))) {
+    if (isNew && (timeline.isAfterEnd(dueNanos) || timeline.isAfterEnd(System.nanoTime()))) {
       return null;
     }
     for (long next = chunkNumber; next < chunkNumber + PARALLEL_CHUNK_COUNT; next++) {
@@ -132,7 +197,6 @@ final class BulkWriter implements AutoCloseable {
       Thread.currentThread().interrupt();
       return null;
     }
-    highestChunk = Math.max(highestChunk, chunkNumber);
     return chunk;
   }
 

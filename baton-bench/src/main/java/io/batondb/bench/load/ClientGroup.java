@@ -1,6 +1,7 @@
 package io.batondb.bench.load;
 
 import io.batondb.bench.check.Findings;
+import io.batondb.bench.check.ScanSeries;
 import io.batondb.bench.check.Series;
 import io.batondb.cli.ClientConfig;
 import io.batondb.client.BatonClient;
@@ -39,7 +40,7 @@ final class ClientGroup implements AutoCloseable {
   private final NettyRuntime runtime;
   private final Transport transport;
   private final List<BatonClient> clients = new ArrayList<>();
-  private final Series ordinaryParcels;
+  private final ScanSeries ordinaryParcels;
   private final Series hotParcels;
   private final Series sharedKeys;
   private final RandomGenerator random;
@@ -59,7 +60,10 @@ final class ClientGroup implements AutoCloseable {
             : new DelayedTransport(runtime, config.addressMap().keySet(), roundTripTime);
     table = context.getPlan().table();
     slowWrites = new SlowWriteCollector(context.getPlan().formatProcessName());
-    ordinaryParcels = context.createOrdinarySeries();
+    Workload.KeyMix mix = workload.keyMix();
+    ordinaryParcels =
+        context.createOrdinarySeries(
+            workload.clientRate() * (100 - mix.hotPercent() - mix.sharedPercent()) / 100);
     hotParcels = context.createHotSeries();
     sharedKeys = context.createSharedKeys();
     random =
@@ -155,10 +159,17 @@ final class ClientGroup implements AutoCloseable {
         (receipt, failure) -> onFinished.accept(context.recordWrite(write, receipt, failure)));
   }
 
-  private void sendRead(IntConsumer onFinished) {
+  private Series.Read beginRead() {
+    int unknownPercent = workload.keyMix().unknownPercent();
+    if (unknownPercent > 0 && random.nextInt(100) < unknownPercent) {
+      return ordinaryParcels.beginUnknownRead(random);
+    }
     // Only ordinary parcels are preloaded.
-    Series.Read read =
-        (workload.clientRate() == 0 ? ordinaryParcels : selectSeries()).beginRead(random);
+    return (workload.clientRate() == 0 ? ordinaryParcels : selectSeries()).beginRead(random);
+  }
+
+  private void sendRead(IntConsumer onFinished) {
+    Series.Read read = beginRead();
     context.observeResult(
         selectClient().queryAsync(table, read.getRange(), ReadOptions.STRONG),
         (page, failure) -> {

@@ -48,7 +48,7 @@ final class HttpWriter implements AutoCloseable {
     Optional.ofNullable(runtime.getSecurity().getTlsDirectory())
         .ifPresent(tls -> builder.sslContext(tls.createSslContext(TrustRule.SERVER)));
     client = builder.build();
-    series = context.createOrdinarySeries();
+    series = context.createOrdinarySeries(context.getPlan().workload().httpRate());
     routes = createRoutes(status, context.getPlan().table());
   }
 

@@ -34,8 +34,8 @@ final class InboundWriter implements AutoCloseable {
     this.context = context;
     runtime = context.createRuntime("bench-inbound", thirdConfig);
     client = WorkerContext.configureClient(thirdConfig, runtime, runtime.getTransport()).build();
-    series = context.createOrdinarySeries();
     rate = context.getPlan().workload().inboundRate();
+    series = context.createOrdinarySeries(rate);
     batchSize = Math.clamp((long) (rate / BATCHES_PER_SECOND), 1, MAX_BATCH_SIZE);
   }
 

@@ -40,11 +40,12 @@ public final class LocalWorker implements Worker {
   private @Nullable InboundWriter inboundWriter;
   private @Nullable HttpWriter httpWriter;
 
-  public LocalWorker(WorkerPlan plan) {
+  public LocalWorker(WorkerPlan plan) throws InterruptedException {
     this.plan = plan;
-    context = new WorkerContext(plan);
+
     session = new PairSession(plan.config(), PairSession.DEFAULT_TIMEOUT);
     closeActions.add(session::close);
+    context = new WorkerContext(plan, session.resolveTable(plan.table()).partitionCount());
   }
 
   @Override
@@ -118,8 +119,9 @@ public final class LocalWorker implements Worker {
         .getFindings()
         .applyLossReports(receipt -> reports.stream().anyMatch(report -> report.isLost(receipt)));
     long checkedWriteCount =
-        new TableChecker(session, session.resolveTable(plan.table()), context.getSeries())
-            .checkWrites();
+        new TableChecker(
+                session, session.resolveTable(plan.table()), context.getRows(), context.getSeries())
+            .checkWrites(plan.workload().keyMix().hotParcelCount());
     return new WorkerResult(
         measurements,
         context.getFindings().getCounts(),

@@ -1,6 +1,8 @@
 package io.batondb.bench.load;
 
+import io.batondb.bench.check.Expiry;
 import io.batondb.bench.check.Findings;
+import io.batondb.bench.check.ParcelOrder;
 import io.batondb.bench.check.ScanRows;
 import io.batondb.bench.check.ScanSeries;
 import io.batondb.bench.check.Series;
@@ -15,6 +17,7 @@ import io.batondb.protocol.Receipt;
 import io.batondb.protocol.runtime.Transport;
 import io.batondb.server.command.Failures;
 import io.batondb.transport.NettyRuntime;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -43,13 +46,19 @@ final class WorkerContext {
    */
   private final CompletableFuture<Measurement> fatalFailure = new CompletableFuture<>();
 
-  WorkerContext(WorkerPlan plan) {
+  WorkerContext(WorkerPlan plan, int partitionCount) {
     this.plan = plan;
-    rows = new ScanRows(plan.seed());
+    rows =
+        new ScanRows(
+            plan.seed(), plan.createSlice(partitionCount), Expiry.create(plan.workload().ttl()));
   }
 
   WorkerPlan getPlan() {
     return plan;
+  }
+
+  ScanRows getRows() {
+    return rows;
   }
 
   Findings getFindings() {
@@ -66,8 +75,13 @@ final class WorkerContext {
         Math.min(MAX_IN_FLIGHT_COUNT, Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_REQUEST);
   }
 
-  ScanSeries createOrdinarySeries() {
-    return addSeries(id -> ScanSeries.forOrdinaryParcels(id, rows, findings));
+  ScanSeries createOrdinarySeries(double rowsPerSecond) {
+    Duration ttl = plan.workload().ttl();
+    ParcelOrder order =
+        ttl == null || rowsPerSecond == 0
+            ? ParcelOrder.DENSE
+            : ParcelOrder.createSteady(rowsPerSecond, ttl);
+    return addSeries(id -> ScanSeries.forOrdinaryParcels(id, rows, findings, order));
   }
 
   ScanSeries createHotSeries() {

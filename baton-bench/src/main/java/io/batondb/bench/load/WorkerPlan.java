@@ -1,5 +1,6 @@
 package io.batondb.bench.load;
 
+import io.batondb.bench.check.HashSlice;
 import io.batondb.cli.ClientConfig;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
@@ -9,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param thirdConfig the source of the inbound link; null if the workload has no inbound rows
  * @param processId unique among all processes of the run, on all machines
+ * @param workerCount the machines that share the table
  * @param threadCount the event loops that the clients share
  * @param emulatedRoundTripTime if not null, clients dial the addresses of the address map directly,
  *     and add this delay themselves
@@ -22,6 +24,7 @@ public record WorkerPlan(
     Duration duration,
     Workload workload,
     int processId,
+    int workerCount,
     int threadCount,
     @Nullable Duration emulatedRoundTripTime) {
   public static final int MAX_THREAD_COUNT = 32;
@@ -29,6 +32,10 @@ public record WorkerPlan(
 
   /** Three series for each thread, and one each for the bulk, inbound and HTTP paths. */
   static final int MAX_SERIES_COUNT = 3 * MAX_THREAD_COUNT + 3;
+
+  HashSlice createSlice(int partitionCount) {
+    return new HashSlice(processId / MAX_PROCESS_COUNT, workerCount, partitionCount);
+  }
 
   /** Returns the worker's index and the index of the process on that machine, as in {@code 7.0}. */
   String formatProcessName() {
@@ -45,6 +52,7 @@ public record WorkerPlan(
         duration,
         share,
         newProcessId,
+        workerCount,
         newThreadCount,
         emulatedRoundTripTime);
   }

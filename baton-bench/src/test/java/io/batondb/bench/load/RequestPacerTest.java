@@ -24,7 +24,7 @@ class RequestPacerTest {
 
   private static Timeline createTimeline() {
     long startNanos = System.nanoTime();
-    return new Timeline(startNanos, startNanos, startNanos + Duration.ofSeconds(1).toNanos());
+    return new Timeline(startNanos, startNanos, startNanos + Duration.ofSeconds(1).toNanos(), 0);
   }
 
   @Test

@@ -19,6 +19,7 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Isolated;
@@ -31,6 +32,7 @@ import tools.jackson.databind.JsonNode;
  * every path within 4 s.
  */
 @Isolated
+@Tag("process")
 class BenchCommandTest {
   @AutoClose private static final PortRange PORTS = PortRange.reserve();
   private static final String SMALL_RUN =
@@ -142,6 +144,9 @@ class BenchCommandTest {
                 .mapToDouble(part -> part.get("writeLatencyMillis").get("max").asDouble())
                 .max()
                 .orElseThrow());
+    assertThat(parts.get(0).get("table")).isEqualTo(parts.get(1).get("table"));
+    assertThat(runner.expectSuccess("table list").out())
+        .doesNotContain(merged.get("table").asString());
     assertThat(runner.expectStatus(ExitStatus.FAILED, "bench --merge " + firstFile).err())
         .contains("workerCount=2");
     assertThat(
@@ -150,6 +155,14 @@ class BenchCommandTest {
                     ExitStatus.FAILED, "bench --merge %s %s".formatted(firstFile, firstFile))
                 .err())
         .contains("different workers");
+  }
+
+  @Test
+  void steadyStateChecksTheRowsThatHaveNotExpired() {
+    JsonNode report = runner.runForJson(SMALL_RUN + "--ttl 5s --duration 8s");
+    assertThat(report.get("expiredWriteCount").asLong()).isPositive();
+    assertThat(report.get("checkedWriteCount").asLong()).isPositive();
+    assertThat(report.get("failedWriteCount").asLong()).isZero();
   }
 
   @Test
@@ -172,7 +185,9 @@ class BenchCommandTest {
     "--hot-percent 101",
     "--worker-count 2",
     "--worker-index 1",
-    "--duration 30d"
+    "--duration 30d",
+    "--ttl 1s",
+    "--ttl 1m --rate max"
   })
   void invalidOptionIsNamed(String option) {
     assertThat(runner.expectStatus(ExitStatus.WRONG_USAGE, "bench " + option).err())
