@@ -22,12 +22,14 @@ import org.jspecify.annotations.Nullable;
  * @param addressMap the address to connect to in place of a server's own; optional in the file
  * @param tlsDirectory the client's certificate; null for plaintext
  * @param insecure whether plaintext may leave loopback; null for false
+ * @param pair the name that the seeds' pair must have; null for any
  */
 public record ClientConfig(
     List<String> seeds,
     Map<String, String> addressMap,
     @Nullable Path tlsDirectory,
-    @Nullable Boolean insecure) {
+    @Nullable Boolean insecure,
+    @Nullable String pair) {
 
   public ClientConfig {
     if (seeds == null || seeds.isEmpty()) {
@@ -40,7 +42,7 @@ public record ClientConfig(
 
   /** Creates a configuration for loopback addresses, without TLS. */
   public ClientConfig(List<String> seeds, Map<String, String> addressMap) {
-    this(seeds, addressMap, null, null);
+    this(seeds, addressMap, null, null, null);
   }
 
   /**
@@ -62,7 +64,7 @@ public record ClientConfig(
   }
 
   public ClientConfig withTlsDirectory(@Nullable Path directory) {
-    return new ClientConfig(seeds, addressMap, directory, insecure);
+    return new ClientConfig(seeds, addressMap, directory, insecure, pair);
   }
 
   /**
@@ -79,6 +81,6 @@ public record ClientConfig(
   }
 
   public ClientConfig withAddressMap(Map<String, String> addresses) {
-    return new ClientConfig(seeds, addresses, tlsDirectory, insecure);
+    return new ClientConfig(seeds, addresses, tlsDirectory, insecure, pair);
   }
 }

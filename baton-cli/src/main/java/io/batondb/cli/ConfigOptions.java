@@ -24,7 +24,8 @@ public final class ConfigOptions {
   public ClientConfig readConfig() {
     ClientConfig config = ClientConfig.read(path);
     return insecure.isEnabled()
-        ? new ClientConfig(config.seeds(), config.addressMap(), config.tlsDirectory(), true)
+        ? new ClientConfig(
+            config.seeds(), config.addressMap(), config.tlsDirectory(), true, config.pair())
         : config;
   }
 }

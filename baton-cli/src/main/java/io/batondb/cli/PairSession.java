@@ -43,6 +43,9 @@ public final class PairSession implements AutoCloseable {
     runtime = config.createRuntime("baton-command");
     runtime.setFatalHandler(PairSession::reportTaskFailure);
     router = new Router(config.seeds(), runtime.getScheduler(), runtime.getTransport());
+    if (config.pair() != null) {
+      router.requirePairName(config.pair());
+    }
     client = new ClientCore(router, timeout);
     runtime.getScheduler().execute(router::start);
   }

@@ -79,6 +79,9 @@ public final class BatonClient implements AutoCloseable {
             builder.seeds,
             runtime.getScheduler(),
             builder.transport != null ? builder.transport : runtime.getTransport());
+    if (builder.pairName != null) {
+      router.requirePairName(builder.pairName);
+    }
     Consumer<SlowWrite> listener = builder.slowWriteListener;
     WriteTracer tracer =
         listener == null

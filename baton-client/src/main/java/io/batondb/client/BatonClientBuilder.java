@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 /** The settings of a client. Only {@link #seeds} is required. */
 public final class BatonClientBuilder {
   List<String> seeds = List.of();
+  @Nullable String pairName;
   Map<String, String> addressMap = Map.of();
   Duration timeout = BatonClient.DEFAULT_TIMEOUT;
   long maxBufferBytes = BatonClient.DEFAULT_MAX_BUFFER_BYTES;
@@ -39,6 +40,12 @@ public final class BatonClientBuilder {
 
   public BatonClientBuilder seeds(String... addresses) {
     return seeds(List.of(addresses));
+  }
+
+  /** Refuses seeds that lead to a pair whose name is not {@code name}. Null allows any name. */
+  public BatonClientBuilder pair(@Nullable String name) {
+    pairName = name;
+    return this;
   }
 
   /**

@@ -72,7 +72,7 @@ final class FakePair implements Transport {
 
   FakePair(String pairId, Scheduler scheduler, int partitionCount) {
     this.scheduler = scheduler;
-    roles = new RoleRecord(pairId, "test", 0, 1, createRoles("east", Role.ACTIVE), null);
+    roles = new RoleRecord(pairId, pairId + "-name", 0, 1, createRoles("east", Role.ACTIVE), null);
     catalog = new Catalog(pairId, 0, TABLE_ID + 1, List.of(new Table(TABLE_ID, TABLE, SCHEMA)));
     partitions = IntStream.range(0, partitionCount).mapToObj(FakePartition::new).toList();
     for (int id = 1; id <= 6; id++) {

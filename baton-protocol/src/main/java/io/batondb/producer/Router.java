@@ -18,6 +18,7 @@ import io.batondb.protocol.runtime.Scheduler;
 import io.batondb.protocol.runtime.Transport;
 import io.batondb.protocol.schema.Catalog;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
@@ -25,6 +26,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,6 +52,12 @@ public final class Router {
   private final OperationSet operations;
   private final List<Consumer<PairView>> viewListeners = new CopyOnWriteArrayList<>();
   private Scheduler.@Nullable Cancellable tickTimer;
+  private final Transport transport;
+
+  /** Null once the pair is known. */
+  private @Nullable PairSelection pairSelection;
+
+  private long seedAnswerDeadlineNanos = NO_DEADLINE;
   private long routeVersion;
   private boolean closed;
 
@@ -77,25 +85,35 @@ public final class Router {
     rules = new RoutingRules(pinnedCluster);
     this.scheduler = scheduler;
     operations = new OperationSet(scheduler);
-    var host = new ConnectionHost();
+    this.transport = transport;
+    pairSelection = new PairSelection(seeds);
     routingTable =
         new RoutingTable(
             pinnedCluster,
             scheduler,
-            address -> new ServerConnection(address, scheduler, transport, host));
+            address ->
+                new ServerConnection(address, scheduler, transport, new ConnectionHost(address)));
   }
 
   /**
-   * Refuses the servers of every other pair. Without this call before {@link #start}, the first
-   * answer decides.
+   * Refuses the servers of every other pair. Without this call before {@link #start}, {@link
+   * PairSelection} decides.
    */
   public void requirePair(String pairId) {
     viewTracker.requirePair(pairId);
+    pairSelection = null;
+  }
+
+  /** Refuses the seeds of a pair with another name. Must precede {@link #start}. */
+  public void requirePairName(String pairName) {
+    Objects.requireNonNull(pairSelection).requirePairName(pairName);
   }
 
   /** Returns what is wrong with the connections that are down. */
   public List<String> describeProblems() {
-    return routingTable.describeProblems();
+    String seedProblem = pairSelection == null ? null : pairSelection.describeProblem();
+    return Stream.concat(Stream.ofNullable(seedProblem), routingTable.describeProblems().stream())
+        .toList();
   }
 
   /** Replaces the seeds. They are dialed whenever no server is connected. */
@@ -105,8 +123,67 @@ public final class Router {
 
   /** Connects to the seeds. */
   public void start() {
-    seeds.forEach(routingTable::ensureConnection);
+    dialSeeds();
     scheduleTick();
+  }
+
+  /** Every server may have moved, and a seed's name may lead to new addresses. */
+  private boolean needsSeeds() {
+    return !closed
+        && (pairSelection != null
+            || routingTable.getConnections().stream().noneMatch(ServerConnection::isEstablished));
+  }
+
+  private void dialSeeds() {
+    for (String seed : seeds) {
+      transport.resolveEndpoints(
+          seed,
+          endpoints -> {
+            if (pairSelection != null) {
+              pairSelection.setEndpoints(seed, endpoints);
+            }
+            if (needsSeeds()) {
+              endpoints.forEach(routingTable::ensureConnection);
+            }
+          });
+    }
+  }
+
+  /** Builds the first view from the seeds' answers, as soon as they identify one pair. */
+  private void trySelectPair() {
+    PairSelection selection = pairSelection;
+    if (selection == null || closed) {
+      return;
+    }
+    List<ServerConnection> connections = routingTable.getConnections();
+    boolean waitEnded =
+        scheduler.getNanoTime() >= seedAnswerDeadlineNanos
+            || connections.stream()
+                .filter(connection -> !connection.isFirstDialPending())
+                .map(ServerConnection::getAddress)
+                .toList()
+                .containsAll(selection.listEndpoints());
+    PairView selected = selection.selectPair(waitEnded, !transport.getGrants().isEmpty());
+    if (selected == null) {
+      return;
+    }
+    requirePair(selected.roles().pairId());
+    var documents =
+        new ArrayList<Message>(List.of(selected.roles(), selected.topology(), selected.catalog()));
+    for (ServerConnection connection : connections) {
+      List<Message> answer = selection.getDocuments(connection.getAddress());
+      String mismatch = answer.isEmpty() ? null : viewTracker.findMismatch(answer.get(0));
+      if (mismatch == null) {
+        documents.addAll(answer);
+      } else {
+        connection.disconnect(mismatch);
+      }
+    }
+    documents.forEach(this::applyPush);
+    // Their leaderships arrived before there was a view.
+    connections.stream()
+        .filter(ServerConnection::isEstablished)
+        .forEach(ServerConnection::subscribe);
   }
 
   /**
@@ -350,10 +427,9 @@ public final class Router {
             () -> {
               scheduleTick();
               routingTable.getConnections().forEach(ServerConnection::checkResponsiveness);
-              // Every server may have moved, and a seed's name may lead to a new address.
-              if (routingTable.getConnections().stream()
-                  .noneMatch(ServerConnection::isEstablished)) {
-                seeds.forEach(routingTable::ensureConnection);
+              trySelectPair();
+              if (needsSeeds()) {
+                dialSeeds();
               }
               PairView view = getView();
               if (view != null) {
@@ -362,7 +438,41 @@ public final class Router {
             });
   }
 
+  private void applyPush(Message message) {
+    PairView previous = getView();
+    if (message instanceof LeaderUpdate update && previous != null) {
+      if (routingTable.applyAnnouncement(previous.topology(), update)) {
+        notifyRouteChange();
+      }
+    } else if (viewTracker.mergeDocument(message)) {
+      PairView view = Objects.requireNonNull(getView());
+      if (previous == null || message instanceof Topology) {
+        routingTable.applyTopology(view.topology());
+      } else if (message instanceof RoleRecord) {
+        routingTable.getConnections().stream()
+            .filter(connection -> !connection.isEstablished() && !connection.isCoveredByRelays())
+            .forEach(ServerConnection::expediteReconnect);
+      }
+      routeVersion++;
+      viewListeners.forEach(listener -> listener.accept(view));
+      notifyRouteChange();
+    }
+  }
+
+  private void notifyRouteChange() {
+    routeVersion++;
+    if (!closed) {
+      operations.notifyRouteChange();
+    }
+  }
+
   private final class ConnectionHost implements ServerConnection.Host {
+    private final String address;
+
+    ConnectionHost(String address) {
+      this.address = address;
+    }
+
     @Override
     public Subscribe createSubscription(boolean deferRoles) {
       return viewTracker.createSubscription(deferRoles);
@@ -375,24 +485,15 @@ public final class Router {
 
     @Override
     public void onPush(Message message) {
-      PairView previous = getView();
-      if (message instanceof LeaderUpdate update && previous != null) {
-        if (routingTable.applyAnnouncement(previous.topology(), update)) {
-          onStateChange();
-        }
-      } else if (viewTracker.mergeDocument(message)) {
-        PairView view = Objects.requireNonNull(getView());
-        if (previous == null || message instanceof Topology) {
-          routingTable.applyTopology(view.topology());
-        } else if (message instanceof RoleRecord) {
-          routingTable.getConnections().stream()
-              .filter(connection -> !connection.isEstablished() && !connection.isCoveredByRelays())
-              .forEach(ServerConnection::expediteReconnect);
-        }
-        routeVersion++;
-        viewListeners.forEach(listener -> listener.accept(view));
-        onStateChange();
+      if (pairSelection == null) {
+        applyPush(message);
+        return;
       }
+      if (seedAnswerDeadlineNanos == NO_DEADLINE) {
+        seedAnswerDeadlineNanos = computeDeadline(PairSelection.ANSWER_TIMEOUT);
+      }
+      pairSelection.recordPush(address, message);
+      trySelectPair();
     }
 
     @Override
@@ -402,10 +503,7 @@ public final class Router {
 
     @Override
     public void onStateChange() {
-      routeVersion++;
-      if (!closed) {
-        operations.notifyRouteChange();
-      }
+      notifyRouteChange();
     }
   }
 }

@@ -50,6 +50,7 @@ final class ServerConnection implements ConnectionListener {
   private static final long OVERLOAD_RETRY_INTERVAL_NANOS = Duration.ofMillis(50).toNanos();
   private static final long MAX_OVERLOAD_DELAY_NANOS = Duration.ofSeconds(1).toNanos();
   private static final long MAX_QUEUED_WRITE_BYTES = 32 << 20;
+  private static final String NO_ANSWER = "has not answered";
   private static final Ping PING = new Ping();
 
   /** The owner of the connection. */
@@ -101,7 +102,7 @@ final class ServerConnection implements ConnectionListener {
   private long noticedTopologyVersion;
   private long noticedCatalogVersion;
   private boolean deferRoles;
-  private String problem = "has not answered";
+  private String problem = NO_ANSWER;
 
   ServerConnection(String address, Scheduler scheduler, Transport transport, Host host) {
     this.address = address;
@@ -115,6 +116,11 @@ final class ServerConnection implements ConnectionListener {
   /** Returns whether the server has accepted the subscription. Only then are requests sent. */
   boolean isEstablished() {
     return established;
+  }
+
+  /** Returns whether the first attempt to connect is still unanswered. */
+  boolean isFirstDialPending() {
+    return !established && problem.equals(NO_ANSWER);
   }
 
   boolean isResponsive() {
@@ -326,19 +332,28 @@ final class ServerConnection implements ConnectionListener {
       receiveResponse(envelope);
     } else if (message instanceof Failure failure) {
       disconnect("refused the connection: " + failure.message());
-    } else if (message instanceof TopologyNotice notice) {
-      noticedTopologyVersion = notice.version();
-    } else if (message instanceof CatalogNotice notice) {
-      noticedCatalogVersion = notice.version();
-    } else if (message instanceof CatalogDelta delta) {
-      noticedCatalogVersion = delta.version();
-      receivePush(delta);
-    } else {
+    } else if (!recordNotice(message)) {
       receivePush(message);
     }
     if (!wasResponsive && isResponsive()) {
       host.onStateChange();
     }
+  }
+
+  /** Records the version that {@code message} announces, and returns whether it has no content. */
+  private boolean recordNotice(Message message) {
+    if (message instanceof TopologyNotice notice) {
+      noticedTopologyVersion = notice.version();
+      return true;
+    }
+    if (message instanceof CatalogNotice notice) {
+      noticedCatalogVersion = notice.version();
+      return true;
+    }
+    if (message instanceof CatalogDelta delta) {
+      noticedCatalogVersion = delta.version();
+    }
+    return false;
   }
 
   private void receiveResponse(Envelope envelope) {
@@ -385,7 +400,8 @@ final class ServerConnection implements ConnectionListener {
     disconnect("is no longer used");
   }
 
-  private void disconnect(String reason) {
+  /** Closes the socket, and reconnects after a backoff. */
+  void disconnect(String reason) {
     if (connection == null) {
       return;
     }

@@ -8,6 +8,9 @@ import io.batondb.protocol.cluster.Topology;
 import io.batondb.protocol.message.Subscribe;
 import io.batondb.protocol.schema.Catalog;
 import io.batondb.protocol.schema.CatalogDelta;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps the newest role record, topology and catalog of the first pair that it hears of. */
@@ -23,6 +26,11 @@ public final class ViewTracker {
   /** Returns null until all three documents have arrived. */
   public @Nullable PairView getView() {
     return view;
+  }
+
+  /** Returns the documents that have arrived. */
+  List<Message> getDocuments() {
+    return Stream.<@Nullable Message>of(roles, topology, catalog).filter(Objects::nonNull).toList();
   }
 
   Subscribe createSubscription(boolean deferRoles) {

@@ -1,9 +1,13 @@
 package io.batondb.protocol;
 
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.UnknownHostException;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /** A {@code host:port} pair. An IPv6 host is written in brackets. */
 public record Address(String host, int port) {
@@ -44,6 +48,18 @@ public record Address(String host, int port) {
   /** Looks the host up, which may block. The result is unresolved if the host is unknown. */
   public InetSocketAddress resolve() {
     return new InetSocketAddress(host, port);
+  }
+
+  /** Like {@link #resolve}, with every IP address of the host. */
+  public List<InetSocketAddress> resolveAll() {
+    try {
+      return Stream.of(InetAddress.getAllByName(host))
+          .map(resolved -> new InetSocketAddress(resolved, port))
+          .distinct()
+          .toList();
+    } catch (UnknownHostException e) {
+      return List.of(InetSocketAddress.createUnresolved(host, port));
+    }
   }
 
   @Override

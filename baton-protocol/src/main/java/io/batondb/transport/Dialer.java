@@ -3,16 +3,19 @@ package io.batondb.transport;
 import io.batondb.protocol.Address;
 import io.batondb.protocol.BatonException;
 import io.batondb.protocol.runtime.Lane;
+import io.batondb.protocol.runtime.Transport;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.util.NetUtil;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.net.InetSocketAddress;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.Consumer;
 
 /**
  * Opens the outgoing sockets of a {@link NettyRuntime}. It resolves host names on its own threads,
@@ -22,8 +25,11 @@ final class Dialer {
   private final Map<String, String> addressMap;
   private final TransportSecurity security;
   private final ExecutorService resolver;
-  private final Map<Address, CompletableFuture<InetSocketAddress>> lookups =
+  private final Map<Address, CompletableFuture<List<InetSocketAddress>>> lookups =
       new ConcurrentHashMap<>();
+
+  /** For each name with several IP addresses, the index of the one after the last that failed. */
+  private final Map<String, Integer> targetIndexes = new ConcurrentHashMap<>();
 
   Dialer(String threadName, Map<String, String> addressMap, TransportSecurity security) {
     this.addressMap = Map.copyOf(addressMap);
@@ -32,8 +38,10 @@ final class Dialer {
         Executors.newCachedThreadPool(new DefaultThreadFactory(threadName + "-resolver", true));
   }
 
-  /** Connects {@code channel} to {@code address}. Runs on the thread of {@code loop}. */
-  void dial(String address, Loop loop, FrameChannel channel) {
+  /** Connects {@code channel} to {@code endpoint}. Runs on the thread of {@code loop}. */
+  void dial(String endpoint, Loop loop, FrameChannel channel) {
+    String[] aliases = endpoint.split(Transport.ENDPOINT_SEPARATOR, -1);
+    String address = aliases[0];
     if (loop.isShuttingDown()) {
       channel.closeSocket();
       return;
@@ -57,11 +65,11 @@ final class Dialer {
     var socket = (SocketChannel) registration.channel();
     channel.startWriting(socket);
     // Always a new task, so that the listener is never called inside Transport.connect.
-    resolve(address)
-        .whenComplete((target, error) ->
+    resolve(aliases[aliases.length - 1])
+        .whenComplete((targets, error) ->
             loop.executeUnlessShutDown(() -> {
               if (error == null) {
-                connectSocket(socket, address, target, channel);
+                connectSocket(socket, address, targets, channel);
               } else {
                 channel.handleError(error);
               }
@@ -69,7 +77,9 @@ final class Dialer {
   }
 
   private void connectSocket(
-      SocketChannel socket, String address, InetSocketAddress target, FrameChannel channel) {
+      SocketChannel socket, String address, List<InetSocketAddress> targets, FrameChannel channel) {
+    int targetIndex = targetIndexes.getOrDefault(address, 0) % targets.size();
+    InetSocketAddress target = targets.get(targetIndex);
     try {
       if (!target.isUnresolved()) {
         security.requireAllowed(
@@ -84,6 +94,9 @@ final class Dialer {
         .connect(target)
         .addListener(future -> {
           if (!future.isSuccess()) {
+            if (targets.size() > 1) {
+              targetIndexes.put(address, targetIndex + 1);
+            }
             channel.handleError(future.cause());
           }
         });
@@ -106,24 +119,40 @@ final class Dialer {
     }
   }
 
-  private CompletableFuture<InetSocketAddress> resolve(String address) {
+  /** See {@link Transport#resolveEndpoints}. {@code onResult} runs on any thread. */
+  void resolveEndpoints(String address, Consumer<List<String>> onResult) {
+    resolve(address)
+        .whenComplete((targets, error) ->
+            onResult.accept(
+                error != null || targets.size() == 1
+                    ? List.of(address)
+                    : targets.stream().map(target -> formatEndpoint(address, target)).toList()));
+  }
+
+  private static String formatEndpoint(String address, InetSocketAddress target) {
+    return address
+        + Transport.ENDPOINT_SEPARATOR
+        + new Address(NetUtil.toAddressString(target.getAddress()), target.getPort());
+  }
+
+  private CompletableFuture<List<InetSocketAddress>> resolve(String address) {
     try {
       Address target = Address.translate(address, addressMap);
       boolean literal =
           NetUtil.isValidIpV4Address(target.host()) || NetUtil.isValidIpV6Address(target.host());
       return literal
-          ? CompletableFuture.completedFuture(target.resolve())
+          ? CompletableFuture.completedFuture(List.of(target.resolve()))
           : lookups.computeIfAbsent(target, this::startLookup);
     } catch (RuntimeException e) {
       return CompletableFuture.failedFuture(e);
     }
   }
 
-  private CompletableFuture<InetSocketAddress> startLookup(Address target) {
+  private CompletableFuture<List<InetSocketAddress>> startLookup(Address target) {
     return CompletableFuture.supplyAsync(
         () -> {
           try {
-            return target.resolve();
+            return target.resolveAll();
           } finally {
             lookups.remove(target);
           }

@@ -132,6 +132,12 @@ public final class NettyRuntime implements AutoCloseable {
       }
 
       @Override
+      public void resolveEndpoints(String address, Consumer<List<String>> onResult) {
+        dialer.resolveEndpoints(
+            address, endpoints -> scheduler.execute(() -> onResult.accept(endpoints)));
+      }
+
+      @Override
       public Set<String> getGrants() {
         return security.getGrants();
       }

@@ -138,6 +138,7 @@ final class WorkerContext {
       ClientConfig config, NettyRuntime runtime, Transport transport) {
     return BatonClient.builder()
         .seeds(config.seeds())
+        .pair(config.pair())
         .runtime(runtime, transport)
         .maxBufferBytes(Long.MAX_VALUE);
   }

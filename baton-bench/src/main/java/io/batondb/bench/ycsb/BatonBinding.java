@@ -50,6 +50,7 @@ public final class BatonBinding extends DB {
           new RecordTable(
               BatonClient.builder()
                   .seeds(config.seeds())
+                  .pair(config.pair())
                   .runtime(config.createRuntime("baton-ycsb"))
                   .build(),
               IntStream.range(0, Integer.parseInt(properties.getProperty("fieldcount", "10")))

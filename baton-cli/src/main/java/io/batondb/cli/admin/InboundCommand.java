@@ -205,7 +205,7 @@ public final class InboundCommand {
       }
       ClientConfig source = sessionOptions.readConfig();
       return new ClientConfig(
-          targetSeeds, source.addressMap(), source.tlsDirectory(), source.insecure());
+          targetSeeds, source.addressMap(), source.tlsDirectory(), source.insecure(), null);
     }
   }
 

@@ -201,8 +201,7 @@ final class Startup {
 
   private void writeClientConfigs() {
     ClientConfig eastConfig = deployment.getClientConfig(Site.EAST);
-    new ClientConfig(eastConfig.seeds(), Map.of(), eastConfig.tlsDirectory(), eastConfig.insecure())
-        .write(deployment.getDirectClientConfigFile());
+    eastConfig.withAddressMap(Map.of()).write(deployment.getDirectClientConfigFile());
     eastConfig.write(deployment.getClientConfigFile(Site.EAST));
     deployment.getClientConfig(Site.WEST).write(deployment.getClientConfigFile(Site.WEST));
     deployment.getThirdClientConfig().write(deployment.getThirdClientConfigFile());

@@ -44,11 +44,13 @@ import org.apache.zookeeper.client.ZKClientConfig;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Nested;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
 
 /** Every refusal on every port of real processes, each next to the case that is accepted. */
+@Tag("process")
 final class TlsTest {
   private static final Duration REFUSAL_TIMEOUT = Duration.ofSeconds(2);
   private static final String CLIENT_PREFACE = "BATN\0\2\0\0";
@@ -185,6 +187,7 @@ final class TlsTest {
             List.of("other.invalid:1"),
             Map.of("other.invalid:1", server.address()),
             operator,
+            null,
             null),
         "other.invalid found");
     expectRefusedSession(

@@ -28,6 +28,7 @@ public final class RouterPool {
         seeds,
         key -> {
           var router = new Router(seeds, context.scheduler(), context.transport());
+          router.requirePair(context.getView().getRoles().pairId());
           router.start();
           return router;
         });
