@@ -268,13 +268,34 @@
 
   <profiles>
     <profile>
-      <!-- Error Prone on all code and NullAway on main code. -Dquick skips both. -->
-      <id>static-analysis</id>
+      <!-- The default unless -Dtest selects tests. "-P-short-run" runs all tests with all seeds. -->
+      <id>short-run</id>
       <activation>
         <property>
-          <name>!quick</name>
+          <name>!test</name>
         </property>
       </activation>
+      <properties>
+        <groups>!process | short-run</groups>
+      </properties>
+      <build>
+        <plugins>
+          <plugin>
+            <artifactId>maven-surefire-plugin</artifactId>
+            <configuration>
+              <systemPropertyVariables>
+                <batondb.simulation.scenarioSeedCount>1</batondb.simulation.scenarioSeedCount>
+                <!-- Each runs with and without accidents. -->
+                <batondb.simulation.seedCount>100</batondb.simulation.seedCount>
+              </systemPropertyVariables>
+            </configuration>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
+    <profile>
+      <!-- Error Prone on all code and NullAway on main code. Run "mvn -Pstatic-analysis clean test-compile". -->
+      <id>static-analysis</id>
       <build>
         <plugins>
           <plugin>
@@ -282,6 +303,9 @@
             <configuration>
               <fork>true</fork>
               <compilerArgs combine.children="append">
+                <!-- A compilation is too short to repay the optimizing compiler. -->
+                <arg>-J-XX:TieredStopAtLevel=1</arg>
+                <arg>-J-XX:+UseSerialGC</arg>
                 <arg>-Werror</arg>
                 <arg>-XDcompilePolicy=simple</arg>
                 <arg>--should-stop=ifError=FLOW</arg>

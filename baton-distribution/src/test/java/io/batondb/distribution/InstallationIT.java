@@ -14,6 +14,7 @@ import java.util.concurrent.FutureTask;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
@@ -22,6 +23,7 @@ import org.junit.jupiter.api.io.TempDir;
  * Runs other programs against an installed release, each through a switchover. It needs HAProxy,
  * curl, Python 3, and a JDK 17 in {@code JAVA17_HOME}.
  */
+@Tag("process")
 class InstallationIT {
   private static Release release;
   private static Installation installation;

@@ -4,11 +4,13 @@ import java.nio.file.Path;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Nested;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Runs the cases of the HTTP API and the Java client on one deployment of real processes. */
 @Timeout(180)
+@Tag("process")
 class ApiTest {
   private static TestPair sharedPair;
 

@@ -9,11 +9,13 @@ import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Isolated;
 
 /** It is isolated because it compares the child processes of the whole JVM. */
 @Isolated
+@Tag("process")
 class DemoCommandTest {
   @AutoClose private static final PortRange PORTS = PortRange.reserve();
 

@@ -7,12 +7,14 @@ import io.batondb.cli.local.LocalDeployment;
 import io.batondb.cli.local.LocalSettings;
 import io.batondb.verification.process.PortRange;
 import java.nio.file.Path;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** {@code loss-report --replay} with a report that follows one which has not been replayed. */
 @Timeout(600)
+@Tag("process")
 final class EarlierLossReportTest {
   private static final String[] EAST_SERVERS = {"east-1", "east-2", "east-3"};
   private static final String[] WEST_SERVERS = {"west-1", "west-2", "west-3"};

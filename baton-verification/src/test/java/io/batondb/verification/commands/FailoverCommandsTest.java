@@ -18,6 +18,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -25,6 +26,7 @@ import tools.jackson.databind.JsonNode;
 
 /** The commands of a region outage and of maintenance, against real processes. */
 @Timeout(600)
+@Tag("process")
 final class FailoverCommandsTest {
   private static final String[] EAST_SERVERS = {"east-1", "east-2", "east-3"};
   private static final String[] WEST_SERVERS = {"west-1", "west-2", "west-3"};

@@ -13,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -20,6 +21,7 @@ import tools.jackson.databind.JsonNode;
 
 /** The life cycle of a local deployment. */
 @Timeout(600)
+@Tag("process")
 final class LocalCommandTest {
   @AutoClose private static final PortRange PORTS = PortRange.reserve();
   private final int basePort = PORTS.getBasePort();

@@ -19,12 +19,14 @@ import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Scrapes real servers over TLS, with a certificate that has only the monitor permission. */
+@Tag("process")
 final class MetricsTest {
   private static final Pattern METRIC_NAME = Pattern.compile("\\bbaton_\\w+");
 

@@ -31,6 +31,7 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -38,6 +39,7 @@ import tools.jackson.databind.JsonNode;
 
 /** The commands that connect to a pair, against real processes. Each test has its own table. */
 @Timeout(600)
+@Tag("process")
 final class PairCommandsTest {
   @AutoClose private static final PortRange PORTS = PortRange.reserve();
   private static final int PARTITION_COUNT = 2;

@@ -21,12 +21,14 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** The disk use of real servers under a time to live, and after a drop. */
 @Timeout(900)
+@Tag("process")
 final class RetentionCommandsTest {
   @AutoClose private static final PortRange PORTS = PortRange.reserve();
   private static final int VALUE_BYTES = 64 << 10;

@@ -7,6 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -15,6 +16,7 @@ import org.junit.jupiter.params.provider.MethodSource;
  * Opens the data directories that earlier releases wrote. {@code -Dbatondb.createFixture=NAME}
  * first adds one that this build writes. A released fixture is never changed or deleted.
  */
+@Tag("process")
 class DataFixtureTest {
   private static final Path FIXTURES = Path.of("src", "test", "fixtures");
 

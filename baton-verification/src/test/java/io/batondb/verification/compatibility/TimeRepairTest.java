@@ -14,6 +14,7 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -22,6 +23,7 @@ import org.junit.jupiter.api.io.TempDir;
  * 35 s. In table {@code status}, ids 1 to 4 were written and id 5 was deleted during that time, id
  * 6 was written after it, and ids 7 and 8 before it.
  */
+@Tag("process")
 class TimeRepairTest {
   private static final Path FIXTURE =
       Path.of("src", "test", "fixtures", "damaged", "4a102f6-fast-clock.zip");

@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Switchovers under load, with and without replication lag. */
@@ -20,6 +21,7 @@ class SwitchoverProcessTest extends ProcessTestBase {
   private static final Duration LAG = Duration.ofSeconds(40);
 
   @Test
+  @Tag("short-run")
   void tenAlternatingSwitchoversUnderLoadLoseNothingAndShowNoError() throws Exception {
     workloads.startAllPaths();
     var pausesMillis = new ArrayList<Long>();
