@@ -105,7 +105,7 @@ final class ServerInstance implements Disk {
     var rows =
         RocksRowStore.open(
             directory.getRowDirectory(),
-            RowStoreSettings.forHeap(heapBytes)
+            RowStoreSettings.forProcess()
                 .withDiskReserve(settings.diskReserveBytes())
                 .withStaggeredFlushes(ThreadLocalRandom.current()),
             scheduler,

@@ -1,6 +1,7 @@
 package io.batondb.cli.local;
 
 import io.batondb.server.main.NodeJvmOptions;
+import io.batondb.storage.rows.RowStoreSettings;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -51,6 +52,7 @@ record JvmSizing(int coreCount, long memoryBytes) {
     // Active does most of the work.
     var overrides = new ArrayList<>(limitCores(Math.max(2, coreCount / settings.serverCount())));
     overrides.add("-Xmx" + heapMebibytes + "m");
+    overrides.add("-D" + RowStoreSettings.MEMORY_PROPERTY + "=" + memoryBytes / totalCount);
     if (coreCount < MIN_CORES_FOR_BACKGROUND_WORK
         && !NodeJvmOptions.selectsCollector(settings.jvmOptions())) {
       overrides.add("-XX:+UseSerialGC");

@@ -69,7 +69,8 @@ final class LayoutTest {
         .contains("-Xmx256m", "-XX:+UseSerialGC", "-XX:ActiveProcessorCount=2");
     assertThat(
             new JvmSizing(32, 128L << 30).createOptions(ProcessKind.SERVER, LocalSettings.DEFAULT))
-        .contains("-Xmx4096m", "-XX:+UseG1GC", "-XX:ActiveProcessorCount=10");
+        .contains("-Xmx4096m", "-XX:+UseG1GC", "-XX:ActiveProcessorCount=10")
+        .contains("-Dbatondb.memoryBytes=" + (128L << 30) / 9);
   }
 
   @Test

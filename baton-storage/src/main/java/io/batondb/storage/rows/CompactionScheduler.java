@@ -46,6 +46,7 @@ final class CompactionScheduler {
   private final Consumer<Workers.Task> runAfterOpenViews;
   private final List<Consumer<Workers.Task>> sweepThreads;
   private int sweepCount;
+  private int smallFileCheckCount;
   private final Queue<Family> sweptFamilies = new ConcurrentLinkedQueue<>();
   private long collectedAtNanos = System.nanoTime() - COLLECTING_NANOS;
 
@@ -136,6 +137,29 @@ final class CompactionScheduler {
       estimatesFresh = true;
       startJob(runNow, garbage.createSamplingTask());
     }
+    mergeSmallFiles();
+  }
+
+  /** Examines one family per call, because listing its files is expensive. */
+  private void mergeSmallFiles() {
+    List<Family> families = files.listFamilies();
+    if (families.isEmpty()) {
+      return;
+    }
+    Family family = families.get(Math.floorMod(smallFileCheckCount, families.size()));
+    ManualCompactions compactions = files.getManualCompactions();
+    List<String> names = isAvailable(family) ? compactions.findSmallFiles(family) : List.of();
+    if (names.isEmpty()) {
+      smallFileCheckCount++;
+      return;
+    }
+    startJob(
+        runNow,
+        () -> {
+          if (!compactions.mergeSmallFiles(family, names)) {
+            family.retryAtNanos = System.nanoTime() + RETRY_DELAY_NANOS;
+          }
+        });
   }
 
   /**

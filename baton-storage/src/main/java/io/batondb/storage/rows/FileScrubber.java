@@ -21,9 +21,6 @@ import org.slf4j.LoggerFactory;
 final class FileScrubber {
   private static final Logger LOGGER = LoggerFactory.getLogger(FileScrubber.class);
 
-  /** The mean rate, at which a pass over 1 TB takes three days. Each file is read at once. */
-  private static final long BYTES_PER_SECOND = 4 << 20;
-
   private static final long STEP_MILLIS = 500;
 
   private final RowFiles files;
@@ -34,6 +31,7 @@ final class FileScrubber {
 
   private long passDueNanos;
   private long availableBytes;
+  private double bytesPerSecond;
 
   private FileScrubber(RowFiles files, Duration passInterval) {
     this.files = files;
@@ -58,8 +56,14 @@ final class FileScrubber {
       passDueNanos = System.nanoTime() + passInterval.toNanos();
       pendingTables.addAll(files.getDatabase().getLiveFilesMetaData());
       Collections.shuffle(pendingTables);
+      var rate = new ScrubRate();
+      for (LiveFileMetaData table : pendingTables) {
+        FamilyName name = FamilyName.parse(table.columnFamilyName());
+        rate.addFile(table.size(), name == null ? 0 : name.windowMicros());
+      }
+      bytesPerSecond = rate.getBytesPerSecond();
     }
-    availableBytes = Math.min(availableBytes, 0) + BYTES_PER_SECOND * STEP_MILLIS / 1000;
+    availableBytes = Math.min(availableBytes, 0) + (long) (bytesPerSecond * STEP_MILLIS / 1000);
     while (availableBytes > 0 && !pendingTables.isEmpty()) {
       LiveFileMetaData table = pendingTables.removeLast();
       // The metadata is in no family. It is rewritten at each checkpoint, and read at each start.

@@ -2,6 +2,7 @@ package io.batondb.storage.rows;
 
 import java.util.Comparator;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.stream.Gatherers;
 import org.rocksdb.CompactRangeOptions;
 import org.rocksdb.CompactionOptions;
@@ -17,6 +18,9 @@ import org.slf4j.LoggerFactory;
 /** The compactions that RocksDB does not start by itself. They block, and run one at a time. */
 final class ManualCompactions implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(ManualCompactions.class);
+
+  /** A merge of small files is this many times its largest input, which bounds the rewrites. */
+  private static final int MIN_SMALL_FILE_GROWTH = 8;
 
   private final RocksDB database;
   private final CompactionSpace space;
@@ -103,6 +107,33 @@ final class ManualCompactions implements AutoCloseable {
             .map(SstFileMetaData::fileName)
             .toList();
     return names.size() > 1 && runCompaction(family, () -> compactFiles(family, names, 0));
+  }
+
+  /**
+   * Returns adjacent small files of the last level that are worth a merge, or none. The files of a
+   * snapshot, which arrives in key order, overlap no others. RocksDB therefore ingests them into
+   * that level, counts them as one sorted run, and never merges them.
+   */
+  List<String> findSmallFiles(Family family) {
+    List<SstFileMetaData> tables =
+        database.getColumnFamilyMetaData(family.getHandle()).levels().getLast().files();
+    for (int end = RocksOptions.MIN_MERGE_WIDTH; end <= tables.size(); end++) {
+      List<SstFileMetaData> window = tables.subList(end - RocksOptions.MIN_MERGE_WIDTH, end);
+      LongSummaryStatistics sizes =
+          window.stream().mapToLong(SstFileMetaData::size).summaryStatistics();
+      if (sizes.getSum() <= Math.min(RocksOptions.MAX_FILE_BYTES, space.getBudgetBytes())
+          && sizes.getMax() * MIN_SMALL_FILE_GROWTH <= sizes.getSum()
+          && window.stream().noneMatch(SstFileMetaData::beingCompacted)) {
+        return window.stream().map(SstFileMetaData::fileName).toList();
+      }
+    }
+    return List.of();
+  }
+
+  /** Merges the result of {@link #findSmallFiles}, and returns whether that has succeeded. */
+  boolean mergeSmallFiles(Family family, List<String> names) throws RocksDBException {
+    return runCompaction(
+        family, () -> compactFiles(family, names, database.numberLevels(family.getHandle()) - 1));
   }
 
   private boolean runCompaction(Family family, Compaction compaction) throws RocksDBException {

@@ -1,6 +1,8 @@
 package io.batondb.storage.rows;
 
+import com.sun.management.UnixOperatingSystemMXBean;
 import io.batondb.storage.rows.table.TableWriter;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -46,7 +48,6 @@ final class RocksOptions implements AutoCloseable {
 
   private static final int BLOOM_BITS_PER_KEY = 10;
   private static final int BLOCK_BYTES = 8 << 10;
-  private static final int MAX_OPEN_FILES = 4096;
 
   /** For compactions: 30% fewer bytes than LZ4, for 0.5 µs more per row. */
   private static final int ZSTD_LEVEL = 1;
@@ -86,7 +87,7 @@ final class RocksOptions implements AutoCloseable {
         // Otherwise one damaged file stops the writes to all families, or fails the open.
         .setParanoidChecks(false)
         .setListeners(List.of(compactionFailures, reservationLeak))
-        .setMaxOpenFiles(MAX_OPEN_FILES)
+        .setMaxOpenFiles(computeMaxOpenFileCount())
         .setMaxFileOpeningThreads(4)
         .setSkipStatsUpdateOnDbOpen(true)
         .setMaxManifestFileSize(16 << 20)
@@ -105,6 +106,14 @@ final class RocksOptions implements AutoCloseable {
     compactionThreadCount = settings.compactionThreadCount();
     configureCompaction();
     familyOptions = new ColumnFamilyOptions(options);
+  }
+
+  /** Returns half of the process's limit, which leaves the other half to connections. */
+  private static int computeMaxOpenFileCount() {
+    long limit =
+        ManagementFactory.getPlatformMXBean(UnixOperatingSystemMXBean.class)
+            .getMaxFileDescriptorCount();
+    return Math.clamp(limit / 2, 1, Integer.MAX_VALUE);
   }
 
   ColumnFamilyDescriptor describeFamily(byte[] name) {
@@ -186,6 +195,9 @@ final class RocksOptions implements AutoCloseable {
     options
         .setRateLimiter(compactionLimiter)
         .setMaxBackgroundJobs(MAX_BACKGROUND_JOBS)
+        // Both default to 30 days, after which universal compaction rewrites a whole family.
+        .setTtl(0)
+        .setPeriodicCompactionSeconds(0)
         .setTargetFileSizeBase(MAX_FILE_BYTES)
         .setLevel0FileNumCompactionTrigger(SORTED_RUN_TARGET)
         .setLevel0SlowdownWritesTrigger(DISABLED_STALL_TRIGGER)

@@ -1,5 +1,7 @@
 package io.batondb.storage.rows;
 
+import com.sun.management.OperatingSystemMXBean;
+import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.random.RandomGenerator;
 
@@ -21,6 +23,12 @@ public record RowStoreSettings(
     int compactionThreadCount,
     long diskReserveBytes,
     Duration scrubInterval) {
+  /** The system property with a server's part of the memory, if it shares its machine. */
+  public static final String MEMORY_PROPERTY = "batondb.memoryBytes";
+
+  /** The cache's share of the memory outside the heap. The rest is mainly for the page cache. */
+  private static final double CACHE_SHARE = 0.4;
+
   private static final Duration DEFAULT_SCRUB_INTERVAL = Duration.ofHours(1);
   private static final long DEFAULT_DISK_RESERVE_BYTES = 512 << 20;
   private static final long MAX_BUFFER_BYTES = 256 << 20;
@@ -81,10 +89,23 @@ public record RowStoreSettings(
         scrubInterval);
   }
 
-  /** Returns the settings for a server whose maximum heap size is {@code heapBytes}. */
+  /** Returns the settings for this process, whose memory is the machine's or its cgroup's. */
+  public static RowStoreSettings forProcess() {
+    long memoryBytes =
+        ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+    return forMemory(Runtime.getRuntime().maxMemory(), Long.getLong(MEMORY_PROPERTY, memoryBytes));
+  }
+
+  /** Returns the settings for a store that has little memory beside {@code heapBytes}. */
   public static RowStoreSettings forHeap(long heapBytes) {
+    return forMemory(heapBytes, heapBytes);
+  }
+
+  /** Returns the settings for a server with {@code memoryBytes}, including {@code heapBytes}. */
+  static RowStoreSettings forMemory(long heapBytes, long memoryBytes) {
+    long cacheBytes = Math.max(heapBytes / 4, (long) (CACHE_SHARE * (memoryBytes - heapBytes)));
     int threadCount = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 2, 4);
     return new RowStoreSettings(
-        Math.min(heapBytes / 16, MAX_BUFFER_BYTES), heapBytes / 4, threadCount, threadCount);
+        Math.min(heapBytes / 16, MAX_BUFFER_BYTES), cacheBytes, threadCount, threadCount);
   }
 }

@@ -85,7 +85,7 @@ public final class AppliedLog {
     rowStore = context.rowStore();
     decoder = new EntryDecoder(context.codecPool());
     recoveredIndex = raft.getLastIndex();
-    keyspaces = new Keyspaces(partition, rowStore);
+    keyspaces = new Keyspaces(partition, rowStore, id -> context.getView().findExpiryRule(id));
     reclaimer = new Reclaimer(context.views(), rowStore, this::getConfirmedTimeMillis);
     byte[] checkpointed = rowStore.getRecoveredState(groupId);
     if (checkpointed != null) {

@@ -1,8 +1,10 @@
 package io.batondb.core.partition.log;
 
+import io.batondb.core.port.Retention;
 import io.batondb.core.port.RowBatch;
 import io.batondb.core.port.RowStore;
 import io.batondb.protocol.Limits;
+import io.batondb.protocol.schema.ExpiryRule;
 import io.batondb.protocol.schema.RowBlock;
 import io.batondb.protocol.schema.RowPage;
 import io.batondb.protocol.wire.WireFields;
@@ -12,6 +14,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +39,7 @@ public final class Keyspaces {
 
   private final int partition;
   private final RowStore rowStore;
+  private final IntFunction<@Nullable ExpiryRule> findExpiryRule;
   private final CheckpointParts checkpointParts;
   private int generation;
   private long dropCount;
@@ -50,7 +54,8 @@ public final class Keyspaces {
   /** The tables to which a snapshot or a rewind has copied rows. The stream may not name them. */
   private SortedSet<Integer> copiedTables = new TreeSet<>();
 
-  Keyspaces(int partition, RowStore rowStore) {
+  Keyspaces(int partition, RowStore rowStore, IntFunction<@Nullable ExpiryRule> findExpiryRule) {
+    this.findExpiryRule = findExpiryRule;
     this.partition = partition;
     this.rowStore = rowStore;
     checkpointParts = new CheckpointParts(partition);
@@ -183,6 +188,7 @@ public final class Keyspaces {
   void stageRows(int tableId, RowBlock rows) {
     Objects.requireNonNull(stagedTables, "no keyspace is being staged").add(tableId);
     writeRows(getStaged(), tableId, rows);
+    declareExpiryRule(getStaged(), tableId);
   }
 
   void cancelStaging() {
@@ -250,6 +256,15 @@ public final class Keyspaces {
   private void writePage(int offset, int tableId, RowPage page) {
     rowStore.write(
         getKeyspace(offset), List.of(new RowBatch(tableId, 0, 0, page.rows(), page.positions())));
+    declareExpiryRule(getKeyspace(offset), tableId);
+  }
+
+  /**
+   * Lets the row store write a snapshot's rows to expiry windows. The keyspace has no checkpointed
+   * stream time until it is installed, so nothing in it may be reclaimed.
+   */
+  private void declareExpiryRule(int keyspace, int tableId) {
+    rowStore.setRetention(keyspace, tableId, new Retention(findExpiryRule.apply(tableId), 0, 0));
   }
 
   /** Must be followed at once by {@link AppliedLog#restore}. */

@@ -85,7 +85,7 @@ public record ReplicaCheckpoint(
 
   /** Returns the keyspaces that {@code groupId} had at start-up. */
   public static Keyspaces readCheckpointedKeyspaces(RowStore rowStore, int groupId) {
-    var keyspaces = new Keyspaces(DiskIdentity.getPartition(groupId), rowStore);
+    var keyspaces = new Keyspaces(DiskIdentity.getPartition(groupId), rowStore, _ -> null);
     byte[] checkpointed = rowStore.getRecoveredState(groupId);
     if (checkpointed != null) {
       ByteBuf input = Unpooled.wrappedBuffer(checkpointed);
