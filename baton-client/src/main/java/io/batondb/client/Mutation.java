@@ -1,6 +1,7 @@
 package io.batondb.client;
 
 import io.batondb.producer.PartitionWrite;
+import io.batondb.protocol.message.BatchAttributes;
 
 /** One valid, encoded put or delete. */
 public record Mutation(int partition, PartitionWrite write) {
@@ -8,6 +9,7 @@ public record Mutation(int partition, PartitionWrite write) {
   public Mutation withRequiredEpoch(long epoch) {
     return new Mutation(
         partition,
-        new PartitionWrite(write.tableId(), write.catalogVersion(), write.rows(), 0, 0, epoch));
+        new PartitionWrite(
+            write.tableId(), write.catalogVersion(), write.rows(), BatchAttributes.NONE, epoch));
   }
 }

@@ -6,6 +6,7 @@ import io.batondb.producer.Router;
 import io.batondb.producer.WriteTracer;
 import io.batondb.protocol.ErrorCode;
 import io.batondb.protocol.Receipt;
+import io.batondb.protocol.message.BatchAttributes;
 import io.batondb.protocol.schema.RowBlock;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -111,7 +112,11 @@ final class PartitionWriter {
       }
     }
     return new PartitionWrite(
-        first.tableId(), first.catalogVersion(), combined.build(), 0, 0, first.requiredEpoch());
+        first.tableId(),
+        first.catalogVersion(),
+        combined.build(),
+        BatchAttributes.NONE,
+        first.requiredEpoch());
   }
 
   private void reportIfSlow(QueuedRow row, @Nullable ErrorCode error) {

@@ -37,7 +37,7 @@ final class FakeConnection implements Connection {
     }
     long byteCount =
         message instanceof Envelope envelope && envelope.body() instanceof WriteRequest write
-            ? write.batch().getEncodedSize()
+            ? write.batch().estimateEncodedSize()
             : 0;
     long nowNanos = scheduler.getNanoTime();
     upstreamIdleNanos =

@@ -95,9 +95,8 @@ final class InFlightWrite extends HedgedRequest {
         previousSequence,
         sequence,
         confirmed,
-        write.contentHash(),
         write.tableId(),
-        write.version(),
+        write.attributes(),
         write.rows());
   }
 

@@ -4,6 +4,7 @@ import io.batondb.protocol.BatonException;
 import io.batondb.protocol.ErrorCode;
 import io.batondb.protocol.Receipt;
 import io.batondb.protocol.message.Batch;
+import io.batondb.protocol.message.BatchAttributes;
 import io.batondb.protocol.message.ProducerId;
 import io.batondb.protocol.schema.RowBlock;
 import io.batondb.protocol.schema.RowKeys;
@@ -98,7 +99,11 @@ public final class NamedWrite {
         Batch.ANY_PREVIOUS,
         sequence,
         new PartitionWrite(
-            write.tableId(), write.catalogVersion(), rows, 0, contentHash, write.requiredEpoch()),
+            write.tableId(),
+            write.catalogVersion(),
+            rows,
+            BatchAttributes.forNamedWrite(contentHash),
+            write.requiredEpoch()),
         deadlineNanos,
         response -> {
           obsoleteSequence = response.obsoleteSequence();

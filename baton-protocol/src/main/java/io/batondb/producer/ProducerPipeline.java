@@ -8,6 +8,7 @@ import io.batondb.protocol.WriteStage;
 import io.batondb.protocol.message.Batch;
 import io.batondb.protocol.message.Failure;
 import io.batondb.protocol.message.ProducerId;
+import io.batondb.protocol.message.TimedRequest;
 import io.batondb.protocol.message.WriteRequest;
 import io.batondb.protocol.message.WriteResponse;
 import io.batondb.protocol.runtime.Scheduler;
@@ -418,7 +419,8 @@ public final class ProducerPipeline {
         attemptRoute.writeEpoch(),
         pending.write.catalogVersion(),
         pending.createBatch(producer, previous, confirmed),
-        pending.write.previousDigest());
+        TimedRequest.computeTimeoutMillis(
+            pending.deadlineNanos, router.getScheduler().getNanoTime()));
   }
 
   private void receiveResponse(Attempt attempt, Message response) {

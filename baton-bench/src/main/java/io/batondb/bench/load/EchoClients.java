@@ -40,9 +40,7 @@ public final class EchoClients {
               0,
               1,
               0,
-              0,
               1,
-              0,
               RowBlock.forMutation(new byte[32], new byte[168])));
 
   private final NettyRuntime runtime;

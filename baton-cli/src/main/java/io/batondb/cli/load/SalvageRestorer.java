@@ -101,8 +101,7 @@ final class SalvageRestorer {
     long endNanos = System.nanoTime() + (long) (pendingLines.size() * 1e9 / rowsPerSecond);
     long previous = sequencesByPartition.getOrDefault(partition, 0L);
     var batch =
-        new Batch(
-            producer, previous, previous + 1, previous, 0, table.table().id(), 0, selectRows());
+        new Batch(producer, previous, previous + 1, previous, table.table().id(), selectRows());
     int target = partition;
     PairSession.await(
         session.send(

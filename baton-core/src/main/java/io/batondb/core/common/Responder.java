@@ -7,6 +7,7 @@ import io.batondb.protocol.Message;
 import io.batondb.protocol.cluster.PairView;
 import io.batondb.protocol.cluster.RoleRecord;
 import io.batondb.protocol.message.Failure;
+import io.batondb.protocol.message.TimedRequest;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -59,5 +60,12 @@ public record Responder(Consumer<Message> receiver, Supplier<@Nullable PairView>
     fail(
         ErrorCode.UNAVAILABLE,
         "this server has no lease: it reaches neither the role store nor a majority of the grantors");
+  }
+
+  /** Refuses a request whose sender has given up. A write is not applied. */
+  public void failExpired(TimedRequest request) {
+    fail(
+        ErrorCode.OVERLOADED,
+        "the request has waited on this server for its timeoutMillis=" + request.timeoutMillis());
   }
 }

@@ -93,6 +93,6 @@ final class AccessRules {
     if (LostRow.isExportTable(batch.tableId())) {
       return Permission.SERVER;
     }
-    return batch.producer().kind().isBulk() ? Permission.LOAD : Permission.WRITE;
+    return batch.producer().kind().getPermission();
   }
 }

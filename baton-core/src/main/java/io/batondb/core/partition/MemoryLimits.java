@@ -78,7 +78,7 @@ public final class MemoryLimits {
 
   /** Returns the size under which a request with {@code batch} is counted. */
   public static long estimateBytes(@Nullable Batch batch) {
-    return REQUEST_OVERHEAD_BYTES + (batch == null ? 0 : batch.getEncodedSize());
+    return REQUEST_OVERHEAD_BYTES + (batch == null ? 0 : batch.estimateEncodedSize());
   }
 
   /** Changes the size of the writes that are admitted and not yet answered. */

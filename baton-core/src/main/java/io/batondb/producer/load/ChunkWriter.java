@@ -8,9 +8,9 @@ import io.batondb.protocol.ErrorCode;
 import io.batondb.protocol.Limits;
 import io.batondb.protocol.Timestamps;
 import io.batondb.protocol.cluster.LoadRecord;
+import io.batondb.protocol.message.BatchAttributes;
 import io.batondb.protocol.message.ChunkDigests;
 import io.batondb.protocol.message.ProducerId;
-import io.batondb.protocol.message.WriteRequest;
 import io.batondb.protocol.message.WriteResponse;
 import io.batondb.protocol.runtime.Scheduler;
 import io.batondb.protocol.schema.RowBlock;
@@ -133,7 +133,7 @@ final class ChunkWriter {
    * Writes the chunk that follows the previous one. Fewer than {@link #MAX_PENDING_CHUNKS} may be
    * uncommitted.
    *
-   * @param previousDigest see {@link WriteRequest#previousDigest}; it may be unknown only if no
+   * @param previousDigest see {@link BatchAttributes#previousDigest}; it may be unknown only if no
    *     earlier chunk with rows is uncommitted
    */
   void writeChunk(long chunkNumber, LoadChunk chunk, long previousDigest) {
@@ -238,10 +238,11 @@ final class ChunkWriter {
             target.tableId(),
             target.catalogVersion(),
             pending.chunk.blocks().get(partition),
-            load.rowVersion(),
-            contentHash,
-            cursors.epoch(),
-            partition == anchorPartition ? pending.previousDigest : ChunkDigests.UNKNOWN);
+            BatchAttributes.forChunk(
+                load.rowVersion(),
+                contentHash,
+                partition == anchorPartition ? pending.previousDigest : ChunkDigests.UNKNOWN),
+            cursors.epoch());
     pipelines
         .get(partition)
         .submit(

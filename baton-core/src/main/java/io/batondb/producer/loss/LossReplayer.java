@@ -64,9 +64,7 @@ final class LossReplayer {
             sequence,
             sequence + 1,
             sequence,
-            0,
             missingRows.getFirst().row().tableId(),
-            0,
             block.build());
     int partitionIndex = partition.range().partition();
     var request =

@@ -49,7 +49,7 @@ final class AccessRulesTest {
   }
 
   static WriteRequest createWrite(ProducerId producer) {
-    return new WriteRequest(0, 1, 1, new Batch(producer, 0, 1, 0, 0, 1, 0, RowBlock.EMPTY));
+    return new WriteRequest(0, 1, 1, new Batch(producer, 0, 1, 0, 1, RowBlock.EMPTY));
   }
 
   private static Stream<Class<?>> listRecordTypes(Class<?> type) {

@@ -9,7 +9,7 @@ import io.batondb.protocol.Message;
  * @param clock at or above every row version in the partition, and at or above the server's wall
  *     clock
  * @param digest for a load, the digest of all its chunks; for an inbound link, the {@link
- *     Batch#contentHash} of its last batch; 0 if unknown
+ *     BatchAttributes#sourceBranchId} of its last batch; 0 if unknown
  * @param roleVersion the version of the server's role record
  */
 public record CursorResponse(

@@ -1,8 +1,9 @@
 package io.batondb.protocol.message;
 
+import io.batondb.protocol.Permission;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.util.UUID;
-import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
 
 /**
@@ -11,30 +12,42 @@ import java.util.random.RandomGenerator;
  * @param high for {@link Kind#CLIENT}, the creation time in milliseconds; else half of a hash
  */
 public record ProducerId(Kind kind, long high, long low) {
-  /** The write path. The ordinal is stored in the stream, so constants are only ever appended. */
+  /**
+   * The write path, with the policy that producers and servers share. The ordinal is stored in the
+   * stream, so constants are only ever appended.
+   */
   public enum Kind {
     /** A client library instance or a server's HTTP gateway. */
-    CLIENT,
+    CLIENT(Permission.WRITE, Duration.ofHours(1)),
     /** An HTTP caller that sends {@code Baton-Producer}. */
-    NAMED,
-    LOAD,
-    INBOUND;
+    NAMED(Permission.WRITE, Duration.ofDays(1)),
+    LOAD(Permission.LOAD, Duration.ofDays(30)),
+    INBOUND(Permission.LOAD, Duration.ofDays(30));
+
+    private final Permission permission;
+    private final long retentionMillis;
+
+    Kind(Permission permission, Duration retention) {
+      this.permission = permission;
+      retentionMillis = retention.toMillis();
+    }
+
+    /** Returns the permission that a write needs. */
+    public Permission getPermission() {
+      return permission;
+    }
 
     /**
      * Returns whether the producer supplies row versions, and yields to applications under
      * pressure.
      */
     public boolean isBulk() {
-      return this == LOAD || this == INBOUND;
+      return permission == Permission.LOAD;
     }
 
     /** Returns how long the cursor of an idle producer is kept. */
     public long getRetentionMillis() {
-      return switch (this) {
-        case CLIENT -> TimeUnit.HOURS.toMillis(1);
-        case NAMED -> TimeUnit.DAYS.toMillis(1);
-        case LOAD, INBOUND -> TimeUnit.DAYS.toMillis(30);
-      };
+      return retentionMillis;
     }
   }
 

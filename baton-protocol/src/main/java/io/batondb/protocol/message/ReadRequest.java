@@ -10,8 +10,25 @@ public record ReadRequest(
     int tableId,
     Consistency consistency,
     RowRange range,
-    int limit)
-    implements RelayRequest.Relayable {
+    int limit,
+    int timeoutMillis)
+    implements RelayRequest.Relayable, TimedRequest {
+  public ReadRequest(
+      int partition,
+      long catalogVersion,
+      int tableId,
+      Consistency consistency,
+      RowRange range,
+      int limit) {
+    this(partition, catalogVersion, tableId, consistency, range, limit, NO_TIMEOUT);
+  }
+
+  @Override
+  public ReadRequest withTimeoutMillis(int newTimeoutMillis) {
+    return new ReadRequest(
+        partition, catalogVersion, tableId, consistency, range, limit, newTimeoutMillis);
+  }
+
   @Override
   public int countPayloadBytes() {
     return countBytes(range.prefix()) + countBytes(range.lowerKey()) + countBytes(range.upperKey());

@@ -6,6 +6,7 @@ package io.batondb.protocol.message;
  * @param priorStallMicros a stall of the server that had just ended when it read the request. Only
  *     the client can tell how much of it the request has spent in the socket.
  * @param followerId the server that completed the majority, or 0
+ * @param leaderId the server that took these times
  */
 public record ServerTimes(
     int busyMicros,
@@ -15,4 +16,5 @@ public record ServerTimes(
     int quorumMicros,
     int applyMicros,
     int priorStallMicros,
-    int followerId) {}
+    int followerId,
+    int leaderId) {}

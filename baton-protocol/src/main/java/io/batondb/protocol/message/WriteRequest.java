@@ -4,20 +4,21 @@ package io.batondb.protocol.message;
  * The one request through which every path writes. The response is a {@link WriteResponse}.
  *
  * @param catalogVersion the version of the catalog that the rows were encoded with
- * @param previousDigest for a load, the {@link ChunkDigests digest} of the sender's chunks before
- *     this one, which is appended only after the same chunks; 0 for no such condition
  */
 public record WriteRequest(
-    int partition, long epoch, long catalogVersion, Batch batch, long previousDigest)
-    implements RelayRequest.Relayable {
-  public WriteRequest {
-    if (batch.producer().kind() != ProducerId.Kind.LOAD) {
-      previousDigest = ChunkDigests.UNKNOWN;
-    }
+    int partition, long epoch, long catalogVersion, Batch batch, int timeoutMillis)
+    implements RelayRequest.Relayable, TimedRequest {
+  public WriteRequest(int partition, long epoch, long catalogVersion, Batch batch) {
+    this(partition, epoch, catalogVersion, batch, NO_TIMEOUT);
   }
 
-  public WriteRequest(int partition, long epoch, long catalogVersion, Batch batch) {
-    this(partition, epoch, catalogVersion, batch, ChunkDigests.UNKNOWN);
+  public WriteRequest withEpoch(long newEpoch) {
+    return new WriteRequest(partition, newEpoch, catalogVersion, batch, timeoutMillis);
+  }
+
+  @Override
+  public WriteRequest withTimeoutMillis(int newTimeoutMillis) {
+    return new WriteRequest(partition, epoch, catalogVersion, batch, newTimeoutMillis);
   }
 
   @Override

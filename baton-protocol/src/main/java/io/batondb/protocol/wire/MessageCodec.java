@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Encodes a message as a 16-bit type id and its fields. Immutable and thread-safe. */
 public final class MessageCodec {
@@ -51,7 +52,7 @@ public final class MessageCodec {
   public void encode(Message message, ByteBuf buffer) {
     Message body = message;
     if (message instanceof Envelope envelope) {
-      buffer.writeShort(ENVELOPE_ID).writeLong(envelope.requestId());
+      Varints.writeLong(envelope.requestId(), buffer.writeShort(ENVELOPE_ID));
       body = envelope.body();
     }
     Format<?> format = formatsByType.get(body.getClass());
@@ -76,8 +77,7 @@ public final class MessageCodec {
     if (id != ENVELOPE_ID) {
       return decodeBody(id, buffer, maxControlBytes);
     }
-    requireReadable(buffer, "requestId", Long.BYTES);
-    long requestId = buffer.readLong();
+    long requestId = readRequestId(buffer);
     try {
       return new Envelope(requestId, decodeBody(readId(buffer), buffer, maxControlBytes));
     } catch (BatonException e) {
@@ -118,14 +118,18 @@ public final class MessageCodec {
   }
 
   private static int readId(ByteBuf buffer) {
-    requireReadable(buffer, "typeId", Short.BYTES);
+    if (!buffer.isReadable(Short.BYTES)) {
+      throw BatonException.invalid(
+          "truncated typeId: expected %d bytes, found %d", Short.BYTES, buffer.readableBytes());
+    }
     return buffer.readUnsignedShort();
   }
 
-  private static void requireReadable(ByteBuf buffer, String field, int byteCount) {
-    if (!buffer.isReadable(byteCount)) {
-      throw BatonException.invalid(
-          "truncated %s: expected %d bytes, found %d", field, byteCount, buffer.readableBytes());
+  private static long readRequestId(ByteBuf buffer) {
+    try {
+      return Varints.readLong(buffer);
+    } catch (IndexOutOfBoundsException e) {
+      throw BatonException.invalid("truncated requestId");
     }
   }
 

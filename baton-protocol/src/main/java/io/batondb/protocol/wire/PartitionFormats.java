@@ -7,9 +7,7 @@ import static io.batondb.protocol.wire.WireFields.writeNullable;
 
 import io.batondb.protocol.Json;
 import io.batondb.protocol.Receipt;
-import io.batondb.protocol.message.Batch;
 import io.batondb.protocol.message.CheckpointPage;
-import io.batondb.protocol.message.ChunkDigests;
 import io.batondb.protocol.message.Consistency;
 import io.batondb.protocol.message.CursorRequest;
 import io.batondb.protocol.message.CursorResponse;
@@ -21,6 +19,7 @@ import io.batondb.protocol.message.ReplayCheckRequest;
 import io.batondb.protocol.message.ReplayRequest;
 import io.batondb.protocol.message.SalvageRequest;
 import io.batondb.protocol.message.ServerTimes;
+import io.batondb.protocol.message.TimedRequest;
 import io.batondb.protocol.message.WriteRequest;
 import io.batondb.protocol.message.WriteResponse;
 import io.batondb.protocol.schema.RowRange;
@@ -33,27 +32,46 @@ final class PartitionFormats {
   private static final Consistency[] CONSISTENCIES = Consistency.values();
   private static final ProducerId.Kind[] PRODUCER_KINDS = ProducerId.Kind.values();
 
+  private static final int REQUEST_TIMEOUT = 1;
+
+  private static final int RESPONSE_DUPLICATE = 1;
+  private static final int RESPONSE_OBSOLETE_SEQUENCE = 1 << 1;
+  private static final int RESPONSE_TIMES = 1 << 2;
+
   private PartitionFormats() {}
 
   static void writeWriteRequest(WriteRequest request, ByteBuf buffer) {
-    buffer
-        .writeInt(request.partition())
-        .writeLong(request.epoch())
-        .writeLong(request.catalogVersion());
-    request.batch().writeTo(buffer);
-    if (request.batch().producer().kind() == ProducerId.Kind.LOAD) {
-      buffer.writeLong(request.previousDigest());
-    }
+    writeOptions(request, buffer);
+    Varints.writeInt(request.partition(), buffer);
+    Varints.writeLong(request.epoch(), buffer);
+    Varints.writeLong(request.catalogVersion(), buffer);
+    BatchFormat.writeBatch(request.batch(), /* baseMillis= */ 0, buffer);
   }
 
   static WriteRequest readWriteRequest(ByteBuf buffer) {
-    int partition = buffer.readInt();
-    long epoch = buffer.readLong();
-    long catalogVersion = buffer.readLong();
-    Batch batch = Batch.readFrom(buffer, /* shareArray= */ false);
-    long previousDigest =
-        batch.producer().kind() == ProducerId.Kind.LOAD ? buffer.readLong() : ChunkDigests.UNKNOWN;
-    return new WriteRequest(partition, epoch, catalogVersion, batch, previousDigest);
+    int timeoutMillis = readOptions(buffer);
+    return new WriteRequest(
+        Varints.readInt(buffer),
+        Varints.readLong(buffer),
+        Varints.readLong(buffer),
+        BatchFormat.readBatch(buffer, /* baseMillis= */ 0, /* shareArray= */ false),
+        timeoutMillis);
+  }
+
+  /** Writes the flags and the optional fields of a request. */
+  private static void writeOptions(TimedRequest request, ByteBuf buffer) {
+    boolean hasTimeout = request.timeoutMillis() != TimedRequest.NO_TIMEOUT;
+    Varints.writeInt(hasTimeout ? REQUEST_TIMEOUT : 0, buffer);
+    if (hasTimeout) {
+      Varints.writeInt(request.timeoutMillis(), buffer);
+    }
+  }
+
+  /** Returns the timeout. */
+  private static int readOptions(ByteBuf buffer) {
+    return Varints.readFlags(buffer, REQUEST_TIMEOUT) == 0
+        ? TimedRequest.NO_TIMEOUT
+        : Varints.readInt(buffer);
   }
 
   static void writeSalvageResponse(SalvageRequest.Response response, ByteBuf buffer) {
@@ -88,31 +106,47 @@ final class PartitionFormats {
   }
 
   static void writeWriteResponse(WriteResponse response, ByteBuf buffer) {
+    ServerTimes times = response.times();
+    Varints.writeInt(
+        (response.duplicate() ? RESPONSE_DUPLICATE : 0)
+            | (response.obsoleteSequence() == 0 ? 0 : RESPONSE_OBSOLETE_SEQUENCE)
+            | (times == null ? 0 : RESPONSE_TIMES),
+        buffer);
     Receipt receipt = response.receipt();
-    buffer.writeLong(receipt.epoch()).writeInt(receipt.partition()).writeLong(receipt.position());
-    buffer.writeLong(receipt.version()).writeBoolean(response.duplicate());
-    buffer.writeBoolean(response.obsoleteSequence() != 0);
+    Varints.writeLong(receipt.epoch(), buffer);
+    Varints.writeInt(receipt.partition(), buffer);
+    Varints.writeLong(receipt.position(), buffer);
+    buffer.writeLong(receipt.version());
     if (response.obsoleteSequence() != 0) {
-      buffer.writeLong(response.obsoleteSequence());
+      Varints.writeLong(response.obsoleteSequence(), buffer);
     }
-    WireFields.writeNullable(response.times(), buffer, PartitionFormats::writeServerTimes);
+    if (times != null) {
+      writeServerTimes(times, buffer);
+    }
   }
 
   static WriteResponse readWriteResponse(ByteBuf buffer) {
-    var receipt =
-        new Receipt(buffer.readLong(), buffer.readInt(), buffer.readLong(), buffer.readLong());
+    int flags =
+        Varints.readFlags(buffer, RESPONSE_DUPLICATE | RESPONSE_OBSOLETE_SEQUENCE | RESPONSE_TIMES);
     return new WriteResponse(
-        receipt,
-        buffer.readBoolean(),
-        buffer.readBoolean() ? buffer.readLong() : 0,
-        WireFields.readNullable(buffer, PartitionFormats::readServerTimes));
+        new Receipt(
+            Varints.readLong(buffer),
+            Varints.readInt(buffer),
+            Varints.readLong(buffer),
+            buffer.readLong()),
+        (flags & RESPONSE_DUPLICATE) != 0,
+        (flags & RESPONSE_OBSOLETE_SEQUENCE) == 0 ? 0 : Varints.readLong(buffer),
+        (flags & RESPONSE_TIMES) == 0 ? null : readServerTimes(buffer));
   }
 
   private static void writeServerTimes(ServerTimes times, ByteBuf buffer) {
     buffer.writeInt(times.busyMicros()).writeInt(times.heldMicros());
     buffer.writeInt(times.encodeMicros()).writeInt(times.fsyncMicros());
     buffer.writeInt(times.quorumMicros()).writeInt(times.applyMicros());
-    buffer.writeInt(times.priorStallMicros()).writeInt(times.followerId());
+    buffer
+        .writeInt(times.priorStallMicros())
+        .writeInt(times.followerId())
+        .writeInt(times.leaderId());
   }
 
   private static ServerTimes readServerTimes(ByteBuf buffer) {
@@ -124,30 +158,33 @@ final class PartitionFormats {
         buffer.readInt(),
         buffer.readInt(),
         buffer.readInt(),
+        buffer.readInt(),
         buffer.readInt());
   }
 
   static void writeReadRequest(ReadRequest request, ByteBuf buffer) {
-    buffer
-        .writeInt(request.partition())
-        .writeLong(request.catalogVersion())
-        .writeInt(request.tableId());
+    writeOptions(request, buffer);
+    Varints.writeInt(request.partition(), buffer);
+    Varints.writeLong(request.catalogVersion(), buffer);
+    Varints.writeInt(request.tableId(), buffer);
     writeEnum(request.consistency(), buffer);
     RowRange range = request.range();
     writeKey(range.prefix(), buffer);
     writeKey(range.lowerKey(), buffer);
     writeKey(range.upperKey(), buffer);
-    buffer.writeBoolean(range.reverse()).writeInt(request.limit());
+    Varints.writeInt(request.limit(), buffer.writeBoolean(range.reverse()));
   }
 
   static ReadRequest readReadRequest(ByteBuf buffer) {
+    int timeoutMillis = readOptions(buffer);
     return new ReadRequest(
-        buffer.readInt(),
-        buffer.readLong(),
-        buffer.readInt(),
+        Varints.readInt(buffer),
+        Varints.readLong(buffer),
+        Varints.readInt(buffer),
         readEnum(buffer, CONSISTENCIES),
         new RowRange(readKey(buffer), readKey(buffer), readKey(buffer), buffer.readBoolean()),
-        buffer.readInt());
+        Varints.readInt(buffer),
+        timeoutMillis);
   }
 
   static void writeReadResponse(ReadResponse response, ByteBuf buffer) {

@@ -8,6 +8,7 @@ import io.batondb.protocol.Message;
 import io.batondb.protocol.cluster.Topology;
 import io.batondb.protocol.message.AdminRequest;
 import io.batondb.protocol.message.Batch;
+import io.batondb.protocol.message.BatchAttributes;
 import io.batondb.protocol.message.Envelope;
 import io.batondb.protocol.message.LeaderUpdate;
 import io.batondb.protocol.message.LookupRequest;
@@ -69,25 +70,26 @@ class MessageCodecTest {
   }
 
   @Test
-  void keepsTheEncodingOfAWriteRequest() {
+  void keepsTheEncodingOfAWriteRequestWithEveryField() {
     var producer = new ProducerId(ProducerId.Kind.LOAD, 4, 5);
     var rows = new RowBlock(new byte[] {0, 13, 14, 0}, 1, 2, 12);
-    var request = new WriteRequest(1, 2, 3, new Batch(producer, 6, 7, 8, 9, 10, 11, rows), 15);
-    assertThat(HexFormat.of().formatHex(encode(new Envelope(255, request))))
+    var batch = new Batch(producer, 6, 9, 1, 10, new BatchAttributes(16, 17, 18, 19, 20), rows, 11);
+    assertThat(
+            HexFormat.of()
+                .formatHex(encode(new Envelope(255, new WriteRequest(1, 2, 3, batch, 15)))))
         .isEqualTo(
-            "0001%016x0014%08x%016x%016x02%016x%016x%016x%016x%016x%016x%08x%016x%08x%08x0d0e%016x"
-                .formatted(255, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 2, 15));
+            "0001ff01"
+                + "0014010f010203"
+                + "fa1f08%016x090a060a1816%016x%016x%016x%016x%016x020d0e"
+                    .formatted(5, 16, 17, 18, 19, 20));
   }
 
   @Test
   void keepsTheEncodingOfAClientsWriteRequest() {
     var producer = new ProducerId(ProducerId.Kind.CLIENT, 4, 5);
-    var rows = new RowBlock(new byte[] {0, 13, 14, 0}, 1, 2, 12);
-    var request = new WriteRequest(1, 2, 3, new Batch(producer, 6, 7, 8, 9, 10, 11, rows));
-    assertThat(HexFormat.of().formatHex(encode(new Envelope(255, request))))
-        .isEqualTo(
-            "0001%016x0014%08x%016x%016x00%016x%016x%016x%016x%016x%016x%08x%016x%08x%08x0d0e"
-                .formatted(255, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 2));
+    var batch = new Batch(producer, 6, 7, 6, 10, new RowBlock(new byte[] {0, 13, 14, 0}, 1, 2, 1));
+    assertThat(HexFormat.of().formatHex(encode(new WriteRequest(1, 2, 3, batch))))
+        .isEqualTo("001400010203" + "0008%016x070a020d0e".formatted(5));
   }
 
   @Test
@@ -154,7 +156,7 @@ class MessageCodecTest {
     ByteBuf nested =
         Unpooled.buffer()
             .writeShort(1)
-            .writeLong(7)
+            .writeByte(7)
             .writeBytes(encode(new Envelope(8, new Ping())));
     assertThatThrownBy(() -> CODEC.decode(nested)).hasMessageContaining("typeId=1");
   }

@@ -115,9 +115,7 @@ class MemoryBoundsTest {
             Batch.ANY_PREVIOUS,
             1,
             0,
-            0,
             table.table().id(),
-            0,
             row.write().rows());
     var request = new WriteRequest(row.partition(), 1, 0, batch);
     List<Message> responses = new CopyOnWriteArrayList<>();

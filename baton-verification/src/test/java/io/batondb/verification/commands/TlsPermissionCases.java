@@ -98,7 +98,7 @@ abstract class TlsPermissionCases {
 
   private static WriteRequest createWrite(ProducerId.Kind kind, int tableId) {
     return new WriteRequest(
-        0, 1, 0, new Batch(new ProducerId(kind, 1, 1), 0, 0, 0, 0, tableId, 0, RowBlock.EMPTY));
+        0, 1, 0, new Batch(new ProducerId(kind, 1, 1), 0, 0, 0, tableId, RowBlock.EMPTY));
   }
 
   /** Sends {@code message} to east-1, and returns the first answer. */

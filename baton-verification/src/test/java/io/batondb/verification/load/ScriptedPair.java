@@ -341,20 +341,22 @@ final class ScriptedPair {
               ? CursorResponse.Load.NONE
               : new CursorResponse.Load(
                   Objects.requireNonNull(epochsByBatch.get(stream.getLast())),
-                  stream.getFirst().version(),
+                  stream.getFirst().attributes().loadVersion(),
                   findFirstHashedSequence(stream),
                   0));
     }
 
     /** Only the anchor partition has a hash in its opening chunk. */
     private static long findFirstHashedSequence(List<Batch> stream) {
-      return stream.getFirst().contentHash() != 0 ? 1 : stream.size() - HASH_WINDOW + 1;
+      return stream.getFirst().attributes().contentHash() != 0
+          ? 1
+          : stream.size() - HASH_WINDOW + 1;
     }
 
     private static long computeDigest(List<Batch> stream) {
       return stream.stream()
           .skip(1)
-          .mapToLong(Batch::contentHash)
+          .mapToLong(chunk -> chunk.attributes().contentHash())
           .reduce(ChunkDigests.INITIAL, ChunkDigests::extendDigest);
     }
 
@@ -362,18 +364,23 @@ final class ScriptedPair {
       Batch batch = request.batch();
       List<Batch> stream = streams.get(request.partition());
       var receipt =
-          new Receipt(request.epoch(), request.partition(), batch.sequence(), batch.version());
+          new Receipt(
+              request.epoch(),
+              request.partition(),
+              batch.sequence(),
+              batch.attributes().loadVersion());
       loads.values().forEach(load -> load.requireAccepted(batch.previous()));
       transferredRowCount += batch.rows().rowCount();
       if (batch.previous() < stream.size()) {
-        return stream.get((int) batch.previous()).contentHash() == batch.contentHash()
+        return stream.get((int) batch.previous()).attributes().contentHash()
+                    == batch.attributes().contentHash()
                 || batch.sequence() < findFirstHashedSequence(stream)
             ? new WriteResponse(receipt, true)
             : createFailure(ErrorCode.CHUNK_MISMATCH, 0);
       } else if (batch.previous() > stream.size()) {
         return createFailure(ErrorCode.SEQUENCE_GAP, stream.size());
-      } else if (request.previousDigest() != 0
-          && request.previousDigest() != computeDigest(stream)) {
+      } else if (batch.attributes().previousDigest() != 0
+          && batch.attributes().previousDigest() != computeDigest(stream)) {
         return createFailure(ErrorCode.CHUNK_MISMATCH, 0);
       } else if (events.drawChance(overloadProbability)) {
         return createFailure(ErrorCode.OVERLOADED, 0);

@@ -155,7 +155,7 @@ class MalformedInputProcessTest extends ProcessTestBase {
 
   private WriteRequest createWrite(TableHandle table, int partition, RowBlock rows) {
     ProducerId producer = ProducerId.forName("producer-" + random.nextLong());
-    var batch = new Batch(producer, Batch.ANY_PREVIOUS, 1, 0, 0, table.table().id(), 0, rows);
+    var batch = new Batch(producer, Batch.ANY_PREVIOUS, 1, 0, table.table().id(), rows);
     return new WriteRequest(partition, 1, table.catalogVersion(), batch);
   }
 

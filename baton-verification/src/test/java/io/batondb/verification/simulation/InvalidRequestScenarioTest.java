@@ -8,6 +8,7 @@ import io.batondb.protocol.ErrorCode;
 import io.batondb.protocol.Message;
 import io.batondb.protocol.message.AdminRequest;
 import io.batondb.protocol.message.Batch;
+import io.batondb.protocol.message.BatchAttributes;
 import io.batondb.protocol.message.Consistency;
 import io.batondb.protocol.message.CursorRequest;
 import io.batondb.protocol.message.CursorResponse;
@@ -109,14 +110,22 @@ class InvalidRequestScenarioTest {
   @Test
   void chunkThatNoFailoverHasLostCannotBeSkipped() {
     startPair(1);
-    var opening = new Batch(load, 0, 1, 0, 0, tableId, loadVersion, RowBlock.EMPTY);
+    var opening =
+        new Batch(load, 0, 1, 0, tableId, BatchAttributes.forChunk(loadVersion, 0), RowBlock.EMPTY);
     assertThat(callServer(Destination.OWNER_LEADER, createWrite(opening)))
         .isInstanceOf(WriteResponse.class);
     for (Batch skip :
         List.of(
             Batch.forSkip(load, 1, 4, 7, tableId, loadVersion),
             Batch.forSkip(ProducerId.forLoad(tableId, "unopened"), 0, 1, 7, tableId, loadVersion),
-            new Batch(load, 1, 2, 0, /* contentHash= */ 0, tableId, loadVersion, RowBlock.EMPTY))) {
+            new Batch(
+                load,
+                1,
+                2,
+                0,
+                tableId,
+                BatchAttributes.forChunk(loadVersion, /* contentHash= */ 0),
+                RowBlock.EMPTY))) {
       assertRefused(createWrite(skip), ErrorCode.INVALID_REQUEST);
       assertRefused(new ReplayRequest(createWrite(skip), 0, List.of()), ErrorCode.INVALID_REQUEST);
     }

@@ -17,6 +17,7 @@ import io.batondb.protocol.ErrorCode;
 import io.batondb.protocol.Limits;
 import io.batondb.protocol.cluster.LossReport;
 import io.batondb.protocol.message.Batch;
+import io.batondb.protocol.message.BatchAttributes;
 import io.batondb.protocol.message.LostRow;
 import io.batondb.protocol.message.ProducerId;
 import io.batondb.protocol.message.SkipRequest;
@@ -245,9 +246,9 @@ final class LoadResumptionScenarioTest {
             /* previous= */ 2,
             /* sequence= */ 3,
             /* confirmed= */ 0,
-            client.createChunk(createRows(2, "loaded")).contentHash(),
             client.getTableId(),
-            rowVersion,
+            BatchAttributes.forChunk(
+                rowVersion, client.createChunk(createRows(2, "loaded")).contentHash()),
             RowBlock.EMPTY);
     for (int partition = 0; partition < simulation.getPair().getPartitionCount(); partition++) {
       var request = new WriteRequest(partition, simulation.getPair().getRoles().epoch(), 0, batch);

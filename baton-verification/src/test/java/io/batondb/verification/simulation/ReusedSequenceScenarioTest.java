@@ -173,9 +173,7 @@ final class ReusedSequenceScenarioTest {
               0,
               partition + NamedWrite.SEQUENCE_OFFSET,
               0,
-              0,
               1,
-              0,
               RowBlock.EMPTY);
       assertThat(
               scanner

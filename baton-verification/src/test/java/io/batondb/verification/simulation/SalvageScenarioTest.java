@@ -99,9 +99,7 @@ class SalvageScenarioTest {
             0,
             1,
             0,
-            0,
             catalog.getTable("target").id(),
-            0,
             rows.build());
     return callServer(
         Destination.OWNER_LEADER,

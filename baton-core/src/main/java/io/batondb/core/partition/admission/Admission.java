@@ -8,25 +8,23 @@ import io.batondb.core.partition.log.AppliedLog;
 import io.batondb.core.partition.log.StreamTail;
 import io.batondb.core.partition.retention.CursorReleasePlanner;
 import io.batondb.core.partition.retention.HorizonPlanner;
-import io.batondb.core.partition.stream.ClientGeneration;
 import io.batondb.core.partition.stream.CursorRelease;
 import io.batondb.core.partition.stream.CursorTable;
 import io.batondb.core.partition.stream.HorizonChange;
 import io.batondb.core.partition.stream.ReleasedLoads;
-import io.batondb.protocol.BatonException;
 import io.batondb.protocol.ErrorCode;
 import io.batondb.protocol.Receipt;
-import io.batondb.protocol.Timestamps;
 import io.batondb.protocol.cluster.LoadRecord;
 import io.batondb.protocol.cluster.Role;
 import io.batondb.protocol.cluster.Transition;
 import io.batondb.protocol.message.Batch;
-import io.batondb.protocol.message.ChunkDigests;
-import io.batondb.protocol.message.LostHorizon;
 import io.batondb.protocol.message.LostRow;
 import io.batondb.protocol.message.ProducerId;
 import io.batondb.protocol.message.WriteRequest;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,6 +45,8 @@ final class Admission {
   private final AppliedLog log;
   private final BulkThrottle bulkThrottle = new BulkThrottle();
   private final CursorReleasePlanner releasePlanner;
+  private final Map<ProducerId.Kind, ProducerPolicy> policies =
+      new EnumMap<>(ProducerId.Kind.class);
   private boolean diskFull;
 
   /** What the roles say about a write of one epoch. */
@@ -69,6 +69,13 @@ final class Admission {
             context.memory().getCursors(),
             context.settings().cursors().minIdleTime(),
             log.getPartition());
+    for (ProducerId.Kind kind : ProducerId.Kind.values()) {
+      policies.put(kind, ProducerPolicy.create(kind, context, log));
+    }
+  }
+
+  ProducerPolicy getPolicy(Batch batch) {
+    return Objects.requireNonNull(policies.get(batch.producer().kind()));
   }
 
   /** Reads the state of the disks, which changes too slowly to be read for every write. */
@@ -135,7 +142,8 @@ final class Admission {
    */
   @Nullable AdmittedWrite admitBatch(WriteRequest request, StreamTail tail, Responder responder) {
     Batch batch = request.batch();
-    long suppliedVersion = BatchValidator.validate(request, context, tail.getClock());
+    ProducerPolicy policy = getPolicy(batch);
+    long suppliedVersion = BatchValidator.validate(request, policy, context, tail.getClock());
     // A duplicate stays in memory too, until the original is applied.
     if (!context.memory().canAdmit(batch, bulkThrottle.mustYield(batch.producer().kind()))) {
       responder.fail(
@@ -143,25 +151,13 @@ final class Admission {
           "server=" + context.self().name() + " has too many bytes waiting to be saved");
       return null;
     }
-    long timeMillis = tail.advanceTime();
+    tail.advanceTime();
     long cursor = tail.getSequence(batch.producer());
     if (batch.sequence() <= cursor) {
       return new AdmittedWrite(tail.getPosition(), batch, null, responder);
     }
-    if (cursor == 0 && isExpiredClient(batch.producer(), timeMillis, tail)) {
-      responder.fail(
-          ErrorCode.UNKNOWN_PRODUCER,
-          batch.producer()
-              + " has no cursor, and was created too long before or after timeMillis="
-              + timeMillis,
-          getClientGeneration().createIdHigh(timeMillis));
+    if (!policy.admitProducer(batch, cursor, tail, responder)) {
       return null;
-    }
-    if (cursor == 0 && batch.producer().kind() == ProducerId.Kind.LOAD) {
-      requireNoRemovedCursor(batch, timeMillis, tail);
-    }
-    if (batch.producer().kind() == ProducerId.Kind.LOAD && !batch.isSkip()) {
-      requireAboveLostHorizon(batch);
     }
     if (!CursorTable.isNextBatch(batch, cursor)) {
       responder.fail(
@@ -170,10 +166,7 @@ final class Admission {
           cursor);
       return null;
     }
-    requireSameEarlierChunks(request, tail);
-    if (batch.producer().kind().isBulk()) {
-      BatchValidator.validateHorizon(request, tail.getHorizon(batch.tableId()));
-    }
+    policy.validateNextBatch(request, tail);
     // `recover` takes a group with a damaged leader for leaderless, and deletes its replicas.
     if (log.isDamaged()) {
       responder.fail(log.createDamageException());
@@ -253,81 +246,9 @@ final class Admission {
     }
   }
 
-  private static void requireSameEarlierChunks(WriteRequest request, StreamTail tail) {
-    if (request.previousDigest() == ChunkDigests.UNKNOWN) {
-      return;
-    }
-    long digest = tail.getDigest(request.batch().producer());
-    if (digest != ChunkDigests.UNKNOWN && digest != request.previousDigest()) {
-      throw new BatonException(
-          ErrorCode.CHUNK_MISMATCH,
-          "the chunks before chunk=%d of this load were saved with other content"
-              .formatted(request.batch().previous()));
-    }
-  }
-
-  /**
-   * A load without a cursor may start only if no release or expiry explains that, because the
-   * hashes of its chunks were removed with the cursor.
-   */
-  private void requireNoRemovedCursor(Batch batch, long timeMillis, StreamTail tail) {
-    long expiredMillis = timeMillis - ProducerId.Kind.LOAD.getRetentionMillis();
-    long cutoffMillis = Math.max(tail.getLoadCutoffMillis(), expiredMillis);
-    LoadRecord load = context.loads().findRecord(batch.producer());
-    if (load != null && ReleasedLoads.isReleased(load, cutoffMillis)) {
-      throw BatonException.conflict(
-          "loadId=%s is complete, and its cursor in partition=%d may have been released or have expired; to load the rows again, use another id, and keep later writes with 'baton load --as-of %s'",
-          load.loadId(), log.getPartition(), Timestamps.toInstant(load.rowVersion()));
-    }
-    if (load != null && load.openedAtMillis() < expiredMillis && !batch.isSkip()) {
-      throw BatonException.conflict(
-          "loadId=%s is open, but its cursor in partition=%d may have expired, so its chunks cannot be compared; cancel it, use another id, and keep later writes with 'baton load --as-of %s'",
-          load.loadId(), log.getPartition(), Timestamps.toInstant(load.rowVersion()));
-    }
-  }
-
-  /**
-   * Refuses a chunk that may be below the horizon that an emptied partition has lost. That horizon
-   * trailed the time by a grace period, and could not pass the version of an open load.
-   */
-  private void requireAboveLostHorizon(Batch chunk) {
-    LostHorizon lostHorizon = log.computeLostHorizon();
-    if (chunk.version() >= lostHorizon.maxVersion()
-        || !lostHorizon.coversRow(
-            context.getView().getCatalog().getTable(chunk.tableId()), chunk.version())) {
-      return;
-    }
-    long graceMillis = context.settings().tombstoneGrace().toMillis();
-    LoadRecord load = context.loads().findRecord(chunk.producer());
-    boolean hasHeldHorizon =
-        load != null
-            && (!load.hasEnded() || load.endedAtMillis() > log.getState().getRestartTimeMillis())
-            && chunk.version() >= (load.openedAtMillis() - graceMillis) * 1000;
-    if (!hasHeldHorizon) {
-      throw BatonException.conflict(
-          "rows of time=%s could undo a delete: a recovery has emptied partition=%d, which may have collected its tombstones up to horizon=%s; cancel this load if it is open, and use a new load id with that horizon as --as-of, which replaces the writes before it; to keep the rows' time, load a new table, or, if none of them was deleted, a file in the format of 'baton salvage'",
-          Timestamps.toInstant(chunk.version()),
-          log.getPartition(),
-          Timestamps.toInstant(lostHorizon.maxVersion()));
-    }
-  }
-
   /** Refuses loads and inbound links for a moment, so that applications get the servers' time. */
   void delayBulkWrites() {
     bulkThrottle.recordBacklog(context.getNanoTime());
-  }
-
-  private ClientGeneration getClientGeneration() {
-    return log.getState().getCursors().getClientGeneration();
-  }
-
-  private boolean isExpiredClient(ProducerId producer, long timeMillis, StreamTail tail) {
-    long retentionMillis = ProducerId.Kind.CLIENT.getRetentionMillis();
-    long creationMillis = ClientGeneration.getCreationMillis(producer.high());
-    return producer.kind() == ProducerId.Kind.CLIENT
-        && (creationMillis < Math.max(timeMillis - retentionMillis, tail.getClientCutoffMillis())
-            || creationMillis > timeMillis + retentionMillis
-            || !getClientGeneration().allowsId(producer.high()));
   }
 
   /**

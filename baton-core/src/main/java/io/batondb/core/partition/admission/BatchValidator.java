@@ -29,84 +29,54 @@ public final class BatchValidator {
    *
    * @throws BatonException if it is malformed
    */
-  static long validate(WriteRequest request, ShardContext context, long partitionClock) {
+  static long validate(
+      WriteRequest request, ProducerPolicy policy, ShardContext context, long partitionClock) {
     Batch batch = request.batch();
-    validateHeader(batch);
-
-    long version = Math.max(batch.version(), validateRows(request, context.getView()));
-    // The export of a lost tail must not wait for a clock, because the rejoin waits for it.
-    if (batch.producer().kind() == ProducerId.Kind.INBOUND
-        && version > partitionClock
-        && !LostRow.isExportTable(batch.tableId())) {
-      context.clock().validateInboundVersion(version);
-    }
+    validateHeader(batch, policy);
+    long version =
+        policy.findSuppliedVersion(batch, validateRows(request, context.getView()), partitionClock);
     context.clock().validateVersion(version);
-    requireWritable(batch, context);
+    requireWritable(batch, policy, context);
     return version;
   }
 
   /** Requires that the table of {@code batch} has not been dropped, and that its load takes it. */
-  static void requireWritable(Batch batch, ShardContext context) {
+  static void requireWritable(Batch batch, ProducerPolicy policy, ShardContext context) {
     context.getView().requireNotDropped(batch.tableId());
-    if (batch.producer().kind() == ProducerId.Kind.LOAD && !batch.isSkip()) {
-      context.loads().requireAccepted(batch);
-    }
+    policy.requireAccepted(batch);
   }
 
   /**
-   * Refuses a batch of a load or link with a row below {@code horizon}, which could undo a delete
-   * whose tombstone has been collected. A load is already refused at its empty first chunk.
+   * Refuses rows of {@code version} below {@code horizon}, which could undo a delete whose
+   * tombstone has been collected.
    */
-  static void validateHorizon(WriteRequest request, long horizon) {
-    Batch batch = request.batch();
-    boolean load = batch.producer().kind() == ProducerId.Kind.LOAD;
-    long version = load ? batch.version() : Long.MAX_VALUE;
-    for (RowBlock.Reader row = batch.rows().createReader();
-        !load && horizon > 0 && row.advance(); ) {
-      version = Math.min(version, row.getVersion(RowBlock.NO_VERSION));
-    }
+  static void validateHorizon(WriteRequest request, long version, long horizon, String remedy) {
     if (version < horizon) {
       throw BatonException.conflict(
           "rows of time=%s are below horizon=%s of tableId=%d in partition=%d: tombstones up to the horizon are collected, so they could undo a delete; %s",
           Timestamps.toInstant(version),
           Timestamps.toInstant(horizon),
-          batch.tableId(),
+          request.batch().tableId(),
           request.partition(),
-          load
-              ? "cancel this load, and use a new load id with a later --as-of or none"
-              : "an inbound link or a loss replay cannot deliver them; export them, and write those that are still valid as new rows; a link continues after 'baton inbound resume --skip-before TIME'");
+          remedy);
     }
   }
 
-  private static void validateHeader(Batch batch) {
-    ProducerId.Kind kind = batch.producer().kind();
-    long minPrevious = kind == ProducerId.Kind.NAMED ? Batch.ANY_PREVIOUS : 0;
+  private static void validateHeader(Batch batch, ProducerPolicy policy) {
     if (batch.sequence() < 1
-        || batch.previous() < minPrevious
+        || batch.previous() < policy.getMinPrevious()
         || batch.previous() >= batch.sequence()) {
       throw BatonException.invalid(
           "sequence=%d must be positive and follow previous=%d",
           batch.sequence(), batch.previous());
     }
-    if (kind == ProducerId.Kind.LOAD) {
-      if ((batch.sequence() != batch.previous() + 1 && !batch.isSkip())
-          || batch.sequence() - 1 > Limits.MAX_CHUNK_COUNT
-          || batch.version() < 1) {
-        throw BatonException.invalid(
-            "a load needs consecutive chunks up to %d and a positive version: previous=%d, sequence=%d, version=%d",
-            Limits.MAX_CHUNK_COUNT, batch.previous(), batch.sequence(), batch.version());
-      }
-    } else if ((batch.contentHash() != 0 && kind == ProducerId.Kind.CLIENT)
-        || (batch.version() != 0
-            && (kind != ProducerId.Kind.INBOUND || batch.rows().rowCount() > 0))) {
+    ProducerId.Kind kind = batch.producer().kind();
+    if (batch.version() != 0 || !batch.attributes().equals(batch.attributes().restrictTo(kind))) {
       throw BatonException.invalid(
-          "only a load sets version=%d, and only a load, a link or a named producer sets contentHash=%d",
-          batch.version(), batch.contentHash());
+          "only the leader sets version=%d, and a producer of kind=%s sets only its own fields of %s",
+          batch.version(), kind, batch.attributes());
     }
-    // A named producer's batch with a hash and no rows reserves its sequence.
-    if (!kind.isBulk() && batch.rows().rowCount() == 0 && batch.contentHash() == 0) {
-      throw BatonException.invalid("a write of producer kind=%s needs at least one row", kind);
-    }
+    policy.validateHeader(batch);
     if (batch.rows().length() > Limits.MAX_REQUEST_BYTES) {
       throw new BatonException(
           ErrorCode.TOO_LARGE,
@@ -125,18 +95,16 @@ public final class BatchValidator {
             request.partition(),
             0,
             0,
-            new Batch(producer, 0, 1, 0, 0, request.tableId(), 0, rows.build())),
+            new Batch(producer, 0, 1, 0, request.tableId(), rows.build())),
         view);
   }
 
   private static long validateRows(WriteRequest request, ClusterView view) {
     Batch batch = request.batch();
-    boolean export =
-        LostRow.isExportTable(batch.tableId())
-            && batch.producer().kind() == ProducerId.Kind.INBOUND;
+    boolean needsVersions = batch.producer().kind() == ProducerId.Kind.INBOUND;
+    boolean export = needsVersions && LostRow.isExportTable(batch.tableId());
     RowCodec codec = export ? null : view.getCodec(batch.tableId());
     int partitionCount = view.getTopology().partitionCount();
-    boolean needsVersions = batch.producer().kind() == ProducerId.Kind.INBOUND;
     byte[] data = batch.rows().data();
     long maxVersion = 0;
     int rowCount = 0;

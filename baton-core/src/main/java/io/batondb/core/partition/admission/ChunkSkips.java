@@ -22,10 +22,10 @@ public final class ChunkSkips {
   public static WriteRequest requireNoSkip(WriteRequest request) {
     Batch batch = request.batch();
     if (batch.producer().kind() == ProducerId.Kind.LOAD
-        && (batch.isSkip() || (batch.sequence() > 1 && batch.contentHash() == 0))) {
+        && (batch.isSkip() || (batch.sequence() > 1 && batch.attributes().contentHash() == 0))) {
       throw BatonException.invalid(
           "a load's chunk needs a non-zero contentHash=%d, and confirmed=%d below its sequence=%d",
-          batch.contentHash(), batch.confirmed(), batch.sequence());
+          batch.attributes().contentHash(), batch.confirmed(), batch.sequence());
     }
     return request;
   }

@@ -22,7 +22,6 @@ import io.batondb.protocol.cluster.Role;
 import io.batondb.protocol.message.Batch;
 import io.batondb.protocol.message.CheckpointRequest;
 import io.batondb.protocol.message.LookupResponse;
-import io.batondb.protocol.message.ProducerId;
 import io.batondb.protocol.message.ReplayCheckRequest;
 import io.batondb.protocol.message.ReplayRequest;
 import io.batondb.protocol.message.ServerTimes;
@@ -79,7 +78,8 @@ public final class WritePath {
     this.log = log;
     admission = new Admission(context, log);
     heldWrites = new HeldWrites(context);
-    writeTimer = new WriteTimer(context.stageMetrics(), this::findQuorumFollowerId);
+    writeTimer =
+        new WriteTimer(context.stageMetrics(), context.self().id(), this::findQuorumFollowerId);
     logTimer = new LogTimer(context.stageMetrics());
   }
 
@@ -175,6 +175,10 @@ public final class WritePath {
   private void decideWrite(HeldWrites.Write write, long nowNanos) {
     WriteRequest request = write.request();
     Responder responder = write.responder();
+    if (request.isExpiredAfter(write.queuedNanos() + nowNanos - write.arrivedAtNanos())) {
+      responder.failExpired(request);
+      return;
+    }
     Admission.Verdict verdict = checkWrite(request);
     if (verdict == Admission.Verdict.OPEN) {
       admitWrite(write, nowNanos);
@@ -407,9 +411,7 @@ public final class WritePath {
         acknowledgeDuplicate(Objects.requireNonNull(batch), write.responder(), times);
       } else {
         long obsoleteSequence =
-            batch != null && batch.producer().kind() == ProducerId.Kind.NAMED
-                ? log.getState().getCursors().getObsoleteSequence(batch)
-                : 0;
+            batch == null ? 0 : admission.getPolicy(batch).getObsoleteSequence(batch);
         write
             .responder()
             .respond(new WriteResponse(write.receipt(), false, obsoleteSequence, times));
@@ -454,7 +456,7 @@ public final class WritePath {
    */
   private boolean refuseOutdated(Batch batch, Responder responder) {
     try {
-      BatchValidator.requireWritable(batch, context);
+      BatchValidator.requireWritable(batch, admission.getPolicy(batch), context);
       return false;
     } catch (BatonException exception) {
       responder.fail(

@@ -7,6 +7,7 @@ import io.batondb.producer.Router;
 import io.batondb.protocol.BatonException;
 import io.batondb.protocol.Timestamps;
 import io.batondb.protocol.message.Batch;
+import io.batondb.protocol.message.BatchAttributes;
 import io.batondb.protocol.message.LinkSequence;
 import io.batondb.protocol.message.LostHorizon;
 import io.batondb.protocol.message.ProducerId;
@@ -107,13 +108,13 @@ final class RowSender {
    * after {@code previous} 0 would meet no gap there, so it is bound to the epoch of the scan.
    */
   private PartitionWrite createWrite(long previous, RowBlock rows, long sequence) {
-    long version = rows.rowCount() == 0 ? progressTimeMillis * 1000 : 0;
+    long sourceTimeMicros = rows.rowCount() == 0 ? progressTimeMillis * 1000 : 0;
     return new PartitionWrite(
         mapping.target().id(),
         mapping.catalogVersion(),
         rows,
-        version,
-        getBranchId.applyAsLong(LinkSequence.getPosition(sequence)),
+        BatchAttributes.forLink(
+            getBranchId.applyAsLong(LinkSequence.getPosition(sequence)), sourceTimeMicros),
         previous == 0 ? scanEpoch : PartitionWrite.ANY_EPOCH);
   }
 

@@ -183,6 +183,11 @@ public final class StreamTail {
     return timeMillis;
   }
 
+  /** Returns the result of the last {@link #advanceTime}. */
+  public long getTimeMillis() {
+    return timeMillis;
+  }
+
   /**
    * Returns the last appended sequence of {@code producer}, as of the last {@link #advanceTime}.
    */
@@ -217,7 +222,7 @@ public final class StreamTail {
     }
     return batch.previous() == 0
         ? ChunkDigests.INITIAL
-        : ChunkDigests.extendDigest(getDigest(batch.producer()), batch.contentHash());
+        : ChunkDigests.extendDigest(getDigest(batch.producer()), batch.attributes().contentHash());
   }
 
   /** Returns {@link CursorTable#getClientCutoffMillis} at the end of the log. */
@@ -241,7 +246,7 @@ public final class StreamTail {
   /** Appends {@code batch} in the open epoch, at the time of the last {@link #advanceTime}. */
   public void appendBatch(Batch batch) {
     openBatches.add(batch);
-    openBytes += batch.getEncodedSize();
+    openBytes += batch.estimateEncodedSize();
     position += batch.getPositionCount();
     clock = Math.max(clock, batch.version());
     pendingSequences.put(

@@ -75,11 +75,11 @@ final class LostRowExtractor {
       return null;
     }
     long previous = previousByLoad.computeIfAbsent(batch.producer(), _ -> batch.previous());
-    if (batch.rows().rowCount() == 0 && batch.contentHash() == 0) {
+    if (batch.rows().rowCount() == 0 && batch.attributes().contentHash() == 0) {
       return null;
     }
     previousByLoad.remove(batch.producer());
-    return new LostChunk(previous, batch.rows().rowCount(), batch.contentHash());
+    return new LostChunk(previous, batch.rows().rowCount(), batch.attributes().contentHash());
   }
 
   /** Returns a delete of an arbitrary key of the partition. */

@@ -100,6 +100,7 @@ public final class ReadPath {
   }
 
   public void handleRead(ReadRequest request, Responder responder) {
+    long arrivedAtNanos = context.getNanoTime() - context.scheduler().getMessageDelayNanos();
     if (request.catalogVersion() > context.getView().getCatalog().version()) {
       throw new BatonException(
           ErrorCode.UNAVAILABLE,
@@ -114,6 +115,10 @@ public final class ReadPath {
         countKeyBytes(Arrays.asList(range.prefix(), range.lowerKey(), range.upperKey())),
         responder,
         counted -> {
+          if (request.isExpiredAfter(context.getNanoTime() - arrivedAtNanos)) {
+            counted.failExpired(request);
+            return;
+          }
           long stalenessMillis =
               request.consistency() == Consistency.STRONG
                   ? 0

@@ -2,7 +2,6 @@ package io.batondb.core.partition.stream;
 
 import io.batondb.protocol.Limits;
 import io.batondb.protocol.message.Batch;
-import io.batondb.protocol.message.ProducerId;
 
 /**
  * Operations on the array that holds the content hashes of one cursor.
@@ -23,12 +22,14 @@ final class ContentHashes {
 
   /** Returns the hash that the sequence of {@code batch} was saved with, or {@link #UNKNOWN}. */
   static long findHash(long[] hashes, Batch batch) {
-    if (batch.producer().kind() == ProducerId.Kind.INBOUND) {
-      return UNKNOWN;
-    }
-    if (batch.producer().kind() != ProducerId.Kind.NAMED) {
-      return ChunkHashes.findHash(hashes, batch.sequence());
-    }
+    return switch (batch.producer().kind()) {
+      case CLIENT, INBOUND -> UNKNOWN;
+      case NAMED -> findPair(hashes, batch);
+      case LOAD -> ChunkHashes.findHash(hashes, batch.sequence());
+    };
+  }
+
+  private static long findPair(long[] hashes, Batch batch) {
     for (int offset = 0; offset < hashes.length; offset += PAIR_LONGS) {
       if (hashes[offset] == batch.sequence()) {
         return hashes[offset + 1];
@@ -37,15 +38,21 @@ final class ContentHashes {
     return UNKNOWN;
   }
 
+  /** Returns whether {@code batch} has a value for {@link #addHash}. */
+  static boolean hasHash(Batch batch) {
+    return batch.attributes().contentHash() != UNKNOWN || batch.attributes().sourceBranchId() != 0;
+  }
+
   /** Adds the hash of {@code batch}, and returns {@code hashes} or a longer copy. */
   static long[] addHash(long[] hashes, Batch batch) {
-    if (batch.producer().kind() == ProducerId.Kind.INBOUND) {
-      return new long[] {batch.contentHash()};
-    }
-    if (batch.producer().kind() == ProducerId.Kind.NAMED) {
-      return addPair(hashes, batch);
-    }
-    return ChunkHashes.addHash(hashes, Math.toIntExact(batch.sequence()), batch.contentHash());
+    return switch (batch.producer().kind()) {
+      case CLIENT -> hashes;
+      case NAMED -> addPair(hashes, batch);
+      case LOAD ->
+          ChunkHashes.addHash(
+              hashes, Math.toIntExact(batch.sequence()), batch.attributes().contentHash());
+      case INBOUND -> new long[] {batch.attributes().sourceBranchId()};
+    };
   }
 
   private static long[] addPair(long[] pairs, Batch batch) {
@@ -56,7 +63,7 @@ final class ContentHashes {
     long[] result = start == PAIR_LONGS ? pairs : new long[pairs.length - start + PAIR_LONGS];
     System.arraycopy(pairs, start, result, 0, pairs.length - start);
     result[result.length - PAIR_LONGS] = batch.sequence();
-    result[result.length - 1] = batch.contentHash();
+    result[result.length - 1] = batch.attributes().contentHash();
     return result;
   }
 }

@@ -2,6 +2,7 @@ package io.batondb.core.partition.stream;
 
 import io.batondb.protocol.Receipt;
 import io.batondb.protocol.message.ProducerId;
+import io.batondb.protocol.wire.Varints;
 import io.netty.buffer.ByteBuf;
 import java.util.Arrays;
 
@@ -29,35 +30,27 @@ final class CursorEntry {
   /** Appends {@code cursor} to {@code output}, and overwrites {@code body}. */
   static void writeCursor(Cursor cursor, ByteBuf body, ByteBuf output) {
     body.clear().writeLong(cursor.producer().low());
-    writeNumber(body, cursor.usedAtMillis());
-    writeNumber(body, cursor.producer().high() - cursor.usedAtMillis());
-    writeNumber(body, cursor.tableId());
-    writeNumber(body, cursor.sequence());
-    writeNumber(body, cursor.receipt().epoch());
-    writeNumber(body, cursor.receipt().position());
-    writeNumber(body, cursor.receipt().version() - cursor.usedAtMillis() * 1000);
+    Varints.writeSigned(cursor.usedAtMillis(), body);
+    Varints.writeSigned(cursor.producer().high() - cursor.usedAtMillis(), body);
+    Varints.writeSigned(cursor.tableId(), body);
+    Varints.writeSigned(cursor.sequence(), body);
+    Varints.writeSigned(cursor.receipt().epoch(), body);
+    Varints.writeSigned(cursor.receipt().position(), body);
+    Varints.writeSigned(cursor.receipt().version() - cursor.usedAtMillis() * 1000, body);
     CursorHistory history = cursor.history();
     if (history != null) {
       writeNumbers(body, history.receipts());
       writeNumbers(body, history.contentHashes());
     }
-    writeNumber(output, body.readableBytes());
+    Varints.writeSigned(body.readableBytes(), output);
     output.writeBytes(body);
   }
 
   private static void writeNumbers(ByteBuf output, long[] values) {
-    writeNumber(output, values.length);
+    Varints.writeSigned(values.length, output);
     for (long value : values) {
-      writeNumber(output, value);
+      Varints.writeSigned(value, output);
     }
-  }
-
-  private static void writeNumber(ByteBuf output, long value) {
-    long bits = (value << 1) ^ (value >> 63);
-    for (; bits >>> 7 != 0; bits >>>= 7) {
-      output.writeByte((int) bits | 0x80);
-    }
-    output.writeByte((int) bits);
   }
 
   /** Moves to the next entry, and returns false if there is none. */

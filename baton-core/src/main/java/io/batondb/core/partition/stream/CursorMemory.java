@@ -104,9 +104,7 @@ public final class CursorMemory {
    * producer grows with each content hash, so those batches have a higher limit.
    */
   public @Nullable String findRefusal(Batch batch, boolean newProducer) {
-    if (!newProducer
-        && (batch.contentHash() == ContentHashes.UNKNOWN
-            || batch.producer().kind() == ProducerId.Kind.INBOUND)) {
+    if (!newProducer && batch.attributes().contentHash() == ContentHashes.UNKNOWN) {
       return null;
     }
     ProducerId.Kind kind = batch.producer().kind();

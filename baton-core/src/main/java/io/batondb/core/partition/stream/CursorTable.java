@@ -198,7 +198,9 @@ public final class CursorTable {
   /** Returns whether the sequence of {@code batch} was saved with another content hash. */
   public boolean hasOtherContent(Batch batch) {
     long committedHash = findContentHash(batch);
-    return committedHash != 0 && batch.contentHash() != 0 && committedHash != batch.contentHash();
+    return committedHash != 0
+        && batch.attributes().contentHash() != 0
+        && committedHash != batch.attributes().contentHash();
   }
 
   /** Returns the hash that the sequence of {@code batch} was saved with, or 0 if none is kept. */
@@ -250,7 +252,7 @@ public final class CursorTable {
     } else if (cursor == 0) {
       contentHashes.remove(producer);
     }
-    if (batch.contentHash() != 0) {
+    if (ContentHashes.hasHash(batch)) {
       putContentHashes(producer, ContentHashes.addHash(getContentHashes(producer), batch));
     }
     slots.setLastEntry(

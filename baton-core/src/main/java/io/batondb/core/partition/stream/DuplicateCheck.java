@@ -18,7 +18,7 @@ public final class DuplicateCheck {
    */
   public static @Nullable BatonException findRefusal(
       CursorTable cursors, Batch batch, long timeMillis) {
-    if (batch.contentHash() == ContentHashes.UNKNOWN) {
+    if (batch.attributes().contentHash() == ContentHashes.UNKNOWN) {
       return null;
     }
     boolean hasOtherContent = cursors.hasOtherContent(batch);

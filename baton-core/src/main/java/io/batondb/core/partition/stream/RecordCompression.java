@@ -54,11 +54,11 @@ public final class RecordCompression {
   }
 
   /**
-   * Returns a copy of {@code data} that is compressed from {@code bodyOffset} on, or null if that
-   * would not be smaller.
+   * Returns a copy of {@code data} up to {@code end} that is compressed from {@code bodyOffset} on,
+   * or null if that would not be smaller.
    */
-  static byte @Nullable [] compressBody(byte[] data, int bodyOffset) {
-    int bodyBytes = data.length - bodyOffset;
+  static byte @Nullable [] compressBody(byte[] data, int bodyOffset, int end) {
+    int bodyBytes = end - bodyOffset;
     if (bodyBytes < MIN_BODY_BYTES) {
       return null;
     }
@@ -71,7 +71,7 @@ public final class RecordCompression {
             .compressByteArray(
                 output, frameOffset, output.length - frameOffset, data, bodyOffset, bodyBytes);
     int length = frameOffset + Math.max(frameBytes, Math.ceilDiv(bodyBytes, MAX_EXPANSION));
-    if (length >= data.length) {
+    if (length >= end) {
       return null;
     }
     // zstd may have used the bytes behind its frame as scratch space.

@@ -2,6 +2,7 @@ package io.batondb.core.partition.stream;
 
 import io.batondb.protocol.cluster.LoadRecord;
 import io.batondb.protocol.message.Batch;
+import io.batondb.protocol.message.BatchAttributes;
 import io.batondb.protocol.message.ProducerId;
 import io.batondb.protocol.schema.RowBlock;
 import org.jspecify.annotations.Nullable;
@@ -25,18 +26,13 @@ public final class ReleasedLoads {
     return chunkCount == null ? 0 : chunkCount + 1;
   }
 
-  /** Returns the empty chunk 0 of {@code load}, as its producer would send it. */
+  /** Returns the empty chunk 0 of {@code load}, as its producer would have had it appended. */
   public static Batch createOpeningBatch(LoadRecord load, int partition, int partitionCount) {
     ProducerId producer = ProducerId.forLoad(load.tableId(), load.loadId());
     boolean isAnchor = partition == producer.getAnchorPartition(partitionCount);
+    long contentHash = isAnchor ? RowBlock.EMPTY.computeHash() : ContentHashes.UNKNOWN;
+    BatchAttributes attributes = BatchAttributes.forChunk(load.rowVersion(), contentHash);
     return new Batch(
-        producer,
-        0,
-        1,
-        0,
-        isAnchor ? RowBlock.EMPTY.computeHash() : ContentHashes.UNKNOWN,
-        load.tableId(),
-        load.rowVersion(),
-        RowBlock.EMPTY);
+        producer, 0, 1, 0, load.tableId(), attributes, RowBlock.EMPTY, load.rowVersion());
   }
 }

@@ -3,8 +3,10 @@ package io.batondb.core.partition.stream;
 import io.batondb.core.message.RoleEntry;
 import io.batondb.protocol.message.Batch;
 import io.batondb.protocol.schema.RowKeys;
+import io.batondb.protocol.wire.BatchFormat;
 import io.batondb.protocol.wire.WireFields;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
@@ -50,7 +52,12 @@ public final class StreamRecord {
   }
 
   private static final Type[] TYPES = Type.values();
-  private static final byte COMPRESSED_ROWS_CODE = 0x20;
+  private static final int TYPE_MASK = 0x0f;
+
+  /** Is set in each {@link Type#ROWS} record, except in those of releases up to 39e52b9. */
+  private static final int COMPACT_FLAG = 0x10;
+
+  private static final int COMPRESSED_FLAG = 0x20;
   private static final int MAX_INSPECTED_BYTES = 64 << 10;
   private static final int LENGTH_OFFSET = 1;
   private static final int EPOCH_OFFSET = 5;
@@ -76,20 +83,23 @@ public final class StreamRecord {
    * thread may call this.
    */
   public static StreamRecord encodeRows(long timeMillis, List<Batch> batches) {
-    int bodyBytes = 0;
+    int estimatedBytes = HEADER_BYTES;
     int positionCount = 0;
     for (Batch batch : batches) {
-      bodyBytes += batch.getEncodedSize();
+      estimatedBytes += batch.estimateEncodedSize();
       positionCount += batch.getPositionCount();
     }
-    ByteBuf body =
-        encodeHeader(Type.ROWS, StreamHead.EMPTY, 0, timeMillis, positionCount, bodyBytes);
-    batches.forEach(batch -> batch.writeTo(body));
-    byte[] compressed = RecordCompression.compressBody(body.array(), HEADER_BYTES);
-    if (compressed != null) {
-      ByteBuffer.wrap(compressed).put(COMPRESSED_ROWS_CODE).putInt(compressed.length);
-    }
-    var record = new StreamRecord(compressed == null ? body.array() : compressed, 0);
+    ByteBuf output =
+        Unpooled.buffer(estimatedBytes)
+            .writeBytes(encodeHeader(Type.ROWS, StreamHead.EMPTY, 0, timeMillis, positionCount, 0));
+    batches.forEach(batch -> BatchFormat.writeBatch(batch, timeMillis, output));
+    byte[] compressed =
+        RecordCompression.compressBody(output.array(), HEADER_BYTES, output.writerIndex());
+    byte[] data = compressed == null ? ByteBufUtil.getBytes(output) : compressed;
+    ByteBuffer.wrap(data)
+        .put((byte) (COMPACT_FLAG | (compressed == null ? 0 : COMPRESSED_FLAG)))
+        .putInt(data.length);
+    var record = new StreamRecord(data, 0);
     record.batches = batches;
     return record;
   }
@@ -175,7 +185,7 @@ public final class StreamRecord {
       var record = new StreamRecord(data, offset);
       int remaining = data.length - offset;
       if (remaining < HEADER_BYTES
-          || (Byte.toUnsignedInt(data[offset]) >= TYPES.length && !record.isCompressed())
+          || !isKnownCode(Byte.toUnsignedInt(data[offset]))
           || record.getLength() < HEADER_BYTES
           || record.getLength() > remaining
           || record.getEndPosition() <= record.getPreviousPosition()) {
@@ -209,12 +219,16 @@ public final class StreamRecord {
     return result.array();
   }
 
+  private static boolean isKnownCode(int code) {
+    return code < TYPES.length || (code & ~(COMPACT_FLAG | COMPRESSED_FLAG)) == Type.ROWS.ordinal();
+  }
+
   public Type getType() {
-    return isCompressed() ? Type.ROWS : TYPES[data[offset]];
+    return TYPES[data[offset] & TYPE_MASK];
   }
 
   private boolean isCompressed() {
-    return data[offset] == COMPRESSED_ROWS_CODE;
+    return (data[offset] & COMPRESSED_FLAG) != 0;
   }
 
   public int getLength() {
@@ -289,8 +303,13 @@ public final class StreamRecord {
     if (batches == null) {
       batches = new ArrayList<>();
       if (getType() == Type.ROWS) {
+        boolean compact = (data[offset] & COMPACT_FLAG) != 0;
+        long timeMillis = getTimeMillis();
         for (ByteBuf body = wrapBody(); body.isReadable(); ) {
-          batches.add(Batch.readFrom(body, true));
+          batches.add(
+              compact
+                  ? BatchFormat.readBatch(body, timeMillis, /* shareArray= */ true)
+                  : BatchFormat.readFixedBatch(body));
         }
       }
     }

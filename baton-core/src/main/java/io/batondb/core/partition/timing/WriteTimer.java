@@ -28,6 +28,7 @@ public final class WriteTimer {
   private static final int MAX_IDLE_LENGTH = 256 * SLOT_LENGTH;
 
   private final StageMetrics metrics;
+  private final int leaderId;
   private final IntSupplier findFollowerId;
   private final long[] stageNanos = new long[STAGE_COUNT];
 
@@ -42,7 +43,8 @@ public final class WriteTimer {
   private boolean sampleDue;
 
   /** {@code findFollowerId} supplies {@link ServerTimes#followerId}. */
-  public WriteTimer(StageMetrics metrics, IntSupplier findFollowerId) {
+  public WriteTimer(StageMetrics metrics, int leaderId, IntSupplier findFollowerId) {
+    this.leaderId = leaderId;
     this.metrics = metrics;
     this.findFollowerId = findFollowerId;
   }
@@ -137,7 +139,8 @@ public final class WriteTimer {
         getOldestMicros(WriteStage.QUORUM),
         getOldestMicros(WriteStage.APPLY),
         toMicros(priorStallNanos),
-        findFollowerId.getAsInt());
+        findFollowerId.getAsInt(),
+        leaderId);
   }
 
   private int getOldestMicros(WriteStage timedStage) {

@@ -69,7 +69,7 @@ class AdmissionTest extends LeaderTestBase {
   private static Batch createBatch(ProducerId producer, long sequence, long version, String note) {
     var rows = new RowBlock.Builder();
     rows.add(CODEC.encodeKey(Map.of("id", "a")), CODEC.encodeValue(Map.of("note", note)), version);
-    return new Batch(producer, sequence - 1, sequence, 0, 0, TABLE.id(), 0, rows.build());
+    return new Batch(producer, sequence - 1, sequence, 0, TABLE.id(), rows.build());
   }
 
   private Batch createClientBatch(long sequence) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.batondb.core.node.ServerFixture;
 import io.batondb.core.partition.stream.StreamRecord;
 import io.batondb.protocol.message.Batch;
+import io.batondb.protocol.message.BatchAttributes;
 import io.batondb.protocol.message.ProducerId;
 import io.batondb.protocol.schema.RowBlock;
 import io.batondb.raft.LogEntry;
@@ -18,7 +19,17 @@ class EntryDecoderTest {
 
   private static StreamRecord encodeRecord(long sequence) {
     return StreamRecord.encodeRows(
-        0, List.of(new Batch(ProducerId.forName("a"), 0, sequence, 0, 0, 1, 1, RowBlock.EMPTY)));
+        0,
+        List.of(
+            new Batch(
+                ProducerId.forName("a"),
+                0,
+                sequence,
+                0,
+                1,
+                BatchAttributes.NONE,
+                RowBlock.EMPTY,
+                1)));
   }
 
   private StreamRecord decodeEntry(long index, long term, StreamRecord record) {

@@ -10,6 +10,7 @@ import io.batondb.core.partition.stream.RepairStep;
 import io.batondb.core.partition.stream.StreamRecord;
 import io.batondb.core.partition.stream.TableHorizon;
 import io.batondb.protocol.message.Batch;
+import io.batondb.protocol.message.BatchAttributes;
 import io.batondb.protocol.message.ProducerId;
 import io.batondb.protocol.schema.RowBlock;
 import java.util.ArrayList;
@@ -32,9 +33,9 @@ final class IncrementRulesTest {
             1,
             0,
             1,
-            1,
-            500,
-            RowBlock.forMutation(new byte[] {0, 1, 7}, null));
+            BatchAttributes.forChunk(500, 1),
+            RowBlock.forMutation(new byte[] {0, 1, 7}, null),
+            500);
     applyRecord(state, StreamRecord.encodeRows(1000, List.of(batch)).linkTo(state.getHead()));
     return state;
   }

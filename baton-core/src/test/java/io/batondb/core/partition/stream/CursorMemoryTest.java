@@ -6,6 +6,7 @@ import io.batondb.core.common.CursorSettings;
 import io.batondb.core.partition.retention.CursorReleasePlanner;
 import io.batondb.protocol.cluster.LoadRecord;
 import io.batondb.protocol.message.Batch;
+import io.batondb.protocol.message.BatchAttributes;
 import io.batondb.protocol.message.ProducerId;
 import io.batondb.protocol.schema.RowBlock;
 import java.time.Duration;
@@ -48,7 +49,15 @@ class CursorMemoryTest {
   private Batch createBatch(ProducerId producer) {
     version = Math.max(version, timeMillis * 1000) + 1;
     long contentHash = producer.kind() == ProducerId.Kind.NAMED ? random.nextLong() : 0;
-    return new Batch(producer, 0, 1, 0, contentHash, 1, version, RowBlock.EMPTY);
+    return new Batch(
+        producer,
+        0,
+        1,
+        0,
+        1,
+        new BatchAttributes(contentHash, 0, 0, contentHash, 0).restrictTo(producer.kind()),
+        RowBlock.EMPTY,
+        version);
   }
 
   private ProducerId drawProducer(ProducerId.Kind kind) {
@@ -170,7 +179,10 @@ class CursorMemoryTest {
     List<byte[]> checkpointParts = state.encodeParts().parts();
 
     addProducers(ProducerId.Kind.CLIENT, 30, 1);
-    runSecond(List.of(new Batch(first.producer(), 1, 2, 1, 0, 1, version + 1, RowBlock.EMPTY)));
+    runSecond(
+        List.of(
+            new Batch(
+                first.producer(), 1, 2, 1, 1, BatchAttributes.NONE, RowBlock.EMPTY, version + 1)));
 
     assertThat(
             state.encodeParts().parts().stream()

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.batondb.protocol.Limits;
 import io.batondb.protocol.Receipt;
 import io.batondb.protocol.message.Batch;
+import io.batondb.protocol.message.BatchAttributes;
 import io.batondb.protocol.message.ProducerId;
 import io.batondb.protocol.schema.RowBlock;
 import io.netty.buffer.ByteBuf;
@@ -120,10 +121,10 @@ class CursorTableTest {
               cursor,
               cursor + 1,
               confirmed,
-              contentHash,
               index,
-              random.nextLong(),
-              RowBlock.EMPTY),
+              new BatchAttributes(contentHash, 0, 0, contentHash, 0).restrictTo(producer.kind()),
+              RowBlock.EMPTY,
+              random.nextLong()),
           1,
           position,
           timeMillis);
@@ -141,7 +142,15 @@ class CursorTableTest {
   }
 
   private static Batch createChunk(ProducerId load, long sequence, long contentHash) {
-    return new Batch(load, sequence - 1, sequence, sequence - 1, contentHash, 1, 1, RowBlock.EMPTY);
+    return new Batch(
+        load,
+        sequence - 1,
+        sequence,
+        sequence - 1,
+        1,
+        BatchAttributes.forChunk(1, contentHash),
+        RowBlock.EMPTY,
+        1);
   }
 
   private static ByteBuf encodeTable(CursorTable table) {
@@ -152,7 +161,7 @@ class CursorTableTest {
 
   private static Batch createBatch(
       ProducerId producer, long previous, long sequence, long confirmed) {
-    return new Batch(producer, previous, sequence, confirmed, 0, 1, 0, RowBlock.EMPTY);
+    return new Batch(producer, previous, sequence, confirmed, 1, RowBlock.EMPTY);
   }
 
   private static CursorTable copyThroughEncoding(CursorTable table) {

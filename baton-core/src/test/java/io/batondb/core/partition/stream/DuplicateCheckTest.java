@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.batondb.protocol.BatonException;
 import io.batondb.protocol.Limits;
 import io.batondb.protocol.message.Batch;
+import io.batondb.protocol.message.BatchAttributes;
 import io.batondb.protocol.message.ProducerId;
 import io.batondb.protocol.schema.RowBlock;
 import io.netty.buffer.ByteBuf;
@@ -93,6 +94,13 @@ class DuplicateCheckTest {
   }
 
   private static Batch createBatch(long sequence, long contentHash) {
-    return new Batch(SCANNER, Batch.ANY_PREVIOUS, sequence, 0, contentHash, 1, 0, RowBlock.EMPTY);
+    return new Batch(
+        SCANNER,
+        Batch.ANY_PREVIOUS,
+        sequence,
+        0,
+        1,
+        BatchAttributes.forNamedWrite(contentHash),
+        RowBlock.EMPTY);
   }
 }

@@ -3,6 +3,7 @@ package io.batondb.core.partition.stream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.batondb.protocol.message.Batch;
+import io.batondb.protocol.message.BatchAttributes;
 import io.batondb.protocol.message.ProducerId;
 import io.batondb.protocol.schema.RowBlock;
 import io.netty.buffer.ByteBuf;
@@ -80,10 +81,10 @@ class PackedCursorsTest {
         previous,
         previous + 1,
         0,
-        contentHash,
         random.nextInt(3),
-        random.nextLong(),
-        RowBlock.EMPTY);
+        new BatchAttributes(contentHash, 0, 0, contentHash, 0).restrictTo(producer.kind()),
+        RowBlock.EMPTY,
+        random.nextLong());
   }
 
   private static CursorTable copyTable(CursorTable table) {

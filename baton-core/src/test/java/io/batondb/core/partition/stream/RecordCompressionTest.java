@@ -23,7 +23,7 @@ class RecordCompressionTest {
     for (int trial = 0; trial < 100; trial++) {
       byte[] data = createRecord(random, random.nextInt(4096, 100_000), symbolCount);
 
-      byte[] compressed = RecordCompression.compressBody(data, BODY_OFFSET);
+      byte[] compressed = compressBody(data);
 
       assertThat(compressed.length).isBetween(data.length / 4, data.length - 1);
       assertThat(Arrays.copyOf(compressed, BODY_OFFSET))
@@ -39,15 +39,13 @@ class RecordCompressionTest {
   void leavesSmallAndIncompressibleBodies() {
     var random = new Random(1);
 
-    assertThat(RecordCompression.compressBody(createRecord(random, 1023, 1), BODY_OFFSET)).isNull();
-    assertThat(RecordCompression.compressBody(createRecord(random, 50_000, 256), BODY_OFFSET))
-        .isNull();
+    assertThat(compressBody(createRecord(random, 1023, 1))).isNull();
+    assertThat(compressBody(createRecord(random, 50_000, 256))).isNull();
   }
 
   @Test
   void refusesABodyThatDeclaresAnImpossibleSize() {
-    byte[] compressed =
-        RecordCompression.compressBody(createRecord(new Random(1), 4096, 1), BODY_OFFSET);
+    byte[] compressed = compressBody(createRecord(new Random(1), 4096, 1));
     ByteBuffer.wrap(compressed).putInt(BODY_OFFSET, Integer.MAX_VALUE);
 
     assertThatThrownBy(() ->
@@ -79,5 +77,9 @@ class RecordCompressionTest {
     }
 
     assertThat(estimatedBytes).isCloseTo((long) pageCount * randomBytes, withinPercentage(15));
+  }
+
+  private static byte[] compressBody(byte[] data) {
+    return RecordCompression.compressBody(data, BODY_OFFSET, data.length);
   }
 }

@@ -22,7 +22,7 @@ class WriteTimerTest {
   @ValueSource(longs = {1, 2, 3})
   void timesEqualThoseOfATimerPerWrite(long seed) {
     var random = new SplittableRandom(seed);
-    var timer = new WriteTimer(metrics, () -> 7);
+    var timer = new WriteTimer(metrics, 3, () -> 7);
     var expectedWrites = new ArrayDeque<int[]>();
     long nowNanos = 1_000_000_000;
     for (int step = 0; step < 3000; step++) {
@@ -45,7 +45,7 @@ class WriteTimerTest {
                 Arrays.stream(micros).sum() < 50_000
                     ? null
                     : new ServerTimes(
-                        micros[0], micros[1], micros[2], micros[3], micros[4], micros[5], 0, 7));
+                        micros[0], micros[1], micros[2], micros[3], micros[4], micros[5], 0, 7, 3));
       }
     }
   }

@@ -71,9 +71,7 @@ public final class ServerProbe implements AutoCloseable {
             Batch.ANY_PREVIOUS,
             1,
             0,
-            0,
             table.table().id(),
-            0,
             key.encodeWrite(write));
     var request =
         new WriteRequest(

@@ -5,6 +5,7 @@ import io.batondb.protocol.ErrorCode;
 import io.batondb.protocol.Message;
 import io.batondb.protocol.message.AdminRequest;
 import io.batondb.protocol.message.Batch;
+import io.batondb.protocol.message.BatchAttributes;
 import io.batondb.protocol.message.Consistency;
 import io.batondb.protocol.message.Failure;
 import io.batondb.protocol.message.ProducerId;
@@ -227,10 +228,7 @@ public final class ChangeProbe implements SideWorkload {
   private WriteRequest createWrite(RowBlock rows) {
     ProducerId producer = ProducerId.forClient(prober.getTimeMicros() / 1000, events.getRandom());
     return new WriteRequest(
-        partition,
-        prober.getEpoch(),
-        0,
-        new Batch(producer, 0, 1, 0, 0, admin.getTableId(), 0, rows));
+        partition, prober.getEpoch(), 0, new Batch(producer, 0, 1, 0, admin.getTableId(), rows));
   }
 
   private WriteRequest createChunk(long chunkNumber, long rowVersion) {
@@ -244,9 +242,8 @@ public final class ChangeProbe implements SideWorkload {
             chunkNumber,
             chunkNumber + 1,
             0,
-            /* contentHash= */ chunkNumber,
             tableId,
-            rowVersion,
+            BatchAttributes.forChunk(rowVersion, /* contentHash= */ chunkNumber),
             RowBlock.EMPTY));
   }
 

@@ -62,9 +62,7 @@ public final class MisroutedWorkload extends Workload {
             Batch.ANY_PREVIOUS,
             1,
             0,
-            0,
             context.tableId(),
-            0,
             key.encodeWrite(write));
     boolean mustRefuse = mustRefuse(server, epoch);
     sendAttempt(
