@@ -59,12 +59,13 @@ class LocalPair:
         parser.add_argument("--base-port", type=int, default=7100)
         parser.add_argument("--directory", type=Path, help="keeps the data, logs and class histograms in this new directory")
         parser.add_argument("--partitions", type=int, default=16)
+        parser.add_argument("--server-count", type=int, default=3, help="per cluster")
         parser.set_defaults(**defaults)
         options = parser.parse_args()
         with tempfile.TemporaryDirectory() as directory:
             pair = cls(options.directory or Path(directory), options)
             try:
-                pair.start_deployment("--partitions", options.partitions, *up_options)
+                pair.start_deployment("--partitions", options.partitions, "--servers", options.server_count, *up_options)
                 yield pair
             finally:
                 pair.run_local("down")
