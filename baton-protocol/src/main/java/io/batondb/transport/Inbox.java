@@ -16,8 +16,7 @@ import org.jspecify.annotations.Nullable;
  * per loop iteration, so that its timers and its RAFT and CONTROL sockets are served in between.
  *
  * <p>Under load it delivers in rounds, so that the requests of a round share one Raft entry per
- * partition, one fsync and one packet per peer. Nothing else on the path of a commit waits for a
- * round. See journal/commit-rounds.md.
+ * partition, one fsync and one packet per peer. {@link OwnerPacer} sets their interval.
  *
  * <p>While the inbox is full, no client's frame is decoded, and a STREAM socket that delivers a
  * message stops reading. The inbox also has the budgets for the bytes before and after it.
@@ -27,9 +26,7 @@ final class Inbox {
   static final int MESSAGE_OVERHEAD_BYTES = 512;
 
   static final long CAPACITY_BYTES = 16 << 20;
-  private static final long SLICE_NANOS = Duration.ofMillis(1).toNanos();
-
-  private static final Duration ROUND_INTERVAL = Duration.ofMillis(4);
+  private static final long MIN_SLICE_NANOS = Duration.ofMillis(1).toNanos();
 
   /** A received message, or the end of the connection if {@code message} is null. */
   record Event(NettyConnection connection, @Nullable Message message) {}
@@ -52,25 +49,23 @@ final class Inbox {
   private final AtomicBoolean drainScheduled = new AtomicBoolean();
 
   private final AtomicBoolean urgentDrainRequested = new AtomicBoolean();
-  private final boolean paced;
+  
 
   // Confined to the owner thread.
-  private final LoopPacer pacer = new LoopPacer(ROUND_INTERVAL, System.nanoTime());
+  
   private @Nullable Cancellable roundTimer;
   private long roundStartNanos;
 
-  Inbox(LoopScheduler owner, boolean paced, long heapBytes) {
+  Inbox(LoopScheduler owner, long heapBytes) {
     smallFrameBudget = new FrameBudget(heapBytes / HEAP_BYTES_PER_FRAME_BYTE / 2);
     frameBudget = new FrameBudget(heapBytes / HEAP_BYTES_PER_FRAME_BYTE);
     streamFrameBudget = new FrameBudget(heapBytes / HEAP_BYTES_PER_FRAME_BYTE);
     responseBudget = new BufferBudget(heapBytes / HEAP_BYTES_PER_RESPONSE_BYTE);
     this.owner = owner;
-    this.paced = paced;
+    
   }
 
-  boolean isPaced() {
-    return paced;
-  }
+  
 
   /** Replication has a budget of its own, so that it never waits for clients. */
   @Nullable FrameBudget findFrameBudget(Lane lane, long frameBytes) {
@@ -145,12 +140,15 @@ final class Inbox {
   }
 
   private void drainSlice() {
-    boolean roundComplete = deliverEvents(System.nanoTime() + SLICE_NANOS);
+    long intervalNanos = owner.getBatchIntervalNanos();
+    // Each slice makes a Raft entry per partition, so a slow server must not cut its rounds.
+    long sliceNanos = Math.max(MIN_SLICE_NANOS, intervalNanos / 2);
+    boolean roundComplete = deliverEvents(System.nanoTime() + sliceNanos);
     owner.setMessageDelayNanos(0);
     while (hasCapacity(CAPACITY_BYTES / 2) && !capacityListeners.isEmpty()) {
       capacityListeners.remove().run();
     }
-    long delayNanos = roundComplete && paced ? pacer.startIteration(System.nanoTime()) : 0;
+    long delayNanos = roundComplete ? roundStartNanos + intervalNanos - System.nanoTime() : 0;
     if (delayNanos > 0 && !urgentDrainRequested.get()) {
       roundTimer = owner.schedule(Duration.ofNanos(delayNanos), this::startRound);
     } else {
@@ -169,7 +167,7 @@ final class Inbox {
         if (nowNanos - deadlineNanos > 0) {
           return false;
         }
-        pacer.countEvent();
+        
         owner.setMessageDelayNanos(nowNanos - batch.queuedAtNanos());
         Event event = batch.events().remove();
         event.connection().deliverEvent(event.message());

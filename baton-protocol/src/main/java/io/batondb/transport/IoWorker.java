@@ -14,6 +14,9 @@ import java.util.concurrent.TimeUnit;
  * thread costs more than serving a request.
  */
 final class IoWorker {
+  /** Keeps a chunk of a load from looking like a burst of requests to the {@link OwnerPacer}. */
+  private static final long MAX_COUNTED_MESSAGE_BYTES = 16 << 10;
+
   private final Loop loop;
   private final LoopScheduler owner;
   private final Inbox inbox;
@@ -27,6 +30,7 @@ final class IoWorker {
   private boolean keepaliveTimerStarted;
   private ArrayDeque<Inbox.Event> events = new ArrayDeque<>();
   private long eventBytes;
+  private long inputBytes;
   private boolean hasStreamEvent;
 
   IoWorker(Loop loop, LoopScheduler owner, Inbox inbox) {
@@ -51,12 +55,7 @@ final class IoWorker {
     return loop.equals(owner.getLoop());
   }
 
-  /** On the owner: an owner that has I/O loops paces its inbox instead of its loop. */
-  void countDeliveredMessage() {
-    if (!inbox.isPaced()) {
-      owner.getLoop().countMessage();
-    }
-  }
+  
 
   /** On the owner: writes the output of {@code connection} after this iteration. */
   void requestFlush(NettyConnection connection) {
@@ -84,9 +83,12 @@ final class IoWorker {
       loop.countMessage();
     }
     eventBytes += decodedBytes + Inbox.MESSAGE_OVERHEAD_BYTES;
+    inputBytes += Math.min(decodedBytes, MAX_COUNTED_MESSAGE_BYTES);
   }
 
   private void handOverEvents() {
+    owner.countInput(inputBytes);
+    inputBytes = 0;
     inbox.addEvents(events, eventBytes, /* urgent= */ hasStreamEvent);
     hasStreamEvent = false;
     events = new ArrayDeque<>();

@@ -1,5 +1,8 @@
 package io.batondb.transport;
 
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import io.netty.channel.IoHandlerContext;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultithreadEventLoopGroup;
@@ -7,7 +10,7 @@ import io.netty.channel.SingleThreadIoEventLoop;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.RejectedExecutionHandlers;
 import io.netty.util.concurrent.ThreadPerTaskExecutor;
-import java.time.Duration;
+
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.locks.LockSupport;
@@ -17,11 +20,31 @@ final class Loop extends SingleThreadIoEventLoop {
   // Netty's default is 1 s, longer than an election timeout.
   private static final long TASK_QUANTUM_MILLIS = 2;
 
-  private static final Duration POLL_CYCLE = Duration.ofMillis(1);
+  /** Decides for how long a loop sleeps instead of waiting for its sockets, on the loop's thread. */
+  interface Pacer {
+    /** Counts a message that the loop has received. */
+    void countMessage();
 
-  private final LoopPacer pacer = new LoopPacer(POLL_CYCLE, System.nanoTime());
+    /**
+     * Returns how long the loop sleeps before the iteration that it is about to start.
+     *
+     * @param busyNanos the duration of the previous iteration, without its wait for events
+     * @param maxIdleNanos the time until a timer is due, or 0 if a task is waiting
+     */
+    long startIteration(long nowNanos, long busyNanos, long maxIdleNanos);
+  }
+
+  private final Pacer pacer;
+  private final IoHandlerContext ioContext = new TimingContext();
+  private long ioNanos;
+  private long ioEndNanos = System.nanoTime();
+  private boolean quantumRunning;
 
   Loop(String threadName) {
+    this(threadName, new LoopPacer(System.nanoTime()));
+  }
+
+  Loop(String threadName, Pacer pacer) {
     // The task queue is bounded by its producers: the inbox, the send queues and the stores.
     super(
         null,
@@ -30,6 +53,7 @@ final class Loop extends SingleThreadIoEventLoop {
         Integer.MAX_VALUE,
         RejectedExecutionHandlers.reject(),
         TASK_QUANTUM_MILLIS);
+    this.pacer = pacer;
   }
 
   /** Returns a group whose members are instances of this class. */
@@ -44,13 +68,31 @@ final class Loop extends SingleThreadIoEventLoop {
 
   @Override
   protected int runIo() {
-    LockSupport.parkNanos(pacer.startIteration(System.nanoTime()));
-    return super.runIo();
+    long nowNanos = System.nanoTime();
+    long maxIdleNanos = hasTasks() ? 0 : delayNanos(ticker().nanoTime());
+    LockSupport.parkNanos(
+        pacer.startIteration(nowNanos, ioNanos + nowNanos - ioEndNanos, maxIdleNanos));
+    ioNanos = 0;
+    int eventCount = ioHandler().run(ioContext);
+    ioEndNanos = System.nanoTime();
+    quantumRunning = false;
+    return eventCount;
+  }
+
+  /** Ends the tasks of an iteration after the quantum, which Netty checks only every 64 tasks. */
+  @Override
+  protected @Nullable Runnable pollTask() {
+    if (quantumRunning
+        && System.nanoTime() - ioEndNanos > TimeUnit.MILLISECONDS.toNanos(TASK_QUANTUM_MILLIS)) {
+      return null;
+    }
+    quantumRunning = true;
+    return super.pollTask();
   }
 
   /** Counts a message that this loop has received. */
   void countMessage() {
-    pacer.countEvent();
+    pacer.countMessage();
   }
 
   /** Queues {@code task}, or drops it if the loop has shut down. */
@@ -77,6 +119,34 @@ final class Loop extends SingleThreadIoEventLoop {
   void runAfterIteration(Runnable task) {
     if (!isShutdown()) {
       executeAfterEventLoopIteration(task);
+    }
+  }
+
+  /** Unlike Netty's own context, it asks how long the sockets' events have taken. */
+  private final class TimingContext implements IoHandlerContext {
+    @Override
+    public boolean canBlock() {
+      return !hasTasks() && !hasScheduledTasks();
+    }
+
+    @Override
+    public long delayNanos(long currentTimeNanos) {
+      return Loop.this.delayNanos(currentTimeNanos);
+    }
+
+    @Override
+    public long deadlineNanos() {
+      return Loop.this.deadlineNanos();
+    }
+
+    @Override
+    public boolean shouldReportActiveIoTime() {
+      return true;
+    }
+
+    @Override
+    public void reportActiveIoTime(long activeNanos) {
+      ioNanos = activeNanos;
     }
   }
 }

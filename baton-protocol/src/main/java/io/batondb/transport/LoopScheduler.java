@@ -1,5 +1,6 @@
 package io.batondb.transport;
 
+import io.batondb.protocol.runtime.Urgency;
 import io.batondb.protocol.runtime.Scheduler;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -15,6 +16,7 @@ import org.slf4j.LoggerFactory;
 final class LoopScheduler implements Scheduler {
   private static final Logger LOGGER = LoggerFactory.getLogger(LoopScheduler.class);
 
+  private final OwnerPacer pacer = new OwnerPacer(System.nanoTime());
   private final Loop loop;
   private final long originNanos = System.nanoTime();
   private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
@@ -23,8 +25,24 @@ final class LoopScheduler implements Scheduler {
 
   private long messageDelayNanos;
 
-  LoopScheduler(Loop loop) {
-    this.loop = loop;
+  /** An owner with I/O loops is paced by its load, and any other by its messages. */
+  LoopScheduler(String threadName, boolean hasIoLoops) {
+    loop = hasIoLoops ? new Loop(threadName, pacer) : new Loop(threadName);
+  }
+
+  /** See {@link OwnerPacer#countInput}. */
+  void countInput(long byteCount) {
+    pacer.countInput(byteCount);
+  }
+
+  @Override
+  public long getBatchIntervalNanos() {
+    return pacer.getIntervalNanos();
+  }
+
+  @Override
+  public void setUrgency(Urgency urgency) {
+    pacer.setUrgency(urgency);
   }
 
   Loop getLoop() {

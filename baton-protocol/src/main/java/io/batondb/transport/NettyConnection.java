@@ -150,7 +150,7 @@ final class NettyConnection implements Connection {
     if (message == null) {
       close();
     } else if (!closed) {
-      worker.countDeliveredMessage();
+      worker.getOwner().getLoop().countMessage();
       try {
         listener.onMessage(this, message);
       } catch (Throwable e) {

@@ -70,8 +70,8 @@ public final class NettyRuntime implements AutoCloseable {
       long heapBytes) {
     this.security = security;
     frames = new FrameCodec(codec);
-    scheduler = new LoopScheduler(new Loop(threadName));
-    inbox = new Inbox(scheduler, /* paced= */ ioThreadCount > 0, heapBytes);
+    scheduler = new LoopScheduler(threadName, /* hasIoLoops= */ ioThreadCount > 0);
+    inbox = new Inbox(scheduler, heapBytes);
     ownerWorker = new IoWorker(scheduler.getLoop(), scheduler, inbox);
     if (ioThreadCount == 0) {
       ioGroup = scheduler.getLoop();

@@ -8,7 +8,7 @@ import org.junit.jupiter.api.Test;
 class LoopPacerTest {
   private static final long ITERATION_NANOS = Duration.ofMillis(1).toNanos() / 10;
 
-  private final LoopPacer pacer = new LoopPacer(Duration.ofMillis(1), 0);
+  private final LoopPacer pacer = new LoopPacer(0);
   private long nowNanos;
 
   @Test
@@ -38,7 +38,7 @@ class LoopPacerTest {
   void earlyIterationsDoNotLengthenTheSleep() {
     measureSleepFraction(20_000, 20_000);
     for (int count = 0; count < 10; count++) {
-      assertThat(pacer.startIteration(nowNanos)).isBetween(1L, Duration.ofMillis(1).toNanos());
+      assertThat(pacer.startIteration(nowNanos, ITERATION_NANOS, 0)).isBetween(1L, Duration.ofMillis(1).toNanos());
     }
   }
 
@@ -48,13 +48,13 @@ class LoopPacerTest {
     long totalSleepNanos = 0;
     double dueEventCount = 0;
     for (long endNanos = nowNanos + durationNanos; nowNanos < endNanos; ) {
-      long sleepNanos = pacer.startIteration(nowNanos);
+      long sleepNanos = pacer.startIteration(nowNanos, ITERATION_NANOS, 0);
       totalSleepNanos += sleepNanos;
       nowNanos += sleepNanos + ITERATION_NANOS;
       dueEventCount +=
           (sleepNanos > 0 ? pacedRate : unpacedRate) * (sleepNanos + ITERATION_NANOS) / 1e9;
       for (; dueEventCount >= 1; dueEventCount--) {
-        pacer.countEvent();
+        pacer.countMessage();
       }
     }
     return (double) totalSleepNanos / durationNanos;

@@ -83,6 +83,7 @@ final class RunningNode {
   private final Subscriptions subscriptions;
   private final Relay relay;
   private final Shard shard;
+  private final UrgencyPolicy urgencyPolicy;
   private final LeaderPolicy leaderPolicy;
   private final StatusCollector statusCollector;
   private final DrainTracker drainTracker = new DrainTracker();
@@ -140,6 +141,7 @@ final class RunningNode {
                 self, environment.scheduler(), environment.transport(), metadata::getView),
             shardContext::isAuthoritative);
     shard = new Shard(shardContext, registration, this::handleShardReport);
+    urgencyPolicy = new UrgencyPolicy(context);
     diskGuard = new DiskGuard(context, registration, shard);
     registration.setTimeSource(
         () -> context.clock().isSynchronized() ? context.getTimeMillis() : 0);
@@ -207,6 +209,7 @@ final class RunningNode {
     }
     context.scheduler().schedule(TICK_INTERVAL, this::tick);
     context.waitClock().advance();
+    urgencyPolicy.updateUrgency();
     context.lease().renew();
     if (tickCount % MAINTENANCE_TICKS == 0 || !context.clock().isSynchronized()) {
       context.clock().update(shard::getLastStreamTimeMillis);
@@ -267,6 +270,7 @@ final class RunningNode {
     if (view.topology().findServer(context.self().id()) == null) {
       context.scheduler().schedule(STOP_DELAY, this::haltAfterRemoval);
     }
+    urgencyPolicy.updateUrgency();
     context.peers().updatePeers();
     shard.getReplicas().forEach(Replica::onViewChanged);
     controller.advance();

@@ -40,6 +40,17 @@ public interface Scheduler extends Executor {
     return 0;
   }
 
+  /**
+   * Returns the interval at which requests are being delivered in batches. It grows with the load
+   * of the owner thread, and is 0 while that is nearly idle.
+   */
+  default long getBatchIntervalNanos() {
+    return 0;
+  }
+
+  /** Limits the delay of messages. The default is {@link Urgency#NORMAL}. */
+  default void setUrgency(Urgency urgency) {}
+
   /** A scheduled task. */
   interface Cancellable {
     /** Prevents the task from running. Has no effect once it has run. */

@@ -13,6 +13,11 @@ final class ShippingTimer {
   /** Lets the partitions that commit together share a round. */
   static final long MIN_DELAY_NANOS = Duration.ofMillis(2).toNanos();
 
+  /** A busy server ships less often, because its counterpart is usually as busy. */
+  private static final int BATCHES_PER_ROUND = 5;
+
+  private static final int MAX_LOAD_FACTOR = 2;
+
   private final Scheduler scheduler;
   private final long intervalNanos;
   private final Runnable shipRecords;
@@ -46,7 +51,9 @@ final class ShippingTimer {
 
   private void runRound() {
     timer = null;
-    nextRoundNanos = scheduler.getNanoTime() + intervalNanos;
+    long loadedIntervalNanos =
+        Math.min(BATCHES_PER_ROUND * scheduler.getBatchIntervalNanos(), MAX_LOAD_FACTOR * intervalNanos);
+    nextRoundNanos = scheduler.getNanoTime() + Math.max(intervalNanos, loadedIntervalNanos);
     shipRecords.run();
   }
 }

@@ -1,0 +1,100 @@
+package io.batondb.transport;
+
+import io.batondb.protocol.runtime.Urgency;
+import java.time.Duration;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * Derives a server's batch interval from the share of the time for which its owner thread is busy.
+ *
+ * <p>Most of the cost of a small batch is fixed, so a longer interval lowers that share, and the
+ * two settle. The share is measured on the wall clock: a server that gets less CPU takes larger
+ * batches, like one that has more load. See journal/batch-interval.md.
+ */
+final class OwnerPacer implements Loop.Pacer {
+
+  /** An owner that is less busy delays nothing. */
+  private static final double MIN_BUSY_SHARE = 0.1;
+
+  /** The interval grows by a hundredth of this for each further percent of the time. */
+  private static final long INTERVAL_SLOPE_NANOS = Duration.ofMillis(50).toNanos();
+
+  static final long MAX_INTERVAL_NANOS = Duration.ofMillis(24).toNanos();
+  private static final long MAX_CRITICAL_INTERVAL_NANOS = Duration.ofMillis(2).toNanos();
+
+  /** A commit waits for about two cycles of the loop. */
+  private static final int CYCLES_PER_INTERVAL = 8;
+
+  private static final long MAX_CYCLE_NANOS = Duration.ofMillis(4).toNanos();
+
+  /** A shorter sleep costs as much as the wake-up that it saves. */
+  private static final long MIN_SLEEP_NANOS = Duration.ofMillis(1).toNanos() / 5;
+
+  private static final int SMOOTHING_WINDOW_COUNT = 8;
+  private static final long MIN_INPUT_BYTES_PER_SECOND = 64 << 10;
+
+  private final PacingTrials trials = new PacingTrials(MIN_INPUT_BYTES_PER_SECOND);
+  private final AtomicLong windowInputBytes = new AtomicLong();
+  private Urgency urgency = Urgency.NORMAL;
+  private long windowStartNanos;
+  private long windowBusyNanos;
+  private double busyShare;
+
+  /** The time for which the loop has been busy since it last had nothing to do. */
+  private long cycleBusyNanos;
+
+  OwnerPacer(long nowNanos) {
+    windowStartNanos = nowNanos;
+  }
+
+  /** Counts requests and stream records when they arrive, on any thread. */
+  void countInput(long byteCount) {
+    windowInputBytes.addAndGet(byteCount);
+  }
+
+  /** The owner's own sockets carry no requests. */
+  @Override
+  public void countMessage() {}
+
+  void setUrgency(Urgency next) {
+    urgency = next;
+  }
+
+  /** Returns the time between two rounds of the {@link Inbox}, which is 0 on an idle server. */
+  long getIntervalNanos() {
+    if (!trials.isPacing()) {
+      return 0;
+    }
+    return Math.min(
+        (long) (Math.max(0, busyShare - MIN_BUSY_SHARE) * INTERVAL_SLOPE_NANOS),
+        urgency == Urgency.CRITICAL ? MAX_CRITICAL_INTERVAL_NANOS : MAX_INTERVAL_NANOS);
+  }
+
+  /** The loop sleeps only when it would wait for its sockets, and delays no timer. */
+  @Override
+  public long startIteration(long nowNanos, long busyNanos, long maxIdleNanos) {
+    windowBusyNanos += busyNanos;
+    cycleBusyNanos += busyNanos;
+    long windowNanos = nowNanos - windowStartNanos;
+    if (windowNanos >= PacingTrials.WINDOW_NANOS) {
+      trials.recordWindow(windowInputBytes.getAndSet(0) * 1e9 / windowNanos);
+      busyShare += ((double) windowBusyNanos / windowNanos - busyShare) / SMOOTHING_WINDOW_COUNT;
+      windowBusyNanos = 0;
+      windowStartNanos = nowNanos;
+    }
+    if (maxIdleNanos == 0) {
+      return 0;
+    }
+    long sleepNanos = Math.min(maxIdleNanos, getCycleNanos() - cycleBusyNanos);
+    cycleBusyNanos = 0;
+    return sleepNanos < MIN_SLEEP_NANOS ? 0 : sleepNanos;
+  }
+
+  private long getCycleNanos() {
+    return switch (urgency) {
+      case BACKGROUND -> Math.min(getIntervalNanos(), MAX_CYCLE_NANOS);
+      case NORMAL -> getIntervalNanos() / CYCLES_PER_INTERVAL;
+      case CRITICAL -> 0;
+    };
+  }
+}

@@ -1,0 +1,73 @@
+package io.batondb.transport;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.batondb.protocol.runtime.Urgency;
+import java.util.function.LongToDoubleFunction;
+import org.junit.jupiter.api.Test;
+
+class OwnerPacerTest {
+  private static final long MILLISECOND = 1_000_000;
+  private static final LongToDoubleFunction OPEN_LOOP = intervalNanos -> 3e6;
+
+  private final OwnerPacer pacer = new OwnerPacer(0);
+  private long nowNanos;
+
+  @Test
+  void nearlyIdleOwnerDelaysNothing() {
+    assertThat(measureMeanInterval(0, 0.05, OPEN_LOOP)).isZero();
+    assertThat(pacer.startIteration(nowNanos, 0, 50 * MILLISECOND)).isZero();
+  }
+
+  @Test
+  void slowerOwnerTakesLargerBatches() {
+    long fastNanos = measureMeanInterval(MILLISECOND, 0.1, OPEN_LOOP);
+    long slowNanos = measureMeanInterval(3 * MILLISECOND, 0.3, OPEN_LOOP);
+
+    assertThat(fastNanos).isBetween(5 * MILLISECOND, 9 * MILLISECOND);
+    assertThat(slowNanos).isBetween(2 * fastNanos, OwnerPacer.MAX_INTERVAL_NANOS);
+  }
+
+  @Test
+  void callersThatWaitForEachAnswerAreNotDelayed() {
+    LongToDoubleFunction closedLoop = intervalNanos -> 3e6 / (1 + intervalNanos / 2e6);
+
+    assertThat(measureMeanInterval(MILLISECOND, 0.1, closedLoop)).isLessThan(MILLISECOND);
+  }
+
+  @Test
+  void sleepFollowsTheUrgencyAndDelaysNoTaskOrTimer() {
+    do {
+      measureMeanInterval(MILLISECOND, 0.9, OPEN_LOOP);
+    } while (pacer.getIntervalNanos() == 0);
+    pacer.startIteration(nowNanos, 0, MILLISECOND);
+
+    assertThat(pacer.startIteration(nowNanos, 0, 0)).isZero();
+    assertThat(pacer.startIteration(nowNanos, 0, MILLISECOND)).isEqualTo(MILLISECOND);
+    long normalNanos = pacer.startIteration(nowNanos, 0, 50 * MILLISECOND);
+    pacer.setUrgency(Urgency.BACKGROUND);
+    assertThat(pacer.startIteration(nowNanos, 0, 50 * MILLISECOND)).isGreaterThan(normalNanos);
+    pacer.setUrgency(Urgency.CRITICAL);
+    assertThat(pacer.startIteration(nowNanos, 0, 50 * MILLISECOND)).isZero();
+    assertThat(pacer.getIntervalNanos()).isEqualTo(2 * MILLISECOND);
+  }
+
+  /**
+   * Runs for 20 s an owner that needs {@code roundNanos} per round, and {@code rowShare} of the
+   * time for rows. {@code getInputRate} maps an interval to bytes per second.
+   */
+  private long measureMeanInterval(
+      long roundNanos, double rowShare, LongToDoubleFunction getInputRate) {
+    int stepCount = 20_000;
+    long intervalSum = 0;
+    for (int step = 0; step < stepCount; step++) {
+      long intervalNanos = pacer.getIntervalNanos();
+      double busyShare = Math.min(1, rowShare + (double) roundNanos / Math.max(1, intervalNanos));
+      nowNanos += MILLISECOND;
+      pacer.countInput((long) (getInputRate.applyAsDouble(intervalNanos) / 1000));
+      pacer.startIteration(nowNanos, (long) (busyShare * MILLISECOND), 0);
+      intervalSum += intervalNanos;
+    }
+    return intervalSum / stepCount;
+  }
+}
