@@ -50,7 +50,11 @@ final class FlushPacer {
   FlushPacer(Workers workers, LongSupplier nanoClock) {
     this.workers = workers;
     this.nanoClock = nanoClock;
-    threads = workers.createBackgroundPool("rows-flush-backlog", THREAD_COUNT);
+    // Writes stop if a backlog grows, so these threads yield to nobody. They start here, because a
+    // thread inherits the priority of its creator.
+    var pool = workers.createPool("rows-flush-backlog", THREAD_COUNT);
+    pool.prestartAllCoreThreads();
+    threads = pool;
   }
 
   /** Takes the size of the rows that are not in files, in units of the buffer size. */

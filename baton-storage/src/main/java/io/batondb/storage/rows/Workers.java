@@ -41,7 +41,7 @@ final class Workers implements AutoCloseable {
   /**
    * Returns a pool that discards tasks once it is closed. With one thread, it runs them in order.
    */
-  ScheduledExecutorService createPool(String name, int threadCount) {
+  ScheduledThreadPoolExecutor createPool(String name, int threadCount) {
     return createPool(threadCount, createThreadFactory(name));
   }
 
@@ -61,7 +61,7 @@ final class Workers implements AutoCloseable {
     return Thread.ofPlatform().name(name + "-", 0).daemon().factory();
   }
 
-  private ScheduledExecutorService createPool(int threadCount, ThreadFactory factory) {
+  private ScheduledThreadPoolExecutor createPool(int threadCount, ThreadFactory factory) {
     var pool =
         new ScheduledThreadPoolExecutor(
             threadCount, factory, new ThreadPoolExecutor.DiscardPolicy());
