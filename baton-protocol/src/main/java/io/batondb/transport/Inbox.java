@@ -49,10 +49,9 @@ final class Inbox {
   private final AtomicBoolean drainScheduled = new AtomicBoolean();
 
   private final AtomicBoolean urgentDrainRequested = new AtomicBoolean();
-  
 
   // Confined to the owner thread.
-  
+
   private @Nullable Cancellable roundTimer;
   private long roundStartNanos;
 
@@ -62,10 +61,7 @@ final class Inbox {
     streamFrameBudget = new FrameBudget(heapBytes / HEAP_BYTES_PER_FRAME_BYTE);
     responseBudget = new BufferBudget(heapBytes / HEAP_BYTES_PER_RESPONSE_BYTE);
     this.owner = owner;
-    
   }
-
-  
 
   /** Replication has a budget of its own, so that it never waits for clients. */
   @Nullable FrameBudget findFrameBudget(Lane lane, long frameBytes) {
@@ -167,7 +163,7 @@ final class Inbox {
         if (nowNanos - deadlineNanos > 0) {
           return false;
         }
-        
+
         owner.setMessageDelayNanos(nowNanos - batch.queuedAtNanos());
         Event event = batch.events().remove();
         event.connection().deliverEvent(event.message());

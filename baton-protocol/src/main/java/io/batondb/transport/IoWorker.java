@@ -55,8 +55,6 @@ final class IoWorker {
     return loop.equals(owner.getLoop());
   }
 
-  
-
   /** On the owner: writes the output of {@code connection} after this iteration. */
   void requestFlush(NettyConnection connection) {
     if (connectionsToFlush.isEmpty()) {

@@ -1,26 +1,27 @@
 package io.batondb.transport;
 
-import java.util.concurrent.TimeUnit;
-import org.jspecify.annotations.Nullable;
-import io.netty.channel.IoHandlerContext;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
+import io.netty.channel.IoHandlerContext;
 import io.netty.channel.MultithreadEventLoopGroup;
 import io.netty.channel.SingleThreadIoEventLoop;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.RejectedExecutionHandlers;
 import io.netty.util.concurrent.ThreadPerTaskExecutor;
-
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
 
 /** An event loop on a daemon thread, whose tasks cannot keep it from its sockets and timers. */
 final class Loop extends SingleThreadIoEventLoop {
   // Netty's default is 1 s, longer than an election timeout.
   private static final long TASK_QUANTUM_MILLIS = 2;
 
-  /** Decides for how long a loop sleeps instead of waiting for its sockets, on the loop's thread. */
+  /**
+   * Decides for how long a loop sleeps instead of waiting for its sockets, on the loop's thread.
+   */
   interface Pacer {
     /** Counts a message that the loop has received. */
     void countMessage();

@@ -1,7 +1,7 @@
 package io.batondb.transport;
 
-import io.batondb.protocol.runtime.Urgency;
 import io.batondb.protocol.runtime.Scheduler;
+import io.batondb.protocol.runtime.Urgency;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.time.Instant;

@@ -38,7 +38,8 @@ class LoopPacerTest {
   void earlyIterationsDoNotLengthenTheSleep() {
     measureSleepFraction(20_000, 20_000);
     for (int count = 0; count < 10; count++) {
-      assertThat(pacer.startIteration(nowNanos, ITERATION_NANOS, 0)).isBetween(1L, Duration.ofMillis(1).toNanos());
+      assertThat(pacer.startIteration(nowNanos, ITERATION_NANOS, 0))
+          .isBetween(1L, Duration.ofMillis(1).toNanos());
     }
   }
 

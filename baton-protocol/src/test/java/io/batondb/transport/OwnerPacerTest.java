@@ -8,21 +8,21 @@ import org.junit.jupiter.api.Test;
 
 class OwnerPacerTest {
   private static final long MILLISECOND = 1_000_000;
-  private static final LongToDoubleFunction OPEN_LOOP = intervalNanos -> 3e6;
+  private static final double INPUT_RATE = 3e6;
 
   private final OwnerPacer pacer = new OwnerPacer(0);
   private long nowNanos;
 
   @Test
   void nearlyIdleOwnerDelaysNothing() {
-    assertThat(measureMeanInterval(0, 0.05, OPEN_LOOP)).isZero();
+    assertThat(measureMeanInterval(0, 0.05, unused -> INPUT_RATE)).isZero();
     assertThat(pacer.startIteration(nowNanos, 0, 50 * MILLISECOND)).isZero();
   }
 
   @Test
   void slowerOwnerTakesLargerBatches() {
-    long fastNanos = measureMeanInterval(MILLISECOND, 0.1, OPEN_LOOP);
-    long slowNanos = measureMeanInterval(3 * MILLISECOND, 0.3, OPEN_LOOP);
+    long fastNanos = measureMeanInterval(MILLISECOND, 0.1, unused -> INPUT_RATE);
+    long slowNanos = measureMeanInterval(3 * MILLISECOND, 0.3, unused -> INPUT_RATE);
 
     assertThat(fastNanos).isBetween(5 * MILLISECOND, 9 * MILLISECOND);
     assertThat(slowNanos).isBetween(2 * fastNanos, OwnerPacer.MAX_INTERVAL_NANOS);
@@ -30,7 +30,7 @@ class OwnerPacerTest {
 
   @Test
   void callersThatWaitForEachAnswerAreNotDelayed() {
-    LongToDoubleFunction closedLoop = intervalNanos -> 3e6 / (1 + intervalNanos / 2e6);
+    LongToDoubleFunction closedLoop = intervalNanos -> INPUT_RATE / (1 + intervalNanos / 2e6);
 
     assertThat(measureMeanInterval(MILLISECOND, 0.1, closedLoop)).isLessThan(MILLISECOND);
   }
@@ -38,7 +38,7 @@ class OwnerPacerTest {
   @Test
   void sleepFollowsTheUrgencyAndDelaysNoTaskOrTimer() {
     do {
-      measureMeanInterval(MILLISECOND, 0.9, OPEN_LOOP);
+      measureMeanInterval(MILLISECOND, 0.9, unused -> INPUT_RATE);
     } while (pacer.getIntervalNanos() == 0);
     pacer.startIteration(nowNanos, 0, MILLISECOND);
 

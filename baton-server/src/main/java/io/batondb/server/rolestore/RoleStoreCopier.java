@@ -5,15 +5,23 @@ import io.batondb.core.control.metadata.CachedDocument;
 import io.batondb.core.control.metadata.MetadataCache;
 import io.batondb.core.control.metadata.SavedDocuments;
 import io.batondb.core.control.recovery.RoleStoreCopy;
+import io.batondb.core.message.Recoveries;
 import io.batondb.core.node.Node;
 import io.batondb.protocol.BatonException;
 import io.batondb.protocol.cluster.FailoverPolicy;
+import io.batondb.protocol.cluster.InboundLinks;
+import io.batondb.protocol.cluster.LossReport;
+import io.batondb.protocol.cluster.RoleRecord;
+import io.batondb.protocol.cluster.Topology;
+import io.batondb.protocol.cluster.Transition;
 import io.batondb.protocol.runtime.Scheduler;
+import io.batondb.protocol.schema.Catalog;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +40,7 @@ public final class RoleStoreCopier implements AutoCloseable {
   private static final int POLLS_PER_LOAD_COPY = 10;
 
   private final Path directory;
+  private final RoleStoreCopyFile file;
   private final String serverName;
   private final Scheduler scheduler;
   private final Node node;
@@ -40,23 +49,41 @@ public final class RoleStoreCopier implements AutoCloseable {
           Thread.ofPlatform().name("baton-role-store-copy").daemon().factory());
   private boolean writing;
   private volatile @Nullable Revision written;
+  private volatile boolean slotsUsed;
   private boolean failureLogged;
   private long savedRoleVersion;
   private long pollCount;
   private List<Long> loadCounters = List.of();
 
+  /** What a copy holds besides the role record. */
   private record Revision(
-      ClusterView view, FailoverPolicy policy, long storeGeneration, List<Long> loadCounters) {}
+      Topology topology,
+      Catalog catalog,
+      @Nullable InboundLinks links,
+      Map<Long, LossReport> lossReports,
+      Recoveries recoveries,
+      FailoverPolicy policy,
+      long storeGeneration,
+      List<Long> loadCounters) {}
 
   /** {@code scheduler} is that of {@code node}, which must not have started. */
   public RoleStoreCopier(Path directory, String serverName, Scheduler scheduler, Node node) {
     this.directory = directory;
+    file = new RoleStoreCopyFile(directory);
     this.serverName = serverName;
     this.scheduler = scheduler;
     this.node = node;
     node.setSavedRoleVersion(savedRoleVersion);
     node.setSavedTables(List.of());
-    node.addViewListener(_ -> scheduler.execute(this::copyAwaitedDocuments));
+    node.addViewListener(_ -> {
+      if (node.findMetadata() == null) {
+        // The replicas may start in this task.
+        scheduler.execute(this::copyAwaitedDocuments);
+      } else {
+        // The write overlaps with the node's own reaction, which tells every client.
+        copyAwaitedDocuments();
+      }
+    });
   }
 
   /** Returns the copies in {@code directory}, or none if its file is missing or damaged. */
@@ -117,22 +144,40 @@ public final class RoleStoreCopier implements AutoCloseable {
   }
 
   private void startCopy(MetadataCache metadata) {
+    if (writing) {
+      return;
+    }
+    ClusterView view = metadata.getClusterView();
+    RoleRecord roles = view.getRoles();
     var revision =
         new Revision(
-            metadata.getClusterView(),
+            view.getTopology(),
+            view.getCatalog(),
+            view.links(),
+            view.lossReportsByEpoch(),
+            view.recoveries(),
             metadata.getFailoverPolicy(),
             metadata.getStoreGeneration(),
             loadCounters);
-    if (!writing && !revision.equals(written)) {
+    boolean onlyRolesDiffer = revision.equals(written) && view.unsavedTableIds().isEmpty();
+    boolean awaited = roles.version() > savedRoleVersion;
+    // A new file has free slots again. A switchover's next record must not wait behind it.
+    boolean slotsDue = slotsUsed && !roles.hasTransition(Transition.Kind.SWITCHOVER);
+    if (!onlyRolesDiffer || awaited || slotsDue) {
       writing = true;
       List<CachedDocument> documents = node.listDocuments();
-      writer.execute(() -> writeCopy(revision, documents));
+      writer.execute(() -> writeCopy(view, revision, documents, onlyRolesDiffer && awaited));
     }
   }
 
-  private void writeCopy(Revision revision, List<CachedDocument> documents) {
+  private void writeCopy(
+      ClusterView view, Revision revision, List<CachedDocument> documents, boolean onlyRoles) {
     try {
-      RoleStoreCopyFile.writeCopy(directory, RoleStoreCopy.create(serverName, documents));
+      written = null;
+      slotsUsed = onlyRoles && file.tryWriteRoles(view.getRoles());
+      if (!slotsUsed) {
+        file.writeCopy(RoleStoreCopy.create(serverName, documents));
+      }
       written = revision;
       failureLogged = false;
     } catch (IOException e) {
@@ -141,7 +186,7 @@ public final class RoleStoreCopier implements AutoCloseable {
       }
       failureLogged = true;
     } finally {
-      scheduler.execute(() -> finishCopy(revision.view()));
+      scheduler.execute(() -> finishCopy(view));
     }
   }
 

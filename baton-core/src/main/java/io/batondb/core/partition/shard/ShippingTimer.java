@@ -52,7 +52,8 @@ final class ShippingTimer {
   private void runRound() {
     timer = null;
     long loadedIntervalNanos =
-        Math.min(BATCHES_PER_ROUND * scheduler.getBatchIntervalNanos(), MAX_LOAD_FACTOR * intervalNanos);
+        Math.min(
+            BATCHES_PER_ROUND * scheduler.getBatchIntervalNanos(), MAX_LOAD_FACTOR * intervalNanos);
     nextRoundNanos = scheduler.getNanoTime() + Math.max(intervalNanos, loadedIntervalNanos);
     shipRecords.run();
   }
