@@ -31,6 +31,7 @@ final class OwnerPacer implements Loop.Pacer {
   private static final long MIN_SLEEP_NANOS = Duration.ofMillis(1).toNanos() / 5;
 
   private static final int SMOOTHING_WINDOW_COUNT = 8;
+  private static final int SMOOTHING_WAIT_COUNT = 64;
   private static final long MIN_INPUT_BYTES_PER_SECOND = 64 << 10;
 
   private final PacingTrials trials = new PacingTrials(MIN_INPUT_BYTES_PER_SECOND);
@@ -42,6 +43,12 @@ final class OwnerPacer implements Loop.Pacer {
 
   /** The time for which the loop has been busy since it last had nothing to do. */
   private long cycleBusyNanos;
+
+  /** Whether the running iteration began with nothing to do. */
+  private boolean waiting;
+
+  private long waitStartNanos;
+  private double meanWaitNanos;
 
   OwnerPacer(long nowNanos) {
     windowStartNanos = nowNanos;
@@ -82,12 +89,23 @@ final class OwnerPacer implements Loop.Pacer {
       windowBusyNanos = 0;
       windowStartNanos = nowNanos;
     }
-    if (maxIdleNanos == 0) {
+    if (waiting) {
+      meanWaitNanos += (nowNanos - waitStartNanos - busyNanos - meanWaitNanos) / SMOOTHING_WAIT_COUNT;
+    }
+    waiting = maxIdleNanos > 0;
+    if (!waiting) {
       return 0;
     }
-    long sleepNanos = Math.min(maxIdleNanos, getCycleNanos() - cycleBusyNanos);
+    long sleepNanos = Math.min(maxIdleNanos, computeSleepNanos());
     cycleBusyNanos = 0;
-    return sleepNanos < MIN_SLEEP_NANOS ? 0 : sleepNanos;
+    waitStartNanos = nowNanos + sleepNanos;
+    return sleepNanos;
+  }
+
+  /** A sleep after which the loop still has to wait only adds a wake-up. */
+  private long computeSleepNanos() {
+    long sleepNanos = getCycleNanos() - cycleBusyNanos;
+    return sleepNanos < MIN_SLEEP_NANOS || meanWaitNanos > getCycleNanos() / 2.0 ? 0 : sleepNanos;
   }
 
   private long getCycleNanos() {

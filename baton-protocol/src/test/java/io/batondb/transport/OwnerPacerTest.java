@@ -52,6 +52,28 @@ class OwnerPacerTest {
     assertThat(pacer.getIntervalNanos()).isEqualTo(2 * MILLISECOND);
   }
 
+  @Test
+  void sleepsOnlyIfEventsAreMoreFrequentThanTheCycle() {
+    measureMeanInterval(MILLISECOND, 0.9, unused -> INPUT_RATE);
+
+    assertThat(countSleeps(/* gapNanos= */ MILLISECOND / 5)).isGreaterThan(100);
+    countSleeps(/* gapNanos= */ 20 * MILLISECOND);
+    assertThat(countSleeps(/* gapNanos= */ 20 * MILLISECOND)).isZero();
+  }
+
+  /** Runs 200 iterations of an owner that is busy for half of the time. */
+  private int countSleeps(long gapNanos) {
+    int sleepCount = 0;
+    for (int iteration = 0; iteration < 200; iteration++) {
+      long sleepNanos = pacer.startIteration(nowNanos, gapNanos, 50 * MILLISECOND);
+      long elapsedNanos = Math.max(sleepNanos, gapNanos) + gapNanos;
+      nowNanos += elapsedNanos;
+      pacer.countInput((long) (INPUT_RATE * elapsedNanos / 1e9));
+      sleepCount += sleepNanos > 0 ? 1 : 0;
+    }
+    return sleepCount;
+  }
+
   /**
    * Runs for 20 s an owner that needs {@code roundNanos} per round, and {@code rowShare} of the
    * time for rows. {@code getInputRate} maps an interval to bytes per second.
