@@ -1,5 +1,6 @@
 package io.batondb.transport;
 
+import io.batondb.protocol.runtime.Scheduler;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.IoHandlerContext;
@@ -42,7 +43,7 @@ final class Loop extends SingleThreadIoEventLoop {
   private boolean quantumRunning;
 
   Loop(String threadName) {
-    this(threadName, new LoopPacer(System.nanoTime()));
+    this(threadName, new LoopPacer(() -> 0, System.nanoTime()));
   }
 
   Loop(String threadName, Pacer pacer) {
@@ -57,12 +58,12 @@ final class Loop extends SingleThreadIoEventLoop {
     this.pacer = pacer;
   }
 
-  /** Returns a group whose members are instances of this class. */
-  static EventLoopGroup createGroup(String threadName, int threadCount) {
-    return new MultithreadEventLoopGroup(threadCount, (Executor) null, threadName) {
+  /** Returns the I/O loops of {@code owner}. */
+  static EventLoopGroup createGroup(String threadName, int threadCount, Scheduler owner) {
+    return new MultithreadEventLoopGroup(threadCount, (Executor) null) {
       @Override
       protected EventLoop newChild(Executor unused, Object... arguments) {
-        return new Loop((String) arguments[0]);
+        return new Loop(threadName, new LoopPacer(owner::getBatchIntervalNanos, System.nanoTime()));
       }
     };
   }

@@ -1,6 +1,7 @@
 package io.batondb.transport;
 
 import java.time.Duration;
+import java.util.function.LongSupplier;
 
 /**
  * Lets a loop that receives many messages poll on a fixed cycle instead of reacting to each.
@@ -11,15 +12,22 @@ import java.time.Duration;
  */
 final class LoopPacer implements Loop.Pacer {
 
-  private static final long CYCLE_NANOS = Duration.ofMillis(1).toNanos();
+  private static final long MIN_CYCLE_NANOS = Duration.ofMillis(1).toNanos();
+  private static final long MAX_CYCLE_NANOS = Duration.ofMillis(3).toNanos();
+  private static final int CYCLES_PER_OWNER_INTERVAL = 4;
   private static final long MIN_MESSAGES_PER_SECOND = 3000;
 
   private final PacingTrials trials = new PacingTrials(MIN_MESSAGES_PER_SECOND);
+  private final LongSupplier getOwnerIntervalNanos;
   private long windowStartNanos;
   private long iterationStartNanos;
   private long messageCount;
 
-  LoopPacer(long nowNanos) {
+  /**
+   * An I/O loop also follows the batch interval of its owner, for which its messages wait anyway.
+   */
+  LoopPacer(LongSupplier getOwnerIntervalNanos, long nowNanos) {
+    this.getOwnerIntervalNanos = getOwnerIntervalNanos;
     windowStartNanos = nowNanos;
   }
 
@@ -35,11 +43,13 @@ final class LoopPacer implements Loop.Pacer {
       messageCount = 0;
       windowStartNanos = nowNanos;
     }
+    long cycleNanos =
+        Math.min(getOwnerIntervalNanos.getAsLong() / CYCLES_PER_OWNER_INTERVAL, MAX_CYCLE_NANOS);
+    if (cycleNanos < MIN_CYCLE_NANOS) {
+      cycleNanos = trials.isPacing() ? MIN_CYCLE_NANOS : 0;
+    }
     // The previous iteration may have started before its sleep ended.
-    long sleepNanos =
-        trials.isPacing()
-            ? Math.max(0, Math.min(0, iterationStartNanos - nowNanos) + CYCLE_NANOS)
-            : 0;
+    long sleepNanos = Math.max(0, Math.min(0, iterationStartNanos - nowNanos) + cycleNanos);
     iterationStartNanos = nowNanos + sleepNanos;
     return sleepNanos;
   }

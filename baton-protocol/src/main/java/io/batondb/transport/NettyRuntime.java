@@ -77,7 +77,7 @@ public final class NettyRuntime implements AutoCloseable {
       ioGroup = scheduler.getLoop();
       ioWorkers.add(ownerWorker);
     } else {
-      ioGroup = Loop.createGroup(threadName + "-io", ioThreadCount);
+      ioGroup = Loop.createGroup(threadName + "-io", ioThreadCount, scheduler);
       ioGroup.forEach(loop -> ioWorkers.add(new IoWorker((Loop) loop, scheduler, inbox)));
     }
     dialer = new Dialer(threadName, addressMap, security);

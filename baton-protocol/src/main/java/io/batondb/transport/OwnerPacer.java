@@ -40,6 +40,7 @@ final class OwnerPacer implements Loop.Pacer {
   private long windowStartNanos;
   private long windowBusyNanos;
   private double busyShare;
+  private volatile long intervalNanos;
 
   /** The time for which the loop has been busy since it last had nothing to do. */
   private long cycleBusyNanos;
@@ -65,10 +66,15 @@ final class OwnerPacer implements Loop.Pacer {
 
   void setUrgency(Urgency next) {
     urgency = next;
+    intervalNanos = computeIntervalNanos();
   }
 
-  /** Returns the time between two rounds of the {@link Inbox}, which is 0 on an idle server. */
+  /** Returns, on any thread, the time between two rounds of the {@link Inbox}, or 0. */
   long getIntervalNanos() {
+    return intervalNanos;
+  }
+
+  private long computeIntervalNanos() {
     if (!trials.isPacing()) {
       return 0;
     }
@@ -86,11 +92,13 @@ final class OwnerPacer implements Loop.Pacer {
     if (windowNanos >= PacingTrials.WINDOW_NANOS) {
       trials.recordWindow(windowInputBytes.getAndSet(0) * 1e9 / windowNanos);
       busyShare += ((double) windowBusyNanos / windowNanos - busyShare) / SMOOTHING_WINDOW_COUNT;
+      intervalNanos = computeIntervalNanos();
       windowBusyNanos = 0;
       windowStartNanos = nowNanos;
     }
     if (waiting) {
-      meanWaitNanos += (nowNanos - waitStartNanos - busyNanos - meanWaitNanos) / SMOOTHING_WAIT_COUNT;
+      meanWaitNanos +=
+          (nowNanos - waitStartNanos - busyNanos - meanWaitNanos) / SMOOTHING_WAIT_COUNT;
     }
     waiting = maxIdleNanos > 0;
     if (!waiting) {

@@ -8,7 +8,8 @@ import org.junit.jupiter.api.Test;
 class LoopPacerTest {
   private static final long ITERATION_NANOS = Duration.ofMillis(1).toNanos() / 10;
 
-  private final LoopPacer pacer = new LoopPacer(0);
+  private long ownerIntervalNanos;
+  private final LoopPacer pacer = new LoopPacer(() -> ownerIntervalNanos, 0);
   private long nowNanos;
 
   @Test
@@ -19,6 +20,13 @@ class LoopPacerTest {
   @Test
   void doesNotPaceAtALowRate() {
     assertThat(measureSleepFraction(1000, 1000)).isZero();
+  }
+
+  @Test
+  void followsTheIntervalOfABusyOwner() {
+    ownerIntervalNanos = Duration.ofMillis(8).toNanos();
+
+    assertThat(pacer.startIteration(0, 0, 0)).isEqualTo(Duration.ofMillis(2).toNanos());
   }
 
   @Test

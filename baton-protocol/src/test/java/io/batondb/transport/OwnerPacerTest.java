@@ -15,14 +15,14 @@ class OwnerPacerTest {
 
   @Test
   void nearlyIdleOwnerDelaysNothing() {
-    assertThat(measureMeanInterval(0, 0.05, unused -> INPUT_RATE)).isZero();
+    assertThat(measureMeanInterval(0, 0.05, OwnerPacerTest::getConstantRate)).isZero();
     assertThat(pacer.startIteration(nowNanos, 0, 50 * MILLISECOND)).isZero();
   }
 
   @Test
   void slowerOwnerTakesLargerBatches() {
-    long fastNanos = measureMeanInterval(MILLISECOND, 0.1, unused -> INPUT_RATE);
-    long slowNanos = measureMeanInterval(3 * MILLISECOND, 0.3, unused -> INPUT_RATE);
+    long fastNanos = measureMeanInterval(MILLISECOND, 0.1, OwnerPacerTest::getConstantRate);
+    long slowNanos = measureMeanInterval(3 * MILLISECOND, 0.3, OwnerPacerTest::getConstantRate);
 
     assertThat(fastNanos).isBetween(5 * MILLISECOND, 9 * MILLISECOND);
     assertThat(slowNanos).isBetween(2 * fastNanos, OwnerPacer.MAX_INTERVAL_NANOS);
@@ -38,7 +38,7 @@ class OwnerPacerTest {
   @Test
   void sleepFollowsTheUrgencyAndDelaysNoTaskOrTimer() {
     do {
-      measureMeanInterval(MILLISECOND, 0.9, unused -> INPUT_RATE);
+      measureMeanInterval(MILLISECOND, 0.9, OwnerPacerTest::getConstantRate);
     } while (pacer.getIntervalNanos() == 0);
     pacer.startIteration(nowNanos, 0, MILLISECOND);
 
@@ -54,11 +54,15 @@ class OwnerPacerTest {
 
   @Test
   void sleepsOnlyIfEventsAreMoreFrequentThanTheCycle() {
-    measureMeanInterval(MILLISECOND, 0.9, unused -> INPUT_RATE);
+    measureMeanInterval(MILLISECOND, 0.9, OwnerPacerTest::getConstantRate);
 
     assertThat(countSleeps(/* gapNanos= */ MILLISECOND / 5)).isGreaterThan(100);
     countSleeps(/* gapNanos= */ 20 * MILLISECOND);
     assertThat(countSleeps(/* gapNanos= */ 20 * MILLISECOND)).isZero();
+  }
+
+  static double getConstantRate(long unusedIntervalNanos) {
+    return INPUT_RATE;
   }
 
   /** Runs 200 iterations of an owner that is busy for half of the time. */

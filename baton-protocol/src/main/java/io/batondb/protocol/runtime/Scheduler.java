@@ -6,7 +6,7 @@ import java.util.random.RandomGenerator;
 
 /**
  * The owner thread of a state machine, with its clocks and its random source. Only {@link #execute}
- * may be called from another thread.
+ * and {@link #getBatchIntervalNanos} may be called from another thread.
  */
 public interface Scheduler extends Executor {
   /**

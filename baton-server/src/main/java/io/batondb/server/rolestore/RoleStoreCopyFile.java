@@ -51,7 +51,11 @@ public final class RoleStoreCopyFile {
   public static RoleStoreCopy readCopy(Path file) {
     try {
       byte[] content = Files.readAllBytes(file);
-      RoleStoreCopy copy = decodeValue(content, 0, RoleStoreCopy.class);
+      RoleStoreCopy copy =
+          Json.MAPPER
+              .readerFor(RoleStoreCopy.class)
+              .with(DeserializationFeature.FAIL_ON_NULL_CREATOR_PROPERTIES)
+              .readValue(decompress(content, 0));
       for (int offset = content.length - SLOT_COUNT * SLOT_BYTES;
           offset > 0 && offset < content.length;
           offset += SLOT_BYTES) {
@@ -67,7 +71,7 @@ public final class RoleStoreCopyFile {
   private static RoleStoreCopy addSlot(RoleStoreCopy copy, byte[] content, int offset) {
     RoleRecord roles;
     try {
-      roles = decodeValue(content, offset, RoleRecord.class);
+      roles = Json.decode(decompress(content, offset), RoleRecord.class);
     } catch (IOException emptyOrTorn) {
       return copy;
     }
@@ -125,13 +129,10 @@ public final class RoleStoreCopyFile {
     return compressed.toByteArray();
   }
 
-  private static <T> T decodeValue(byte[] content, int offset, Class<T> type) throws IOException {
+  private static byte[] decompress(byte[] content, int offset) throws IOException {
     try (var input =
         new GZIPInputStream(new ByteArrayInputStream(content, offset, content.length - offset))) {
-      return Json.MAPPER
-          .readerFor(type)
-          .with(DeserializationFeature.FAIL_ON_NULL_CREATOR_PROPERTIES)
-          .readValue(input.readAllBytes());
+      return input.readAllBytes();
     }
   }
 }
