@@ -14,6 +14,7 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.LongFunction;
 import java.util.stream.LongStream;
@@ -46,17 +47,15 @@ public final class SeedRunner {
   private SeedRunner() {}
 
   /**
-   * Runs the selected seeds, prints a summary, and exits with status 1 if any has failed. Each log
-   * line names its seed.
+   * Runs the selected seeds, prints each failure as it occurs and then a summary, and exits with
+   * status 1 if any seed has failed. Each log line names its seed.
    */
   static void main() {
     System.setProperty("org.slf4j.simpleLogger.log.io.batondb.core", "error");
     System.setProperty("org.slf4j.simpleLogger.showThreadName", "true");
     long startNanos = System.nanoTime();
-    Summary summary = runSelectedSeeds();
-    if (summary.firstFailure() != null) {
-      summary.firstFailure().printStackTrace(System.out);
-    }
+    Summary summary =
+        runSelectedSeeds(readSelectedAccidents(), failure -> failure.printStackTrace(System.out));
     summary.failures().forEach(System.out::println);
     System.out.printf(
         Locale.ROOT,
@@ -77,23 +76,31 @@ public final class SeedRunner {
    * Runs the seeds that the system properties select. By default their number grows with the cores.
    */
   public static Summary runSelectedSeeds() {
+    return runSelectedSeeds(readSelectedAccidents());
+  }
+
+  private static List<Accident> readSelectedAccidents() {
     String names = System.getProperty("batondb.simulation.accidents", "");
-    return runSelectedSeeds(
-        names.equals("all")
-            ? List.of(Accident.values())
-            : Arrays.stream(names.split(",", -1))
-                .filter(name -> !name.isEmpty())
-                .map(Accident::valueOf)
-                .toList());
+    return names.equals("all")
+        ? List.of(Accident.values())
+        : Arrays.stream(names.split(",", -1))
+            .filter(name -> !name.isEmpty())
+            .map(Accident::valueOf)
+            .toList();
   }
 
   static Summary runSelectedSeeds(List<Accident> accidents) {
+    return runSelectedSeeds(accidents, _ -> {});
+  }
+
+  private static Summary runSelectedSeeds(
+      List<Accident> accidents, Consumer<AssertionError> failureListener) {
     long firstSeed = Long.getLong("batondb.simulation.firstSeed", 1);
     long seedCount =
         Long.getLong(
             "batondb.simulation.seedCount",
             Math.max(MIN_SEED_COUNT, SEEDS_PER_CORE * Runtime.getRuntime().availableProcessors()));
-    return runSeeds(firstSeed, seedCount, seed -> drawAccidents(seed, accidents));
+    return runSeeds(firstSeed, seedCount, seed -> drawAccidents(seed, accidents), failureListener);
   }
 
   /**
@@ -115,6 +122,10 @@ public final class SeedRunner {
   }
 
   static Summary runSeeds(long firstSeed, long seedCount, LongFunction<List<Fault>> getAccidents) {
+    return runSeeds(firstSeed, seedCount, getAccidents, _ -> {});
+  }
+
+  private static Summary runSeeds(long firstSeed, long seedCount, LongFunction<List<Fault>> getAccidents, Consumer<AssertionError> failureListener) {
     var failures = new ConcurrentSkipListMap<Long, String>();
     var firstFailure = new AtomicReference<@Nullable AssertionError>();
     var results = new ConcurrentLinkedQueue<RandomScenario.Result>();
@@ -126,6 +137,7 @@ public final class SeedRunner {
           } catch (AssertionError e) {
             failures.put(seed, String.valueOf(e.getMessage()).lines().findFirst().orElseThrow());
             firstFailure.compareAndSet(null, e);
+            failureListener.accept(e);
           }
         };
     // A parallel stream would assign large ranges, and leave cores idle at the end of them.
