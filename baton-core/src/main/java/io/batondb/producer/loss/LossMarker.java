@@ -1,5 +1,6 @@
 package io.batondb.producer.loss;
 
+import io.batondb.protocol.Limits;
 import io.batondb.protocol.message.LookupRequest;
 import io.batondb.protocol.message.LookupResponse;
 import io.batondb.protocol.message.LostBatch;
@@ -353,7 +354,10 @@ final class LossMarker {
               && (stored == null || stored.version() < version);
       markRow(row, MarkedRow.State.EXPIRED, needsVersion ? version : 0);
     } else if (version >= horizon) {
-      markRow(row, MarkedRow.State.MISSING, version);
+      markRow(
+          row,
+          isRepeatedReplay(key, stored) ? MarkedRow.State.RECOVERED : MarkedRow.State.MISSING,
+          version);
       if (version == row.version()) {
         tiedBatches.add(key.getBatch());
       }
@@ -363,6 +367,17 @@ final class LossMarker {
       // The tombstone of a later delete may have been collected.
       markRow(row, MarkedRow.State.UNDECIDED, 0);
     }
+  }
+
+  /**
+   * Returns whether {@code stored} is the winner of {@code key}, as a later report's replay has
+   * restored it. Each failover that loses a replayed row lowers its version by one.
+   */
+  private boolean isRepeatedReplay(LostKey key, @Nullable StoredRow stored) {
+    return stored != null
+        && !precedesCut(stored)
+        && stored.version() >= key.getSafeVersion() - Limits.RETAINED_LOSS_REPORT_COUNT
+        && Arrays.equals(stored.value(), key.getWinner().value());
   }
 
   private boolean hasExpired(long version, byte[] key, byte @Nullable [] value) {

@@ -69,6 +69,21 @@ final class ReplayScenarioTest extends ReplayFixture {
     return simulation.awaitResult(simulation.getOperator().scanLoss(report, true), REPLAY_TIMEOUT);
   }
 
+  /** See journal/random-seed-failures.md. */
+  @SeededTest
+  void rowWhoseReplayWasLostAndReplayedIsRecovered(long seed) {
+    startSimulation(seed);
+    LossReport first = loseWrites(() -> writeRows("lost"));
+    Scenario.completeRejoin(simulation, false);
+    LossReport second = loseWrites(() -> assertStates(replayRows(first), MarkedRow.State.MISSING));
+
+    assertStates(replayRows(second), MarkedRow.State.MISSING);
+
+    assertValues("lost");
+    assertStates(replayRows(first), MarkedRow.State.RECOVERED);
+    assertThat(replayRows(first)).noneMatch(MarkedRow::isReplayable);
+  }
+
   @SeededTest
   void expiredRowHidesAnOlderRowThatArrivesAfterItsReplay(long seed) {
     startSimulation(seed);
