@@ -1,5 +1,9 @@
 package io.batondb.verification.simulation;
 
+import io.batondb.verification.simulation.workload.RowKey;
+import io.batondb.verification.simulation.workload.ClientWorkload;
+import io.batondb.verification.history.Write;
+import io.batondb.protocol.cluster.LossStatus;
 import static io.batondb.verification.simulation.cluster.Deployment.EAST;
 import static io.batondb.verification.simulation.cluster.Deployment.THIRD;
 import static io.batondb.verification.simulation.cluster.Deployment.WEST;
@@ -154,6 +158,41 @@ class RecoveryScenarioTest {
     LossReport.Range range = cluster.getStoredLossReport(2).partitions().getFirst();
     assertThat(results).allMatch(result -> result.receipt().position() > range.cutPosition());
     assertThat(range.knownPosition()).isGreaterThanOrEqualTo(range.cutPosition() + 50);
+  }
+
+  /** See journal/random-seed-failures.md. */
+  @SeededTest
+  void recoveryDuringAFailoverThatRevivesUncommittedEntriesLosesNoWrite(long seed) {
+    var simulation = new Simulation(seed);
+    SimulatedPair pair = simulation.getPair();
+    ClientWorkload client = simulation.getWorkloads().addClient(EAST, Duration.ofMillis(100));
+    RowKey key = RowKey.listKeysByPartition(pair.getPartitionCount()).getFirst();
+    simulation.runFor(SETTLE_TIME);
+    client.put(key);
+    simulation.runFor(SETTLE_TIME);
+    List<SimulatedServer> servers = pair.getReplicas(EAST, 0);
+    SimulatedServer deposed = servers.getFirst();
+    Scheduler.Cancellable cut =
+        simulation
+            .getNetwork()
+            .block(PathFilter.around(deposed.getMachine()::equals).restrictToLane(Lane.RAFT));
+    IntStream.range(0, 40).forEach(_ -> client.put(key));
+    simulation.runUntil("the uncommitted writes had timed out", client::isIdle);
+    deposed.cutPower();
+    Write saved = Scenario.writeKeys(simulation, List.of(key), ClientWorkload::put).getFirst();
+    simulation.runFor(SETTLE_TIME);
+    servers.subList(1, 3).forEach(RecoveryScenarioTest::restartOnEmptyDisk);
+    cut.cancel();
+    deposed.start();
+    simulation.runFor(SETTLE_TIME);
+
+    assertThat(requestRecovery(simulation, EAST).started()).isTrue();
+    Scenario.completeFailover(simulation);
+
+    assertThat(Scenario.awaitFinalReport(simulation).getLossStatus(saved.getReceipt()))
+        .isNotEqualTo(LossStatus.LOST);
+    assertThat(pair.getLogs().hasRevivedEntry(0)).isTrue();
+    assertThat(Convergence.exportValues(pair, WEST)).containsEntry(saved.getKey(), saved.getValue());
   }
 
   @SeededTest

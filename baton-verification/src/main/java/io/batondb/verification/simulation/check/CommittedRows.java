@@ -145,4 +145,9 @@ public final class CommittedRows {
         .getOrDefault(cluster, Set.of())
         .contains(new Slot(row.partition(), row.epoch(), row.row().position()));
   }
+
+  /** Returns whether a writer has got the receipt of {@code row}. */
+  boolean isAcknowledged(StreamRow row) {
+    return history.getWrites().stream().anyMatch(write -> row.getReceipt().equals(write.getReceipt()));
+  }
 }

@@ -38,10 +38,22 @@ public final class LossStatusCheck {
           && !previous.isLost(row.getReceipt())
           && reportsByEpoch.values().stream()
               .noneMatch(other -> other.epoch() < report.epoch() && other.isLost(row.getReceipt()))
-          && !pair.hasOwnerRecoverySince(report.epoch(), row.partition())) {
+          && !pair.hasOwnerRecoverySince(report.epoch(), row.partition())
+          && !isOverreportedAfterRevival(report, row)) {
         throw new AssertionError("P7: %s was NOT_LOST before %s".formatted(row, report));
       }
     }
+  }
+
+  /**
+   * A recovery of the old cluster may have revived entries whose outcome it cannot know. They fork
+   * the stream, so earlier receipts become MAY_BE_LOST. Their NOT_LOST must have been true.
+   */
+  private boolean isOverreportedAfterRevival(LossReport report, StreamRow row) {
+    String newActive = Objects.requireNonNull(pair.getRoles().getPeer(report.cluster()));
+    return report.getLossStatus(row.getReceipt()) == LossStatus.MAY_BE_LOST
+        && pair.getLogs().hasRevivedEntry(row.partition())
+        && (rows.hasApplied(newActive, row) || !rows.isAcknowledged(row));
   }
 
   /** Call it once the Active's replicas have caught up. A replayed row has a lower version. */
