@@ -14,7 +14,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import org.junit.jupiter.api.Test;
 
 /** A last resort in the target of an inbound link loses rows that the source has released. */
 class RecoveredTargetScenarioTest {
@@ -64,10 +63,9 @@ class RecoveredTargetScenarioTest {
   }
 
   /** See journal/old-delete-escapes-lost-delete-check.md. */
-  @Test
-  @ExpectedFailure("the keys of a target whose link reports no error")
-  void linkStallsIfAPromotionHasLostADeleteWithAnOldVersion() {
-    LinkFixture fixture = createFixture(1);
+  @SeededTest
+  void linkStallsIfAPromotionHasLostADeleteWithAnOldVersion(long seed) {
+    LinkFixture fixture = createFixture(seed);
     long nowMicros = fixture.source.router().getScheduler().getWallMicros();
     fixture.createTargetTable();
     fixture.createLink();
@@ -81,13 +79,29 @@ class RecoveredTargetScenarioTest {
           fixture.loadDelete(15, nowMicros - 3_600_000_000L);
           fixture.putRows(10, 500_000);
         });
-    fixture.events.runFor(Duration.ofSeconds(60));
 
-    if (fixture.getStatus().errors().isEmpty()) {
-      assertThat(fixture.readTargetValues().keySet())
-          .as("the keys of a target whose link reports no error")
-          .doesNotContain("p15");
-    }
+    verifyStallAndRemedy(fixture, seed);
+  }
+
+  /** The horizon has passed the target's cursor, but no row that the promotion has lost. */
+  @SeededTest
+  void lossOfRowsAboveTheHorizonDoesNotStallABackfill(long seed) {
+    LinkFixture fixture = createFixture(seed);
+    fixture.createTargetTable();
+    fixture.createLink();
+    fixture.putRows(20, 10);
+    fixture.deleteRow(15);
+    fixture.verifyTarget();
+
+    promoteOfflineStandby(
+        fixture,
+        () -> {
+          fixture.events.runFor(Duration.ofSeconds(2));
+          fixture.putRows(10, 500_000);
+        });
+
+    fixture.verifyTarget();
+    assertThat(fixture.countBackfillPages()).isPositive();
   }
 
   @SeededTest

@@ -1,7 +1,6 @@
 package io.batondb.core.partition.link;
 
 import io.batondb.core.message.BranchHistory;
-import io.batondb.core.partition.stream.TableHorizon;
 import io.batondb.core.partition.stream.TableState;
 import io.batondb.producer.Destination;
 import io.batondb.producer.Router;
@@ -27,10 +26,6 @@ final class CursorScan {
   private final TargetRange range;
   private final List<Scheduler.Cancellable> calls = new ArrayList<>();
   private final long[] branchIds;
-
-  /** The version of each cursor's last batch, or 0 if unknown. */
-  private final long[] versions;
-
   private final LostHorizon[] lostHorizons;
   private int pendingCount;
   private long maxClock;
@@ -41,7 +36,6 @@ final class CursorScan {
     this.producer = producer;
     this.range = range;
     branchIds = new long[range.size()];
-    versions = new long[range.size()];
     lostHorizons = new LostHorizon[range.size()];
   }
 
@@ -71,7 +65,6 @@ final class CursorScan {
               response -> {
                 cursors[cursorIndex] = response.sequence();
                 branchIds[cursorIndex] = response.digest();
-                versions[cursorIndex] = response.load().rowVersion();
                 lostHorizons[cursorIndex] = response.lostHorizon();
                 maxClock = Math.max(maxClock, response.clock());
                 maxRoleVersion = Math.max(maxRoleVersion, response.roleVersion());
@@ -108,28 +101,18 @@ final class CursorScan {
    */
   boolean precedesCollectedTombstones(
       long[] cursors, TableState table, boolean mayHaveRowsWithoutCursor) {
-    TableHorizon horizon = table.getHorizon();
-    long reclaimPosition =
-        table.getReclaimPosition() > 0 ? table.getReclaimPosition() : table.getHorizonPosition();
-    for (int index = 0; index < cursors.length; index++) {
-      long position = LinkSequence.getPosition(cursors[index]);
-      if (position == 0 && mayHaveRowsWithoutCursor) {
-        return true;
-      }
-      if (position == 0 || position >= reclaimPosition) {
-        continue;
-      }
-      // The pages of a backfill come in the order of their keys, so their versions show no
-      // progress.
-      boolean hasVersion = versions[index] > 0 && LinkSequence.isComplete(cursors[index]);
-      if (hasVersion
-          ? versions[index] < horizon.reclaimVersion()
-          : !LinkSequence.isAnnouncement(cursors[index])
-              && horizon.reclaimVersion() == horizon.version()) {
-        return true;
-      }
-    }
-    return false;
+    return Arrays.stream(cursors)
+        .anyMatch(cursor -> {
+          long position = LinkSequence.getPosition(cursor);
+          if (position == 0) {
+            return mayHaveRowsWithoutCursor;
+          }
+          // Among the pages of a backfill, the target may lack any row up to its snapshot.
+          boolean hasAllRows =
+              LinkSequence.isComplete(cursor) || LinkSequence.isAnnouncement(cursor);
+          return position
+              < (hasAllRows ? table.getLastCollectedPosition() : table.getReclaimPosition());
+        });
   }
 
   /** Returns the lost horizon of each partition at the last scan. */

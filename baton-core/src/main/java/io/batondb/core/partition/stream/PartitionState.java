@@ -359,6 +359,7 @@ public final class PartitionState {
     stagedPages.writeTo(output, parts);
     output.writeLong(restartTimeMillis);
     tables.values().forEach(table -> output.writeLong(table.getReclaimPosition()));
+    tables.values().forEach(table -> table.getVersionIndex().writeTo(output));
     parts.addFirst(ByteBufUtil.getBytes(output));
     return new EncodedState(parts);
   }
@@ -425,6 +426,14 @@ public final class PartitionState {
     state.restartTimeMillis = input.isReadable() ? input.readLong() : state.findRestartTimeMillis();
     if (input.isReadable()) {
       state.tables.values().forEach(table -> table.setReclaimPosition(input.readLong()));
+    }
+    for (TableState table : state.tables.values()) {
+      if (input.isReadable()) {
+        table.getVersionIndex().readFrom(input);
+      } else {
+        // An earlier release has saved the state, so any of its rows may have any version.
+        table.getVersionIndex().addRows(0, state.head.position());
+      }
     }
     state.cursors.packCursors(Long.MAX_VALUE);
     return state;

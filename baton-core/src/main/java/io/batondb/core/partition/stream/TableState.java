@@ -7,6 +7,7 @@ import io.netty.buffer.ByteBuf;
 /** What a partition's stream says about one table that has rows in it. */
 public final class TableState {
   private final long firstPosition;
+  private final VersionIndex versionIndex = new VersionIndex();
   private long lastDeleteVersion;
   private TableHorizon horizon = TableHorizon.NONE;
   private long horizonPosition;
@@ -36,11 +37,22 @@ public final class TableState {
   }
 
   /**
-   * Returns a position that no collected tombstone follows, or 0 if none is collected or an earlier
-   * release has saved the state since.
+   * Returns the position of the horizon up to which tombstones are collected, or 0 if none is
+   * collected or an earlier release has saved the state since.
    */
   public long getReclaimPosition() {
     return reclaimPosition;
+  }
+
+  /** Returns a position that no row follows whose tombstone may be collected, or 0. */
+  public long getLastCollectedPosition() {
+    return Math.min(
+        reclaimPosition > 0 ? reclaimPosition : horizonPosition,
+        versionIndex.getMaxPositionBelow(horizon.reclaimVersion()));
+  }
+
+  VersionIndex getVersionIndex() {
+    return versionIndex;
   }
 
   void setReclaimPosition(long position) {
@@ -53,6 +65,7 @@ public final class TableState {
    * @throws IllegalStateException if one is below the horizon
    */
   void applyBatch(Batch batch, long position) {
+    long minVersion = Long.MAX_VALUE;
     for (RowBlock.Reader row = batch.rows().createReader(); row.advance(); ) {
       long version = row.getVersion(batch.version());
       if (version < horizon.version()) {
@@ -63,13 +76,17 @@ public final class TableState {
       if (row.isDelete()) {
         lastDeleteVersion = Math.max(lastDeleteVersion, version);
       }
+      minVersion = Math.min(minVersion, version);
     }
+    // With a time to live from a column, an expired put hides older rows as a delete does.
+    versionIndex.addRows(minVersion, position + batch.rows().rowCount() - 1);
   }
 
   /** Lowers every version and time to at most {@code timeMillis}. */
   void limitTime(long timeMillis, long position) {
     long version = timeMillis * 1000;
     lastDeleteVersion = Math.min(lastDeleteVersion, version);
+    versionIndex.limitVersions(version);
     setHorizon(
         new TableHorizon(
             Math.min(horizon.version(), version),
@@ -90,6 +107,7 @@ public final class TableState {
     }
     if (next.reclaimVersion() > horizon.reclaimVersion()) {
       reclaimPosition = next.reclaimVersion() <= horizon.version() ? horizonPosition : position;
+      versionIndex.trimBelow(next.reclaimVersion());
     }
     setHorizon(next, position);
   }
