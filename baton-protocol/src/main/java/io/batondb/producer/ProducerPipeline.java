@@ -56,6 +56,9 @@ public final class ProducerPipeline {
   /** The wall time at which the window of a client last ceased to be empty. */
   private long lastUsedMillis;
 
+  /** The same instant on the monotonic clock. */
+  private long lastUsedNanos;
+
   /** The difference between the ids that the partition issues and the wall time. */
   private long idOffsetMillis;
 
@@ -483,13 +486,22 @@ public final class ProducerPipeline {
     }
   }
 
-  /** Under an expired id, one unanswered attempt would leave the outcome of a write unknown. */
+  /**
+   * Under an expired id, one unanswered attempt would leave the outcome of a write unknown. The
+   * wall clock includes a system suspend, but it can also step. Only the old id's cursor keeps an
+   * abandoned write from being applied after a later one, so a step must not replace that id.
+   */
   private void replaceIdleProducer() {
     long nowMillis = router.getScheduler().getWallMillis();
-    if (nowMillis - lastUsedMillis > producer.kind().getRetentionMillis() / 2) {
+    long nowNanos = router.getScheduler().getNanoTime();
+    boolean hasAbandonedWrite = knownCursor < lastSequence;
+    long idleMillis =
+        hasAbandonedWrite ? (nowNanos - lastUsedNanos) / 1_000_000 : nowMillis - lastUsedMillis;
+    if (idleMillis > producer.kind().getRetentionMillis() / 2) {
       replaceProducer(nowMillis + idOffsetMillis);
     }
     lastUsedMillis = nowMillis;
+    lastUsedNanos = nowNanos;
   }
 
   /** The head is certainly not stored under the old id, so neither is any write linked to it. */

@@ -1,5 +1,7 @@
 package io.batondb.verification.simulation;
 
+import io.batondb.verification.simulation.runtime.Machine;
+import io.batondb.verification.history.Write;
 import static io.batondb.verification.simulation.Scenario.LONG_TIMEOUT;
 import static io.batondb.verification.simulation.cluster.Deployment.EAST;
 import static io.batondb.verification.simulation.cluster.Deployment.WEST;
@@ -157,5 +159,36 @@ class ClientScenarioTest {
     assertThat(getMaxTerm.getAsLong()).isLessThanOrEqualTo(termBefore + 3);
     assertThat(clients.stream().filter(client -> !client.isIdle()).count())
         .isLessThan(STORM_CLIENT_COUNT / 20);
+  }
+
+  /** See journal/random-seed-failures.md. */
+  @SeededTest
+  void abandonedWriteDoesNotOvertakeALaterOneAfterAStepOfTheClientsClock(long seed) {
+    var simulation = new Simulation(seed);
+    ClientWorkload client = simulation.getWorkloads().addClient(EAST, Duration.ofSeconds(10));
+    var key = new RowKey("p1", 0);
+    client.put(key);
+    simulation.runUntil("the first write had an outcome", client::isIdle);
+    Machine leader =
+        simulation.getPair().getReplicas(EAST, key.getPartition(simulation.getPair().getPartitionCount())).getFirst().getMachine();
+    Scheduler.Cancellable stall =
+        simulation.getNetwork().block(PathFilter.fromTo(client.getMachine()::equals, leader::equals));
+    Scheduler.Cancellable relayLoss =
+        simulation
+            .getNetwork()
+            .dropMessages((destination, message) -> !destination.equals(leader) && message instanceof Envelope);
+    Write abandoned = client.put(key);
+    simulation.runUntil("the write had timed out", client::isIdle);
+    relayLoss.cancel();
+
+    client.getMachine().addClockError(Duration.ofHours(2), 0);
+    Write later = client.put(key);
+    simulation.runUntil("a follower had relayed the later write", client::isIdle);
+    stall.cancel();
+    simulation.runFor(Duration.ofSeconds(2));
+
+    assertThat(abandoned.getOutcome()).isEqualTo(Write.Outcome.UNKNOWN);
+    assertThat(later.getOutcome()).isEqualTo(Write.Outcome.ACKNOWLEDGED);
+    simulation.finishAndVerify();
   }
 }
