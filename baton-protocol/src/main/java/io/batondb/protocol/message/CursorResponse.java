@@ -16,8 +16,7 @@ public record CursorResponse(
     long sequence, long clock, long digest, LostHorizon lostHorizon, long roleVersion, Load load)
     implements Message {
   /**
-   * What only a load's cursor has. That of an inbound link has {@code rowVersion} alone: the
-   * highest version of its last batch, or the source's time if that was empty.
+   * What only a load's cursor has.
    *
    * @param epoch the epoch in which the last chunk was saved, or 0 if a replay may have skipped it;
    *     only earlier releases read it

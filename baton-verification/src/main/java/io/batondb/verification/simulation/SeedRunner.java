@@ -125,7 +125,11 @@ public final class SeedRunner {
     return runSeeds(firstSeed, seedCount, getAccidents, _ -> {});
   }
 
-  private static Summary runSeeds(long firstSeed, long seedCount, LongFunction<List<Fault>> getAccidents, Consumer<AssertionError> failureListener) {
+  private static Summary runSeeds(
+      long firstSeed,
+      long seedCount,
+      LongFunction<List<Fault>> getAccidents,
+      Consumer<AssertionError> failureListener) {
     var failures = new ConcurrentSkipListMap<Long, String>();
     var firstFailure = new AtomicReference<@Nullable AssertionError>();
     var results = new ConcurrentLinkedQueue<RandomScenario.Result>();

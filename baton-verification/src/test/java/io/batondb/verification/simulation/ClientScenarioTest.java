@@ -1,7 +1,5 @@
 package io.batondb.verification.simulation;
 
-import io.batondb.verification.simulation.runtime.Machine;
-import io.batondb.verification.history.Write;
 import static io.batondb.verification.simulation.Scenario.LONG_TIMEOUT;
 import static io.batondb.verification.simulation.cluster.Deployment.EAST;
 import static io.batondb.verification.simulation.cluster.Deployment.WEST;
@@ -18,9 +16,11 @@ import io.batondb.protocol.runtime.Scheduler;
 import io.batondb.protocol.schema.Column;
 import io.batondb.protocol.schema.ColumnType;
 import io.batondb.protocol.schema.Table;
+import io.batondb.verification.history.Write;
 import io.batondb.verification.simulation.Scenario.SeededTest;
 import io.batondb.verification.simulation.cluster.SimulatedPair;
 import io.batondb.verification.simulation.cluster.SimulatedServer;
+import io.batondb.verification.simulation.runtime.Machine;
 import io.batondb.verification.simulation.runtime.PathFilter;
 import io.batondb.verification.simulation.workload.ClientWorkload;
 import io.batondb.verification.simulation.workload.RowKey;
@@ -170,13 +170,20 @@ class ClientScenarioTest {
     client.put(key);
     simulation.runUntil("the first write had an outcome", client::isIdle);
     Machine leader =
-        simulation.getPair().getReplicas(EAST, key.getPartition(simulation.getPair().getPartitionCount())).getFirst().getMachine();
+        simulation
+            .getPair()
+            .getReplicas(EAST, key.getPartition(simulation.getPair().getPartitionCount()))
+            .getFirst()
+            .getMachine();
     Scheduler.Cancellable stall =
-        simulation.getNetwork().block(PathFilter.fromTo(client.getMachine()::equals, leader::equals));
+        simulation
+            .getNetwork()
+            .block(PathFilter.fromTo(client.getMachine()::equals, leader::equals));
     Scheduler.Cancellable relayLoss =
         simulation
             .getNetwork()
-            .dropMessages((destination, message) -> !destination.equals(leader) && message instanceof Envelope);
+            .dropMessages((destination, message) ->
+                !destination.equals(leader) && message instanceof Envelope);
     Write abandoned = client.put(key);
     simulation.runUntil("the write had timed out", client::isIdle);
     relayLoss.cancel();

@@ -83,21 +83,23 @@ class RecoveredTargetScenarioTest {
     verifyStallAndRemedy(fixture, seed);
   }
 
-  /** The horizon has passed the target's cursor, but no row that the promotion has lost. */
+  /** The horizon's record follows the target's cursor, but no lost row is below the horizon. */
   @SeededTest
   void lossOfRowsAboveTheHorizonDoesNotStallABackfill(long seed) {
-    LinkFixture fixture = createFixture(seed);
+    var fixture = new LinkFixture(seed, 1 << 20, Duration.ofSeconds(20));
     fixture.createTargetTable();
     fixture.createLink();
     fixture.putRows(20, 10);
     fixture.deleteRow(15);
     fixture.verifyTarget();
+    // The cursors of idle partitions advance every 10 s.
+    fixture.events.runFor(Duration.ofSeconds(15));
 
     promoteOfflineStandby(
         fixture,
         () -> {
-          fixture.events.runFor(Duration.ofSeconds(2));
           fixture.putRows(10, 500_000);
+          fixture.events.runFor(Duration.ofSeconds(40));
         });
 
     fixture.verifyTarget();

@@ -1,9 +1,5 @@
 package io.batondb.verification.simulation;
 
-import io.batondb.verification.simulation.workload.RowKey;
-import io.batondb.verification.simulation.workload.ClientWorkload;
-import io.batondb.verification.history.Write;
-import io.batondb.protocol.cluster.LossStatus;
 import static io.batondb.verification.simulation.cluster.Deployment.EAST;
 import static io.batondb.verification.simulation.cluster.Deployment.THIRD;
 import static io.batondb.verification.simulation.cluster.Deployment.WEST;
@@ -14,11 +10,13 @@ import io.batondb.core.common.NodeSettings;
 import io.batondb.producer.Destination;
 import io.batondb.protocol.Receipt;
 import io.batondb.protocol.cluster.LossReport;
+import io.batondb.protocol.cluster.LossStatus;
 import io.batondb.protocol.cluster.RecoveryPlan;
 import io.batondb.protocol.cluster.RoleChange;
 import io.batondb.protocol.message.AdminRequest;
 import io.batondb.protocol.runtime.Lane;
 import io.batondb.protocol.runtime.Scheduler;
+import io.batondb.verification.history.Write;
 import io.batondb.verification.simulation.Scenario.SeededTest;
 import io.batondb.verification.simulation.check.Convergence;
 import io.batondb.verification.simulation.cluster.SimulatedPair;
@@ -27,6 +25,8 @@ import io.batondb.verification.simulation.operator.Operator;
 import io.batondb.verification.simulation.runtime.Machine;
 import io.batondb.verification.simulation.runtime.PathFilter;
 import io.batondb.verification.simulation.storage.DiskImage;
+import io.batondb.verification.simulation.workload.ClientWorkload;
+import io.batondb.verification.simulation.workload.RowKey;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -192,7 +192,8 @@ class RecoveryScenarioTest {
     assertThat(Scenario.awaitFinalReport(simulation).getLossStatus(saved.getReceipt()))
         .isNotEqualTo(LossStatus.LOST);
     assertThat(pair.getLogs().hasRevivedEntry(0)).isTrue();
-    assertThat(Convergence.exportValues(pair, WEST)).containsEntry(saved.getKey(), saved.getValue());
+    assertThat(Convergence.exportValues(pair, WEST))
+        .containsEntry(saved.getKey(), saved.getValue());
   }
 
   @SeededTest

@@ -268,9 +268,6 @@ public final class ReadPath {
   }
 
   private CursorResponse.Load describeLoad(ProducerId producer, @Nullable Cursor cursor) {
-    if (producer.kind() == ProducerId.Kind.INBOUND && cursor != null) {
-      return new CursorResponse.Load(0, cursor.receipt().version(), 0, 0);
-    }
     if (producer.kind() != ProducerId.Kind.LOAD) {
       return CursorResponse.Load.NONE;
     }

@@ -26,7 +26,8 @@ final class VersionIndex {
       entryCount--;
     }
     if (entryCount == 0
-        || minVersion - versions[entryCount - 1] > (minVersion - versions[0]) / TARGET_ENTRY_COUNT) {
+        || minVersion - versions[entryCount - 1]
+            > (minVersion - versions[0]) / TARGET_ENTRY_COUNT) {
       if (entryCount == MAX_ENTRY_COUNT) {
         mergePairs();
       }

@@ -148,6 +148,7 @@ public final class CommittedRows {
 
   /** Returns whether a writer has got the receipt of {@code row}. */
   boolean isAcknowledged(StreamRow row) {
-    return history.getWrites().stream().anyMatch(write -> row.getReceipt().equals(write.getReceipt()));
+    return history.getWrites().stream()
+        .anyMatch(write -> row.getReceipt().equals(write.getReceipt()));
   }
 }
