@@ -5,6 +5,7 @@ import io.batondb.cli.OutputOptions;
 import io.batondb.cli.PairSession;
 import io.batondb.cli.SessionOptions;
 import io.batondb.cli.TextTable;
+import io.batondb.protocol.BatonException;
 import io.batondb.protocol.cluster.PairStatus;
 import io.batondb.protocol.cluster.ServerInfo;
 import io.batondb.protocol.cluster.Topology;
@@ -44,8 +45,49 @@ public final class NodeCommand {
     @Nullable String zone;
   }
 
+  /** The servers that {@code safe-to-stop} checks together. */
+  static final class StoppedServers {
+    @Parameters(paramLabel = "NAME", arity = "0..*")
+    List<String> names = List.of();
+
+    @Option(names = "--zone", paramLabel = "ZONE", description = "All servers of this zone.")
+    @Nullable String zone;
+
+    @Option(
+        names = "--cluster",
+        paramLabel = "CLUSTER",
+        description = "Limits --zone to one cluster. Default: both.")
+    @Nullable String cluster;
+
+    StoppedServers validate() {
+      if (names.isEmpty() == (zone == null) || (cluster != null && zone == null)) {
+        throw BatonException.invalid(
+            "expected either NAME..., or --zone with an optional --cluster");
+      }
+      return this;
+    }
+
+    List<ServerInfo> selectServers(Topology topology) {
+      if (zone == null) {
+        return names.stream().map(topology::getServer).toList();
+      }
+      List<ServerInfo> servers =
+          topology.servers().stream()
+              .filter(server ->
+                  server.zone().equals(zone)
+                      && (cluster == null || server.cluster().equals(cluster)))
+              .toList();
+      if (servers.isEmpty()) {
+        throw BatonException.invalid(
+            "no server is in zone=%s%s; see 'baton node list'",
+            zone, cluster == null ? "" : " of cluster=" + cluster);
+      }
+      return servers;
+    }
+  }
+
   /** The JSON output of {@code safe-to-stop}. */
-  record StopAdvice(boolean safe, List<String> blockers) {}
+  record StopAdvice(boolean safe, List<String> servers, List<String> blockers) {}
 
   @Command(name = "list", description = "Lists the servers with their replicas.")
   void listServers(@Mixin SessionOptions connection, @Mixin OutputOptions output)
@@ -141,21 +183,23 @@ public final class NodeCommand {
   @Command(
       name = "safe-to-stop",
       description =
-          "Exits with 0 if every partition keeps a majority without the server, else with 1.")
+          "Exits with 0 if every partition keeps a majority without the servers, else with 1.")
   int checkStop(
-      @Parameters(paramLabel = "NAME") String name,
+      @Mixin StoppedServers selection,
       @Mixin SessionOptions connection,
       @Mixin OutputOptions output)
       throws InterruptedException {
+    output.parseUsage(selection::validate);
     try (PairSession session = connection.openSession()) {
       ServerInventory inventory = readInventory(session);
-      List<String> blockers =
-          inventory.findStopBlockers(inventory.view().topology().getServer(name));
+      List<ServerInfo> servers = selection.selectServers(inventory.view().topology());
+      List<String> names = servers.stream().map(ServerInfo::name).toList();
+      List<String> blockers = inventory.findStopBlockers(servers);
       output.printResult(
-          new StopAdvice(blockers.isEmpty(), blockers),
+          new StopAdvice(blockers.isEmpty(), names, blockers),
           blockers.isEmpty()
-              ? name + " can be stopped"
-              : "Do not stop " + name + ": " + String.join("; ", blockers));
+              ? String.join(", ", names) + " can be stopped"
+              : "Do not stop " + String.join(", ", names) + ": " + String.join("; ", blockers));
       return blockers.isEmpty() ? ExitStatus.OK : ExitStatus.FAILED;
     }
   }

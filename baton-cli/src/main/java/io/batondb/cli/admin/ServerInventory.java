@@ -1,15 +1,23 @@
 package io.batondb.cli.admin;
 
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.mapping;
+import static java.util.stream.Collectors.toSet;
+
 import io.batondb.protocol.cluster.PairStatus;
 import io.batondb.protocol.cluster.PairView;
-import io.batondb.protocol.cluster.RoleRecord;
 import io.batondb.protocol.cluster.ServerInfo;
 import io.batondb.protocol.cluster.Topology;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedSet;
+import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /** What a topology and a status together say about each server. */
@@ -44,7 +52,7 @@ record ServerInventory(PairView view, PairStatus status) {
         isReachable(server.id()),
         view.topology().drainingServerIds().contains(server.id()),
         view.roles().getGrantors(server.cluster()).getLast().serverIds().contains(server.id()),
-        getPartitions(server).stream()
+        getPartitions(server.cluster()).stream()
                 .filter(partition -> partition.voterIds().contains(server.id()))
                 .count()
             + countUnreportedReplicas(server),
@@ -55,27 +63,25 @@ record ServerInventory(PairView view, PairStatus status) {
   /** A draining server leaves a partition's placement before it loses its vote. */
   private long countUnreportedReplicas(ServerInfo server) {
     Topology topology = view.topology();
-    return listLeaderlessPartitions(server).stream()
+    return listLeaderlessPartitions(server.cluster()).stream()
         .filter(partition ->
             topology.drainingServerIds().contains(server.id())
                 || topology.getReplicas(server.cluster(), partition).contains(server.id()))
         .count();
   }
 
-  /**
-   * Returns the partitions in the cluster of {@code server} whose voters no leader has reported.
-   */
-  private SortedSet<Integer> listLeaderlessPartitions(ServerInfo server) {
+  /** Returns the partitions of {@code cluster} whose voters no leader has reported. */
+  private SortedSet<Integer> listLeaderlessPartitions(String cluster) {
     var partitions = new TreeSet<Integer>();
     IntStream.range(0, view.topology().partitionCount()).forEach(partitions::add);
-    getPartitions(server).forEach(partition -> partitions.remove(partition.partition()));
+    getPartitions(cluster).forEach(partition -> partitions.remove(partition.partition()));
     return partitions;
   }
 
   /** Returns what the drain of {@code server} waits for. */
   String describeDrain(ServerInfo server) {
     long replicaCount = describeServer(server).replicaCount();
-    SortedSet<Integer> leaderless = listLeaderlessPartitions(server);
+    SortedSet<Integer> leaderless = listLeaderlessPartitions(server.cluster());
     if (!leaderless.isEmpty()) {
       return "%s has up to %d replicas left, so keep its disk: %d partitions, such as partition=%d, cannot move without a leader; see 'baton status'."
           .formatted(server.name(), replicaCount, leaderless.size(), leaderless.first());
@@ -92,43 +98,53 @@ record ServerInventory(PairView view, PairStatus status) {
     return entry.replicaCount() == 0
         && entry.plannedReplicaCount() == 0
         && !entry.grantor()
-        && listLeaderlessPartitions(server).isEmpty();
+        && listLeaderlessPartitions(server.cluster()).isEmpty();
   }
 
-  /** Returns why stopping {@code server} now would cost availability; empty if it would not. */
-  List<String> findStopBlockers(ServerInfo server) {
+  /**
+   * Returns why stopping all of {@code servers} now would cost availability; empty if it would not.
+   */
+  List<String> findStopBlockers(List<ServerInfo> servers) {
     var blockers = new ArrayList<String>();
-    // Any server may still vote in a partition whose replica is moving away from it.
-    SortedSet<Integer> unsafePartitions = listLeaderlessPartitions(server);
-    for (PairStatus.PartitionStatus partition : getPartitions(server)) {
-      long remainingCount =
-          partition.caughtUpIds().stream().filter(id -> id != server.id()).count();
-      if (partition.voterIds().contains(server.id())
-          && remainingCount <= partition.voterIds().size() / 2) {
-        unsafePartitions.add(partition.partition());
-      }
-    }
-    if (!unsafePartitions.isEmpty()) {
-      blockers.add(
-          "%d partitions would have no majority of caught-up replicas, such as partition=%d"
-              .formatted(unsafePartitions.size(), unsafePartitions.first()));
-    }
-    if (view.roles().getGrantors(server.cluster()).stream()
-        .map(RoleRecord.Grantors::serverIds)
-        .anyMatch(ids ->
-            ids.contains(server.id())
-                && ids.stream().filter(id -> id != server.id() && isReachable(id)).count()
-                    <= ids.size() / 2)) {
-      blockers.add("the grantors of cluster=" + server.cluster() + " would have no majority");
-    }
+    servers.stream()
+        .collect(groupingBy(ServerInfo::cluster, TreeMap::new, mapping(ServerInfo::id, toSet())))
+        .forEach((cluster, stoppedIds) -> blockers.addAll(findLostMajorities(cluster, stoppedIds)));
     if (status.transition() != null) {
       blockers.add("a role change is in progress");
     }
     return blockers;
   }
 
-  private List<PairStatus.PartitionStatus> getPartitions(ServerInfo server) {
-    return status.getCluster(server.cluster()).partitions();
+  private List<String> findLostMajorities(String cluster, Set<Integer> stoppedIds) {
+    var blockers = new ArrayList<String>();
+    // Any server may still vote in a partition whose replica is moving away from it.
+    SortedSet<Integer> unsafePartitions = listLeaderlessPartitions(cluster);
+    for (PairStatus.PartitionStatus partition : getPartitions(cluster)) {
+      if (losesMajority(partition.voterIds(), partition.caughtUpIds()::contains, stoppedIds)) {
+        unsafePartitions.add(partition.partition());
+      }
+    }
+    if (!unsafePartitions.isEmpty()) {
+      blockers.add(
+          "%d partitions of cluster=%s would have no majority of caught-up replicas, such as partition=%d"
+              .formatted(unsafePartitions.size(), cluster, unsafePartitions.first()));
+    }
+    if (view.roles().getGrantors(cluster).stream()
+        .anyMatch(grantors -> losesMajority(grantors.serverIds(), this::isReachable, stoppedIds))) {
+      blockers.add("the grantors of cluster=" + cluster + " would have no majority");
+    }
+    return blockers;
+  }
+
+  private static boolean losesMajority(
+      Collection<Integer> memberIds, Predicate<Integer> isAvailable, Set<Integer> stoppedIds) {
+    return !Collections.disjoint(memberIds, stoppedIds)
+        && memberIds.stream().filter(isAvailable).filter(id -> !stoppedIds.contains(id)).count()
+            <= memberIds.size() / 2;
+  }
+
+  private List<PairStatus.PartitionStatus> getPartitions(String cluster) {
+    return status.getCluster(cluster).partitions();
   }
 
   private boolean isReachable(int serverId) {

@@ -122,7 +122,8 @@ final class StatusRenderingTest {
             new PairView(roles, topology, new Catalog("id", 1, 1, List.of())),
             createStatus(Readiness.READY));
 
-    assertThat(inventory.findStopBlockers(server)).anyMatch(text -> text.contains("partition=0"));
+    assertThat(inventory.findStopBlockers(List.of(server)))
+        .anyMatch(text -> text.contains("partition=0"));
     assertThat(inventory.describeServer(server).replicaCount()).isEqualTo(1);
     assertThat(inventory.describeDrain(server)).contains("up to 1 replicas left", "partition=0");
   }

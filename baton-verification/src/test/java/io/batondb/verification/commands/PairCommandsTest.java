@@ -347,6 +347,20 @@ final class PairCommandsTest {
   }
 
   @Test
+  void serversOfAZoneOrAListAreCheckedTogether() throws Exception {
+    // In a local deployment, each server is a zone.
+    String zoneCheck = "node safe-to-stop --zone " + standby + "-2";
+    waitForExitStatus(ExitStatus.OK, zoneCheck);
+    assertThat(commands.run(zoneCheck + " --cluster " + active).err())
+        .contains("no server is in zone=" + standby + "-2");
+    waitForExitStatus(ExitStatus.OK, "node safe-to-stop east-1 west-1");
+    assertThat(commands.run("node safe-to-stop east-1 east-2").out())
+        .contains(
+            "Do not stop east-1, east-2", "partitions of cluster=east", "grantors of cluster=east");
+    waitForExitStatus(ExitStatus.WRONG_USAGE, "node safe-to-stop east-1 --zone east-2");
+  }
+
+  @Test
   void serverIsSafeToStopOnlyWhileTheOthersKeepAMajority() throws Exception {
     String deadServer = standby + "-3";
     String check = "node safe-to-stop " + standby + "-2";
