@@ -10,8 +10,12 @@ import java.util.concurrent.atomic.AtomicInteger;
  * them.
  */
 public final class TestAddresses {
-  private static final int FIRST_PORT = 13_300;
   private static final int PORT_COUNT = 700;
+
+  /** Each JVM of a parallel test run has a range of its own. */
+  private static final int FIRST_PORT =
+      12_600 + PORT_COUNT * Integer.getInteger("batondb.forkNumber", 1);
+
   private static final AtomicInteger NEXT_INDEX =
       new AtomicInteger((int) (ProcessHandle.current().pid() * 211 % PORT_COUNT));
 

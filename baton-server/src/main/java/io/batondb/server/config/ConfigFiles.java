@@ -6,12 +6,14 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Map;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.StreamReadFeature;
 import tools.jackson.databind.DeserializationContext;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.MapperFeature;
+import tools.jackson.databind.ObjectReader;
 import tools.jackson.databind.ValueDeserializer;
 import tools.jackson.databind.exc.UnrecognizedPropertyException;
 import tools.jackson.databind.module.SimpleModule;
@@ -42,17 +44,21 @@ public final class ConfigFiles {
   private ConfigFiles() {}
 
   /**
-   * Reads a record of {@code type}. A relative path in it is resolved against the file's directory.
+   * Reads a record of {@code type}. A relative path in it is resolved against the file's directory,
+   * and a value may refer to environment variables.
    *
    * @throws BatonException naming the file, and the key and value that are wrong
    */
   public static <T extends Record> T read(Path file, Class<T> type) {
-    try {
-      T config =
-          MAPPER
-              .readerFor(type)
-              .withAttribute(FILE_ATTRIBUTE, file.toAbsolutePath())
-              .readValue(Files.readAllBytes(file));
+    return read(file, type, System.getenv());
+  }
+
+  static <T extends Record> T read(Path file, Class<T> type, Map<String, String> environment) {
+    ObjectReader reader =
+        MAPPER.readerFor(type).withAttribute(FILE_ATTRIBUTE, file.toAbsolutePath());
+    try (var parser =
+        new EnvironmentParser(reader.createParser(Files.readAllBytes(file)), environment)) {
+      T config = reader.readValue(parser);
       if (config == null) {
         throw BatonException.invalid("%s: expected a mapping of keys to values", file);
       }
@@ -73,7 +79,8 @@ public final class ConfigFiles {
   /** Writes {@code config} in the form that {@link #read} accepts. */
   public static void write(Path file, Record config) {
     try {
-      Files.write(file, MAPPER.writeValueAsBytes(config));
+      Files.writeString(
+          file, EnvironmentParser.escapeReferences(MAPPER.writeValueAsString(config)));
     } catch (IOException e) {
       throw new UncheckedIOException("cannot write file=" + file, e);
     }

@@ -46,6 +46,47 @@ class ConfigFilesTest {
   }
 
   @Test
+  void takesValuesOfEveryTypeFromTheEnvironment() throws IOException {
+    Path file =
+        Files.writeString(
+            directory.resolve("server.yaml"),
+            """
+            # ${UNSET} in a comment is ignored.
+            name: ${NAME}
+            address: ${HOST}:7100
+            httpAddress: ${HOST}:${HTTP_PORT:-7101}
+            dataDirectory: ${DATA}/$${NAME}
+            ioThreads: ${THREAD_COUNT}
+            anonymousMonitoring: ${ANONYMOUS}
+            addressMap: {"a:1": "${HOST}:9"}
+            roleStore: {members: ["${HOST}:2181"], rootPath: /baton}
+            """);
+    String dataDirectory = "/data #1\nname: ${HOST}";
+    var environment =
+        Map.of(
+            "NAME",
+            "007",
+            "HOST",
+            "east.example",
+            "DATA",
+            dataDirectory,
+            "THREAD_COUNT",
+            "7",
+            "ANONYMOUS",
+            "true");
+
+    ServerConfig config = ConfigFiles.read(file, ServerConfig.class, environment);
+
+    assertThat(config.name()).isEqualTo("007");
+    assertThat(config.httpAddress()).isEqualTo("east.example:7101");
+    assertThat(config.dataDirectory()).isEqualTo(Path.of(dataDirectory, "${NAME}"));
+    assertThat(config.getIoThreadCount(2)).isEqualTo(7);
+    assertThat(config.anonymousMonitoring()).isTrue();
+    assertThat(config.addressMap()).isEqualTo(Map.of("a:1", "east.example:9"));
+    assertThat(config.roleStore().members()).containsExactly("east.example:2181");
+  }
+
+  @Test
   void readsWhatItWrites() {
     var access = new RoleStoreAccess(List.of("a:1", "b:1"), List.of("b:1"), "/baton");
     var addressMap = Map.of("a:1", "127.0.0.1:9");
@@ -55,7 +96,7 @@ class ConfigFilesTest {
     for (Record config :
         List.of(
             new ServerConfig("007", "c:1", "c:2", directory, access, addressMap, 0),
-            new RoleStoreConfig(1, List.of(member), directory, addressMap),
+            new RoleStoreConfig(1, List.of(member), directory.resolve("${a}"), addressMap),
             new PairConfig("orders", "east", null, access, List.of(server), Map.of()))) {
       ConfigFiles.write(file, config);
       assertThat(ConfigFiles.read(file, config.getClass())).isEqualTo(config);
@@ -76,6 +117,7 @@ class ConfigFilesTest {
           ': data'            | ': " "'                         | dataDirectory: path=" " is blank
           ': data'            | ': ~/data'                      | dataDirectory: .* is not expanded
           ': data'            | ': *absent'                     | absent
+          ': data'            | ': ${BATON_UNSET}'              | dataDirectory: .*BATON_UNSET.* is not set
           /baton/orders       | baton                           | roleStore: rootPath=baton
           /baton/orders       | /zookeeper                      | roleStore: rootPath=/zookeeper
           127.0.0.1:2181      | null                            | roleStore: an element of members is missing
