@@ -149,6 +149,13 @@ public sealed interface PeerMessage extends Message {
       long pageLimit)
       implements ForPartition {}
 
+  /**
+   * Says that the receiver is not fetching an offered snapshot.
+   *
+   * @param busy whether the reason is that it fetches another one
+   */
+  record SnapshotRefusal(int partition, long snapshotId, boolean busy) implements ForPartition {}
+
   /** Says that the pages below {@code nextPageNumber} have been sent. */
   record SnapshotProbe(int partition, long attemptId, long nextPageNumber)
       implements ForPartition {}

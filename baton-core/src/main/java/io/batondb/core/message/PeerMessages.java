@@ -65,6 +65,7 @@ public final class PeerMessages {
           .addJson(111, SnapshotOffer.class)
           .addJson(112, SnapshotRequest.class)
           .addJson(190, PeerMessage.SnapshotProbe.class)
+          .addJson(197, PeerMessage.SnapshotRefusal.class)
           .addBinary(
               113,
               SnapshotPage.class,

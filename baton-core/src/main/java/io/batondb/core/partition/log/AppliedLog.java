@@ -60,6 +60,7 @@ public final class AppliedLog {
   private long appliedTerm;
   private long checkpointedIndex;
   private long snapshotIndex;
+  private byte @Nullable [] stagingProgress;
   private long installCount;
   private long checkpointedInstallCount;
   private long checkpointedDropCount;
@@ -242,6 +243,13 @@ public final class AppliedLog {
     return snapshotIndex;
   }
 
+  /**
+   * Returns the last {@link LocalCommand.MarkStaging} of the staged rows since start-up, or null.
+   */
+  public byte @Nullable [] findStagingProgress() {
+    return keyspaces.findStagedTables() == null ? null : stagingProgress;
+  }
+
   EntryDecoder getDecoder() {
     return decoder;
   }
@@ -406,7 +414,11 @@ public final class AppliedLog {
     switch (command) {
       case LocalCommand.StageState(int pageIndex, byte[] page) -> state.stagePage(pageIndex, page);
       case LocalCommand.ReplaceCursors(byte[] page) -> state.replaceCursors(page);
-      case LocalCommand.BeginStaging _ -> keyspaces.beginStaging();
+      case LocalCommand.BeginStaging _ -> {
+        keyspaces.beginStaging();
+        stagingProgress = null;
+      }
+      case LocalCommand.MarkStaging(byte[] progress) -> stagingProgress = progress;
       case LocalCommand.StageRows(int tableId, RowBlock rows) -> keyspaces.stageRows(tableId, rows);
       case LocalCommand.ReplaceRows(int tableId, RowBlock keys, RowBlock rows) -> {
         keyspaces.replaceRows(tableId, keys, rows);
@@ -453,6 +465,7 @@ public final class AppliedLog {
 
   private void installState(EncodedState encodedState) {
     state = PartitionState.decode(encodedState);
+    stagingProgress = null;
     discardPositions();
   }
 

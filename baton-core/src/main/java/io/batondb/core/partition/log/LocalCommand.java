@@ -21,6 +21,7 @@ public sealed interface LocalCommand {
   int INSTALL_INCREMENT = 0x45;
   int STAGE_STATE = 0x46;
   int REPLACE_CURSORS = 0x47;
+  int MARK_STAGING = 0x48;
 
   /** A command that replaces the partition's state, and with it the stream. */
   sealed interface Install extends LocalCommand {
@@ -32,6 +33,10 @@ public sealed interface LocalCommand {
 
   /** Adds rows, each with its version, to the staged keyspace. */
   record StageRows(int tableId, RowBlock rows) implements LocalCommand {}
+
+  /** Tells the next leader how far the staging has got. It changes no stored state. */
+  @SuppressWarnings("ArrayRecordComponent") // Never compared or hashed.
+  record MarkStaging(byte[] progress) implements LocalCommand {}
 
   /**
    * Forgets every mutation of {@code keys} in the live keyspace, and stores {@code rows} instead.
@@ -66,6 +71,8 @@ public sealed interface LocalCommand {
         WireFields.writeRows(keys, output.writeByte(REPLACE_ROWS).writeInt(tableId));
         WireFields.writeRows(rows, output);
       }
+      case MarkStaging(byte[] progress) ->
+          WireFields.writeBytes(progress, output.writeByte(MARK_STAGING));
       case InstallIncrement(byte[] state) ->
           WireFields.writeBytes(state, output.writeByte(INSTALL_INCREMENT));
       case StageState(int pageIndex, byte[] page) ->
@@ -95,6 +102,7 @@ public sealed interface LocalCommand {
       case STAGE_ROWS -> new StageRows(input.readInt(), WireFields.readRows(input));
       case REPLACE_ROWS ->
           new ReplaceRows(input.readInt(), WireFields.readRows(input), WireFields.readRows(input));
+      case MARK_STAGING -> new MarkStaging(WireFields.readBytes(input));
       case INSTALL_INCREMENT -> new InstallIncrement(WireFields.readBytes(input));
       case STAGE_STATE -> new StageState(input.readInt(), WireFields.readBytes(input));
       case REPLACE_CURSORS -> new ReplaceCursors(WireFields.readBytes(input));

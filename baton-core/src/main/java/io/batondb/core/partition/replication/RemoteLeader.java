@@ -196,7 +196,7 @@ public final class RemoteLeader {
     return progress;
   }
 
-  int getServerId() {
+  public int getServerId() {
     return serverId;
   }
 

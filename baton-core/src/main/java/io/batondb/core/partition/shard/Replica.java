@@ -107,7 +107,8 @@ public final class Replica implements PendingCheckpoint.Source {
             checkpoints,
             () -> Objects.requireNonNull(leadership).requirePastTargetVersions());
     snapshotSender =
-        new SnapshotSender(context, raft, log, host.getSnapshotSlots(), members.getDamaged());
+        new SnapshotSender(
+            context, raft, log, remoteLeader, host.getSnapshotSlots(), members.getDamaged());
     snapshotFetcher = SnapshotFetcher.forFollower(context, raft, log, host::requestCheckpoint);
     incarnation = new GroupIncarnation(context, raft, log, members, snapshotFetcher, host);
   }
@@ -149,7 +150,8 @@ public final class Replica implements PendingCheckpoint.Source {
       case PeerMessage.LogStart report -> members.getLogStarts().recordReport(report);
       case PeerMessage.MemberRemoval removal -> members.handleRemoval(removal);
       case PeerMessage.SnapshotOffer offer -> receiveOffer(serverId, offer);
-      case PeerMessage.SnapshotRequest request -> snapshotSender.handleRequest(request);
+      case PeerMessage.SnapshotRequest request -> snapshotSender.handleRequest(serverId, request);
+      case PeerMessage.SnapshotRefusal refusal -> snapshotSender.handleRefusal(refusal);
       case PeerMessage.SnapshotProbe probe -> snapshotFetcher.receiveProbe(probe);
       case PeerMessage.SnapshotPage page -> snapshotFetcher.receivePage(page);
       case PeerMessage.StreamPush _,
@@ -299,10 +301,8 @@ public final class Replica implements PendingCheckpoint.Source {
     if (raft.canPropose() && (isDamaged() || (applyMonitor.isTransferDue() && hasSuccessor()))) {
       transferToIntactReplica();
     }
-    if (raft.isLeader()) {
-      snapshotSender.offerSnapshots(leadership == null ? 0 : leadership.getSnapshotReceiverId());
-    } else {
-      snapshotSender.close();
+    snapshotSender.offerSnapshots(leadership == null ? 0 : leadership.getSnapshotReceiverId());
+    if (!raft.isLeader()) {
       members.offerLostRange(log);
       members.getLogStarts().sendReportIfDue(isDamaged());
     }

@@ -40,9 +40,7 @@ final class FollowerSink implements SnapshotFetcher.Sink {
     liveKeyspace = log.getKeyspaces().getLive();
     minPosition = computeMinPosition(header);
     newReplica = !MemberIds.hasVoterOn(header.decodeMembership(), context.self().id());
-    if (isValid()) {
-      log.getKeyspaces().beginRestore();
-    } else if (isOwnIncarnation()
+    if (isOwnIncarnation()
         && index < log.getAppliedIndex()
         && raft.isMissing(header.point())
         && !checkpointing) {
@@ -53,6 +51,11 @@ final class FollowerSink implements SnapshotFetcher.Sink {
       checkpointAndSkipAhead(header);
     }
     return isValid();
+  }
+
+  @Override
+  public void clearRows() {
+    log.getKeyspaces().beginRestore();
   }
 
   /** Staged rows have no positions, and another incarnation has another log. */

@@ -16,12 +16,16 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Receives an offered snapshot, and lets its sender run a window ahead of the {@link Sink}. */
+/**
+ * Receives an offered snapshot, and lets its sender run a window ahead of the {@link Sink}. It
+ * stays with that sender through leader changes, and takes another offer only after a stall.
+ */
 public final class SnapshotFetcher {
   /** Up to 8 MiB, which is 120 MB/s at a round trip of 70 ms. */
   private static final int MAX_WINDOW_PAGES = 8;
 
   private static final int MIN_WINDOW_PAGES = 2;
+  private static final int PAGES_PER_SAVED_PROGRESS = 4;
 
   /** The sender repeats its offer until it has seen that the snapshot is installed. */
   private static final long OFFER_TIMEOUT_MILLIS = 2000;
@@ -44,6 +48,22 @@ public final class SnapshotFetcher {
   interface Sink {
     /** Returns whether the snapshot is accepted. */
     boolean begin(SnapshotHeader header);
+
+    /**
+     * Removes the rows of earlier snapshots, before the first ones of the snapshot that has begun.
+     */
+    void clearRows();
+
+    /** Returns whether the rows that an earlier leader has stored are still there. */
+    default boolean hasRows() {
+      return false;
+    }
+
+    /**
+     * Records {@code progress} for a successor that takes over the stored rows, if there can be
+     * one.
+     */
+    default void saveProgress(StagingProgress progress) {}
 
     /** Returns whether the snapshot that has begun may still be installed. */
     boolean isValid();
@@ -84,6 +104,13 @@ public final class SnapshotFetcher {
   private static final class Transfer {
     final int serverId;
     final long id;
+    final StallTimer stallTimer;
+
+    /**
+     * Where to continue after the header, if an earlier leader has stored rows of this snapshot.
+     */
+    @Nullable StagingProgress inherited;
+
     @Nullable SnapshotHeader header;
     EncodedState statePages = EncodedState.EMPTY;
     SnapshotCursor cursor = SnapshotCursor.HEADER;
@@ -92,7 +119,8 @@ public final class SnapshotFetcher {
     long offeredAtNanos;
     long storedBytes;
 
-    Transfer(int serverId, long id) {
+    Transfer(int serverId, long id, StallTimer stallTimer) {
+      this.stallTimer = stallTimer;
       this.serverId = serverId;
       this.id = id;
     }
@@ -121,8 +149,19 @@ public final class SnapshotFetcher {
       AppliedLog log,
       StreamTail tail,
       BooleanSupplier isLostRangeDiscardable) {
-    return new SnapshotFetcher(
-        context, log.getPartition(), new StandbySink(context, log, tail, isLostRangeDiscardable));
+    var fetcher =
+        new SnapshotFetcher(
+            context,
+            log.getPartition(),
+            new StandbySink(context, log, tail, isLostRangeDiscardable));
+    byte[] encodedProgress = log.findStagingProgress();
+    if (encodedProgress != null) {
+      var progress = Json.decode(encodedProgress, StagingProgress.class);
+      fetcher.startTransfer(progress.serverId(), progress.snapshotId(), progress.durationMillis())
+              .inherited =
+          progress;
+    }
+    return fetcher;
   }
 
   public boolean isInstalling() {
@@ -146,19 +185,47 @@ public final class SnapshotFetcher {
       return;
     }
     if (backoff.isWaiting()) {
+      sendRefusal(serverId, offer.snapshotId(), false);
       return;
     }
-    if (transfer == null
-        || (transfer.id != offer.snapshotId()
-            && (transfer.serverId == serverId || !isFetching()))) {
-      transfer = new Transfer(serverId, offer.snapshotId());
-      startAttempt(transfer);
+    Transfer current = transfer;
+    if (current == null
+        || (current.id != offer.snapshotId()
+            && (current.serverId == serverId || current.stallTimer.isExpired()))) {
+      current = startTransfer(serverId, offer.snapshotId(), 0);
     }
-    if (transfer.id == offer.snapshotId()) {
-      transfer.offeredAtNanos = context.getNanoTime();
-      tryExtendWindow(transfer);
-      sendRequest(transfer);
+    if (current.id == offer.snapshotId()) {
+      current.offeredAtNanos = context.getNanoTime();
+      if (current.cursor.pageNumber() >= current.pageLimit) {
+        // The sender waits for this server.
+        current.stallTimer.recordProgress();
+      }
+      tryExtendWindow(current);
+      sendRequest(current);
+    } else if (current.header != null || current.inherited != null) {
+      sendRefusal(serverId, offer.snapshotId(), true);
     }
+  }
+
+  private Transfer startTransfer(int serverId, long snapshotId, long durationMillis) {
+    var started =
+        new Transfer(
+            serverId, snapshotId, new StallTimer(context, OFFER_TIMEOUT_MILLIS, durationMillis));
+    started.offeredAtNanos = context.getNanoTime();
+    startAttempt(started);
+    transfer = started;
+    return started;
+  }
+
+  private void cancelTransfer(Transfer current) {
+    transfer = null;
+    sendRefusal(current.serverId, current.id, false);
+  }
+
+  private void sendRefusal(int serverId, long snapshotId, boolean busy) {
+    context
+        .peers()
+        .send(serverId, Lane.CONTROL, new PeerMessage.SnapshotRefusal(partition, snapshotId, busy));
   }
 
   public void receivePage(PeerMessage.SnapshotPage page) {
@@ -171,6 +238,7 @@ public final class SnapshotFetcher {
       sendRequest(current);
       return;
     }
+    current.stallTimer.recordProgress();
     if (current.header == null && page.page().lastKey() != null) {
       current.statePages = current.statePages.appendParts(EncodedState.splitParts(page.header()));
       current.cursor = current.cursor.skipPage(page.page());
@@ -179,19 +247,17 @@ public final class SnapshotFetcher {
     }
     SnapshotHeader header = current.header != null ? current.header : decodeHeader(current, page);
     if (current.header == null ? !sink.begin(header) : !sink.isValid()) {
-      transfer = null;
+      cancelTransfer(current);
       return;
     }
+    SnapshotCursor pageCursor = current.cursor;
+    current.cursor = pageCursor.skipPage(page.page());
     if (current.header == null) {
-      current.header = header;
-      hasPartialRows = true;
-      context.mergeReservations().cancelReservation(partition);
-      // An attempt has one minPosition, which is known only now.
-      startAttempt(current);
+      beginRows(current, header);
     } else if (page.page().rows().rowCount() > 0) {
       if (!sink.hasDiskSpace()) {
         backoff.recordFailure(current.storedBytes > 0);
-        transfer = null;
+        cancelTransfer(current);
         context.mergeReservations().cancelReservation(partition);
         return;
       }
@@ -199,10 +265,9 @@ public final class SnapshotFetcher {
       if (sink.getMinPosition() > 0) {
         context.mergeReservations().setReservation(partition, current.storedBytes);
       }
-      int segment = current.cursor.segment();
+      int segment = pageCursor.segment();
       sink.addRows(header.isStaged(segment), header.getTableId(segment), page.page());
     }
-    current.cursor = current.cursor.skipPage(page.page());
     if (header.isEnd(current.cursor)) {
       transfer = null;
       finished = current;
@@ -212,8 +277,37 @@ public final class SnapshotFetcher {
       sink.finish(header);
       sendRequest(current);
     } else {
+      saveProgressIfDue(current);
       advance();
     }
+  }
+
+  private void saveProgressIfDue(Transfer current) {
+    if (current.cursor.pageNumber() % PAGES_PER_SAVED_PROGRESS == 0) {
+      sink.saveProgress(
+          new StagingProgress(
+              current.serverId,
+              current.id,
+              sink.getMinPosition(),
+              current.cursor,
+              current.storedBytes,
+              current.stallTimer.getDurationMillis()));
+    }
+  }
+
+  private void beginRows(Transfer current, SnapshotHeader header) {
+    current.header = header;
+    hasPartialRows = true;
+    context.mergeReservations().cancelReservation(partition);
+    StagingProgress inherited = current.inherited;
+    if (inherited != null && sink.hasRows() && inherited.minPosition() == sink.getMinPosition()) {
+      current.cursor = inherited.cursor();
+      current.storedBytes = inherited.storedBytes();
+    } else {
+      sink.clearRows();
+    }
+    // An attempt has one minPosition, which is known only now.
+    startAttempt(current);
   }
 
   /** Asks again for the pages that were sent before {@code probe} and have not arrived. */
@@ -228,6 +322,9 @@ public final class SnapshotFetcher {
 
   /** Allows more pages if the sink has capacity, and frees the rows of an abandoned snapshot. */
   public void advance() {
+    if (transfer != null) {
+      transfer.stallTimer.advance();
+    }
     if (transfer != null
         && context.getElapsedMillis(transfer.offeredAtNanos) > ABANDON_TIMEOUT_MILLIS) {
       transfer = null;

@@ -4,6 +4,7 @@ import io.batondb.core.message.MemberIds;
 import io.batondb.core.message.PeerMessage;
 import io.batondb.core.partition.ShardContext;
 import io.batondb.core.partition.log.AppliedLog;
+import io.batondb.core.partition.replication.RemoteLeader;
 import io.batondb.protocol.runtime.Lane;
 import io.batondb.raft.Incarnations;
 import io.batondb.raft.RaftNode;
@@ -15,115 +16,159 @@ import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Offers a leader's snapshots to those who need one. */
+/**
+ * Offers snapshots to those who need one. Only a leader opens a session. A snapshot is a committed
+ * state whoever leads, so the replica finishes a session in progress as a follower too.
+ */
 public final class SnapshotSender {
   private static final Logger LOGGER = LoggerFactory.getLogger(SnapshotSender.class);
   private static final long IDLE_TIMEOUT_MILLIS = 120_000;
   private static final long RESPONSE_TIMEOUT_MILLIS = 10_000;
+  private static final long REFUSAL_TIMEOUT_MILLIS = 1000;
 
   private final ShardContext context;
   private final RaftNode raft;
   private final AppliedLog log;
+  private final RemoteLeader remoteLeader;
   private final SnapshotSlots slots;
   private final DamagedMembers damagedMembers;
   private final Map<Receiver, SnapshotSession> sessions = new LinkedHashMap<>();
-  private final Map<Receiver, Long> respondedAtNanos = new LinkedHashMap<>();
+  private final Map<Receiver, Refusal> refusals = new LinkedHashMap<>();
 
-  /** A member of this group, or with {@code memberId} 0, the other cluster's leader. */
-  private record Receiver(int serverId, long memberId) {
+  /** A member of this group, or with {@code memberId} 0, whoever leads in the other cluster. */
+  private record Receiver(long memberId) {
+    static final Receiver REMOTE = new Receiver(0);
+
     boolean isRemote() {
       return memberId == 0;
     }
   }
 
+  /**
+   * A receiver fetches from another replica. The offer of the closed session {@code snapshotId} is
+   * repeated, to learn when that ends.
+   */
+  private record Refusal(long snapshotId, long receivedAtNanos) {}
+
   public SnapshotSender(
       ShardContext context,
       RaftNode raft,
       AppliedLog log,
+      RemoteLeader remoteLeader,
       SnapshotSlots slots,
       DamagedMembers damagedMembers) {
     this.damagedMembers = damagedMembers;
     this.context = context;
     this.raft = raft;
     this.log = log;
+    this.remoteLeader = remoteLeader;
     this.slots = slots;
   }
 
   /**
-   * Opens and closes sessions, and repeats the offers. {@code remoteServerId} is 0 unless the other
-   * cluster needs one.
+   * Opens and closes sessions, and repeats the offers. {@code remoteServerId} is 0 unless this
+   * replica leads, and the other cluster needs a snapshot.
    */
   public void offerSnapshots(int remoteServerId) {
+    if (!raft.isLeader() && sessions.isEmpty() && refusals.isEmpty()) {
+      return;
+    }
     // After a restart, a recovered group's leader applies the old group's entries again. Every
     // member refuses a snapshot of another incarnation.
     if (log.isDamaged()
+        || raft.isDiverged()
+        || raft.hasLeftGroup()
         || Incarnations.getIncarnation(log.getAppliedPoint().term())
             != Incarnations.getIncarnation(raft.getTerm())) {
       close();
       return;
     }
-    respondedAtNanos.replaceAll((receiver, timeNanos) ->
-        raft.hasRecentResponse(receiver.memberId()) ? context.getNanoTime() : timeNanos);
-    List<Receiver> receivers =
-        Stream.concat(
-                Stream.concat(
-                        raft.getMembersNeedingSnapshot().stream(),
-                        damagedMembers.listRepairable(log.getAppliedIndex()).stream())
-                    .distinct()
-                    .map(memberId -> new Receiver(MemberIds.getServerId(memberId), memberId))
-                    .filter(this::isResponding),
-                remoteServerId == 0 ? Stream.empty() : Stream.of(new Receiver(remoteServerId, 0)))
-            .toList();
+    List<Receiver> receivers = raft.isLeader() ? listReceivers(remoteServerId != 0) : List.of();
     new LinkedHashMap<>(sessions)
         .forEach((receiver, session) -> {
-          if (!receivers.contains(receiver) || isObsolete(receiver, session)) {
+          if (!(isContinuable(receiver, session, receivers) || receivers.contains(receiver))
+              || isObsolete(receiver, session)) {
             closeSession(receiver);
           }
         });
-    for (Receiver receiver : receivers) {
-      // A silent member whose session has just become obsolete must not start a new timeout.
-      if (!sessions.containsKey(receiver)
-          && !log.isMerging()
-          && (receiver.isRemote() || isResponding(receiver))
-          && slots.hasFreeSlot(receiver.isRemote(), receiver.serverId())) {
-        LOGGER.info(
-            "sending a snapshot of partition={} at position={} to serverId={}",
-            log.getPartition(),
-            log.getHead().position(),
-            receiver.serverId());
-        var session =
-            new SnapshotSession(
-                context,
-                log,
-                createHeader(receiver),
-                receiver.serverId(),
-                receiver.isRemote(),
-                slots);
-        slots.acquire(session);
-        sessions.put(receiver, session);
-        respondedAtNanos.put(receiver, context.getNanoTime());
-      }
-    }
+    refusals
+        .values()
+        .removeIf(refusal ->
+            context.getElapsedMillis(refusal.receivedAtNanos()) > REFUSAL_TIMEOUT_MILLIS);
+    refusals.keySet().retainAll(receivers);
+    receivers.forEach(this::tryOpenSession);
     sessions.values().forEach(SnapshotSession::sendProbe);
-    sessions.forEach((receiver, session) ->
-        context
-            .peers()
-            .send(
-                receiver.serverId(),
-                Lane.CONTROL,
-                new PeerMessage.SnapshotOffer(
-                    log.getPartition(), session.getId(), receiver.memberId())));
+    sessions.forEach((receiver, session) -> sendOffer(receiver, session.getId()));
+    refusals.forEach((receiver, refusal) -> sendOffer(receiver, refusal.snapshotId()));
+  }
+
+  /** A server's former member never answers, and must not hold a slot. */
+  private List<Receiver> listReceivers(boolean includeRemote) {
+    return Stream.concat(
+            Stream.concat(
+                    raft.getMembersNeedingSnapshot().stream(),
+                    damagedMembers.listRepairable(log.getAppliedIndex()).stream())
+                .distinct()
+                .map(Receiver::new)
+                .filter(this::isResponding),
+            includeRemote ? Stream.of(Receiver.REMOTE) : Stream.empty())
+        .toList();
+  }
+
+  private boolean isResponding(Receiver receiver) {
+    SnapshotSession session = sessions.get(receiver);
+    return raft.hasRecentResponse(receiver.memberId())
+        || (session != null
+            && session.getIdleMillis() < RESPONSE_TIMEOUT_MILLIS
+            && !session.isReceived());
   }
 
   /**
-   * A server's former member never answers, and must not hold a slot. An open session outlasts a
-   * pause of its receiver, because the next session would start from the first row.
+   * Returns whether a session continues without a leader's decision. The other cluster gets nothing
+   * that was decided under an earlier role, and a server's new member replaces its former one.
    */
-  private boolean isResponding(Receiver receiver) {
-    Long timeNanos = respondedAtNanos.get(receiver);
-    return timeNanos == null
-        ? raft.hasRecentResponse(receiver.memberId())
-        : context.getElapsedMillis(timeNanos) < RESPONSE_TIMEOUT_MILLIS;
+  private boolean isContinuable(
+      Receiver receiver, SnapshotSession session, List<Receiver> receivers) {
+    return session.isInProgress()
+        && (receiver.isRemote()
+            ? session.hasCurrentRole(log) && log.findSuspension() == null
+            : receivers.stream().noneMatch(other -> getServerId(other) == getServerId(receiver)));
+  }
+
+  private int getServerId(Receiver receiver) {
+    return receiver.isRemote()
+        ? remoteLeader.getServerId()
+        : MemberIds.getServerId(receiver.memberId());
+  }
+
+  private void tryOpenSession(Receiver receiver) {
+    int serverId = getServerId(receiver);
+    // A silent member whose session has just become obsolete must not start a new timeout.
+    if (!sessions.containsKey(receiver)
+        && !refusals.containsKey(receiver)
+        && !log.isMerging()
+        && (receiver.isRemote() || isResponding(receiver))
+        && slots.hasFreeSlot(receiver.isRemote(), serverId)) {
+      LOGGER.info(
+          "sending a snapshot of partition={} at position={} to serverId={}",
+          log.getPartition(),
+          log.getHead().position(),
+          serverId);
+      var session =
+          new SnapshotSession(
+              context, log, createHeader(receiver), serverId, receiver.isRemote(), slots);
+      slots.acquire(session);
+      sessions.put(receiver, session);
+    }
+  }
+
+  private void sendOffer(Receiver receiver, long snapshotId) {
+    context
+        .peers()
+        .send(
+            getServerId(receiver),
+            Lane.CONTROL,
+            new PeerMessage.SnapshotOffer(log.getPartition(), snapshotId, receiver.memberId()));
   }
 
   private boolean isObsolete(Receiver receiver, SnapshotSession session) {
@@ -143,7 +188,8 @@ public final class SnapshotSender {
     return session.isDamaged()
         || session.getIdleMillis() > IDLE_TIMEOUT_MILLIS
         || (overtaken
-            && (session.isReceived() || session.getIdleMillis() > RESPONSE_TIMEOUT_MILLIS));
+            && (session.isReceived()
+                || (!session.isInProgress() && session.getIdleMillis() > RESPONSE_TIMEOUT_MILLIS)));
   }
 
   private SnapshotHeader createHeader(Receiver receiver) {
@@ -161,18 +207,37 @@ public final class SnapshotSender {
         log.findSuspensionAt(log.getHead().position() - 1));
   }
 
-  public void handleRequest(PeerMessage.SnapshotRequest request) {
+  public void handleRequest(int serverId, PeerMessage.SnapshotRequest request) {
+    refusals.values().removeIf(refusal -> refusal.snapshotId() == request.snapshotId());
     sessions.values().stream()
         .filter(session -> session.getId() == request.snapshotId())
-        .forEach(session -> session.handleRequest(request));
+        .forEach(session -> session.handleRequest(serverId, request));
+  }
+
+  /** A session that a busy receiver refuses would only hold a slot and old files. */
+  public void handleRefusal(PeerMessage.SnapshotRefusal message) {
+    var refusal = new Refusal(message.snapshotId(), context.getNanoTime());
+    if (message.busy()) {
+      refusals.replaceAll((_, old) -> old.snapshotId() == message.snapshotId() ? refusal : old);
+    }
+    new LinkedHashMap<>(sessions)
+        .forEach((receiver, session) -> {
+          if (session.getId() == message.snapshotId()) {
+            session.recordRefusal();
+            if (message.busy()) {
+              closeSession(receiver);
+              refusals.put(receiver, refusal);
+            }
+          }
+        });
   }
 
   private void closeSession(Receiver receiver) {
     Objects.requireNonNull(sessions.remove(receiver)).close();
-    respondedAtNanos.remove(receiver);
   }
 
   public void close() {
+    refusals.clear();
     List.copyOf(sessions.keySet()).forEach(this::closeSession);
   }
 }

@@ -1,6 +1,7 @@
 package io.batondb.core.partition.snapshot;
 
 import io.batondb.core.message.PeerMessage;
+import io.batondb.core.message.RoleEntry;
 import io.batondb.core.message.SnapshotCursor;
 import io.batondb.core.partition.ShardContext;
 import io.batondb.core.partition.log.AppliedLog;
@@ -28,9 +29,11 @@ final class SnapshotSession {
 
   private static final Duration CONGESTION_DELAY = Duration.ofMillis(5);
 
+  private static final long MIN_STALL_TIMEOUT_MILLIS = 10_000;
+
   private final ShardContext context;
   private final int partition;
-  private final int serverId;
+
   private final boolean remote;
   private final SnapshotSlots slots;
   private final long id;
@@ -40,7 +43,13 @@ final class SnapshotSession {
   private final RowStore.Snapshot liveRows;
   private final RowStore.Snapshot stagedRows;
   private @Nullable Attempt attempt;
+  private final StallTimer stallTimer;
+  private final RoleEntry role;
+  private final long epoch;
+  private int serverId;
   private long usedAtNanos;
+  private boolean accepted;
+
   private boolean received;
   private boolean damaged;
 
@@ -78,6 +87,9 @@ final class SnapshotSession {
     partition = log.getPartition();
     id = context.scheduler().getRandom().nextLong();
     position = log.getHead().position();
+    role = log.getHead().role();
+    epoch = context.getView().getRoles().epoch();
+    stallTimer = new StallTimer(context, MIN_STALL_TIMEOUT_MILLIS, 0);
     horizons = log.getCopyHorizons();
     liveRows = context.rowStore().openSnapshot(log.getKeyspaces().getLive());
     stagedRows = context.rowStore().openSnapshot(log.getKeyspaces().getStaged());
@@ -109,6 +121,20 @@ final class SnapshotSession {
     return received;
   }
 
+  /** Returns whether the receiver is fetching the rows, or may continue to after a stall. */
+  boolean isInProgress() {
+    return accepted && !received && !stallTimer.isExpired();
+  }
+
+  /** Returns whether neither the stream's role nor the pair's epoch has changed since the start. */
+  boolean hasCurrentRole(AppliedLog log) {
+    return role.equals(log.getHead().role()) && epoch == context.getView().getRoles().epoch();
+  }
+
+  void recordRefusal() {
+    accepted = false;
+  }
+
   boolean isDamaged() {
     return damaged;
   }
@@ -118,10 +144,14 @@ final class SnapshotSession {
     return context.getElapsedMillis(usedAtNanos);
   }
 
-  void handleRequest(PeerMessage.SnapshotRequest request) {
+  /** The other cluster's next leader continues a session, so {@code fromServerId} can change. */
+  void handleRequest(int fromServerId, PeerMessage.SnapshotRequest request) {
+    serverId = fromServerId;
     received = header.isEnd(request.cursor());
     if (!received && !request.cursor().isHeader()) {
       usedAtNanos = context.getNanoTime();
+      accepted = true;
+      stallTimer.recordProgress();
     }
     if (attempt == null || attempt.id != request.attemptId()) {
       attempt = new Attempt(request);

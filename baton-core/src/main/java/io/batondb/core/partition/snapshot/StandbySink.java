@@ -5,9 +5,12 @@ import io.batondb.core.partition.log.AppliedLog;
 import io.batondb.core.partition.log.LocalCommand;
 import io.batondb.core.partition.log.StreamTail;
 import io.batondb.core.partition.stream.PartitionState;
+import io.batondb.core.partition.stream.StreamHead;
+import io.batondb.protocol.Json;
 import io.batondb.protocol.Limits;
 import io.batondb.protocol.schema.RowPage;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Stages a snapshot from the other cluster through this cluster's Raft log, and installs it with
@@ -20,6 +23,7 @@ final class StandbySink implements SnapshotFetcher.Sink {
   private final StreamTail tail;
   private final BooleanSupplier isLostRangeDiscardable;
   private long startPosition;
+  private @Nullable StreamHead snapshotHead;
   private long minPosition;
   private boolean hasStagedRows;
 
@@ -39,15 +43,9 @@ final class StandbySink implements SnapshotFetcher.Sink {
   public boolean begin(SnapshotHeader header) {
     PartitionState state = PartitionState.decode(header.state());
     startPosition = log.getHead().position();
+    snapshotHead = state.getHead();
     boolean accepted =
         isValid()
-            && !context
-                .getView()
-                .hasGivenUp(
-                    context.getCluster(),
-                    log.getPartition(),
-                    state.getHead().role().epoch(),
-                    state.getHead().position())
             && (state.isContinuationOf(log.getState())
                 || (isLostRangeDiscardable.getAsBoolean()
                     && state.getHead().role().epoch() > log.getHead().role().epoch()));
@@ -60,13 +58,41 @@ final class StandbySink implements SnapshotFetcher.Sink {
           isLostRangeDiscardable.getAsBoolean()
               ? 0
               : IncrementRules.computeMinPosition(state, header.copiedPosition(), log.getState());
-      tail.appendLocal(new LocalCommand.BeginStaging());
+      hasStagedRows = log.findStagingProgress() != null;
     }
     return accepted;
   }
 
   @Override
+  public boolean hasRows() {
+    return hasStagedRows;
+  }
+
+  @Override
+  public void clearRows() {
+    hasStagedRows = false;
+    tail.appendLocal(new LocalCommand.BeginStaging());
+  }
+
+  @Override
+  public void saveProgress(StagingProgress progress) {
+    tail.appendLocal(new LocalCommand.MarkStaging(Json.encode(progress)));
+  }
+
+  @Override
   public boolean isValid() {
+    return isAtStart()
+        && snapshotHead != null
+        && !context
+            .getView()
+            .hasGivenUp(
+                context.getCluster(),
+                log.getPartition(),
+                snapshotHead.role().epoch(),
+                snapshotHead.position());
+  }
+
+  private boolean isAtStart() {
     return tail.canAppend() && tail.getPosition() == startPosition;
   }
 
@@ -98,7 +124,7 @@ final class StandbySink implements SnapshotFetcher.Sink {
   /** In any other case, the next snapshot or stream record discards the staged rows. */
   @Override
   public void discardRows() {
-    if (hasStagedRows && isValid()) {
+    if (hasStagedRows && isAtStart()) {
       tail.appendLocal(new LocalCommand.BeginStaging());
     }
     hasStagedRows = false;
