@@ -17,7 +17,7 @@ final class PersistentState {
     COMPLETE,
     /** Recovery has dropped a torn or damaged write. */
     DROPPED_WRITE,
-    /** The member has crashed, so its log may be an old copy. */
+    /** The log may be an old copy. */
     UNCONFIRMED
   }
 

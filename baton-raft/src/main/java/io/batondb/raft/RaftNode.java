@@ -52,6 +52,25 @@ public final class RaftNode {
   }
 
   /**
+   * Makes a node whose store looks intact after a crash wait briefly for the other voters' logs.
+   * Call it before the first message. See {@link Uncertainty}.
+   */
+  public void awaitReports() {
+    roles.awaitReports();
+  }
+
+  /**
+   * Runs {@code listener} before this uncertain node votes if most voters are uncertain or have
+   * lost their logs, so that the best log may lack committed entries.
+   */
+  public void setSuspectMajorityListener(Runnable listener) {
+    Uncertainty uncertainty = roles.getUncertainty();
+    if (uncertainty != null) {
+      uncertainty.setSuspectMajorityListener(listener);
+    }
+  }
+
+  /**
    * Returns whether {@link #markUncertain} is still in force, in this run or from an earlier one.
    */
   public boolean isUncertain() {

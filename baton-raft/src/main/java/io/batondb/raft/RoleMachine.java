@@ -72,14 +72,19 @@ final class RoleMachine {
 
   /** See {@link RaftNode#markUncertain}. */
   void markUncertain(boolean droppedWrite) {
-    campaignDeferred = election != null;
-    becomeIdle();
-    uncertainty = new Uncertainty(context, log);
+    awaitReports();
     state.setCompleteness(
         droppedWrite || state.hasDroppedWrite()
             ? Completeness.DROPPED_WRITE
             : Completeness.UNCONFIRMED);
     log.writeChanges();
+  }
+
+  /** See {@link RaftNode#awaitReports}. */
+  void awaitReports() {
+    campaignDeferred = election != null;
+    becomeIdle();
+    uncertainty = new Uncertainty(context, log);
   }
 
   @Nullable Uncertainty getUncertainty() {
@@ -152,9 +157,9 @@ final class RoleMachine {
   }
 
   void tick() {
-    long eraStartTerm = uncertainty == null || left ? 0 : uncertainty.tick();
-    if (eraStartTerm > 0) {
-      adoptTerm(eraStartTerm);
+    long unusedTerm = uncertainty == null || left ? 0 : uncertainty.tick();
+    if (unusedTerm > 0) {
+      adoptTerm(unusedTerm);
     }
     boolean timeoutsEnabled = timer.recordTick();
     if (getLeaderId() != 0) {

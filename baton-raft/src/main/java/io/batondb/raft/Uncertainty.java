@@ -16,10 +16,19 @@ import org.jspecify.annotations.Nullable;
  * The state of a member that may have lost its last writes, to a damaged batch or to an old copy of
  * its disk. They may have held a term, a vote and acknowledged entries, so the member ignores
  * appends and elections until the other voters have reported their terms and logs. It then votes as
- * if it had the best of those logs. No timeout ends the wait.
+ * if it had the best of those logs.
+ *
+ * <p>If there is a reason to doubt the log, no timeout ends the wait. A member whose log looks
+ * intact waits only as a precaution against an undetected image of its disk, and continues with any
+ * quorum after {@link #PRECAUTION_TIMEOUTS} election timeouts.
  */
 final class Uncertainty {
   private static final int REPORT_VALIDITY_TIMEOUTS = 3;
+
+  private static final int PRECAUTION_TIMEOUTS = 2;
+
+  /** More terms than a silent voter can have used within the seconds that an image may lack. */
+  private static final int SKIPPED_TERM_COUNT = 100;
 
   private record TimedReport(LogReport report, long receivedNanos) {}
 
@@ -37,8 +46,10 @@ final class Uncertainty {
   /** Selects the voters with which the lost writes cannot have formed a quorum. */
   private LongPredicate isExempt = _ -> false;
 
+  private Runnable onSuspectMajority = () -> {};
   private final Set<Long> lostMemberIds = new TreeSet<>();
 
+  private final long startNanos;
   private long queryNanos;
   private long waitStartNanos;
 
@@ -49,7 +60,8 @@ final class Uncertainty {
     this.context = context;
     this.log = log;
     nonce = context.drawNonce();
-    waitStartNanos = context.getNanos();
+    startNanos = context.getNanos();
+    waitStartNanos = startNanos;
     queryNanos = waitStartNanos - context.heartbeatNanos;
   }
 
@@ -64,6 +76,14 @@ final class Uncertainty {
 
   void exemptVoters(LongPredicate next) {
     isExempt = next;
+  }
+
+  void setSuspectMajorityListener(Runnable listener) {
+    onSuspectMajority = listener;
+  }
+
+  private boolean isPrecaution() {
+    return !log.getState().isUncertain();
   }
 
   /**
@@ -93,8 +113,8 @@ final class Uncertainty {
   }
 
   /**
-   * Repeats the queries. Returns the term that starts a new era if this member is the only voter,
-   * so that no other log can have the lost writes, else 0.
+   * Repeats the queries. Returns a term that the lost writes cannot have held if this member
+   * continues without another log that could have them, else 0. The only voter starts a new era.
    */
   long tick() {
     if (context.isHeartbeatDue(queryNanos)) {
@@ -108,6 +128,10 @@ final class Uncertainty {
     Map<Long, TimedReport> recent = selectRecentReports();
     if (isConclusive(recent)) {
       settle(recent);
+    } else if (isPrecautionOver(recent)) {
+      boolean skipsTerms = !isSettled() && !hasLeader(recent);
+      settle(recent);
+      return skipsTerms ? log.getState().getTerm() + SKIPPED_TERM_COUNT : 0;
     }
     if (!isBlockingQuorum(recent)) {
       waitStartNanos = context.getNanos();
@@ -122,6 +146,12 @@ final class Uncertainty {
     return Eras.isInLaterEra(term, findBestPoint(recent).term()) ? 0 : Eras.getNextEraStart(term);
   }
 
+  private boolean isPrecautionOver(Map<Long, TimedReport> reports) {
+    return isPrecaution()
+        && context.getNanos() - startNanos > PRECAUTION_TIMEOUTS * context.maxElectionNanos
+        && hasQuorum(reports);
+  }
+
   private Map<Long, TimedReport> selectRecentReports() {
     var recent = new TreeMap<>(reportsByMember);
     long oldestNanos = context.getNanos() - REPORT_VALIDITY_TIMEOUTS * context.maxElectionNanos;
@@ -132,7 +162,9 @@ final class Uncertainty {
   /** See {@link RaftNode#listAwaitedVoters}. */
   List<Long> listAwaitedVoters() {
     Map<Long, TimedReport> recent = selectRecentReports();
-    return allowsLog(findBestPoint(recent)) ? List.of() : listMissingVoters(recent);
+    return isPrecaution() || allowsLog(findBestPoint(recent))
+        ? List.of()
+        : listMissingVoters(recent);
   }
 
   private List<Long> listMissingVoters(Map<Long, TimedReport> reports) {
@@ -153,14 +185,32 @@ final class Uncertainty {
    * member.
    */
   private boolean isBlockingQuorum(Map<Long, TimedReport> reports) {
-    Membership membership = getMembership(reports);
-    long presentCount =
-        membership.voters().stream()
-            .filter(id -> id == context.selfId || reports.containsKey(id))
-            .count();
-    return presentCount >= membership.getQuorumSize()
+    return !isPrecaution()
+        && hasQuorum(reports)
         && !allowsLog(findBestPoint(reports))
-        && reports.values().stream().noneMatch(timed -> timed.report().leading());
+        && !hasLeader(reports);
+  }
+
+  private boolean hasQuorum(Map<Long, TimedReport> reports) {
+    return isMajority(reports, id -> id == context.selfId || reports.containsKey(id));
+  }
+
+  private static boolean hasLeader(Map<Long, TimedReport> reports) {
+    return reports.values().stream().anyMatch(timed -> timed.report().leading());
+  }
+
+  private boolean isMajority(Map<Long, TimedReport> reports, LongPredicate condition) {
+    Membership membership = getMembership(reports);
+    return membership.voters().stream().filter(condition::test).count()
+        >= membership.getQuorumSize();
+  }
+
+  /** Returns whether the log of {@code voterId} may lack writes that this one lacks too. */
+  private boolean isSuspect(Map<Long, TimedReport> reports, long voterId) {
+    TimedReport timed = reports.get(voterId);
+    boolean incomplete =
+        lostMemberIds.contains(voterId) || (timed != null && timed.report().uncertain());
+    return voterId == context.selfId || (incomplete && !isExempt.test(voterId));
   }
 
   /**
@@ -185,6 +235,13 @@ final class Uncertainty {
 
   /** Each conclusive set of reports gives a sufficient point, so the lowest one is kept. */
   private void settle(Map<Long, TimedReport> reports) {
+    if (!isSettled() && !isPrecaution() && isMajority(reports, id -> isSuspect(reports, id))) {
+      if (!hasQuorum(reports)) {
+        // A replica that has moved is missing too, and the next report may have its successor.
+        return;
+      }
+      onSuspectMajority.run();
+    }
     PersistentState state = log.getState();
     if (requiredPoint == null && state.getVotedFor() == 0) {
       // The lost write may have held a vote in this term, but not in a later one.

@@ -4,11 +4,8 @@ import io.batondb.core.message.MemberIds;
 import java.util.Set;
 
 /**
- * What a starting server can prove about the end of its previous run. After a crash, its disk is
- * indistinguishable from a copy that lacks the last writes.
+ * What a starting server knows about the end of its previous run. See journal/intact-majority.md.
  *
- * @param complete whether that run has stopped cleanly on this disk, or the disk's members are new
- * @param needsStandby whether only the Standby can tell if a majority of the disks are old copies
  * @param hadStandby whether the other cluster may have that run's writes, even if it is Offline now
  * @param unwitnessed whether no running server of the cluster has seen that run
  * @param ownExclusions those in the server's own record
@@ -16,13 +13,29 @@ import java.util.Set;
  * @param unstartedServerIds the servers that have never run in this generation
  */
 public record RestartEvidence(
-    boolean complete,
-    boolean needsStandby,
+    LogCondition condition,
     boolean hadStandby,
     boolean unwitnessed,
     Set<VoterExclusion.Key> ownExclusions,
     Set<VoterExclusion.Key> peerExclusions,
     Set<Integer> unstartedServerIds) {
+  /** Whether the log may lack writes that the server has acknowledged. */
+  public enum LogCondition {
+    /** The run has stopped cleanly on this disk, or the disk's members are new. */
+    COMPLETE,
+    /** The run has crashed. Only a block-level image of its last seconds would look the same. */
+    INTACT,
+    /** The run has crashed, and the log may be an old copy. */
+    SUSPECT,
+    /** The log has dropped a last batch that may have been synced. */
+    DAMAGED
+  }
+
+  /** Returns whether there is a reason to doubt the log. */
+  public boolean isDoubtful() {
+    return condition == LogCondition.SUSPECT || condition == LogCondition.DAMAGED;
+  }
+
   /**
    * Returns whether the disk has everything that {@code memberId} has done with {@code voterId}.
    *

@@ -70,7 +70,7 @@ public sealed interface PeerMessage extends Message {
   /**
    * A message of one partition's Raft group.
    *
-   * @param standbyWait with a vote, the wait that the sender knows of, else {@link
+   * @param standbyWait with a vote or a log report, the wait that the sender knows of, else {@link
    *     StandbyWait#NONE}
    */
   record RaftEnvelope(

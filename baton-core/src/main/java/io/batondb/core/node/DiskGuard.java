@@ -57,6 +57,7 @@ final class DiskGuard implements ProblemSource {
     if (identity.distrustReason() != null && shard.isCaughtUp()) {
       registration.updateIdentity(identity.withoutDistrustReason(), () -> {});
     }
+    registration.updateStaleMark(context.lease().isValid());
     registration.updateRecord();
   }
 

@@ -141,7 +141,7 @@ final class RestartGuard implements ProblemSource {
             context.getCluster(),
             context.self().name(),
             null,
-            "after a crash, it cannot prove that it has every acknowledged write of %d partitions, such as partition=%d; start servers=%s on their own disks, or if those are lost, run 'baton recover --cluster %s --accept-data-loss'"
+            "its log is a copy or is damaged, so it cannot prove that it has every acknowledged write of %d partitions, such as partition=%d; start servers=%s on their own disks, or if those are lost, run 'baton recover --cluster %s --accept-data-loss'"
                 .formatted(
                     blocked.size(),
                     blocked.getFirst().getPartition(),

@@ -1,24 +1,46 @@
 package io.batondb.core.port;
 
 import io.batondb.raft.LogStore;
+import io.batondb.raft.LogWrite;
+import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 
 /** A server's write-ahead log, with what the server must know about it as a whole. */
 public interface ServerLog extends LogStore {
   /**
-   * A group whose recovered state is not empty if the log has dropped a torn or damaged last batch.
-   * That batch may have been synced. The state remains until an empty one is written.
+   * A group whose recovered state is {@link #BATCH_DAMAGED} or {@link #BATCH_TORN} if the log has
+   * dropped its last batch. The state remains until an empty one is written.
    */
-  int TORN_BATCH_GROUP_ID = Integer.MAX_VALUE - 1;
+  int DROPPED_BATCH_GROUP_ID = Integer.MAX_VALUE - 1;
+
+  /** The dropped batch may have been synced and acknowledged. */
+  byte BATCH_DAMAGED = 1;
+
+  /** A part of the dropped batch had never reached the disk. */
+  byte BATCH_TORN = 2;
 
   /**
-   * A group whose state is not empty from a crash that no server of the Active has outlived, until
-   * the Standby has confirmed the streams.
+   * A group whose state is not empty while a stream may be on a majority of old disks, until the
+   * Standby has confirmed it.
    */
   int UNCONFIRMED_STREAMS_GROUP_ID = Integer.MAX_VALUE - 3;
 
   /** A group whose state is not empty while the server's cluster replicates to a Standby. */
   int STANDBY_GROUP_ID = Integer.MAX_VALUE - 4;
+
+  /**
+   * A group whose recovered state is not empty if the log may be an old copy, for example because
+   * its files are not those that it was written to. The state remains until an empty one is
+   * written.
+   */
+  int SUSPECTED_COPY_GROUP_ID = Integer.MAX_VALUE - 5;
+
+  /** A group whose state is not empty while the server works without updating its record. */
+  int STALE_RECORD_GROUP_ID = Integer.MAX_VALUE - 6;
+
+  /** A group whose state in a segment's checkpoint identifies the segment's file. */
+  int FILE_IDENTITY_GROUP_ID = Integer.MAX_VALUE - 7;
 
   /** Learns of an entry that a {@link #read} cannot return, just before that read's callback. */
   @FunctionalInterface
@@ -28,9 +50,25 @@ public interface ServerLog extends LogStore {
 
   void setDamageListener(DamageListener listener);
 
-  /** Returns whether recovery has found the state of {@link #TORN_BATCH_GROUP_ID}. */
-  default boolean hasTornBatch() {
-    return hasRecoveredState(TORN_BATCH_GROUP_ID);
+  /** Returns whether recovery has found a state of {@link #DROPPED_BATCH_GROUP_ID}. */
+  default boolean hasDroppedBatch() {
+    return hasRecoveredState(DROPPED_BATCH_GROUP_ID);
+  }
+
+  /** Returns whether recovery has found {@link #BATCH_DAMAGED}. */
+  default boolean hasDamagedBatch() {
+    return Arrays.equals(
+        getRecoveredLog(DROPPED_BATCH_GROUP_ID).state(), new byte[] {BATCH_DAMAGED});
+  }
+
+  /** Replaces the state of one of the groups above. It is durable before every later write. */
+  default void writeState(int groupId, byte... state) {
+    write(new LogWrite(groupId, null, List.of(), state), () -> {});
+  }
+
+  /** Writes the state 1 if {@code value} is true, else an empty one. */
+  default void writeFlag(int groupId, boolean value) {
+    writeState(groupId, value ? new byte[] {1} : new byte[0]);
   }
 
   default boolean hasRecoveredState(int groupId) {

@@ -11,7 +11,9 @@ class RestartEvidenceTest {
   @Test
   void memberDoesNotWaitForItsPredecessorOnTheSameServer() {
     var random = new SplittableRandom(1);
-    var evidence = new RestartEvidence(false, false, false, false, Set.of(), Set.of(), Set.of());
+    var evidence =
+        new RestartEvidence(
+            RestartEvidence.LogCondition.SUSPECT, false, false, Set.of(), Set.of(), Set.of());
     long memberId = MemberIds.createRandom(3, random);
 
     assertThat(evidence.coversVoter(0, memberId, MemberIds.createRandom(3, random), true)).isTrue();

@@ -1,5 +1,6 @@
 package io.batondb.storage.log;
 
+import io.batondb.core.port.ServerLog;
 import io.batondb.raft.LogPoint;
 import io.batondb.raft.RecoveredLog;
 import io.batondb.storage.log.LogDirectory.LogFile;
@@ -24,6 +25,15 @@ record Checkpoint(long segmentNumber, Map<Integer, RecoveredLog> logs) {
       throw new CorruptLogException(file.getPath(), 0, "no valid frame of kind=CHECKPOINT");
     }
     return frame;
+  }
+
+  /** Returns a copy for the file that has {@code identity}. */
+  Checkpoint withFileIdentity(byte[] identity) {
+    var next = new HashMap<>(logs);
+    next.put(
+        ServerLog.FILE_IDENTITY_GROUP_ID,
+        new RecoveredLog(LogPoint.ORIGIN, List.of(), 0, identity));
+    return new Checkpoint(segmentNumber, next);
   }
 
   int computeEncodedBytes() {

@@ -48,6 +48,11 @@ abstract class ForwardingLogDirectory implements LogDirectory {
   }
 
   @Override
+  public byte[] readFileIdentity(String name) throws IOException {
+    return directory.readFileIdentity(name);
+  }
+
+  @Override
   public long getUsableBytes() throws IOException {
     return directory.getUsableBytes();
   }

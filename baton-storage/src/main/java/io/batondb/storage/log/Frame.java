@@ -22,7 +22,7 @@ record Frame(Kind kind, long offset, long salt, long sequence, int bodyBytes, in
   static final int BLOCK_BYTES = 4096;
   static final int HEADER_BYTES = 36;
   static final short VERSION = 1;
-  private static final int MAGIC = 0x42574c47; // "BWLG"
+  static final int MAGIC = 0x42574c47; // "BWLG"
   private static final int SALT_OFFSET = 8;
   private static final int SEQUENCE_OFFSET = 16;
   private static final int HEADER_CHECKSUM_OFFSET = HEADER_BYTES - Integer.BYTES;

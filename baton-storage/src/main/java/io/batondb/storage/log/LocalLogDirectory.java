@@ -3,6 +3,7 @@ package io.batondb.storage.log;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.batondb.storage.files.FileTrees;
 import java.io.IOException;
@@ -13,7 +14,10 @@ import java.nio.file.Files;
 import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.FileTime;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
@@ -75,6 +79,8 @@ final class LocalLogDirectory implements LogDirectory {
       if (channel.tryLock() == null) {
         throw new IOException("log directory=" + path + " is locked by another process");
       }
+      // Its change time must survive a power loss: see readFileIdentity.
+      channel.force(true);
       return channel;
     } catch (IOException e) {
       channel.close();
@@ -137,6 +143,22 @@ final class LocalLogDirectory implements LogDirectory {
   @Override
   public void sync() throws IOException {
     FileTrees.syncPath(path);
+  }
+
+  /**
+   * The birth time tells the file from a later one that reuses its inode. A copy over the existing
+   * files keeps both, but sets the change time of the lock file, which the log never writes. The
+   * device number is omitted, because a reboot may change it.
+   */
+  @Override
+  public byte[] readFileIdentity(String name) throws IOException {
+    Map<String, Object> file = Files.readAttributes(path.resolve(name), "unix:ino,creationTime");
+    Object lockChangeTime = Files.getAttribute(path.resolve(LOCK_FILE), "unix:ctime");
+    return ByteBuffer.allocate(3 * Long.BYTES)
+        .putLong((Long) Objects.requireNonNull(file.get("ino")))
+        .putLong(((FileTime) Objects.requireNonNull(file.get("creationTime"))).to(NANOSECONDS))
+        .putLong(((FileTime) lockChangeTime).to(NANOSECONDS))
+        .array();
   }
 
   @Override

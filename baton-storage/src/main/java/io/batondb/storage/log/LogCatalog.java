@@ -1,12 +1,12 @@
 package io.batondb.storage.log;
 
-import io.batondb.core.port.ServerLog;
 import io.batondb.raft.LogEntry;
 import io.batondb.raft.LogPoint;
 import io.batondb.raft.LogWrite;
 import io.batondb.raft.RecoveredLog;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
@@ -85,10 +85,15 @@ final class LogCatalog {
     return groups.computeIfAbsent(groupId, _ -> new Group());
   }
 
-  /** Sets the state that {@link ServerLog#TORN_BATCH_GROUP_ID} has in the next checkpoint. */
-  synchronized void recordTornBatch() {
-    getOrCreateGroup(ServerLog.TORN_BATCH_GROUP_ID).log =
-        new RecoveredLog(LogPoint.ORIGIN, List.of(), 0, new byte[] {1});
+  /** Sets the state that a group without entries has in the next checkpoint. */
+  synchronized void setState(int groupId, byte... state) {
+    getOrCreateGroup(groupId).log = new RecoveredLog(LogPoint.ORIGIN, List.of(), 0, state);
+  }
+
+  /** Returns whether the group's state equals {@code state}. */
+  synchronized boolean hasState(int groupId, byte... state) {
+    Group group = groups.get(groupId);
+    return group != null && Arrays.equals(group.log.state(), state);
   }
 
   /**

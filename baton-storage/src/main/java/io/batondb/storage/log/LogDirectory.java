@@ -48,5 +48,11 @@ interface LogDirectory extends Closeable {
 
   void sync() throws IOException;
 
+  /**
+   * Returns a value that writes to the file {@code name}, renames and reboots keep, and that a copy
+   * of the file or of the directory does not have.
+   */
+  byte[] readFileIdentity(String name) throws IOException;
+
   long getUsableBytes() throws IOException;
 }

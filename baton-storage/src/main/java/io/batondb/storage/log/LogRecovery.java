@@ -1,5 +1,6 @@
 package io.batondb.storage.log;
 
+import io.batondb.core.port.ServerLog;
 import io.batondb.storage.log.LogDirectory.LogFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -65,15 +66,40 @@ final class LogRecovery {
           throw new CorruptLogException(
               file.getPath(), endOffset, "unreadable blocks may hide more than one batch");
         }
-        LOGGER.warn(
-            "dropping the last batch of file={} at offset={}, which is torn or damaged",
-            file.getPath(),
-            catalog.getActiveBytes());
-        catalog.recordTornBatch();
+        recordDroppedBatch(file, catalog);
       } else if (lastBatch != null) {
         rewriteBatch(file, catalog.getActiveSegment(), lastBatch);
       }
+      checkFileIdentity(catalog);
       return catalog;
+    }
+  }
+
+  private void recordDroppedBatch(LogFile file, LogCatalog catalog) throws IOException {
+    Frame batch = findNextBatch(file, catalog);
+    boolean torn =
+        batch != null
+            && TornWrites.isTorn(file, batch)
+            && directory.countUnreadableBlocks(file, batch.offset(), Long.MAX_VALUE) == 0;
+    LOGGER.warn(
+        "dropping the last batch of file={} at offset={}, which is {}",
+        file.getPath(),
+        catalog.getActiveBytes(),
+        torn ? "torn" : "damaged");
+    if (!catalog.hasState(ServerLog.DROPPED_BATCH_GROUP_ID, ServerLog.BATCH_DAMAGED)) {
+      catalog.setState(
+          ServerLog.DROPPED_BATCH_GROUP_ID, torn ? ServerLog.BATCH_TORN : ServerLog.BATCH_DAMAGED);
+    }
+  }
+
+  /** A segment of a release that stored no identity counts as a copy. */
+  private void checkFileIdentity(LogCatalog catalog) throws IOException {
+    String name = catalog.getActiveSegment().getFileName();
+    if (!catalog.hasState(ServerLog.FILE_IDENTITY_GROUP_ID, directory.readFileIdentity(name))) {
+      LOGGER.info(
+          "file={} may be a copy: its inode, its birth time or the change time of the lock file is not the recorded one",
+          directory.getPath(name));
+      catalog.setState(ServerLog.SUSPECTED_COPY_GROUP_ID, (byte) 1);
     }
   }
 

@@ -134,9 +134,9 @@ final class SegmentWriter implements Closeable {
     String spareName = spares.takeSpare();
     String temporaryName = spareName == null ? spares.createSpareName() : spareName;
     frames.reset(segment.salt(), 0);
-    frames.addFrame(
-        Frame.Kind.CHECKPOINT, sequence, checkpoint.computeEncodedBytes(), checkpoint::writeTo);
     try (LogFile file = directory.openForWriting(temporaryName)) {
+      Checkpoint body = checkpoint.withFileIdentity(directory.readFileIdentity(temporaryName));
+      frames.addFrame(Frame.Kind.CHECKPOINT, sequence, body.computeEncodedBytes(), body::writeTo);
       frames.writeTo(file);
       file.sync();
     }

@@ -3,7 +3,6 @@ package io.batondb.storage.log;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.batondb.core.port.ServerLog;
 import io.batondb.raft.LogEntry;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -53,8 +52,8 @@ class LogCorruptionTest {
         });
   }
 
-  private static boolean hasTornBatch(LogDriver driver) {
-    return driver.log.getRecoveredLog(ServerLog.TORN_BATCH_GROUP_ID).state() != null;
+  private static boolean hasDamagedBatch(LogDriver driver) {
+    return driver.log.hasDamagedBatch();
   }
 
   /** Returns the indexes that the log reports as damaged, and requires all others to be intact. */
@@ -81,7 +80,7 @@ class LogCorruptionTest {
     try (LogDriver driver = new LogDriver(directory)) {
       assertThat(driver.log.getRecoveredLog(0).lastIndex()).isEqualTo(expectedLastIndex);
       assertThat(driver.log.getDurableSequence()).isEqualTo(expectedLastIndex);
-      assertThat(hasTornBatch(driver)).isEqualTo(expectedLastIndex < ENTRY_COUNT);
+      assertThat(hasDamagedBatch(driver)).isEqualTo(expectedLastIndex < ENTRY_COUNT);
       assertThat(findDamagedIndexes(driver)).isEqualTo(expectedDamagedIndexes);
     }
   }
@@ -268,7 +267,7 @@ class LogCorruptionTest {
       long droppedCount = ENTRY_COUNT - driver.log.getRecoveredLog(0).lastIndex();
       boolean lastBatchDamaged = segment.equals(segments.getLast()) && block == blockCount - 1;
       assertThat(droppedCount).isBetween(0L, lastBatchDamaged ? 1L : 0L);
-      assertThat(hasTornBatch(driver)).isEqualTo(droppedCount > 0);
+      assertThat(hasDamagedBatch(driver)).isEqualTo(droppedCount > 0);
       assertThat(findDamagedIndexes(driver).size() + droppedCount).isLessThanOrEqualTo(1);
     }
   }

@@ -14,6 +14,7 @@ import java.util.Objects;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.UnaryOperator;
 
@@ -37,6 +38,9 @@ final class MemoryLogDirectory implements LogDirectory {
   private int refusedWriteCount;
 
   private static final class Inode {
+    private static final AtomicLong LAST_NUMBER = new AtomicLong();
+
+    final long number = LAST_NUMBER.incrementAndGet();
     byte[] cached = new byte[0];
     byte[] durable = new byte[0];
     final BitSet dirtySectors = new BitSet();
@@ -231,6 +235,11 @@ final class MemoryLogDirectory implements LogDirectory {
   public synchronized void sync() throws IOException {
     beginModification();
     syncNames();
+  }
+
+  @Override
+  public synchronized byte[] readFileIdentity(String name) {
+    return ByteBuffer.allocate(Long.BYTES).putLong(cachedNames.get(name).number).array();
   }
 
   @Override

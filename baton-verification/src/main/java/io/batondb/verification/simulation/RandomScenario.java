@@ -33,6 +33,7 @@ import java.util.concurrent.Future;
 public final class RandomScenario {
   private static final Duration FAULT_PHASE = Duration.ofSeconds(25);
   private static final Duration RECOVERY_PHASE = Duration.ofSeconds(15);
+  private static final double POWER_LOSS_PROBABILITY = 0.25;
   private static final Duration SWITCHOVER_LIMIT = Duration.ofSeconds(10);
   private static final Duration SWITCHOVER_RETRY_DELAY = Duration.ofMillis(500);
 
@@ -129,6 +130,9 @@ public final class RandomScenario {
     requireSwitchover(simulation, events);
     if (events.drawChance(0.5)) {
       simulation.getPair().getLossReports().forEach(simulation::replayLoss);
+    }
+    if (events.drawChance(POWER_LOSS_PROBABILITY)) {
+      IntactMajorityCheck.requireResumption(simulation, events);
     }
     simulation.finishAndVerify();
 

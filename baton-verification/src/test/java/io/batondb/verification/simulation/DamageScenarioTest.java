@@ -111,7 +111,7 @@ class DamageScenarioTest {
   }
 
   @SeededTest
-  void serverThatLosesItsRowsInACrashWaitsForTheServerThatIsDownAndLosesNothing(long seed) {
+  void copiedLogWithoutRowsWaitsForTheServerThatIsDownAndLosesNothing(long seed) {
     Simulation simulation = createSimulation(seed);
     Scenario.startLoad(simulation);
     simulation.runFor(Duration.ofSeconds(10));
@@ -119,7 +119,7 @@ class DamageScenarioTest {
     var members = getMembers(servers.get(1));
 
     servers.get(2).kill();
-    servers.get(1).kill();
+    RestartScenarioTest.crashAndCopyFiles(servers.get(1));
     servers.get(1).getDisk().getImage().removeRows();
     servers.get(1).start();
     Scenario.requireWaitForServer(simulation, servers.get(2));
@@ -332,7 +332,7 @@ class DamageScenarioTest {
   }
 
   @SeededTest
-  void powerLossWithOneServerMissingWaitsForARecovery(long seed) {
+  void ambiguousBatchesWithOneServerMissingWaitForARecovery(long seed) {
     var simulation = new Simulation(seed);
     Scenario.startLoad(simulation);
     List<SimulatedServer> servers = tearLogs(simulation);
@@ -352,7 +352,7 @@ class DamageScenarioTest {
     List<SimulatedServer> servers = simulation.getPair().getServers(EAST);
     for (SimulatedServer server : servers) {
       server.cutPower();
-      server.getDisk().getImage().tearBatch();
+      server.getDisk().getImage().tearBatchAmbiguously();
     }
     return servers;
   }

@@ -6,8 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.batondb.protocol.runtime.Scheduler;
 import io.batondb.verification.simulation.Scenario.SeededTest;
+import io.batondb.verification.simulation.cluster.DeploymentSettings;
 import io.batondb.verification.simulation.cluster.SimulatedPair;
 import io.batondb.verification.simulation.cluster.SimulatedServer;
+import io.batondb.verification.simulation.runtime.EventQueue;
 import java.time.Duration;
 import java.util.List;
 
@@ -51,10 +53,51 @@ class DiscardedWitnessScenarioTest {
     assertThat(pair.getLossReports()).isEmpty();
   }
 
+  /** See journal/random-seed-failures.md. */
+  @SeededTest
+  void crashOfAVoterThatHasLeftThePlacementLosesNoWrite(long seed) {
+    var simulation =
+        new Simulation(new EventQueue(seed), DeploymentSettings.DEFAULT.withServerCount(4));
+    SimulatedPair pair = simulation.getPair();
+    Scenario.writeToEveryPartition(simulation);
+    List<SimulatedServer> crashed = pair.getReplicas(EAST, 0).subList(0, 2);
+    SimulatedServer drained = crashed.getFirst();
+    simulation.runFor(Duration.ofSeconds(3));
+    var _ = simulation.getOperator().drainServer(drained.getInfo().name());
+    simulation.runUntil(
+        "the replica had left the placement", () -> !pair.getReplicas(EAST, 0).contains(drained));
+    crashed.forEach(RestartScenarioTest::crashAndCopyFiles);
+    Scenario.requireCompleted(simulation.awaitResult(simulation.getOperator().startOffline()));
+    var rejoin = simulation.getOperator().startRejoin(true);
+    simulation.runUntil("the data was discarded", () -> pair.getTopology().getGeneration(WEST) > 1);
+
+    crashed.forEach(SimulatedServer::start);
+
+    simulation.awaitResult(rejoin);
+    simulation.finishAndVerify();
+  }
+
+  @SeededTest
+  void discardAfterACrashOfIntactDisksIsNotReported(long seed) {
+    var simulation = new Simulation(seed);
+    SimulatedPair pair = simulation.getPair();
+    Scenario.writeToEveryPartition(simulation);
+    pair.getServers().forEach(SimulatedServer::cutPower);
+    pair.getServers(EAST).forEach(SimulatedServer::start);
+    Scenario.requireCompleted(simulation.awaitResult(simulation.getOperator().startOffline()));
+    var rejoin = simulation.getOperator().startRejoin(true);
+
+    pair.getServers(WEST).forEach(SimulatedServer::start);
+
+    simulation.awaitResult(rejoin);
+    simulation.finishAndVerify();
+    assertThat(pair.getLossReports()).isEmpty();
+  }
+
   private static Simulation restartWithoutStandby(long seed) {
     var simulation = new Simulation(seed);
     Scenario.writeToEveryPartition(simulation);
-    simulation.getPair().getServers().forEach(SimulatedServer::cutPower);
+    simulation.getPair().getServers().forEach(RestartScenarioTest::crashAndCopyFiles);
     List<SimulatedServer> east = simulation.getPair().getServers(EAST);
     east.forEach(SimulatedServer::start);
     simulation.runFor(Duration.ofSeconds(10));

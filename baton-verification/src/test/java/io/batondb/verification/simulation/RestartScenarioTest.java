@@ -101,14 +101,14 @@ class RestartScenarioTest {
   }
 
   @SeededTest
-  void cleanStopNeitherCoversALaterCrashNorEndsItsWait(long seed) {
+  void cleanStopNeitherCoversALaterCopyNorEndsItsWait(long seed) {
     var simulation = new Simulation(seed);
     List<SimulatedServer> east = simulation.getPair().getServers(EAST);
     Scenario.stopGracefully(simulation, east);
     east.forEach(SimulatedServer::start);
     Scenario.writeToEveryPartition(simulation);
     simulation.runFor(EXCLUSION_DELAY);
-    east.forEach(SimulatedServer::cutPower);
+    east.forEach(RestartScenarioTest::crashAndCopyFiles);
     east.subList(1, 3).forEach(SimulatedServer::start);
     simulation.runFor(EXCLUSION_DELAY);
 
@@ -127,7 +127,7 @@ class RestartScenarioTest {
 
     for (SimulatedServer server : majority) {
       server.cutPower();
-      server.getDisk().getImage().tearBatch();
+      server.getDisk().getImage().tearBatchAmbiguously();
     }
     majority.getFirst().start();
     simulation.runFor(EXCLUSION_DELAY);
@@ -145,6 +145,7 @@ class RestartScenarioTest {
     List<SimulatedServer> east = writeAndKill(simulation, 1);
 
     east.getFirst().cutPower();
+    crashAndCopyFiles(east.get(1));
     east.get(1).start();
 
     Scenario.writeToEveryPartition(simulation);
@@ -156,9 +157,7 @@ class RestartScenarioTest {
     requireWritesAfterStarts(1);
   }
 
-  /** See journal/second-restart-forgets-exclusions.md. */
   @Test
-  @ExpectedFailure("writes after startCount=2")
   void recordOfADeadServerConfirmsADiskThatStartsAloneTwice() {
     requireWritesAfterStarts(2);
   }
@@ -167,6 +166,7 @@ class RestartScenarioTest {
     var simulation = new Simulation(1);
     List<SimulatedServer> east = writeAndKill(simulation, 1);
     east.getFirst().cutPower();
+    crashAndCopyFiles(east.get(1));
     Scheduler.Cancellable isolation = isolateServer(simulation, east.getLast());
     for (int count = 0; count < startCount; count++) {
       east.get(1).cutPower();
@@ -231,6 +231,12 @@ class RestartScenarioTest {
     east.get(index).kill();
     simulation.runFor(EXCLUSION_DELAY);
     return east;
+  }
+
+  /** Leaves {@code server} with a copy of its current files, which it must suspect. */
+  static void crashAndCopyFiles(SimulatedServer server) {
+    server.cutPower();
+    server.getDisk().restoreImage(server.getDisk().getImage().copy());
   }
 
   static void finishWithoutLoss(Simulation simulation) {

@@ -381,7 +381,7 @@ class RestoredMajorityScenarioTest {
   @SeededTest
   void voterThatWasStoppedBeforeTheConfirmationStartsNoSecondWait(long seed) {
     var simulation = new Simulation(seed);
-    cutPowerOfPair(simulation);
+    crashPairAndCopyFiles(simulation);
     simulation.getPair().getServers(EAST).forEach(SimulatedServer::start);
     simulation.runFor(Duration.ofSeconds(10));
 
@@ -397,7 +397,7 @@ class RestoredMajorityScenarioTest {
   void voterThatHasFollowedNoLeaderOfTheWaitStartsNoSecondWait() {
     var simulation = new Simulation(1);
     Machine voter = simulation.getPair().getServers(EAST).getLast().getMachine();
-    cutPowerOfPair(simulation);
+    crashPairAndCopyFiles(simulation);
     Scheduler.Cancellable loss =
         simulation
             .getNetwork()
@@ -421,9 +421,9 @@ class RestoredMajorityScenarioTest {
         .isTrue();
   }
 
-  private static void cutPowerOfPair(Simulation simulation) {
+  private static void crashPairAndCopyFiles(Simulation simulation) {
     writeHop(simulation, 1);
-    simulation.getPair().getServers().forEach(SimulatedServer::cutPower);
+    simulation.getPair().getServers().forEach(RestartScenarioTest::crashAndCopyFiles);
   }
 
   /** Ends with the start of the stopped voter, while west and another voter are down. */
@@ -446,7 +446,7 @@ class RestoredMajorityScenarioTest {
         new Simulation(new EventQueue(seed), DeploymentSettings.DEFAULT.withServerCount(4));
     List<SimulatedServer> east = simulation.getPair().getServers(EAST);
     simulation.getPair().getServers(WEST).forEach(SimulatedServer::cutPower);
-    east.getFirst().cutPower();
+    RestartScenarioTest.crashAndCopyFiles(east.getFirst());
     writeHop(simulation, 1);
     simulation.awaitResult(simulation.getOperator().drainServer(east.get(1).toString()));
     simulation.runFor(Duration.ofSeconds(15));
@@ -467,7 +467,7 @@ class RestoredMajorityScenarioTest {
     simulation.getPair().getServers(WEST).forEach(SimulatedServer::cutPower);
 
     for (SimulatedServer crashed : east) {
-      crashed.cutPower();
+      RestartScenarioTest.crashAndCopyFiles(crashed);
       List<SimulatedServer> others = east.stream().filter(other -> !other.equals(crashed)).toList();
       Scenario.stopGracefully(simulation, others);
       others.forEach(SimulatedServer::start);

@@ -18,7 +18,7 @@ class StandbyDamageScenarioTest {
     Scenario.writeToEveryPartition(simulation);
     SimulatedServer standby = simulation.getPair().getServers(WEST).getFirst();
     standby.cutPower();
-    standby.getDisk().getImage().tearBatch();
+    standby.getDisk().getImage().tearBatchAmbiguously();
     standby.start();
     simulation.runFor(Duration.ofSeconds(10));
 

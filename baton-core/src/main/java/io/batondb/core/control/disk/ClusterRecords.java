@@ -2,6 +2,7 @@ package io.batondb.core.control.disk;
 
 import io.batondb.core.common.DiskIdentity;
 import io.batondb.core.common.RestartEvidence;
+import io.batondb.core.common.RestartEvidence.LogCondition;
 import io.batondb.core.common.VoterExclusion;
 import io.batondb.core.control.port.RoleStore;
 import io.batondb.core.message.DiskObservation;
@@ -44,11 +45,7 @@ final class ClusterRecords {
     }
   }
 
-  /**
-   * {@code observations} include the last run that has registered on {@code disk}.
-   *
-   * @param hasLocalWitness whether a server of the cluster has outlived that run
-   */
+  /** {@code observations} include the last run that has registered on {@code disk}. */
   RestartEvidence createEvidence(
       DiskIdentity disk,
       List<DiskObservation> observations,
@@ -56,22 +53,36 @@ final class ClusterRecords {
       ServerLog log,
       long recoveredSequence,
       boolean hadStandby,
-      boolean hasLocalWitness) {
+      WitnessQuery witnesses) {
     DiskObservation lastRun =
         observations.stream()
             .filter(observation -> observation.diskId() == disk.diskId())
-            .max(Comparator.comparingLong(DiskObservation::startCount))
+            .max(
+                Comparator.comparingLong(DiskObservation::startCount)
+                    .thenComparingLong(DiskObservation::durableSequence))
             .orElse(null);
     // A restored role store has forgotten any run after that of an old copy.
     ServerRecord ownRecord = recordsByServerId.get(disk.serverId());
     boolean knowsLastRun = ownRecord == null || !ownRecord.isRestored();
-    boolean stoppedCleanly =
-        knowsLastRun && lastRun != null && StopMarker.isWritten(log, lastRun.runId());
-    boolean unwitnessed = !hasLocalWitness && hasStarted(disk.serverId(), disk.generation());
+    LogCondition condition;
+    if (log.hasDamagedBatch()
+        || (lastRun != null && lastRun.durableSequence() > recoveredSequence)) {
+      condition = LogCondition.DAMAGED;
+    } else if (knowsLastRun && (lastRun == null || StopMarker.isWritten(log, lastRun.runId()))) {
+      condition = LogCondition.COMPLETE;
+    } else if (!knowsLastRun
+        || log.hasRecoveredState(ServerLog.SUSPECTED_COPY_GROUP_ID)
+        // Only the grantors have seen how far a run has come after its last record.
+        || (log.hasRecoveredState(ServerLog.STALE_RECORD_GROUP_ID)
+            && !witnesses.hasRemoteWitness())) {
+      condition = LogCondition.SUSPECT;
+    } else {
+      condition = LogCondition.INTACT;
+    }
+    boolean unwitnessed =
+        !witnesses.hasLocalWitness() && hasStarted(disk.serverId(), disk.generation());
     return new RestartEvidence(
-        (knowsLastRun && lastRun == null) || stoppedCleanly,
-        log.hasRecoveredState(ServerLog.UNCONFIRMED_STREAMS_GROUP_ID)
-            || (hadStandby && unwitnessed && !stoppedCleanly),
+        condition,
         hadStandby,
         unwitnessed,
         collectKeys(ownExclusions.stream()),

@@ -2,6 +2,7 @@ package io.batondb.core.control.disk;
 
 import io.batondb.core.common.DiskIdentity;
 import io.batondb.core.common.RestartEvidence;
+import io.batondb.core.common.RestartEvidence.LogCondition;
 import io.batondb.core.common.VoterExclusion;
 import io.batondb.core.control.metadata.Documents;
 import io.batondb.core.control.metadata.MetadataCache;
@@ -65,7 +66,7 @@ public final class DiskCheck {
     recoveredSequence = log.getDurableSequence();
     // The members recover a dropped batch from their peers, so it does not make the disk an old
     // one.
-    startSequence = recoveredSequence + (log.hasTornBatch() ? 1 : 0);
+    startSequence = recoveredSequence + (log.hasDroppedBatch() ? 1 : 0);
     identity = DiskIdentity.read(environment.logStore());
   }
 
@@ -198,12 +199,29 @@ public final class DiskCheck {
                 environment.logStore(),
                 recoveredSequence,
                 hadStandby(),
-                witnesses.hasLocalWitness());
+                witnesses);
     evidence = proven;
+    storeCondition(proven.condition());
     // The run is durable before any witness can observe it.
     current.write(
         environment.logStore(),
         () -> register(current, DiskObservation.merge(earlierDisks), exclusions, proven, document));
+  }
+
+  /**
+   * The registration replaces the record from which {@code condition} follows, so the log keeps it
+   * until the replicas have.
+   */
+  private void storeCondition(LogCondition condition) {
+    ServerLog log = environment.logStore();
+    if (!log.hasRecoveredState(DiskIdentity.GROUP_ID)) {
+      return;
+    }
+    if (condition == LogCondition.DAMAGED) {
+      log.writeState(ServerLog.DROPPED_BATCH_GROUP_ID, ServerLog.BATCH_DAMAGED);
+    } else if (condition == LogCondition.SUSPECT) {
+      log.writeFlag(ServerLog.SUSPECTED_COPY_GROUP_ID, true);
+    }
   }
 
   /** A Standby that was taken Offline after the previous run may still have that run's writes. */

@@ -11,6 +11,7 @@ import io.batondb.core.control.port.RoleStore;
 import io.batondb.core.message.DiskHistory;
 import io.batondb.core.message.DiskObservation;
 import io.batondb.core.message.DiskRun;
+import io.batondb.core.port.ServerLog;
 import io.batondb.protocol.Json;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,6 +24,9 @@ import org.jspecify.annotations.Nullable;
  * a run that another process has superseded cannot renew its lease here.
  */
 public final class DiskRegistration implements IdentityStore {
+  /** Longer than a lease, so a server that has one after this time has it from the grantors. */
+  private static final long STALE_RECORD_MILLIS = 6000;
+
   private final ControlEnvironment environment;
   private final String path;
   private final RestartEvidence evidence;
@@ -33,6 +37,8 @@ public final class DiskRegistration implements IdentityStore {
   private long version;
   private boolean updating;
   private boolean updateDue;
+  private long committedAtMillis;
+  private boolean markedStale;
 
   /** An earlier run may have renewed its lease until this one started. */
   private long renewedAtMillis;
@@ -53,6 +59,8 @@ public final class DiskRegistration implements IdentityStore {
     this.path = path;
     this.version = version;
     renewedAtMillis = environment.waitClock().getMillis();
+    committedAtMillis = renewedAtMillis;
+    markedStale = environment.logStore().hasRecoveredState(ServerLog.STALE_RECORD_GROUP_ID);
   }
 
   @Override
@@ -113,6 +121,19 @@ public final class DiskRegistration implements IdentityStore {
         path, 1, ServerRecord.create(identity, earlierDisks, List.of(), environment, 0, 0));
   }
 
+  /**
+   * Marks the log while the server works on without the role store, whose record would not
+   * contradict a block-level image of that time.
+   */
+  public void updateStaleMark(boolean hasLease) {
+    long ageMillis = environment.waitClock().getMillis() - committedAtMillis;
+    boolean stale = hasLease && ageMillis > STALE_RECORD_MILLIS;
+    if (stale != markedStale) {
+      markedStale = stale;
+      environment.logStore().writeFlag(ServerLog.STALE_RECORD_GROUP_ID, stale);
+    }
+  }
+
   public void updateRecord() {
     updateDue = true;
     if (isIdle()) {
@@ -166,6 +187,7 @@ public final class DiskRegistration implements IdentityStore {
               updating = false;
               if (outcome == RoleStore.Outcome.COMMITTED) {
                 version++;
+                committedAtMillis = environment.waitClock().getMillis();
                 exclusions.recordCommit(recorded);
                 updateDue = false;
                 onCommitted.run();

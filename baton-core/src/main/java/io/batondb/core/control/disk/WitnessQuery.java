@@ -42,6 +42,7 @@ final class WitnessQuery implements ConnectionListener {
   private boolean finished;
   private boolean earlierRunAlive;
   private boolean localWitness;
+  private boolean remoteWitness;
   private Runnable onFinished = () -> {};
 
   WitnessQuery(
@@ -82,6 +83,11 @@ final class WitnessQuery implements ConnectionListener {
     return localWitness;
   }
 
+  /** Returns whether a server of the other cluster remembers an earlier run. */
+  boolean hasRemoteWitness() {
+    return remoteWitness;
+  }
+
   List<DiskObservation> getObservations() {
     return observations;
   }
@@ -96,16 +102,23 @@ final class WitnessQuery implements ConnectionListener {
         throw DuplicateServerException.forNewcomer(self);
       }
       earlierRunAlive |= reply.running();
+      boolean hadWitness = !observations.isEmpty();
       localWitness |= localConnections.contains(connection) && !reply.observations().isEmpty();
+      remoteWitness |= !localConnections.contains(connection) && !reply.observations().isEmpty();
       observations.addAll(reply.observations());
-      List<Integer> reported = reply.unresponsiveServerIds();
-      unresponsiveServerIds =
-          Set.copyOf(
-              unresponsiveServerIds == null
-                  ? reported
-                  : unresponsiveServerIds.stream().filter(reported::contains).toList());
+      recordUnresponsiveServers(reply, hadWitness);
     }
     connection.close();
+  }
+
+  /** A responder that has just started reports nobody, so it counts only without a witness. */
+  private void recordUnresponsiveServers(PeerMessage.DiskResponse reply, boolean hadWitness) {
+    boolean isWitness = !reply.observations().isEmpty();
+    if (unresponsiveServerIds == null || (isWitness && !hadWitness)) {
+      unresponsiveServerIds = new HashSet<>(reply.unresponsiveServerIds());
+    } else if (isWitness == hadWitness) {
+      unresponsiveServerIds.retainAll(reply.unresponsiveServerIds());
+    }
   }
 
   @Override

@@ -3,11 +3,7 @@ package io.batondb.core.partition.replication;
 import io.batondb.core.message.PeerMessage;
 import io.batondb.core.message.StreamPoint;
 import io.batondb.core.partition.ShardContext;
-import io.batondb.core.partition.stream.StreamHead;
-import io.batondb.protocol.cluster.Role;
-import io.batondb.protocol.cluster.RoleRecord;
-import io.batondb.protocol.cluster.Transition;
-import java.util.Objects;
+import io.batondb.core.partition.log.AppliedLog;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,16 +15,13 @@ public final class RemoteLeader {
 
   private final ShardContext context;
   private final CatchUpProof catchUpProof;
+  private final RestartState restart = new RestartState();
+  private final RestartGate gate;
   private PeerMessage.@Nullable StreamProgress progress;
   private int serverId;
-  private boolean confirmationRequired;
-  private long unwitnessedEpoch;
-  private long restartEpoch;
   private long heardAtNanos;
-  private final long startNanos;
-  private @Nullable Long firstLeadershipNanos;
 
-  /** The time of the last {@link #requireNewReport}. */
+  /** When {@link #requireConfirmation} has last begun a wait. */
   private @Nullable Long reportRequiredNanos;
 
   /** The latest point that the other cluster has ever reported as applied. */
@@ -40,10 +33,10 @@ public final class RemoteLeader {
   /** The same, as reported by the other cluster. This replica may not have reached it. */
   private StreamPoint reportedFuturePoint = StreamPoint.ORIGIN;
 
-  public RemoteLeader(ShardContext context) {
+  public RemoteLeader(ShardContext context, AppliedLog log) {
     this.context = context;
     catchUpProof = new CatchUpProof(context);
-    startNanos = context.getNanoTime();
+    gate = new RestartGate(context, log, restart);
   }
 
   /**
@@ -58,9 +51,8 @@ public final class RemoteLeader {
     if (isConfirmationMissing() && mayPrecedeWait(next.echo())) {
       return false;
     }
-    if (isConfirmationMissing() && next.applied().position() == 0 && hasDiscardedData()) {
-      unwitnessedEpoch = context.getView().getRoles().epoch();
-    }
+    restart.recordReport(
+        next.applied().position() == 0 && hasDiscardedData(), context.getView().getRoles().epoch());
     if (progress != null && next.term() < progress.term() && !isUnresponsive()) {
       return false;
     }
@@ -80,14 +72,6 @@ public final class RemoteLeader {
   private boolean hasDiscardedData() {
     String otherCluster = context.getView().getRoles().getPeer(context.getCluster());
     return otherCluster != null && context.getView().getTopology().getGeneration(otherCluster) > 1;
-  }
-
-  /**
-   * Returns the epoch in which the other cluster was to confirm this stream, but had discarded its
-   * data, or 0.
-   */
-  long getUnwitnessedEpoch() {
-    return unwitnessedEpoch;
   }
 
   /** Returns the position that the other cluster last reported as applied, or null. */
@@ -132,64 +116,25 @@ public final class RemoteLeader {
     return witnessed;
   }
 
-  void recordLeadership() {
-    if (firstLeadershipNanos == null) {
-      firstLeadershipNanos = context.getNanoTime();
+  public RestartState getRestartState() {
+    return restart;
+  }
+
+  public RestartGate getRestartGate() {
+    return gate;
+  }
+
+  /** Records that most of the group's logs were suspect in {@code epoch}. */
+  public void requireConfirmation(long epoch) {
+    if (restart.recordSuspicion(epoch)) {
+      reportRequiredNanos = context.getNanoTime();
+      progress = null;
     }
-  }
-
-  long getMillisSinceFirstLeadership() {
-    return context.getElapsedMillis(Objects.requireNonNull(firstLeadershipNanos));
-  }
-
-  /** See {@link io.batondb.core.common.RestartEvidence#needsStandby}. */
-  public void setConfirmationRequired(boolean required) {
-    confirmationRequired = required;
-    if (!required) {
-      // The stream has continued, so a later leadership has no wait to end with a report.
-      unwitnessedEpoch = 0;
-    }
-  }
-
-  /** Requires a confirmation, for which the reports so far are too old. */
-  public void requireNewReport() {
-    confirmationRequired = true;
-    reportRequiredNanos = context.getNanoTime();
-    progress = null;
-    unwitnessedEpoch = 0;
-  }
-
-  public boolean isConfirmationRequired() {
-    return confirmationRequired;
   }
 
   /** Returns whether the stream must not continue without the other cluster. */
   public boolean isConfirmationMissing() {
-    return confirmationRequired && progress == null;
-  }
-
-  /** Sets the epoch in which an unwitnessed server has started, or 0. */
-  public void setRestartEpoch(long epoch) {
-    restartEpoch = epoch;
-  }
-
-  /**
-   * Returns whether a later copy of this disk may have issued receipts in the current epoch. A new
-   * epoch keeps the receipts of both branches apart.
-   */
-  public boolean needsNewEpoch() {
-    RoleRecord roles = context.getView().getRoles();
-    return progress == null
-        && roles.epoch() <= restartEpoch
-        && roles.getPeer(context.getCluster()) != null
-        && context.getRole() == Role.ACTIVE
-        && !roles.hasTransition(Transition.Kind.FAILOVER);
-  }
-
-  /** A record from after this replica's start shows that an earlier leader has done the waiting. */
-  boolean isUnreported(StreamHead head) {
-    return progress == null
-        && head.timeMillis() < context.getTimeMillis() - context.getElapsedMillis(startNanos);
+    return restart.getPhase() == RestartState.Phase.UNCONFIRMED;
   }
 
   PeerMessage.@Nullable StreamProgress findProgress() {

@@ -1,5 +1,7 @@
 package io.batondb.core.partition.replication;
 
+import static io.batondb.core.partition.replication.RestartGate.STANDBY_TIMEOUT_MILLIS;
+
 import io.batondb.core.common.TimeSource;
 import io.batondb.core.message.BranchHistory;
 import io.batondb.core.message.PartitionRecovery;
@@ -30,16 +32,11 @@ import org.jspecify.annotations.Nullable;
  * journal/stream-forks.md.
  */
 public final class StreamWitness {
-  /** At least the gap of a branch, so that a stream that continues unconfirmed has one. */
-  private static final long STANDBY_TIMEOUT_MILLIS = BranchHistory.MIN_GAP_MILLIS;
-
-  /** A restart's wait for its epoch becomes a problem after this time. */
-  private static final long NEW_EPOCH_TIMEOUT_MILLIS = STANDBY_TIMEOUT_MILLIS + 3000;
-
   private final ShardContext context;
   private final AppliedLog log;
   private final StreamTail tail;
   private final RemoteLeader remote;
+  private final RestartGate gate;
   private final StreamComparison comparison;
   private final LossCoverage coverage;
   private final @Nullable String otherCluster;
@@ -66,29 +63,25 @@ public final class StreamWitness {
     otherCluster = context.getView().getRoles().getPeer(context.getCluster());
     startNanos = context.getNanoTime();
     fetchedAtNanos = startNanos;
-    remote.recordLeadership();
+    gate = remote.getRestartGate();
+    gate.recordLeadership();
   }
 
   /** Runs before the leader's first append, after each progress report, and on every tick. */
   public void updateState() {
     StreamPoint missing = findMissingPoint();
     Suspension suspension = tail.findSuspension();
+    boolean needsLossReport = gate.needsLossReport(tail.getRole().epoch());
     // A deposed leader sees the commits of its successor, but cannot commit this entry.
     if ((missing != null && (suspension == null || suspension.epoch() < missing.epoch()))
-        || (suspension == null && isUnwitnessed())) {
+        || (suspension == null && needsLossReport)) {
       suspend(Suspension.Kind.POSSIBLE_LOSS, 0, Objects.requireNonNull(remote.findPosition()), 0);
       suspension = tail.findSuspension();
     }
     if (suspension != null && !isRefutedByFence(suspension)) {
       state = findState(suspension);
-    } else if (missing != null || isUnwitnessed()) {
-      state = State.FETCHING;
-    } else if (isAwaitingStandby()) {
-      state = State.AWAITING_STANDBY;
-    } else if (isUnconfirmed()) {
-      state = State.UNCONFIRMED;
     } else {
-      state = remote.needsNewEpoch() ? State.AWAITING_EPOCH : null;
+      state = missing != null || needsLossReport ? State.FETCHING : gate.findWait();
     }
     tail.setStopReason(state == null ? null : describeState(state));
   }
@@ -100,15 +93,6 @@ public final class StreamWitness {
         && role.fence()
         && role.cluster().equals(otherCluster)
         && role.epoch() >= suspension.epoch();
-  }
-
-  /** The operator has discarded the only witness, so a report and a new epoch must follow. */
-  private boolean isUnwitnessed() {
-    long epoch = remote.getUnwitnessedEpoch();
-    return epoch > 0
-        && epoch >= tail.getRole().epoch()
-        && context.getRole().isOwner()
-        && !coverage.isReported(Suspension.forPossibleLoss(epoch));
   }
 
   /** Returns a committed point beyond this log, if this cluster owns the stream. */
@@ -164,7 +148,7 @@ public final class StreamWitness {
     if (owner && isBehindOtherCluster(suspension, reported)) {
       return State.FETCHING;
     }
-    if (isUnconfirmed()) {
+    if (gate.isUnconfirmed()) {
       return State.UNCONFIRMED;
     }
     return owner && !reported ? State.AWAITING_REPORT : null;
@@ -210,26 +194,6 @@ public final class StreamWitness {
   private boolean hasStandby() {
     return otherCluster != null
         && context.getView().getRoles().getRole(otherCluster) == Role.STANDBY;
-  }
-
-  private boolean isAwaitingStandby() {
-    return (remote.isUnreported(log.getHead()) || remote.needsNewEpoch())
-        && context.getRole().isOwner()
-        && hasStandby()
-        && remote.getMillisSinceFirstLeadership() <= STANDBY_TIMEOUT_MILLIS;
-  }
-
-  /** Only the other cluster ends this wait, or an operator who has accepted a loss. */
-  private boolean isUnconfirmed() {
-    if (!remote.isConfirmationMissing() || !context.getRole().isOwner()) {
-      return false;
-    }
-    long epoch = log.getHead().role().epoch();
-    PartitionRecovery recovery =
-        context.getView().findRecovery(context.getCluster(), log.getPartition());
-    return !context.getView().getRoles().hasTransition(Transition.Kind.FAILOVER)
-        && (recovery == null || recovery.epoch() < epoch)
-        && !coverage.isReported(Suspension.forPossibleLoss(epoch));
   }
 
   /**
@@ -408,9 +372,7 @@ public final class StreamWitness {
 
   /** A suspension that is not committed may be the mistake of a deposed leader. */
   public void collectProblems(List<Problem> problems) {
-    boolean epochOverdue =
-        state == State.AWAITING_EPOCH
-            && remote.getMillisSinceFirstLeadership() > NEW_EPOCH_TIMEOUT_MILLIS;
+    boolean epochOverdue = state == State.AWAITING_EPOCH && gate.isEpochOverdue();
     if (state != null
         && (state == State.UNCONFIRMED || epochOverdue || log.findSuspension() != null)) {
       problems.add(
@@ -432,7 +394,7 @@ public final class StreamWitness {
           "%s waits up to timeoutMillis=%d after a restart for the Standby to confirm its stream"
               .formatted(subject, STANDBY_TIMEOUT_MILLIS);
       case UNCONFIRMED ->
-          "%s has restarted after a crash, and only cluster=%s can confirm that its disks are no old copies. Start that cluster or repair the link. If it is gone, run 'baton recover fork --keep %s --accept-data-loss'"
+          "%s has restarted on disks that are copied, damaged or empty, and only cluster=%s can confirm that they lack no write. Start that cluster or repair the link. If it is gone, run 'baton recover fork --keep %s --accept-data-loss'"
               .formatted(subject, otherCluster, context.getCluster());
       case AWAITING_EPOCH ->
           "%s has restarted without cluster=%s, and continues once the role store has a new epoch"

@@ -47,8 +47,9 @@ public record PeerRaftHost(
   @Override
   public void sendMessage(long toMemberId, RaftMessage message) {
     long durableSequence = context.logStore().getDurableSequence();
-    boolean isVote =
-        message instanceof RaftMessage.VoteResponse vote && vote.granted() && !vote.preVote();
+    boolean carriesWait =
+        (message instanceof RaftMessage.VoteResponse vote && vote.granted() && !vote.preVote())
+            || (message instanceof RaftMessage.LogReport report && report.nonce() != 0);
     var envelope =
         new PeerMessage.RaftEnvelope(
             partition,
@@ -56,7 +57,7 @@ public record PeerRaftHost(
             toMemberId,
             durableSequence,
             message,
-            isVote ? standbyWait.get() : StandbyWait.NONE);
+            carriesWait ? standbyWait.get() : StandbyWait.NONE);
     context.peers().send(MemberIds.getServerId(toMemberId), Lane.RAFT, envelope);
   }
 

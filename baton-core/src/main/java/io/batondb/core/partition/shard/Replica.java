@@ -82,7 +82,7 @@ public final class Replica implements PendingCheckpoint.Source {
     writePath = new WritePath(context, raft, log, this::requestFlush);
 
     checkpoints = new CheckpointSnapshots(context, log);
-    remoteLeader = new RemoteLeader(context);
+    remoteLeader = new RemoteLeader(context, log);
     futureTime = new FutureTimeMark(context, log, remoteLeader);
     restartCheck = new RestartCheck(context, raft, log, remoteLeader);
     members = new GroupMembers(context, raft, log);

@@ -3,7 +3,6 @@ package io.batondb.core.partition.shard;
 import io.batondb.core.common.DiskIdentity;
 import io.batondb.core.common.IdentityStore;
 import io.batondb.core.common.RestartEvidence;
-import io.batondb.core.message.StandbyWait;
 import io.batondb.core.partition.ShardContext;
 import io.batondb.core.partition.log.Keyspaces;
 import io.batondb.core.partition.log.ReplicaCheckpoint;
@@ -15,7 +14,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -33,19 +31,19 @@ final class ReplicaDirectory {
   private final ShardContext context;
   private final ReplicaHost host;
   private final IdentityStore identities;
+  private final StoredWaits storedWaits;
   private final @Nullable Replica[] replicasByPartition;
   private final Set<Integer> deletedStateKeys = new TreeSet<>();
   private List<Replica> replicas = List.of();
   private List<Integer> placedPartitions = List.of();
   private long topologyVersion;
-  private Map<Integer, StandbyWait> recordedWaits = Map.of();
-  private boolean awaitingStandby;
   private boolean standbyRecorded;
 
   ReplicaDirectory(ShardContext context, ReplicaHost host, IdentityStore identities) {
     this.context = context;
     this.host = host;
     this.identities = identities;
+    storedWaits = new StoredWaits(context.logStore());
     replicasByPartition = new Replica[context.getView().getTopology().partitionCount()];
   }
 
@@ -57,9 +55,13 @@ final class ReplicaDirectory {
             deleteGroup(
                 groupId, ReplicaCheckpoint.readCheckpointedKeyspaces(context.rowStore(), groupId)));
     identity.members().keySet().forEach(this::startReplica);
-    replicas.forEach(replica -> replica.getRestartCheck().applyEvidence(evidence));
-    if (evidence.needsStandby()) {
-      setAwaitingStandby(true);
+    replicas.forEach(replica -> replica.getRestartCheck().applyEvidence(evidence, storedWaits));
+    // The replicas have stored what these flags say about their logs.
+    for (int groupId :
+        List.of(ServerLog.DROPPED_BATCH_GROUP_ID, ServerLog.SUSPECTED_COPY_GROUP_ID)) {
+      if (evidence.isDoubtful() || context.logStore().hasRecoveredState(groupId)) {
+        context.logStore().writeFlag(groupId, false);
+      }
     }
     standbyRecorded = context.logStore().hasRecoveredState(ServerLog.STANDBY_GROUP_ID);
     recordStandby();
@@ -69,55 +71,32 @@ final class ReplicaDirectory {
 
   /** Records whether the next start must wait for the Standby, as until every stream continues. */
   void recordConfirmation() {
-    List<RestartCheck> checks = replicas.stream().map(Replica::getRestartCheck).toList();
-    checks.forEach(RestartCheck::checkProgress);
-    boolean unconfirmed = !checks.stream().allMatch(RestartCheck::isConfirmed);
-    if (unconfirmed != awaitingStandby || (unconfirmed && !collectWaits().equals(recordedWaits))) {
-      setAwaitingStandby(unconfirmed);
-    }
+    replicas.forEach(replica -> replica.getRestartCheck().checkProgress());
+    storedWaits.storeWaits(replicas);
   }
 
-  private void setAwaitingStandby(boolean next) {
-    awaitingStandby = next;
-    recordedWaits = collectWaits();
-    writeState(
-        ServerLog.UNCONFIRMED_STREAMS_GROUP_ID,
-        next ? StoredWaits.encodeWaits(recordedWaits) : NO_STATE);
-  }
-
-  private Map<Integer, StandbyWait> collectWaits() {
-    var waits = new TreeMap<Integer, StandbyWait>();
-    replicas.forEach(replica ->
-        waits.put(replica.getPartition(), replica.getRestartCheck().getWaitForRestart()));
-    return waits;
-  }
-
-  /** Tells the next start whether the other cluster may have records that this disk lacks. */
+  /**
+   * Tells the next start whether the other cluster may have records that this disk lacks. It may
+   * have those of an uncertain log even if it has gone Offline since.
+   */
   void recordStandby() {
-    boolean hasStandby = context.getView().getRoles().hasStandby(context.getCluster());
+    boolean hasStandby =
+        context.getView().getRoles().hasStandby(context.getCluster())
+            || (standbyRecorded
+                && replicas.stream().anyMatch(replica -> replica.getRestartCheck().isUncertain()));
     if (hasStandby != standbyRecorded) {
       standbyRecorded = hasStandby;
-      writeFlag(ServerLog.STANDBY_GROUP_ID, hasStandby);
+      context.logStore().writeFlag(ServerLog.STANDBY_GROUP_ID, hasStandby);
     }
-  }
-
-  private void writeFlag(int groupId, boolean value) {
-    writeState(groupId, value ? new byte[] {1} : NO_STATE);
-  }
-
-  private void writeState(int groupId, byte[] state) {
-    context.logStore().write(new LogWrite(groupId, null, List.of(), state), () -> {});
   }
 
   private void watchLogDamage() {
-    ServerLog log = context.logStore();
-    if (log.hasTornBatch()) {
-      writeFlag(ServerLog.TORN_BATCH_GROUP_ID, false);
-    }
-    log.setDamageListener((groupId, index) ->
-        replicas.stream()
-            .filter(replica -> replica.getGroupId() == groupId)
-            .forEach(replica -> replica.getDamageRepair().recordDamagedEntry(index)));
+    context
+        .logStore()
+        .setDamageListener((groupId, index) ->
+            replicas.stream()
+                .filter(replica -> replica.getGroupId() == groupId)
+                .forEach(replica -> replica.getDamageRepair().recordDamagedEntry(index)));
   }
 
   /** Returns a list that never changes. */

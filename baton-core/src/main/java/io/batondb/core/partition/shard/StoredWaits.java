@@ -3,32 +3,36 @@ package io.batondb.core.partition.shard;
 import io.batondb.core.message.StandbyWait;
 import io.batondb.core.port.ServerLog;
 import java.nio.ByteBuffer;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
 
 /**
- * The state of {@link ServerLog#UNCONFIRMED_STREAMS_GROUP_ID}: one byte, and optionally the
- * partitions' waits.
+ * The state of {@link ServerLog#UNCONFIRMED_STREAMS_GROUP_ID}. It is empty if no partition waits.
+ * Otherwise it has one byte and the partitions' waits, and a partition without an entry waits too.
  */
 final class StoredWaits {
   private static final int ENTRY_BYTES = Integer.BYTES + 2 * Long.BYTES;
+  private static final byte[] ALL_PARTITIONS = {1};
 
-  private StoredWaits() {}
+  private final ServerLog log;
+  private final byte[] recovered;
+  private byte[] stored;
 
-  static byte[] encodeWaits(Map<Integer, StandbyWait> waitsByPartition) {
-    ByteBuffer state = ByteBuffer.allocate(1 + waitsByPartition.size() * ENTRY_BYTES).put((byte) 1);
-    waitsByPartition.forEach((partition, wait) ->
-        state.putInt(partition).putLong(wait.epoch()).putLong(wait.position()));
-    return state.array();
+  StoredWaits(ServerLog log) {
+    this.log = log;
+    recovered =
+        Objects.requireNonNullElse(
+            log.getRecoveredLog(ServerLog.UNCONFIRMED_STREAMS_GROUP_ID).state(), new byte[0]);
+    stored = recovered;
   }
 
-  /** Returns the wait of {@code partition} in the recovered state, or null if it has no entry. */
-  static @Nullable StandbyWait findWait(ServerLog log, int partition) {
-    byte[] bytes = log.getRecoveredLog(ServerLog.UNCONFIRMED_STREAMS_GROUP_ID).state();
-    if (bytes == null || bytes.length == 0) {
-      return null;
+  /** Returns the wait that the previous run has left for {@code partition}. */
+  StandbyWait getRecoveredWait(int partition, long currentEpoch) {
+    if (recovered.length == 0) {
+      return StandbyWait.NONE;
     }
-    ByteBuffer state = ByteBuffer.wrap(bytes).position(1);
+    ByteBuffer state = ByteBuffer.wrap(recovered).position(1);
     while (state.remaining() >= ENTRY_BYTES) {
       int entryPartition = state.getInt();
       var wait = new StandbyWait(state.getLong(), state.getLong());
@@ -36,6 +40,32 @@ final class StoredWaits {
         return wait;
       }
     }
-    return null;
+    return StandbyWait.forEpoch(currentEpoch);
+  }
+
+  /** Covers any number of new waits with one small write, until the next {@link #storeWaits}. */
+  void storeWaitForAllPartitions() {
+    storeState(ALL_PARTITIONS);
+  }
+
+  void storeWaits(List<Replica> replicas) {
+    if (replicas.stream()
+        .allMatch(replica -> replica.getRestartCheck().getStandbyWait().epoch() == 0)) {
+      storeState(new byte[0]);
+      return;
+    }
+    ByteBuffer state = ByteBuffer.allocate(1 + replicas.size() * ENTRY_BYTES).put(ALL_PARTITIONS);
+    for (Replica replica : replicas) {
+      StandbyWait wait = replica.getRestartCheck().getStandbyWait();
+      state.putInt(replica.getPartition()).putLong(wait.epoch()).putLong(wait.position());
+    }
+    storeState(state.array());
+  }
+
+  private void storeState(byte[] state) {
+    if (!Arrays.equals(state, stored)) {
+      stored = state;
+      log.writeState(ServerLog.UNCONFIRMED_STREAMS_GROUP_ID, state);
+    }
   }
 }

@@ -23,7 +23,8 @@ public final class FirstRegistration {
         identity,
         List.of(),
         List.of(),
-        new RestartEvidence(true, false, false, false, Set.of(), Set.of(), Set.of()),
+        new RestartEvidence(
+            RestartEvidence.LogCondition.COMPLETE, false, false, Set.of(), Set.of(), Set.of()),
         "servers/" + self.id(),
         0);
   }

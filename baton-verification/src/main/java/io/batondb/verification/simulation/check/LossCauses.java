@@ -34,7 +34,7 @@ final class LossCauses {
   private final List<Crash> crashes = new ArrayList<>();
 
   /**
-   * A replica's restart after a crash.
+   * A replica's restart after a crash, on a disk that is copied, damaged or empty.
    *
    * @param maxPosition an upper bound of the partition's stream at the end of the replica's wait
    * @param emptyGeneration the first generation of the other cluster that can have reported an
@@ -58,7 +58,10 @@ final class LossCauses {
     String cluster = server.getInfo().cluster();
     String witness = pair.getRoles().getPeer(cluster);
     for (int partition = 0; witness != null && partition < pair.getPartitionCount(); partition++) {
-      if (pair.getTopology().getReplicas(cluster, partition).contains(server.getInfo().id())) {
+      boolean isMember =
+          pair.getTopology().getReplicas(cluster, partition).contains(server.getInfo().id())
+              || pair.getLogs().isVoter(pair.getGroup(cluster, partition), server);
+      if (isMember && server.getDisk().getImage().isSuspect(partition)) {
         long generation = pair.getTopology().getGeneration(witness);
         boolean empty =
             generation > 1

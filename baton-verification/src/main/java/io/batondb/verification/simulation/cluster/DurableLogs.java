@@ -53,7 +53,7 @@ public final class DurableLogs {
 
   /** Keeps the entries of {@code intact} that {@code server} has just lost in their majorities. */
   public void preserveLastBatch(SimulatedServer server, DiskImage intact) {
-    DiskImage damaged = server.getDisk().getImage().copy();
+    DiskImage damaged = server.getDisk().getImage().createBlockImage();
     membersByGroup.forEach((group, members) ->
         members.forEach((memberId, member) -> {
           if (member.server().equals(server)) {
@@ -275,6 +275,15 @@ public final class DurableLogs {
             Comparator.comparing(
                 GroupLog::getLastPoint,
                 Comparator.comparingLong(LogPoint::term).thenComparingLong(LogPoint::index)));
+  }
+
+  /** Returns whether {@code server} votes in {@code group}, which it may after it is drained. */
+  public boolean isVoter(Group group, SimulatedServer server) {
+    Map<Long, Member> members = getMembers(group);
+    return findLatestLog(group).stream()
+        .flatMap(log -> log.getLastMembership().voters().stream())
+        .map(members::get)
+        .anyMatch(member -> member != null && member.server().equals(server));
   }
 
   /** Returns the highest epoch that a log of {@code group} has reached, or 0. */

@@ -130,7 +130,7 @@ public final class DamageFaults {
               }
               cluster.forEach(SimulatedServer::cutPower);
               if (isRedundant(pair, server)) {
-                DiskImage intact = server.getDisk().getImage().copy();
+                DiskImage intact = server.getDisk().getImage().createBlockImage();
                 server.getDisk().damageLastBatch();
                 pair.getLogs().preserveLastBatch(server, intact);
               }
@@ -152,7 +152,11 @@ public final class DamageFaults {
             .toList();
     for (SimulatedServer server : servers) {
       server.cutPower();
-      server.getDisk().getImage().tearBatch();
+      if (deployment.getEvents().drawChance(0.5)) {
+        server.getDisk().getImage().tearBatch();
+      } else {
+        server.getDisk().getImage().tearBatchAmbiguously();
+      }
     }
     return new Fault.Injection(
         "cut the power of " + servers + " during a write",

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Everything that one server has made durable. A new image is an empty disk. */
@@ -21,7 +22,17 @@ public final class DiskImage {
   private long logSequence;
   private @Nullable DiskIdentity identity;
 
+  /** Returns a copy of the files, which the production log recognizes by their inodes. */
   public DiskImage copy() {
+    DiskImage copy = createBlockImage();
+    if (identity != null) {
+      copy.setRecoveredState(ServerLog.SUSPECTED_COPY_GROUP_ID, (byte) 1);
+    }
+    return copy;
+  }
+
+  /** Returns a copy of the block device, which nothing on it tells from the original. */
+  public DiskImage createBlockImage() {
     var copy = new DiskImage();
     copy.logSequence = logSequence;
     copy.identity = identity;
@@ -101,6 +112,17 @@ public final class DiskImage {
                             && !states.containsKey(log.getKey()))));
   }
 
+  /** Returns whether a start after a crash has a reason to doubt the log of {@code partition}. */
+  public boolean isSuspect(int partition) {
+    return identity == null
+        || hasDamage(partition)
+        || IntStream.of(
+                ServerLog.SUSPECTED_COPY_GROUP_ID,
+                ServerLog.STALE_RECORD_GROUP_ID,
+                ServerLog.UNCONFIRMED_STREAMS_GROUP_ID)
+            .anyMatch(groupId -> getState(groupId).length > 0);
+  }
+
   /**
    * Removes all rows and checkpointed states, as the server does if the row store's metadata is
    * damaged.
@@ -111,9 +133,17 @@ public final class DiskImage {
   }
 
   private boolean hasTornBatch() {
-    GroupLog marker = logs.get(ServerLog.TORN_BATCH_GROUP_ID);
-    byte[] state = marker == null ? null : marker.recover().state();
-    return state != null && state.length > 0;
+    return getState(ServerLog.DROPPED_BATCH_GROUP_ID).length > 0;
+  }
+
+  private byte[] getState(int groupId) {
+    GroupLog log = logs.get(groupId);
+    return Objects.requireNonNullElse(log == null ? null : log.recover().state(), new byte[0]);
+  }
+
+  /** Sets a state as the recovery of the production log does, without a new batch. */
+  private void setRecoveredState(int groupId, byte state) {
+    getLog(groupId).applyWrite(new LogWrite(groupId, null, List.of(), new byte[] {state}));
   }
 
   /** Returns the highest sequence that a witness may have seen without proving this image old. */
@@ -126,10 +156,16 @@ public final class DiskImage {
     applyWrite(StopMarker.createWrite(Objects.requireNonNull(identity).runs().getLast().id()));
   }
 
-  /** Leaves the remains of a batch at the end of the log. */
+  /** Leaves the remains of an unsynced batch at the end of the log. */
   public void tearBatch() {
-    getLog(ServerLog.TORN_BATCH_GROUP_ID)
-        .applyWrite(new LogWrite(ServerLog.TORN_BATCH_GROUP_ID, null, List.of(), new byte[] {1}));
+    if (!hasTornBatch()) {
+      setRecoveredState(ServerLog.DROPPED_BATCH_GROUP_ID, ServerLog.BATCH_TORN);
+    }
+  }
+
+  /** Like {@link #tearBatch}, but recovery cannot tell the remains from a damaged batch. */
+  public void tearBatchAmbiguously() {
+    setRecoveredState(ServerLog.DROPPED_BATCH_GROUP_ID, ServerLog.BATCH_DAMAGED);
   }
 
   /** Makes the log end like that of {@code earlier}, followed by a batch that is damaged. */
@@ -139,6 +175,6 @@ public final class DiskImage {
     // The sequence counts writes here, but batches in the production log, where it loses only one.
     logSequence = Math.max(earlier.logSequence, logSequence - 1);
     identity = earlier.identity;
-    tearBatch();
+    tearBatchAmbiguously();
   }
 }

@@ -45,7 +45,7 @@ public final class SimulatedDisk {
   public void restoreImage(DiskImage replacement) {
     image = replacement;
     if (beforeLastBatch != null) {
-      beforeLastBatch = image.copy();
+      beforeLastBatch = image.createBlockImage();
     }
   }
 
@@ -182,7 +182,7 @@ public final class SimulatedDisk {
 
   /** Prepares {@link #damageLastBatch}, at the cost of a copy of the contents for each sync. */
   public Scheduler.Cancellable trackLastBatch() {
-    beforeLastBatch = image.copy();
+    beforeLastBatch = image.createBlockImage();
     trackerCount++;
     return () -> {
       if (--trackerCount == 0) {
@@ -198,7 +198,7 @@ public final class SimulatedDisk {
   public void damageLastBatch() {
     damaged = true;
     image.damageLogAfter(Objects.requireNonNull(beforeLastBatch));
-    beforeLastBatch = trackerCount > 1 ? image.copy() : null;
+    beforeLastBatch = trackerCount > 1 ? image.createBlockImage() : null;
   }
 
   /** Returns whether a sync succeeds. */
@@ -208,7 +208,7 @@ public final class SimulatedDisk {
     if (onFailure != null) {
       onFailure.run();
     } else if (beforeLastBatch != null) {
-      beforeLastBatch = image.copy();
+      beforeLastBatch = image.createBlockImage();
     }
     return onFailure == null;
   }

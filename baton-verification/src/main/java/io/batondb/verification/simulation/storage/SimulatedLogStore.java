@@ -40,7 +40,7 @@ public final class SimulatedLogStore implements ServerLog {
     this.onPersisted = onPersisted;
     this.process = process;
     this.disk = disk;
-    imageAtStart = disk.getImage().copy();
+    imageAtStart = disk.getImage().createBlockImage();
   }
 
   @Override

@@ -46,7 +46,7 @@ public final class SimulatedRowStore implements RowStore {
     this.process = process;
     this.disk = disk;
     this.observer = observer;
-    memory = disk.getImage().copy();
+    memory = disk.getImage().createBlockImage();
   }
 
   @Override

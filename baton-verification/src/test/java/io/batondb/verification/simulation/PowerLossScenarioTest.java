@@ -1,0 +1,149 @@
+package io.batondb.verification.simulation;
+
+import static io.batondb.verification.simulation.ForkScenarioTest.isLost;
+import static io.batondb.verification.simulation.ForkScenarioTest.writeHop;
+import static io.batondb.verification.simulation.cluster.Deployment.EAST;
+import static io.batondb.verification.simulation.cluster.Deployment.WEST;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.batondb.protocol.runtime.Scheduler;
+import io.batondb.verification.history.Write;
+import io.batondb.verification.simulation.Scenario.SeededTest;
+import io.batondb.verification.simulation.cluster.SimulatedServer;
+import io.batondb.verification.simulation.fault.ClusterBackup;
+import io.batondb.verification.simulation.runtime.PathFilter;
+import io.batondb.verification.simulation.storage.DiskImage;
+import java.time.Duration;
+import java.util.List;
+
+/** A majority of intact disks resumes by itself, and any other waits. */
+class PowerLossScenarioTest {
+  /** Leaves half of the target of 10 s for the start of a process. */
+  private static final Duration MAX_RESUME_DELAY = Duration.ofSeconds(5);
+
+  @SeededTest
+  void activeResumesWithoutItsThirdServer(long seed) {
+    var simulation = new Simulation(seed);
+    Scenario.startLoad(simulation);
+
+    restartTwoServers(simulation, EAST);
+
+    requireWritesWithin(simulation, MAX_RESUME_DELAY);
+    finishWithoutLoss(simulation);
+  }
+
+  /** The Standby's silence costs the timeouts of the witnesses and of its report. */
+  @SeededTest
+  void activeResumesWithoutItsThirdServerAndTheStandby(long seed) {
+    var simulation = new Simulation(seed);
+    Scenario.startLoad(simulation);
+    simulation.getPair().getServers(WEST).forEach(SimulatedServer::cutPower);
+
+    restartTwoServers(simulation, EAST);
+
+    requireWritesWithin(simulation, MAX_RESUME_DELAY.plusSeconds(3));
+    finishWithoutLoss(simulation);
+  }
+
+  @SeededTest
+  void standbyResumesWithoutItsThirdServerAndAFailoverLosesNoEarlierWrite(long seed) {
+    var simulation = new Simulation(seed);
+    Scenario.writeToEveryPartition(simulation);
+    restartTwoServers(simulation, WEST);
+    List<Write> writes = writeHop(simulation, 1);
+    simulation.runFor(MAX_RESUME_DELAY);
+
+    simulation.getPair().getServers(EAST).forEach(SimulatedServer::cutPower);
+    Scenario.requireCompleted(simulation.awaitResult(simulation.getOperator().startFailover(true)));
+
+    assertThat(writes).noneMatch(write -> isLost(simulation, write));
+  }
+
+  @SeededTest
+  void blockImageLosesNothingIfTheOtherCopyRestartsWithIt(long seed) {
+    var simulation = new Simulation(seed);
+    List<SimulatedServer> east = simulation.getPair().getServers(EAST);
+    restoreBlockImage(simulation, Duration.ZERO);
+
+    east.forEach(SimulatedServer::start);
+
+    finishWithoutLoss(simulation);
+  }
+
+  @SeededTest
+  void blockImageFromAnOutageOfTheRoleStoreWaitsForTheOtherCopy(long seed) {
+    var simulation = new Simulation(seed);
+    List<SimulatedServer> east = simulation.getPair().getServers(EAST);
+    restoreBlockImage(simulation, Duration.ofSeconds(8));
+
+    east.subList(1, 3).forEach(SimulatedServer::start);
+
+    Scenario.requireWaitForServer(simulation, east.getFirst());
+    finishWithoutLoss(simulation);
+  }
+
+  @SeededTest
+  void outageOfTheRoleStoreIsNoReasonToWaitIfTheGrantorsHaveOutlivedTheCrash(long seed) {
+    var simulation = new Simulation(seed);
+    Scenario.startLoad(simulation);
+    Scheduler.Cancellable outage = blockRoleStore(simulation);
+    simulation.runFor(Duration.ofSeconds(10));
+
+    restartTwoServers(simulation, EAST);
+    outage.cancel();
+
+    Scenario.writeToEveryPartition(simulation);
+    finishWithoutLoss(simulation);
+  }
+
+  /**
+   * Leaves all servers without power. The second one of east has an image from {@code imageDelay}
+   * into an outage of the role store, and only the first one has the later writes.
+   */
+  private static List<Write> restoreBlockImage(Simulation simulation, Duration imageDelay) {
+    List<SimulatedServer> east = simulation.getPair().getServers(EAST);
+    Scenario.writeToEveryPartition(simulation);
+    Scheduler.Cancellable outage = blockRoleStore(simulation);
+    simulation.runFor(imageDelay.plus(ClusterBackup.COPY_DELAY));
+    Scheduler.Cancellable lag = Scenario.blockStream(simulation);
+    east.getLast().cutPower();
+    DiskImage image = east.get(1).getDisk().getImage().createBlockImage();
+    List<Write> writes = writeHop(simulation, 1);
+    simulation.runFor(Duration.ofSeconds(1));
+    simulation.getPair().getServers().forEach(SimulatedServer::cutPower);
+    simulation.getPair().getRoleStore().discardLateTransactions();
+    east.get(1).getDisk().restoreImage(image);
+    simulation.runFor(Duration.ofSeconds(10));
+    outage.cancel();
+    lag.cancel();
+    return writes;
+  }
+
+  private static Scheduler.Cancellable blockRoleStore(Simulation simulation) {
+    return simulation
+        .getNetwork()
+        .block(PathFilter.around(simulation.getPair().getRoleStore().getMachine()::equals));
+  }
+
+  private static void restartTwoServers(Simulation simulation, String cluster) {
+    List<SimulatedServer> servers = simulation.getPair().getServers(cluster);
+    for (SimulatedServer server : servers) {
+      server.cutPower();
+      server.getDisk().getImage().tearBatch();
+    }
+    simulation.runFor(Duration.ofSeconds(3));
+    servers.subList(1, 3).forEach(SimulatedServer::start);
+  }
+
+  private static void requireWritesWithin(Simulation simulation, Duration maxDelay) {
+    long startNanos = simulation.getDeployment().getEvents().getNanoTime();
+    Scenario.writeToEveryPartition(simulation);
+    assertThat(Duration.ofNanos(simulation.getDeployment().getEvents().getNanoTime() - startNanos))
+        .isLessThan(maxDelay);
+  }
+
+  private static void finishWithoutLoss(Simulation simulation) {
+    simulation.getPair().getServers().forEach(SimulatedServer::start);
+    RestartScenarioTest.finishWithoutLoss(simulation);
+  }
+}
