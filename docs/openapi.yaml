@@ -178,6 +178,18 @@ paths:
           in: query
           description: Accepts a CSV header without some of the table's columns, which become null.
           schema: {type: boolean, default: false}
+        - name: blobFormat
+          in: query
+          description: How blobs are written. With auto, a value that may be either is refused.
+          schema: {type: string, enum: [auto, base64, hex], default: auto}
+        - name: columns
+          in: query
+          description: The comma-separated names of the fields of CSV without a header.
+          schema: {type: string}
+        - name: dialect
+          in: query
+          description: The program that wrote the rows. Without it, a value that depends on that is refused.
+          schema: {type: string, enum: [rfc4180, postgresql, cqlsh, cqlsh-legacy, dsbulk]}
         - name: timeFormat
           in: query
           description: The form of timestamps, such as epoch-seconds, or a pattern with an offset.

@@ -8,7 +8,9 @@ import io.batondb.protocol.schema.RowCodec;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Maps the fields of a CSV file to columns, and parses records accordingly. Thread-safe. */
@@ -18,6 +20,9 @@ final class CsvHeader {
 
   /** A field that names no column, under {@link ReadOptions#ignoreUnknownColumns}. */
   private static final int IGNORED = -2;
+
+  private static final String NO_HEADER_ADVICE =
+      "If the file has no header, as by default from cqlsh and PostgreSQL, name its fields in order with --columns A,B (over HTTP, columns)";
 
   private final CsvFields headerFields;
   private final List<Column> columns;
@@ -34,7 +39,7 @@ final class CsvHeader {
     this.columns = codec.getSchema().columns();
     this.options = options;
     this.valueText = valueText;
-    columnIndexes = Arrays.stream(names).mapToInt(name -> findColumn(name.strip())).toArray();
+    columnIndexes = Arrays.stream(names).mapToInt(name -> findColumnIndex(name.strip())).toArray();
     padded = Arrays.stream(names).anyMatch(CsvHeader::hasPadding);
     Set<Column> found = new HashSet<>();
     for (int index : columnIndexes) {
@@ -44,7 +49,8 @@ final class CsvHeader {
     }
     for (Column key : codec.getKeyColumns()) {
       if (!found.contains(key)) {
-        throw BatonException.invalid("the header lacks key column %s", key.name());
+        throw BatonException.invalid(
+            "the header lacks key column %s. %s", key.name(), NO_HEADER_ADVICE);
       }
     }
     List<String> absent = MissingColumns.listAbsent(codec, found::contains);
@@ -53,7 +59,7 @@ final class CsvHeader {
     }
   }
 
-  private int findColumn(String name) {
+  private int findColumnIndex(String name) {
     if (name.isEmpty() && !options.ignoreUnknownColumns()) {
       return UNNAMED;
     }
@@ -66,22 +72,42 @@ final class CsvHeader {
       return IGNORED;
     }
     throw BatonException.invalid(
-        "the header has unknown column %s; the table has %s. If lines precede the header, load with --skip-lines; to skip the column, with --ignore-unknown-columns",
-        Diagnostics.describeValue(name), Diagnostics.describeNames(columns, Column::name));
+        "the header has unknown column %s; the table has %s. If lines precede the header, load with --skip-lines; to skip the column, with --ignore-unknown-columns. %s",
+        Diagnostics.describeValue(name),
+        Diagnostics.describeNames(columns, Column::name),
+        NO_HEADER_ADVICE);
   }
 
-  /** Returns a column for which {@code fields} have an empty value that is not null, or null. */
-  @Nullable Column findEmptyValue(CsvFields fields) {
-    for (int field = 0; field < Math.min(fields.getCount(), columnIndexes.length); field++) {
-      int index = columnIndexes[field];
-      if (index >= 0
-          && fields.isQuoted(field)
-          && fields.getText(field).isEmpty()
-          && columns.get(index).type().hasEmptyValue()) {
-        return columns.get(index);
+  /** Returns the column of the field with {@code fieldIndex}, or null. */
+  @Nullable Column findColumn(int fieldIndex) {
+    return fieldIndex < columnIndexes.length && columnIndexes[fieldIndex] >= 0
+        ? columns.get(columnIndexes[fieldIndex])
+        : null;
+  }
+
+  /**
+   * Returns a column with an empty value whose field is empty and {@code quoted} or not, or null.
+   */
+  @Nullable Column findEmptyValue(CsvFields fields, boolean quoted) {
+    for (int field = 0; field < fields.getCount(); field++) {
+      Column column =
+          fields.isQuoted(field) == quoted && fields.isEmpty(field) ? findColumn(field) : null;
+      if (column != null && column.type().hasEmptyValue()) {
+        return column;
       }
     }
     return null;
+  }
+
+  /** Returns whether {@code fields} have the same names as this header, in any order. */
+  boolean hasSameNames(CsvFields fields) {
+    return normalizeNames(fields).equals(normalizeNames(headerFields));
+  }
+
+  private static Set<String> normalizeNames(CsvFields fields) {
+    return Arrays.stream(fields.getTexts())
+        .map(name -> name.strip().toLowerCase(Locale.ROOT))
+        .collect(Collectors.toSet());
   }
 
   static boolean hasPadding(String text) {
@@ -93,7 +119,10 @@ final class CsvHeader {
     String[] texts = fields.getTexts();
     if (texts.length != columnIndexes.length) {
       throw BatonException.invalid(
-          "the record has %d fields, but the header has %d", texts.length, columnIndexes.length);
+          "the record has %d fields, but %s has %d",
+          texts.length,
+          options.layout().columnNames().isEmpty() ? "the header" : "--columns",
+          columnIndexes.length);
     }
     if (fields.repeatsHeader(headerFields)) {
       throw BatonException.invalid(

@@ -9,6 +9,7 @@ import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Splits JSON Lines into records. */
@@ -17,16 +18,23 @@ final class JsonLinesSplitter implements RecordSplitter {
   private static final int MAX_LOOKAHEAD_LENGTH = 4 << 20;
 
   private static final int MAX_LOOKAHEAD_COUNT = 50_000;
+  private static final Pattern JSON_ESCAPE =
+      Pattern.compile("\\\\([\"\\\\/bfnrt]|u\\p{XDigit}{4})");
 
   private final LineReader lines;
   private final Origin origin;
   private final RowJson rowJson;
   private final Deque<JsonRecord> lookahead = new ArrayDeque<>();
+  private final boolean copyText;
+  private boolean mayBeCopyText;
+  private long firstEscapedLineNumber;
 
   JsonLinesSplitter(LineReader lines, Origin origin, ReadOptions options, ValueText valueText)
       throws IOException {
     this.lines = lines;
     this.origin = origin;
+    copyText = options.layout().dialect() == Dialect.POSTGRESQL;
+    mayBeCopyText = options.layout().dialect() == null;
     rowJson = new RowJson(origin.codec(), valueText, options.ignoreUnknownColumns());
     if (options.missingColumns() == MissingColumns.REFUSE) {
       validateColumns();
@@ -74,10 +82,37 @@ final class JsonLinesSplitter implements RecordSplitter {
   private @Nullable JsonRecord readLine() throws IOException {
     for (String line = lines.readLine(); line != null; line = lines.readLine()) {
       if (!line.isBlank()) {
-        return new JsonRecord(lines.getLineNumber() - 1, line);
+        boolean escaped = (copyText || mayBeCopyText) && line.indexOf('\\') >= 0;
+        return new JsonRecord(lines.getLineNumber() - 1, escaped ? decodeCopyText(line) : line);
       }
     }
     return null;
+  }
+
+  /** PostgreSQL's COPY doubles every backslash of a JSON value, which often leaves valid JSON. */
+  private String decodeCopyText(String line) {
+    String decoded = line.replace("\\\\", "\\");
+    boolean isCopyText =
+        line.replace("\\\\", "").indexOf('\\') < 0
+            && JSON_ESCAPE.matcher(decoded).replaceAll("").indexOf('\\') < 0;
+    if (copyText && !isCopyText) {
+      throw origin.createError(
+          lines.getLineNumber() - 1,
+          "the line's backslashes are not doubled, as PostgreSQL's COPY does; load without --dialect");
+    }
+    mayBeCopyText &= isCopyText;
+    if (firstEscapedLineNumber == 0) {
+      firstEscapedLineNumber = lines.getLineNumber() - 1;
+    }
+    return copyText ? decoded : line;
+  }
+
+  @Override
+  public @Nullable String findWarning() {
+    return mayBeCopyText && firstEscapedLineNumber > 0
+        ? "%d: every backslash in the file is doubled. If PostgreSQL's COPY wrote it, load with --dialect postgresql"
+            .formatted(firstEscapedLineNumber)
+        : null;
   }
 
   private final class JsonRecord extends InputRecord {
@@ -106,7 +141,15 @@ final class JsonLinesSplitter implements RecordSplitter {
             "expected one whole JSON object per line, found %s; convert an array with jq -c '.[]', or indented objects with jq -c .",
             Diagnostics.describeValue(line));
       }
-      return rowJson.parseValues(line);
+      try {
+        return rowJson.parseValues(line);
+      } catch (BatonException error) {
+        throw !copyText && line.contains("\\\\\"") && error.getMessage().startsWith("invalid JSON")
+            ? BatonException.invalid(
+                "%s; if PostgreSQL's COPY wrote the file, load with --dialect postgresql",
+                error.getMessage())
+            : error;
+      }
     }
   }
 }

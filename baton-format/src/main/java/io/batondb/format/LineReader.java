@@ -19,6 +19,7 @@ final class LineReader extends Reader {
   private int start;
   private int end;
   private long lineNumber = 1;
+  private String lastTerminator = "";
 
   LineReader(Reader input, Origin origin) {
     this.input = input;
@@ -49,18 +50,29 @@ final class LineReader extends Reader {
     String line = peekLine();
     if (line != null) {
       start += line.length();
-      skipCharacter('\r');
-      skipCharacter('\n');
+      boolean hasReturn = skipCharacter('\r');
+      lastTerminator = skipCharacter('\n') ? (hasReturn ? "\r\n" : "\n") : hasReturn ? "\r" : "";
       lineNumber++;
     }
     return line;
   }
 
-  /** Consumes the next character if it is {@code expected}. */
-  void skipCharacter(char expected) throws IOException {
-    if ((start < end || fillBuffer()) && buffer[start] == expected) {
-      start++;
-    }
+  /** Returns the characters that ended the line that {@link #readLine} has last returned. */
+  String getLastTerminator() {
+    return lastTerminator;
+  }
+
+  /** Returns whether a carriage return ends the next line. */
+  boolean peekCarriageReturn() throws IOException {
+    String line = peekLine();
+    return line != null && start + line.length() < end && buffer[start + line.length()] == '\r';
+  }
+
+  /** Consumes the next character if it is {@code expected}, and returns whether it was. */
+  boolean skipCharacter(char expected) throws IOException {
+    boolean found = (start < end || fillBuffer()) && buffer[start] == expected;
+    start += found ? 1 : 0;
+    return found;
   }
 
   private boolean fillBuffer() throws IOException {

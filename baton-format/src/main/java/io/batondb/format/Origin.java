@@ -25,8 +25,6 @@ record Origin(String sourceName, Charset charset, RowCodec codec) {
       message =
           "the line is not valid %s; load with --encoding, such as windows-1252 (%s)"
               .formatted(charset, message);
-    } else if (text.startsWith("PK\3\4")) {
-      message = "the input is a zip archive or a spreadsheet; expected CSV or JSON Lines";
     } else if (lineNumber == 1 && text.indexOf('\0') >= 0) {
       message =
           "the line has NUL characters; for UTF-16 without a byte order mark, load with --encoding utf-16le";

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param format if null, JSON Lines for an input that starts with a bracket, else CSV
  * @param charset the encoding, unless the input starts with a byte order mark
  * @param skippedLineCount the number of lines above the header or the first row
- * @param delimiter if null, whichever of comma, semicolon, tab and vertical bar the header has
+ * @param layout how the fields of CSV are written
  * @param nullText an unquoted CSV field that means null, besides the empty one
  * @param trimText whether to remove whitespace around unquoted CSV text
  * @param emptyIsNull whether {@code ""} in CSV is null too, for writers that quote every field
@@ -21,28 +21,30 @@ public record ReadOptions(
     @Nullable TextFormat format,
     Charset charset,
     int skippedLineCount,
-    @Nullable Character delimiter,
+    CsvLayout layout,
     String nullText,
     boolean trimText,
     boolean emptyIsNull,
     boolean ignoreUnknownColumns,
     MissingColumns missingColumns,
     ValueOptions values) {
-  private static final Pattern JSON_LINES_NAME = Pattern.compile("(?i)\\.(jsonl|ndjson)(\\.gz)?$");
+  private static final Pattern JSON_LINES_NAME =
+      Pattern.compile("(?i)\\.(jsonl|ndjson)(\\.(gz|bz2|xz|zst|lz4))?$");
 
   /** Returns the default options for {@code format} and {@code charset}. */
   public static ReadOptions forFormat(@Nullable TextFormat format, Charset charset) {
-    return forFormat(format, charset, MissingColumns.REFUSE, ValueOptions.DEFAULT);
+    return forFormat(format, charset, CsvLayout.DEFAULT, MissingColumns.REFUSE, ValueOptions.AUTO);
   }
 
-  /** Returns options for the default CSV dialect. */
+  /** Returns options with the defaults for all other settings. */
   public static ReadOptions forFormat(
       @Nullable TextFormat format,
       Charset charset,
+      CsvLayout layout,
       MissingColumns missingColumns,
       ValueOptions values) {
     return new ReadOptions(
-        format, charset, 0, null, "", false, false, false, missingColumns, values);
+        format, charset, 0, layout, "", false, false, false, missingColumns, values);
   }
 
   /** Returns these options with the format that {@code fileName} implies, unless they have one. */
@@ -53,7 +55,7 @@ public record ReadOptions(
             TextFormat.JSONL,
             charset,
             skippedLineCount,
-            delimiter,
+            layout,
             nullText,
             trimText,
             emptyIsNull,

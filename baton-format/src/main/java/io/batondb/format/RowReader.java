@@ -62,6 +62,14 @@ public final class RowReader {
   private static RecordSplitter createSplitter(
       BufferedInputStream input, String sourceName, RowCodec codec, ReadOptions options)
       throws IOException {
+    input.mark(ForeignFormats.PREFIX_BYTES);
+    String problem =
+        ForeignFormats.findProblem(
+            new String(input.readNBytes(ForeignFormats.PREFIX_BYTES), StandardCharsets.ISO_8859_1));
+    input.reset();
+    if (problem != null) {
+      throw BatonException.invalid("%s is %s", sourceName, problem);
+    }
     Charset charset =
         switch (peekMagic(input)) {
           case 0xfffe, 0xfeff -> StandardCharsets.UTF_16;
@@ -83,8 +91,11 @@ public final class RowReader {
       lines.readLine();
       line = lines.peekLine();
     }
-    boolean startsWithBracket = line != null && "{[".indexOf(line.strip().charAt(0)) >= 0;
-    var valueText = new ValueText(options.values());
+    boolean startsWithBracket =
+        line != null
+            && "{[".indexOf(line.strip().charAt(0)) >= 0
+            && options.layout().columnNames().isEmpty();
+    var valueText = new ValueText(options.values().forDialect(options.layout().dialect()));
     return options.format() == TextFormat.JSONL || (options.format() == null && startsWithBracket)
         ? new JsonLinesSplitter(lines, origin, options, valueText)
         : new CsvSplitter(lines, origin, options, valueText);

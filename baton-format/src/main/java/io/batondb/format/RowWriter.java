@@ -21,8 +21,11 @@ import tools.jackson.core.JsonGenerator;
  * {@link UncheckedIOException}s.
  */
 public final class RowWriter {
-  /** Quotes what would be read as null, as padded text or as a repeated header. */
-  private record AmbiguousFields(List<String> names) implements QuoteStrategy {
+  /**
+   * Quotes what would be read as null, as padded text or as a repeated header. It quotes all of a
+   * row with a backslash, because no {@link Dialect} with escapes would.
+   */
+  private final class AmbiguousFields implements QuoteStrategy {
     @Override
     public boolean quoteEmpty(int lineNumber, int fieldIndex) {
       return true;
@@ -30,13 +33,16 @@ public final class RowWriter {
 
     @Override
     public boolean quoteValue(int lineNumber, int fieldIndex, String value) {
-      return CsvHeader.hasPadding(value) || (lineNumber > 1 && value.equals(names.get(fieldIndex)));
+      return rowHasBackslash
+          || CsvHeader.hasPadding(value)
+          || (lineNumber > 1 && value.equals(names.get(fieldIndex)));
     }
   }
 
   private final Writer output;
   private final List<String> names;
   private final @Nullable CsvWriter csvWriter;
+  private boolean rowHasBackslash;
 
   /** One for all rows: creating a generator takes buffers from a pool that all threads share. */
   private final @Nullable JsonGenerator generator;
@@ -49,7 +55,7 @@ public final class RowWriter {
         format == TextFormat.CSV
             ? CsvWriter.builder()
                 .lineDelimiter(LineDelimiter.LF)
-                .quoteStrategy(new AmbiguousFields(names))
+                .quoteStrategy(new AmbiguousFields())
                 .bufferSize(0)
                 .build(this.output)
                 .writeRecord(names)
@@ -63,6 +69,9 @@ public final class RowWriter {
   /** Writes a decoded row. */
   public void writeRow(Map<String, ?> row) {
     if (csvWriter != null) {
+      rowHasBackslash =
+          row.values().stream()
+              .anyMatch(value -> value instanceof String text && text.contains("\\"));
       csvWriter.writeRecord(
           names.stream()
               .map(row::get)

@@ -21,6 +21,7 @@ import java.util.stream.IntStream;
  */
 public final class ValueText {
   public static final ValueText DEFAULT = new ValueText(ValueOptions.DEFAULT);
+  public static final ValueText AUTO = new ValueText(ValueOptions.AUTO);
 
   private static final double MAX_EXACT_INTEGER = 0x1p53;
   private static final int MAX_SHORT_ZERO_LENGTH = "-0.00".length();
@@ -28,10 +29,12 @@ public final class ValueText {
 
   private final TimestampParser timestampParser;
   private final boolean decimalComma;
+  private final BlobFormat blobFormat;
 
   public ValueText(ValueOptions options) {
     timestampParser = new TimestampParser(options);
     decimalComma = options.decimalComma();
+    blobFormat = options.blobFormat();
   }
 
   /** Formats a value of a column's class: a timestamp as ISO 8601 in UTC, a blob as base64. */
@@ -54,7 +57,7 @@ public final class ValueText {
         case DOUBLE -> parseDouble(text.strip());
         case BOOLEAN -> parseBoolean(text.strip());
         case TIMESTAMP -> timestampParser.parse(text.strip());
-        case BLOB -> parseBlob(text.strip());
+        case BLOB -> blobFormat.parseBlob(text.strip());
       };
     } catch (IllegalArgumentException error) {
       throw createError(column, text, String.valueOf(error.getMessage()));
@@ -193,14 +196,5 @@ public final class ValueText {
       case "false", "f", "no", "n", "0" -> false;
       default -> throw new IllegalArgumentException("is not true or false");
     };
-  }
-
-  private static byte[] parseBlob(String text) {
-    boolean isUrlSafe = text.indexOf('-') >= 0 || text.indexOf('_') >= 0;
-    try {
-      return (isUrlSafe ? Base64.getUrlDecoder() : Base64.getDecoder()).decode(text);
-    } catch (IllegalArgumentException error) {
-      throw new IllegalArgumentException("is not base64", error);
-    }
   }
 }

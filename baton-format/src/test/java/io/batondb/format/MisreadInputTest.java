@@ -52,7 +52,7 @@ class MisreadInputTest {
         "1799400600000000.000000001"
       })
   void keyTimestampFinerThanAMicrosecondNeedsAnOption(String time) {
-    var truncate = new ValueOptions(null, null, false, true);
+    var truncate = new ValueOptions(null, null, false, true, BlobFormat.AUTO);
     for (String text : List.of("id,at\na,%s\n", "{\"id\":\"a\",\"at\":\"%s\"}")) {
       assertThatThrownBy(() -> readRows(SCANS, text.formatted(time), DEFAULT))
           .hasMessageContainingAll(
@@ -61,7 +61,8 @@ class MisreadInputTest {
               readRows(
                   SCANS,
                   text.formatted(time),
-                  ReadOptions.forFormat(null, UTF_8, MissingColumns.REFUSE, truncate)))
+                  ReadOptions.forFormat(
+                      null, UTF_8, CsvLayout.DEFAULT, MissingColumns.REFUSE, truncate)))
           .containsExactly("{\"id\":\"a\",\"at\":\"2027-01-08T09:30:00Z\"}");
     }
   }
@@ -77,7 +78,8 @@ class MisreadInputTest {
       })
   void dateWithoutSeparatorsIsNeverReadAsAnEpochTime(String pattern) {
     var formatter = DateTimeFormatter.ofPattern(pattern).withZone(ZoneOffset.UTC);
-    var explicit = new ValueText(new ValueOptions(ZoneOffset.UTC, pattern, false, false));
+    var explicit =
+        new ValueText(new ValueOptions(ZoneOffset.UTC, pattern, false, false, BlobFormat.AUTO));
     for (int trial = 0; trial < 1000; trial++) {
       String text = formatter.format(drawTime("2020", "2070"));
       assertThatThrownBy(() -> ValueText.DEFAULT.parse(TIME, text))
@@ -89,7 +91,7 @@ class MisreadInputTest {
   @ParameterizedTest
   @CsvSource({"[z], 4000, 256 characters", "[, 15000, 256 characters", "zv, 3, 4 zone names"})
   void expensiveTimeFormatIsRefused(String part, int partCount, String expectedLimit) {
-    var options = new ValueOptions(null, part.repeat(partCount), false, false);
+    var options = new ValueOptions(null, part.repeat(partCount), false, false, BlobFormat.AUTO);
     assertThatThrownBy(() -> new ValueText(options))
         .hasMessageContainingAll("invalid timeFormat", "at most " + expectedLimit)
         .message()
@@ -104,7 +106,7 @@ class MisreadInputTest {
       assertThat(ValueText.DEFAULT.parse(TIME, text)).isEqualTo(time);
     }
     assertThat(
-            new ValueText(new ValueOptions(null, "epoch-seconds", false, false))
+            new ValueText(new ValueOptions(null, "epoch-seconds", false, false, BlobFormat.AUTO))
                 .parse(TIME, "2027010809"))
         .isEqualTo(Instant.ofEpochSecond(2027010809));
   }
@@ -147,7 +149,8 @@ class MisreadInputTest {
   }
 
   private static Object parseZonedTime(String letters, String text, @Nullable ZoneId region) {
-    return new ValueText(new ValueOptions(region, "yyyy-MM-dd HH:mm " + letters, false, false))
+    return new ValueText(
+            new ValueOptions(region, "yyyy-MM-dd HH:mm " + letters, false, false, BlobFormat.AUTO))
         .parse(TIME, text);
   }
 
@@ -159,7 +162,7 @@ class MisreadInputTest {
             null,
             UTF_8,
             0,
-            null,
+            CsvLayout.DEFAULT,
             "",
             true,
             false,
@@ -272,7 +275,8 @@ class MisreadInputTest {
   }
 
   private static ReadOptions createOptions(MissingColumns missingColumns) {
-    return ReadOptions.forFormat(null, UTF_8, missingColumns, ValueOptions.DEFAULT);
+    return ReadOptions.forFormat(
+        null, UTF_8, CsvLayout.DEFAULT, missingColumns, ValueOptions.DEFAULT);
   }
 
   private static List<String> readRows(RowCodec codec, String text, ReadOptions options) {

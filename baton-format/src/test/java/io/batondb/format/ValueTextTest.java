@@ -73,7 +73,7 @@ class ValueTextTest {
     assertThat(parseTime("dd/MM/yyyy HH:mm", "01/02/2024 12:00")).isEqualTo("2024-02-01T11:00:00Z");
     assertThat(parseTime("epoch-millis", "-1500")).isEqualTo("1969-12-31T23:59:58.500Z");
     assertThat(parseTime(null, "2024-07-01")).isEqualTo("2024-06-30T22:00:00Z");
-    var decimalComma = new ValueText(new ValueOptions(null, null, true, false));
+    var decimalComma = new ValueText(new ValueOptions(null, null, true, false, BlobFormat.AUTO));
     var weight = new Column("weight", ColumnType.DOUBLE);
     assertThat(decimalComma.parse(weight, "1,5")).isEqualTo(1.5);
     assertThatThrownBy(() -> decimalComma.parse(weight, "1.234")).hasMessageContaining("1234,5");
@@ -91,7 +91,7 @@ class ValueTextTest {
   }
 
   private static String parseTime(String timeFormat, String text) {
-    return new ValueText(new ValueOptions(BERLIN, timeFormat, false, false))
+    return new ValueText(new ValueOptions(BERLIN, timeFormat, false, false, BlobFormat.AUTO))
         .parse(TIME, text)
         .toString();
   }

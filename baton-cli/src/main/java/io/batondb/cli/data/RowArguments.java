@@ -32,7 +32,7 @@ final class RowArguments {
             Diagnostics.describeValue(argument));
       }
       Column column = codec.getSchema().columns().get(codec.getColumnIndex(parts[0]));
-      if (row.put(column.name(), ValueText.DEFAULT.parse(column, parts[1])) != null) {
+      if (row.put(column.name(), ValueText.AUTO.parse(column, parts[1])) != null) {
         throw BatonException.invalid("column %s appears twice in the row", column.name());
       }
     }
@@ -42,13 +42,13 @@ final class RowArguments {
   /** Parses the values of the leading key {@code columns}. */
   static List<Object> parseKeyValues(List<Column> columns, List<String> arguments) {
     validateEncoding(arguments, KEY_ALTERNATIVE);
-    return ValueText.DEFAULT.parseAll(columns, arguments);
+    return ValueText.AUTO.parseAll(columns, arguments);
   }
 
   /** Parses one value for each key column, the partition key first. */
   static Map<String, Object> parseKey(RowCodec codec, List<String> arguments) {
     validateEncoding(arguments, KEY_ALTERNATIVE);
-    return ValueText.DEFAULT.parseKey(codec, arguments);
+    return ValueText.AUTO.parseKey(codec, arguments);
   }
 
   /** The JVM puts U+FFFD in place of the bytes that it cannot decode. */

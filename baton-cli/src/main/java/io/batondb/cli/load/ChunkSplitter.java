@@ -2,10 +2,9 @@ package io.batondb.cli.load;
 
 import io.batondb.format.InputRecord;
 import io.batondb.format.RowReader;
+import io.batondb.protocol.BatonException;
 import io.batondb.protocol.schema.RowCodec;
-import java.io.FilterInputStream;
 import java.io.IOException;
-import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -55,8 +54,7 @@ final class ChunkSplitter implements AutoCloseable {
   private Position fileStart;
   private long chunkNumber;
   private long recordCount;
-  private long byteCount;
-  private @Nullable InputStream input;
+  private @Nullable InputEntries entries;
   private @Nullable RowReader reader;
 
   /** Creates a splitter that starts at {@code fileStart}, which is the start of a file. */
@@ -66,26 +64,36 @@ final class ChunkSplitter implements AutoCloseable {
     this.fileStart = fileStart;
     chunkNumber = fileStart.chunkNumber();
     recordCount = fileStart.recordCount();
-    byteCount = fileStart.byteCount();
   }
 
   /** Returns the next chunk, or null after the last file. */
   @Nullable RecordChunk readChunk() {
     while (fileStart.fileIndex() < files.paths().size()) {
-      RowReader current = reader != null ? reader : openReader();
+      InputEntries file = entries != null ? entries : openFile();
+      RowReader current = reader != null ? reader : openReader(file);
+      if (current == null) {
+        finishFile(file);
+        continue;
+      }
       List<InputRecord> records = readRecords(current);
       if (!records.isEmpty()) {
         recordCount += records.size();
-        return new RecordChunk(chunkNumber++, records, fileStart, byteCount);
-      }
-      if (recordCount == fileStart.recordCount()) {
-        files.onWarning().accept(files.getName(fileStart.fileIndex()) + " has no rows");
+        return new RecordChunk(
+            chunkNumber++, records, fileStart, fileStart.byteCount() + file.getReadByteCount());
       }
       Optional.ofNullable(current.findWarning()).ifPresent(files.onWarning());
-      close();
-      fileStart = new Position(fileStart.fileIndex() + 1, chunkNumber, recordCount, byteCount);
+      reader = null;
     }
     return null;
+  }
+
+  private void finishFile(InputEntries file) {
+    if (recordCount == fileStart.recordCount()) {
+      files.onWarning().accept(files.getName(fileStart.fileIndex()) + " has no rows");
+    }
+    long byteCount = fileStart.byteCount() + file.getReadByteCount();
+    close();
+    fileStart = new Position(fileStart.fileIndex() + 1, chunkNumber, recordCount, byteCount);
   }
 
   private List<InputRecord> readRecords(RowReader rowReader) {
@@ -104,42 +112,45 @@ final class ChunkSplitter implements AutoCloseable {
     return records;
   }
 
-  private RowReader openReader() {
-    String name = files.getName(fileStart.fileIndex());
+  private InputEntries openFile() {
     try {
-      input = new CountingStream(files.openFile(fileStart.fileIndex()));
-      input = RowReader.decompress(input);
+      entries = new InputEntries(files, fileStart.fileIndex());
+      return entries;
     } catch (IOException error) {
-      throw RowReader.createReadError(name, error);
+      throw createReadError(error);
     }
-    reader = new RowReader(input, name, codec, files.options().forFileName(name));
-    return reader;
+  }
+
+  /** Returns a reader of the next entry of {@code file}, or null after the last. */
+  private @Nullable RowReader openReader(InputEntries file) {
+    try {
+      InputEntries.Entry entry = file.openNextEntry();
+      reader =
+          entry == null
+              ? null
+              : new RowReader(
+                  entry.input(), entry.name(), codec, files.options().forFileName(entry.name()));
+      return reader;
+    } catch (IOException error) {
+      throw createReadError(error);
+    }
   }
 
   @Override
   public void close() {
-    InputStream opened = input;
-    input = null;
+    InputEntries opened = entries;
+    entries = null;
     reader = null;
     try {
       if (opened != null) {
         opened.close();
       }
     } catch (IOException error) {
-      throw RowReader.createReadError(files.getName(fileStart.fileIndex()), error);
+      throw createReadError(error);
     }
   }
 
-  private final class CountingStream extends FilterInputStream {
-    CountingStream(InputStream source) {
-      super(source);
-    }
-
-    @Override
-    public int read(byte[] target, int offset, int length) throws IOException {
-      int count = super.read(target, offset, length);
-      byteCount += Math.max(count, 0);
-      return count;
-    }
+  private BatonException createReadError(IOException error) {
+    return RowReader.createReadError(files.getName(fileStart.fileIndex()), error);
   }
 }

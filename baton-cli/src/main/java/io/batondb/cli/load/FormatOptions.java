@@ -1,5 +1,8 @@
 package io.batondb.cli.load;
 
+import io.batondb.format.BlobFormat;
+import io.batondb.format.CsvLayout;
+import io.batondb.format.Dialect;
 import io.batondb.format.MissingColumns;
 import io.batondb.format.ReadOptions;
 import io.batondb.format.TextFormat;
@@ -9,6 +12,7 @@ import io.batondb.protocol.BatonException;
 import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
 import java.time.ZoneId;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.Option;
@@ -22,6 +26,26 @@ final class FormatOptions {
       description =
           "Default: jsonl for a file that is named *.jsonl or *.ndjson or starts with a bracket, else csv.")
   @Nullable TextFormat format;
+
+  @Option(
+      names = "--dialect",
+      paramLabel = "NAME",
+      description =
+          "Who wrote the file: rfc4180 (spreadsheets, PostgreSQL's CSV, baton export), postgresql (COPY's text format), cqlsh, cqlsh-legacy (on Python 3.9 or earlier) or dsbulk. Default: rfc4180, up to a value that another one reads differently.")
+  @Nullable String dialect;
+
+  @Option(
+      names = "--columns",
+      paramLabel = "NAME",
+      split = ",",
+      description = "The fields of a CSV file without a header, in order.")
+  List<String> columnNames = List.of();
+
+  @Option(
+      names = "--blob-format",
+      paramLabel = "auto|base64|hex",
+      description = "Default: auto, which refuses a value that may be either.")
+  BlobFormat blobFormat = BlobFormat.AUTO;
 
   @Option(
       names = "--encoding",
@@ -94,13 +118,14 @@ final class FormatOptions {
     if (skippedLineCount < 0) {
       throw BatonException.invalid("--skip-lines=%d must not be negative", skippedLineCount);
     }
-    var values = new ValueOptions(timeZone, timeFormat, decimalComma, truncateTimestamps);
+    var values =
+        new ValueOptions(timeZone, timeFormat, decimalComma, truncateTimestamps, blobFormat);
     var _ = new ValueText(values);
     return new ReadOptions(
         format,
         charset,
         skippedLineCount,
-        delimiter,
+        new CsvLayout(dialect == null ? null : Dialect.parse(dialect), delimiter, columnNames),
         nullText,
         trimText,
         emptyIsNull,
@@ -111,7 +136,11 @@ final class FormatOptions {
 
   /** Returns whether an option is set that JSON Lines would ignore. */
   boolean hasCsvOption() {
-    return delimiter != null || !nullText.isEmpty() || trimText || emptyIsNull;
+    return delimiter != null
+        || !columnNames.isEmpty()
+        || !nullText.isEmpty()
+        || trimText
+        || emptyIsNull;
   }
 
   static final class DelimiterConverter implements ITypeConverter<Character> {

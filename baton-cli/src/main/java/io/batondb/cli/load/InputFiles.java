@@ -30,7 +30,9 @@ public record InputFiles(List<Path> paths, ReadOptions options, Consumer<String>
     if (!Files.exists(path)) {
       throw BatonException.invalid("%s: no such file", path);
     } else if (Files.isDirectory(path)) {
-      throw BatonException.invalid("%s is a directory; expected a file", path);
+      throw BatonException.invalid(
+          "%s is a directory; expected a file. For all files in it, such as those of dsbulk unload, pass %s",
+          path, path.resolve("*"));
     } else if (!Files.isReadable(path)) {
       throw BatonException.invalid("%s: permission denied", path);
     }

@@ -225,7 +225,7 @@ public final class LoadCommand implements Subcommand {
             || paths.stream()
                 .anyMatch(
                     path -> options.forFileName(path.toString()).format() != TextFormat.JSONL),
-        "--delimiter, --null, --trim and --empty-is-null apply only to CSV, but every file is JSON Lines; remove them");
+        "--columns, --delimiter, --null, --trim and --empty-is-null apply only to CSV, but every file is JSON Lines; remove them");
     for (Path path : paths) {
       output.requireUsage(
           rejectsPath == null

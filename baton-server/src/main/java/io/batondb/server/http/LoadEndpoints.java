@@ -1,6 +1,9 @@
 package io.batondb.server.http;
 
 import io.batondb.client.TableHandle;
+import io.batondb.format.BlobFormat;
+import io.batondb.format.CsvLayout;
+import io.batondb.format.Dialect;
 import io.batondb.format.MissingColumns;
 import io.batondb.format.ReadOptions;
 import io.batondb.format.RowReader;
@@ -10,6 +13,7 @@ import io.batondb.producer.load.LoadChunk;
 import io.batondb.producer.load.LoadProgress;
 import io.batondb.producer.load.LoadService;
 import io.batondb.producer.load.LoadTarget;
+import io.batondb.protocol.BatonException;
 import io.batondb.protocol.Limits;
 import io.batondb.protocol.Names;
 import io.batondb.protocol.Timestamps;
@@ -29,7 +33,13 @@ final class LoadEndpoints {
   private static final Duration LOAD_TIMEOUT = Duration.ofSeconds(30);
 
   private static final List<String> CHUNK_PARAMETERS =
-      List.of("allowMissingColumns", "timeFormat", "truncateTimestamps");
+      List.of(
+          "allowMissingColumns",
+          "blobFormat",
+          "columns",
+          "dialect",
+          "timeFormat",
+          "truncateTimestamps");
   private static final List<String> HEADERS = List.of(Request.EPOCH_HEADER);
 
   /** The rows are in a buffer of up to twice their size, in the split chunk and in frames. */
@@ -111,7 +121,7 @@ final class LoadEndpoints {
     ContentType type = ContentType.fromHeaders(request);
     TextFormat format =
         switch (type.mediaType()) {
-          case "text/csv" -> TextFormat.CSV;
+          case "text/csv", "text/tab-separated-values" -> TextFormat.CSV;
           case "application/x-ndjson", "application/jsonl" -> TextFormat.JSONL;
           // These are the defaults of common clients, so the content decides.
           case "", "text/plain", "application/octet-stream", "application/x-www-form-urlencoded" ->
@@ -119,14 +129,28 @@ final class LoadEndpoints {
           default -> throw type.createRefusal("text/csv or application/x-ndjson");
         };
     RequestTarget target = request.target();
+    String dialect = target.findValue("dialect");
+    String columns = target.findValue("columns");
+    String blobFormat = target.findValue("blobFormat");
+    if (format == TextFormat.JSONL && columns != null) {
+      throw BatonException.invalid("parameter columns applies only to CSV; remove it");
+    }
     return ReadOptions.forFormat(
         format,
         type.charset(),
+        new CsvLayout(
+            dialect == null ? null : Dialect.parse(dialect),
+            null,
+            columns == null ? List.of() : List.of(columns.split(",", -1))),
         target.parseFlag("allowMissingColumns")
             ? MissingColumns.ALLOW
             : MissingColumns.REFUSE_IN_HEADER,
         new ValueOptions(
-            null, target.findValue("timeFormat"), false, target.parseFlag("truncateTimestamps")));
+            null,
+            target.findValue("timeFormat"),
+            false,
+            target.parseFlag("truncateTimestamps"),
+            blobFormat == null ? BlobFormat.AUTO : BlobFormat.parse(blobFormat)));
   }
 
   private CompletableFuture<Response> getProgress(Request request) {
