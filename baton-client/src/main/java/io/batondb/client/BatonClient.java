@@ -1,6 +1,7 @@
 package io.batondb.client;
 
 import io.batondb.client.OperationDispatcher.Operation;
+import io.batondb.producer.PathChoice;
 import io.batondb.producer.Router;
 import io.batondb.producer.WriteTracer;
 import io.batondb.protocol.BatonException;
@@ -82,6 +83,7 @@ public final class BatonClient implements AutoCloseable {
     if (builder.pairName != null) {
       router.requirePairName(builder.pairName);
     }
+    router.setPathChoice(PathChoice.BY_CLUSTER_SIZE);
     Consumer<SlowWrite> listener = builder.slowWriteListener;
     WriteTracer tracer =
         listener == null

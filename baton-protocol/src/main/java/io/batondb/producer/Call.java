@@ -8,6 +8,7 @@ import io.batondb.protocol.message.AdminRequest;
 import io.batondb.protocol.message.Failure;
 import io.batondb.protocol.message.ReadRequest;
 import io.batondb.protocol.message.RelayRequest;
+import io.batondb.protocol.message.TimedRequest;
 import io.batondb.protocol.runtime.Scheduler;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -23,12 +24,17 @@ import org.jspecify.annotations.Nullable;
  */
 final class Call<T extends Message> extends HedgedRequest
     implements Operation, Scheduler.Cancellable {
-  /** What to send where, and how to deliver the result. */
+  /**
+   * What to send where, and how to deliver the result.
+   *
+   * @param retryEndNanos a later failure is delivered even if it is retryable
+   */
   record Specification<T>(
       Destination destination,
       Function<PairView, ? extends Message> createRequest,
       Class<T> responseType,
       long deadlineNanos,
+      long retryEndNanos,
       Consumer<? super T> onResponse,
       Consumer<? super BatonException> onFailure) {}
 
@@ -73,7 +79,10 @@ final class Call<T extends Message> extends HedgedRequest
     if (next != null && (route == null || isWorthResending(route, next))) {
       sendAttempt(next);
     }
-    if (next != null && next.roles().transition() != null && next.roles().getActive() == null) {
+    if (next != null
+        && !next.gateway()
+        && next.roles().transition() != null
+        && next.roles().getActive() == null) {
       sendToTarget(next.roles().epoch());
     }
   }
@@ -179,8 +188,16 @@ final class Call<T extends Message> extends HedgedRequest
     }
     router.sendAttempt(
         next,
-        Objects.requireNonNull(request),
+        addTimeout(Objects.requireNonNull(request)),
         response -> receiveResponse(attemptNumber, next, response));
+  }
+
+  private Message addTimeout(Message message) {
+    return message instanceof TimedRequest timed
+        ? timed.withTimeoutMillis(
+            TimedRequest.computeTimeoutMillis(
+                getDeadlineNanos(), router.getScheduler().getNanoTime()))
+        : message;
   }
 
   private boolean isHedgeable() {
@@ -248,7 +265,8 @@ final class Call<T extends Message> extends HedgedRequest
     if (attemptNumber != attemptCount) {
       return;
     }
-    if (failure.code().isRetryable()) {
+    if (failure.code().isRetryable()
+        && router.getScheduler().getNanoTime() < specification.retryEndNanos()) {
       retryAfterFailure(attemptRoute, failure);
     } else if (indeterminateCount > 0
         && failure.code() == ErrorCode.CONFLICT

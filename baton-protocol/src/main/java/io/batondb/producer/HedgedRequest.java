@@ -24,7 +24,11 @@ abstract class HedgedRequest {
     route = attemptRoute;
     sentAtNanos = nowNanos;
     hedgeCount = 0;
-    hedgeDueNanos = nowNanos + router.getHedgePolicy().computeDelayNanos(route);
+    // A gateway hedges for all of its clients, and a client leaves a late gateway.
+    hedgeDueNanos =
+        route.gateway()
+            ? Router.NO_DEADLINE
+            : nowNanos + router.getHedgePolicy().computeDelayNanos(route);
     router.getOperations().scheduleHedge(hedgeDueNanos);
   }
 

@@ -320,10 +320,10 @@ public final class ProducerPipeline {
     if (next == null) {
       return;
     }
-    if (route != null && !next.hasSameServer(route) && isAwaitingResponse(route, next)) {
+    if (route != null && route.keepsAttempts(next) && isAwaitingResponse()) {
       next = route;
     }
-    if (route != null && (!next.hasSameServer(route) || next.writeEpoch() != route.writeEpoch())) {
+    if (route != null && !next.hasSameTarget(route)) {
       supersedeAttempts(0);
       sendLimit = Limits.PRODUCER_WINDOW;
     }
@@ -353,19 +353,9 @@ public final class ProducerPipeline {
     }
   }
 
-  /**
-   * Returns whether the window stays with the server of {@code current} until that refuses it. Only
-   * a push or silence moves a window in flight. Hints must not: each refusal carries one, so
-   * servers with contradictory hints would cause a resend of the whole window per refusal, without
-   * a backoff.
-   */
-  private boolean isAwaitingResponse(Route current, Route next) {
-    return !next.isNewerThan(current)
-        && next.relayed() == current.relayed()
-        && !current.connection().isBypassed()
-        && current.connection().isResponsive()
-        && window.stream()
-            .anyMatch(pending -> pending.currentAttemptId != 0 && pending.response == null);
+  private boolean isAwaitingResponse() {
+    return window.stream()
+        .anyMatch(pending -> pending.currentAttemptId != 0 && pending.response == null);
   }
 
   /** The periodic scan would fail a backlog of expired writes more slowly than new ones arrive. */

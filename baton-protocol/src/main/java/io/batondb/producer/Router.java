@@ -20,6 +20,7 @@ import io.batondb.protocol.schema.Catalog;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -30,9 +31,9 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sends requests to the right server of a pair. It subscribes to every server of both clusters, so
- * a role change or a new leader reaches it as a push, and the connections to the Standby are open
- * before a switchover.
+ * Sends requests to the right server of a pair, directly ({@link RoutingTable}) or through gateways
+ * ({@link GatewayTable}). It subscribes on each connection, so a role change or a new leader
+ * reaches it as a push, and the connections to the Standby are open before a switchover.
  *
  * <p>Deadlines are values of {@link Scheduler#getNanoTime}. Writes go through a {@link
  * ProducerPipeline}.
@@ -43,7 +44,17 @@ public final class Router {
   /** A larger request waits for a direct connection. */
   private static final int MAX_RELAYED_BYTES = 2 << 20;
 
+  /** With more seed addresses, a client probably needs none of them for longer. */
+  private static final int MAX_SEEDS_DIALED_TOGETHER = 10;
+
+  private static final int SEED_SAMPLE_SIZE = 3;
+
   private List<String> seeds;
+  private PathChoice pathChoice = PathChoice.DIRECT;
+
+  /** Null while requests go directly. Otherwise {@link #routingTable} has only seeds. */
+  private @Nullable GatewayTable gateways;
+
   private final HedgePolicy hedgePolicy = new HedgePolicy();
   private final RoutingRules rules;
   private final Scheduler scheduler;
@@ -109,10 +120,39 @@ public final class Router {
     Objects.requireNonNull(pairSelection).requirePairName(pairName);
   }
 
+  /** The default is DIRECT. Must precede {@link #start}, and needs a router that is not pinned. */
+  public void setPathChoice(PathChoice choice) {
+    if (isPinned()) {
+      throw new IllegalStateException(
+          "a gateway does not keep to pinnedCluster=" + rules.pinnedCluster());
+    }
+    pathChoice = choice;
+  }
+
+  /** For a gateway: every server pushes each change at once, and is pinged also while idle. */
+  public void subscribeEagerly() {
+    routingTable.subscribeEagerly();
+  }
+
+  /** Returns whether most servers of the cluster that owns the epoch are responsive. */
+  public boolean reachesOwnerMajority() {
+    PairView view = getView();
+    return view != null
+        && routingTable.reachesMajority(view.topology().getServers(view.roles().getOwner()));
+  }
+
+  private List<ServerConnection> getConnections() {
+    return gateways == null
+        ? routingTable.getConnections()
+        : Stream.concat(gateways.getConnections().stream(), routingTable.getConnections().stream())
+            .toList();
+  }
+
   /** Returns what is wrong with the connections that are down. */
   public List<String> describeProblems() {
     String seedProblem = pairSelection == null ? null : pairSelection.describeProblem();
-    return Stream.concat(Stream.ofNullable(seedProblem), routingTable.describeProblems().stream())
+    return Stream.concat(
+            Stream.ofNullable(seedProblem), RoutingErrors.describeProblems(getConnections()))
         .toList();
   }
 
@@ -131,22 +171,41 @@ public final class Router {
   private boolean needsSeeds() {
     return !closed
         && (pairSelection != null
-            || routingTable.getConnections().stream().noneMatch(ServerConnection::isEstablished));
+            || (getConnections().stream().noneMatch(ServerConnection::isEstablished)
+                && (gateways == null || gateways.isDown())));
   }
 
+  /** One answer usually identifies the pair, so a client with many seeds dials a few per call. */
   private void dialSeeds() {
-    for (String seed : seeds) {
+    int maxConnectionCount = routingTable.getConnections().size() + SEED_SAMPLE_SIZE;
+    for (String seed : orderSeeds(seeds)) {
       transport.resolveEndpoints(
           seed,
           endpoints -> {
             if (pairSelection != null) {
               pairSelection.setEndpoints(seed, endpoints);
             }
-            if (needsSeeds()) {
-              endpoints.forEach(routingTable::ensureConnection);
+            boolean sampled = isSampled(seeds) || isSampled(endpoints);
+            for (String endpoint : orderSeeds(endpoints)) {
+              if (needsSeeds()
+                  && (!sampled || routingTable.getConnections().size() < maxConnectionCount)) {
+                routingTable.ensureConnection(endpoint);
+              }
             }
           });
     }
+  }
+
+  private boolean isSampled(List<String> addresses) {
+    return pathChoice != PathChoice.DIRECT && addresses.size() > MAX_SEEDS_DIALED_TOGETHER;
+  }
+
+  private List<String> orderSeeds(List<String> addresses) {
+    var ordered = new ArrayList<>(addresses);
+    for (int index = isSampled(addresses) ? ordered.size() - 1 : 0; index > 0; index--) {
+      Collections.swap(ordered, index, scheduler.getRandom().nextInt(index + 1));
+    }
+    return ordered;
   }
 
   /** Builds the first view from the seeds' answers, as soon as they identify one pair. */
@@ -197,7 +256,7 @@ public final class Router {
       tickTimer.cancel();
     }
     operations.close();
-    routingTable.getConnections().forEach(ServerConnection::close);
+    getConnections().forEach(ServerConnection::close);
   }
 
   public Scheduler getScheduler() {
@@ -258,7 +317,7 @@ public final class Router {
       if (route == null) {
         throw new BatonException(
             ErrorCode.UNAVAILABLE,
-            "no connection to %s: %s".formatted(destination, routingTable.describeProblems()));
+            "no connection to %s: %s".formatted(destination, describeProblems()));
       }
       sendAttempt(route, request, onResponse);
     } catch (BatonException e) {
@@ -301,9 +360,36 @@ public final class Router {
         new Call<>(
             this,
             new Call.Specification<>(
-                destination, createRequest, responseType, deadlineNanos, onResponse, onFailure));
+                destination,
+                createRequest,
+                responseType,
+                deadlineNanos,
+                NO_DEADLINE,
+                onResponse,
+                onFailure));
     call.start();
     return call;
+  }
+
+  /** Like {@link #call}, for a gateway: a failure after {@code retryTime} is left to its client. */
+  public void forwardCall(
+      Destination destination,
+      Message request,
+      Duration retryTime,
+      Duration timeout,
+      Consumer<Message> onResponse,
+      Consumer<BatonException> onFailure) {
+    new Call<>(
+            this,
+            new Call.Specification<>(
+                destination,
+                view -> request,
+                Message.class,
+                computeDeadline(timeout),
+                computeDeadline(retryTime),
+                onResponse,
+                onFailure))
+        .start();
   }
 
   /**
@@ -313,6 +399,9 @@ public final class Router {
    */
   public @Nullable BatonException findWriteRefusal(long requiredEpoch) {
     PairView view = getView();
+    if (pathChoice != PathChoice.DIRECT && requiredEpoch != PartitionWrite.ANY_EPOCH) {
+      return BatonException.invalid("a gateway does not keep to requiredEpoch=%d", requiredEpoch);
+    }
     return view == null ? null : rules.findWriteRefusal(view.roles(), requiredEpoch);
   }
 
@@ -351,7 +440,12 @@ public final class Router {
       Collection<ServerConnection> avoided) {
     int partition = getPartition(request);
     rules.validateDestination(view, destination, partition);
-    return closed ? null : routingTable.findRoute(view, destination, partition, avoided);
+    if (closed) {
+      return null;
+    }
+    return gateways != null
+        ? gateways.findRoute(destination, avoided)
+        : routingTable.findRoute(view, destination, partition, avoided);
   }
 
   /**
@@ -364,8 +458,11 @@ public final class Router {
       return null;
     }
     Destination destination = rules.findWriteDestination(view.roles());
-    return destination == null
-        ? null
+    if (destination == null) {
+      return null;
+    }
+    return gateways != null
+        ? gateways.findRoute(Destination.OWNER_LEADER, List.of())
         : routingTable.findRoute(view, destination, partition, List.of());
   }
 
@@ -380,14 +477,19 @@ public final class Router {
 
   void sendAttempt(Route route, Message request, Consumer<Message> onResponse) {
     int partition = getPartition(request);
+    if (gateways != null) {
+      gateways.startProbes();
+    }
     route
         .connection()
         .send(
             route.relayed() && isRelayable(request)
                 ? new RelayRequest(false, false, (RelayRequest.Relayable) request)
-                : request,
+                : route.addressToGateway(request),
             response -> {
-              if (response instanceof Failure failure && failure.code() == ErrorCode.NOT_LEADER) {
+              if (response instanceof Failure failure
+                  && failure.code() == ErrorCode.NOT_LEADER
+                  && !route.gateway()) {
                 routeVersion++;
                 if (!isRelayable(request)) {
                   routingTable.expediteReconnect((int) failure.detail());
@@ -426,41 +528,84 @@ public final class Router {
             ServerConnection.TICK_INTERVAL,
             () -> {
               scheduleTick();
-              routingTable.getConnections().forEach(ServerConnection::checkResponsiveness);
+              getConnections().forEach(ServerConnection::checkResponsiveness);
+              if (gateways != null) {
+                gateways.maintainLinks();
+                if (!gateways.isDown()) {
+                  routingTable.closeConnections();
+                }
+              }
               trySelectPair();
               if (needsSeeds()) {
                 dialSeeds();
               }
               PairView view = getView();
               if (view != null) {
-                routingTable.fetchNewerDocuments(view);
+                fetchNewerDocuments(view);
               }
             });
+  }
+
+  /** Asks a random server that has announced a document that {@code current} lacks for it. */
+  private void fetchNewerDocuments(PairView current) {
+    List<ServerConnection> sources =
+        getConnections().stream()
+            .filter(connection -> connection.hasDocumentAfter(current))
+            .toList();
+    if (!sources.isEmpty()) {
+      sources.get(scheduler.getRandom().nextInt(sources.size())).subscribe();
+    }
+  }
+
+  /** The requests in flight on a path that is given up are sent again on the other. */
+  private void applyTopology(PairView view) {
+    GatewayTable previous = gateways;
+    if (pathChoice.usesGateways(view.topology())) {
+      gateways =
+          previous != null
+              ? previous
+              : new GatewayTable(view.roles(), scheduler, transport, new ConnectionHost(""));
+      gateways.applyTopology(view);
+      routingTable.closeConnections();
+    } else {
+      gateways = null;
+      routingTable.applyTopology(view.topology());
+      if (previous != null) {
+        previous.getConnections().forEach(ServerConnection::close);
+      }
+    }
+  }
+
+  private void invalidateRoutes() {
+    routeVersion++;
+    if (gateways != null) {
+      gateways.updateSelection(Objects.requireNonNull(getView()).roles());
+    }
   }
 
   private void applyPush(Message message) {
     PairView previous = getView();
     if (message instanceof LeaderUpdate update && previous != null) {
-      if (routingTable.applyAnnouncement(previous.topology(), update)) {
+      if (gateways == null && routingTable.applyAnnouncement(previous.topology(), update)) {
         notifyRouteChange();
       }
     } else if (viewTracker.mergeDocument(message)) {
       PairView view = Objects.requireNonNull(getView());
       if (previous == null || message instanceof Topology) {
-        routingTable.applyTopology(view.topology());
+        applyTopology(view);
       } else if (message instanceof RoleRecord) {
         routingTable.getConnections().stream()
             .filter(connection -> !connection.isEstablished() && !connection.isCoveredByRelays())
             .forEach(ServerConnection::expediteReconnect);
       }
-      routeVersion++;
+      invalidateRoutes();
       viewListeners.forEach(listener -> listener.accept(view));
       notifyRouteChange();
     }
   }
 
   private void notifyRouteChange() {
-    routeVersion++;
+    invalidateRoutes();
     if (!closed) {
       operations.notifyRouteChange();
     }
@@ -498,7 +643,7 @@ public final class Router {
 
     @Override
     public void onDisconnect() {
-      routeVersion++;
+      invalidateRoutes();
     }
 
     @Override

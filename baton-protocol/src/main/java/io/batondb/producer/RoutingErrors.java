@@ -7,11 +7,22 @@ import io.batondb.protocol.cluster.PairView;
 import io.batondb.protocol.cluster.RoleRecord;
 import io.batondb.protocol.message.Failure;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The errors that a router raises itself, without a server's answer. */
 final class RoutingErrors {
+  private static final int MAX_DESCRIBED_PROBLEM_COUNT = 6;
+
   private RoutingErrors() {}
+
+  /** Returns the state of the first few unresponsive connections. */
+  static Stream<String> describeProblems(List<ServerConnection> connections) {
+    return connections.stream()
+        .filter(connection -> !connection.isResponsive())
+        .limit(MAX_DESCRIBED_PROBLEM_COUNT)
+        .map(ServerConnection::describeProblem);
+  }
 
   /** Returns the error for a request that had no effect by its deadline. */
   static BatonException createTimeout(

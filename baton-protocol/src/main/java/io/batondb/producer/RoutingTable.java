@@ -25,8 +25,6 @@ final class RoutingTable {
   /** Servers whose round trips differ by less than this share the load. */
   private static final long ROUND_TRIP_TOLERANCE_NANOS = Duration.ofMillis(5).toNanos();
 
-  private static final int MAX_DESCRIBED_PROBLEM_COUNT = 6;
-
   private final @Nullable String pinnedCluster;
   private final Scheduler scheduler;
   private final Function<String, ServerConnection> createConnection;
@@ -36,6 +34,8 @@ final class RoutingTable {
 
   /** A random number, which spreads the clients' choices over the servers. */
   private int selectionOffset = -1;
+
+  private boolean eager;
 
   RoutingTable(
       @Nullable String pinnedCluster,
@@ -55,6 +55,9 @@ final class RoutingTable {
     if (connection == null) {
       connection = createConnection.apply(address);
       connectionsByAddress.put(address, connection);
+      if (eager) {
+        connection.watchWhileIdle();
+      }
       connection.connect();
     }
     return connection;
@@ -92,19 +95,28 @@ final class RoutingTable {
   private void selectRoleSource(List<ServerInfo> servers) {
     for (int index = 0; index < servers.size(); index++) {
       ensureConnection(servers.get(index).address())
-          .setDeferRoles(index != selectionOffset % servers.size());
+          .setDeferRoles(!eager && index != selectionOffset % servers.size());
     }
   }
 
-  /** Asks a random server that has announced a document that {@code current} lacks for it. */
-  void fetchNewerDocuments(PairView current) {
-    List<ServerConnection> sources =
-        connectionsByAddress.values().stream()
-            .filter(connection -> connection.hasDocumentAfter(current))
-            .toList();
-    if (!sources.isEmpty()) {
-      sources.get(scheduler.getRandom().nextInt(sources.size())).subscribe();
-    }
+  void subscribeEagerly() {
+    eager = true;
+  }
+
+  boolean reachesMajority(List<ServerInfo> servers) {
+    return 2
+            * servers.stream()
+                .map(server -> connectionsById.get(server.id()))
+                .filter(connection -> connection != null && connection.isResponsive())
+                .count()
+        > servers.size();
+  }
+
+  void closeConnections() {
+    List<ServerConnection> connections = getConnections();
+    connectionsByAddress.clear();
+    connectionsById.clear();
+    connections.forEach(ServerConnection::close);
   }
 
   /** Returns whether {@code update} has changed a route. */
@@ -265,14 +277,5 @@ final class RoutingTable {
       List<ServerConnection> candidates, Predicate<ServerConnection> predicate) {
     List<ServerConnection> matches = candidates.stream().filter(predicate).toList();
     return matches.isEmpty() ? candidates : matches;
-  }
-
-  /** Returns the state of the first few unresponsive connections. */
-  List<String> describeProblems() {
-    return connectionsByAddress.values().stream()
-        .filter(connection -> !connection.isResponsive())
-        .limit(MAX_DESCRIBED_PROBLEM_COUNT)
-        .map(ServerConnection::describeProblem)
-        .toList();
   }
 }

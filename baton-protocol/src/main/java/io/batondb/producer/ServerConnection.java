@@ -102,6 +102,7 @@ final class ServerConnection implements ConnectionListener {
   private long noticedTopologyVersion;
   private long noticedCatalogVersion;
   private boolean deferRoles;
+  private int idlePingTicks = IDLE_PING_TICKS;
   private String problem = NO_ANSWER;
 
   ServerConnection(String address, Scheduler scheduler, Transport transport, Host host) {
@@ -215,6 +216,11 @@ final class ServerConnection implements ConnectionListener {
     }
   }
 
+  /** Detects silence as fast without requests as with them. */
+  void watchWhileIdle() {
+    idlePingTicks = BUSY_PING_TICKS;
+  }
+
   /** Asks for the documents that the host lacks. */
   void subscribe() {
     Objects.requireNonNull(connection).send(host.createSubscription(deferRoles));
@@ -280,7 +286,7 @@ final class ServerConnection implements ConnectionListener {
     if (established && !pingInFlight) {
       reconnectBackoff.reset();
       stallDetector.restartTimeout();
-      if (unresponsiveTicks >= (attempts.isEmpty() ? IDLE_PING_TICKS : BUSY_PING_TICKS)) {
+      if (unresponsiveTicks >= (attempts.isEmpty() ? idlePingTicks : BUSY_PING_TICKS)) {
         sendPing();
       }
     } else if (stallDetector.detectStall(connection.getProgressCount())) {

@@ -6,6 +6,7 @@ import io.batondb.protocol.StageTime;
 import io.batondb.protocol.WriteStage;
 import io.batondb.protocol.cluster.PairView;
 import io.batondb.protocol.cluster.ServerInfo;
+import io.batondb.protocol.cluster.Topology;
 import io.batondb.protocol.message.ServerTimes;
 import io.batondb.protocol.runtime.LoopStallClock;
 import io.batondb.protocol.runtime.Scheduler;
@@ -130,14 +131,18 @@ public final class WriteTracer {
    */
   private void addRoundTrip(
       StageList stages, Route route, @Nullable ServerTimes times, long clientNanos) {
-    String server = findServerName(route);
+    String firstHop = findServerName(route);
+    Topology topology = Objects.requireNonNull(router.getView()).topology();
+    ServerInfo leader =
+        times == null || !route.gateway() ? null : topology.findServer(times.leaderId());
+    String server = leader == null ? firstHop : leader.name();
+    // A gateway redirects a write to the target of a switchover without its client.
+    boolean promoted = leader != null && !leader.cluster().equals(route.roles().getOwner());
     if (times != null) {
-
-      ServerInfo follower =
-          Objects.requireNonNull(router.getView()).topology().findServer(times.followerId());
+      ServerInfo follower = topology.findServer(times.followerId());
       stages.addTime(WriteStage.SERVER_BUSY, server, times.busyMicros());
       stages.addTime(
-          route.awaitsPromotion() ? WriteStage.ROLE_CHANGE : WriteStage.HELD,
+          route.awaitsPromotion() || promoted ? WriteStage.ROLE_CHANGE : WriteStage.HELD,
           server,
           times.heldMicros());
       stages.addTime(WriteStage.ENCODE, server, times.encodeMicros());
@@ -155,7 +160,7 @@ public final class WriteTracer {
       stages.addTime(
           WriteStage.SERVER_BUSY, server, Math.min(times.priorStallMicros(), excessMicros));
     }
-    stages.addRemainder(WriteStage.NETWORK, server);
+    stages.addRemainder(WriteStage.NETWORK, firstHop);
   }
 
   /** Returns the address if the server has left the topology. */

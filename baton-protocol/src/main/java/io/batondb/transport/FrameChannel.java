@@ -277,7 +277,7 @@ final class FrameChannel extends ByteToMessageDecoder {
    * not keep sending instead.
    */
   private boolean bypassesInbox() {
-    return isOwnerLane(lane) || (!accepted && lane == Lane.CLIENT && worker.isOwnerLoop());
+    return isOwnerLane(lane) || (!accepted && lane.isClient() && worker.isOwnerLoop());
   }
 
   private void reportClose() {
@@ -350,7 +350,7 @@ final class FrameChannel extends ByteToMessageDecoder {
   }
 
   private boolean isFromClient() {
-    return accepted && lane == Lane.CLIENT;
+    return accepted && lane.isClient();
   }
 
   private void reserveFrame(long frameBytes) {

@@ -92,7 +92,7 @@ final class FrameCodec {
     }
     int start = buffer.readerIndex();
     long length = buffer.getUnsignedInt(start);
-    int limit = lane == Lane.CLIENT ? MAX_CLIENT_BODY_BYTES : MAX_PEER_BODY_BYTES;
+    int limit = lane.isClient() ? MAX_CLIENT_BODY_BYTES : MAX_PEER_BODY_BYTES;
     if (length > limit) {
       throw new BatonException(
           ErrorCode.TOO_LARGE,

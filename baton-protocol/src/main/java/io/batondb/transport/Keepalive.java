@@ -21,12 +21,12 @@ final class Keepalive {
   Keepalive(Lane lane, boolean accepted) {
     this.accepted = accepted;
     // A client whose responses take less than a tick never gets a keepalive.
-    delayTicks = lane == Lane.CLIENT ? 2 : 1;
+    delayTicks = lane.isClient() ? 2 : 1;
   }
 
   /** A client sends none: it pings at its own, lower rate. */
   static boolean isNeeded(Lane lane, boolean accepted) {
-    return accepted || lane != Lane.CLIENT;
+    return accepted || !lane.isClient();
   }
 
   void recordRead() {

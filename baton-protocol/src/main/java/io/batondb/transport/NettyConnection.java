@@ -56,7 +56,7 @@ final class NettyConnection implements Connection {
     this.worker = worker;
     this.frames = frames;
     this.listener = listener;
-    encodingDeferred = lane == Lane.CLIENT && (accepted || !worker.isOwnerLoop());
+    encodingDeferred = lane.isClient() && (accepted || !worker.isOwnerLoop());
     channel = new FrameChannel(this, lane, accepted, worker, frames);
   }
 

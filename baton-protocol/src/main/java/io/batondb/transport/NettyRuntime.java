@@ -27,6 +27,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -59,6 +60,9 @@ public final class NettyRuntime implements AutoCloseable {
   private final AtomicInteger nextWorkerIndex = new AtomicInteger();
   private final Dialer dialer;
   private @Nullable LoopStallClock stallClock;
+  private @Nullable GatewayAcceptor gatewayAcceptor;
+
+  private record GatewayAcceptor(IoWorker worker, ConnectionListener listener) {}
 
   /** {@code heapBytes} sizes the budgets of frames and responses. */
   NettyRuntime(
@@ -172,6 +176,14 @@ public final class NettyRuntime implements AutoCloseable {
     bind(address, Sockets.createInitializer(socket -> initializeAccepted(socket, listener)));
   }
 
+  /**
+   * Moves each accepted connection of the lane GATEWAY, after its handshake, to the owner thread of
+   * {@code gatewayRuntime}. Must precede {@link #listen}. Without it, the lane equals CLIENT.
+   */
+  public void setGateway(NettyRuntime gatewayRuntime, ConnectionListener listener) {
+    gatewayAcceptor = new GatewayAcceptor(gatewayRuntime.ownerWorker, listener);
+  }
+
   /** Like {@link #listen}, on a free loopback port. Returns its address. */
   public String listenOnLoopback(ConnectionListener listener) {
     Channel channel =
@@ -215,8 +227,14 @@ public final class NettyRuntime implements AutoCloseable {
             .filter(worker -> worker.getLoop().inEventLoop())
             .findFirst()
             .orElseThrow();
+    GatewayAcceptor gateway =
+        Objects.requireNonNullElseGet(
+            gatewayAcceptor, () -> new GatewayAcceptor(current, listener));
     Function<Lane, IoWorker> selectWorker =
-        lane -> FrameChannel.isOwnerLane(lane) ? ownerWorker : current;
+        lane ->
+            lane == Lane.GATEWAY
+                ? gateway.worker()
+                : FrameChannel.isOwnerLane(lane) ? ownerWorker : current;
     String address = String.valueOf(socket.remoteAddress());
     socket
         .config()
@@ -234,12 +252,11 @@ public final class NettyRuntime implements AutoCloseable {
                     caller = security.authenticate(socket);
                     // The other lanes have larger frames, a decompressor, and direct access to the
                     // owner thread.
-                    Permission required =
-                        lane == Lane.CLIENT ? Permission.MONITOR : Permission.SERVER;
+                    Permission required = lane.isClient() ? Permission.MONITOR : Permission.SERVER;
                     if (!caller.hasPermission(required)) {
                       throw caller.createRefusal(required, "lane=" + lane);
                     }
-                    if (lane == Lane.CLIENT) {
+                    if (lane.isClient()) {
                       admitClient(socket);
                     }
                     return selectWorker.apply(lane).getLoop();
@@ -249,7 +266,12 @@ public final class NettyRuntime implements AutoCloseable {
                   public FrameChannel openChannel(Lane lane) {
                     FrameChannel channel =
                         new NettyConnection(
-                                address, lane, caller, selectWorker.apply(lane), frames, listener)
+                                address,
+                                lane,
+                                caller,
+                                selectWorker.apply(lane),
+                                frames,
+                                lane == Lane.GATEWAY ? gateway.listener() : listener)
                             .getChannel();
                     channel.startWriting(socket);
                     return channel;

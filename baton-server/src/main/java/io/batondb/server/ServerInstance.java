@@ -5,6 +5,8 @@ import io.batondb.core.common.NodeSettings;
 import io.batondb.core.common.ResourceUsage;
 import io.batondb.core.control.port.Disk;
 import io.batondb.core.message.PeerMessages;
+import io.batondb.core.node.Gateway;
+import io.batondb.core.node.GatewaySettings;
 import io.batondb.core.node.Node;
 import io.batondb.core.node.NodeEnvironment;
 import io.batondb.core.port.ServerLog;
@@ -52,6 +54,8 @@ final class ServerInstance implements Disk {
 
   private final ServerConfig config;
   private final NettyRuntime runtime;
+  private final NettyRuntime gatewayRuntime;
+  private final Gateway gateway;
   private final Node node;
   private final HttpApi http;
   private final DataDirectory directory;
@@ -78,6 +82,16 @@ final class ServerInstance implements Disk {
         NettyRuntime.create(
             "baton-owner", PeerMessages.CODEC, ioThreadCount, config.addressMap(), security);
     runtime.setFatalHandler(onFatal);
+    gatewayRuntime =
+        NettyRuntime.create("baton-gateway", PeerMessages.CODEC, 0, config.addressMap(), security);
+    gatewayRuntime.setFatalHandler(onFatal);
+    gateway =
+        new Gateway(
+            config.name(),
+            GatewaySettings.forHeap(Runtime.getRuntime().maxMemory()),
+            gatewayRuntime.getScheduler(),
+            gatewayRuntime.getTransport());
+    runtime.setGateway(gatewayRuntime, gateway);
     try {
       node = createNode(onFatal);
       runtime.listen(config.address(), node);
@@ -131,6 +145,8 @@ final class ServerInstance implements Disk {
     created.addViewListener(view -> requireSamePair(login.pair(), view.roles().pairName()));
     created.addViewListener(view -> directory.claimForPair(view.topology()));
     created.addViewListener(view -> prepareSwitchovers(view, log));
+    created.addViewListener(
+        view -> gatewayRuntime.getScheduler().execute(() -> gateway.setServerView(view)));
     created.setSavedDocuments(RoleStoreCopier.readSavedDocuments(config.dataDirectory()));
     var copier = new RoleStoreCopier(config.dataDirectory(), config.name(), scheduler, created);
     closeActions.addFirst(copier::close);
@@ -183,7 +199,8 @@ final class ServerInstance implements Disk {
                         new ResourceUsage(
                             "inbox_bytes",
                             runtime.getInboxBytes(),
-                            runtime.getInboxCapacityBytes()))));
+                            runtime.getInboxCapacityBytes()),
+                        gateway.getUsage())));
     runtime
         .getScheduler()
         .execute(() ->
@@ -202,6 +219,7 @@ final class ServerInstance implements Disk {
 
   /** Transfers this server's leaderships, waiting for a limited time, and then stops. */
   void stopGracefully() {
+    gatewayRuntime.getScheduler().execute(gateway::announceStop);
     var stopped = new CompletableFuture<Boolean>();
     runtime.getScheduler().execute(() -> node.stopGracefully(() -> stopped.complete(true)));
     if (!stopped.completeOnTimeout(false, STOP_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS).join()) {
@@ -230,6 +248,7 @@ final class ServerInstance implements Disk {
   private void releaseResources() {
     // The owner thread ends first, because it uses everything else.
     runtime.close();
+    gatewayRuntime.close();
     Optional.ofNullable(warmUpThread).ifPresent(Thread::interrupt);
     closeActions.forEach(Runnable::run);
   }

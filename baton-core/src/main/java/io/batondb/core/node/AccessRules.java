@@ -1,12 +1,14 @@
 package io.batondb.core.node;
 
 import io.batondb.core.message.PeerMessage;
+import io.batondb.protocol.Caller;
 import io.batondb.protocol.Message;
 import io.batondb.protocol.Permission;
 import io.batondb.protocol.message.AdminRequest;
 import io.batondb.protocol.message.Batch;
 import io.batondb.protocol.message.CheckpointRead;
 import io.batondb.protocol.message.CheckpointRequest;
+import io.batondb.protocol.message.ClusterRead;
 import io.batondb.protocol.message.CursorRequest;
 import io.batondb.protocol.message.InboundProducersRequest;
 import io.batondb.protocol.message.LookupRequest;
@@ -23,9 +25,20 @@ import io.batondb.protocol.message.Subscribe;
 import io.batondb.protocol.message.TimeRepairRequest;
 import io.batondb.protocol.message.WriteRequest;
 
-/** The permission that each message needs. {@link Node} applies this to all that it receives. */
+/**
+ * The permission that each message needs. {@link Node} and {@link Gateway} apply this to all that
+ * they receive.
+ */
 final class AccessRules {
   private AccessRules() {}
+
+  /** Throws FORBIDDEN or UNAUTHENTICATED unless {@code caller} may send {@code message}. */
+  static void requirePermission(Caller caller, Message message) {
+    Permission required = getRequiredPermission(message);
+    if (!caller.hasPermission(required)) {
+      throw caller.createRefusal(required, message.getClass().getSimpleName());
+    }
+  }
 
   /**
    * Returns SERVER, the strictest, for peer messages and for every type that is not listed here.
@@ -33,6 +46,7 @@ final class AccessRules {
   static Permission getRequiredPermission(Message message) {
     return switch (message) {
       case RelayRequest relayed -> getRequiredPermission(relayed.request());
+      case ClusterRead read -> getRequiredPermission(read.read());
       case WriteRequest write -> getWritePermission(write.batch());
       case ReplayRequest replay -> getWritePermission(replay.write().batch());
       case ReadRequest _,

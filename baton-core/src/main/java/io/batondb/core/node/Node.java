@@ -19,7 +19,6 @@ import io.batondb.protocol.BatonException;
 import io.batondb.protocol.Diagnostics;
 import io.batondb.protocol.ErrorCode;
 import io.batondb.protocol.Message;
-import io.batondb.protocol.Permission;
 import io.batondb.protocol.cluster.PairView;
 import io.batondb.protocol.cluster.ServerInfo;
 import io.batondb.protocol.message.Envelope;
@@ -238,19 +237,18 @@ public final class Node implements ConnectionListener {
   /** Answers FORBIDDEN and returns false if the caller lacks the permission for {@code message}. */
   private boolean authorizeMessage(Connection connection, Message message) {
     Message body = message instanceof Envelope envelope ? envelope.body() : message;
-    Permission required = AccessRules.getRequiredPermission(body);
-    if (connection.getCaller().hasPermission(required)) {
+    try {
+      AccessRules.requirePermission(connection.getCaller(), body);
       return true;
+    } catch (BatonException refusal) {
+      if (message instanceof Envelope envelope) {
+        createResponder(connection, envelope).fail(refusal);
+      } else {
+        connection.send(Failure.fromException(refusal));
+        connection.close();
+      }
+      return false;
     }
-    BatonException refusal =
-        connection.getCaller().createRefusal(required, body.getClass().getSimpleName());
-    if (message instanceof Envelope envelope) {
-      createResponder(connection, envelope).fail(refusal);
-    } else {
-      connection.send(Failure.fromException(refusal));
-      connection.close();
-    }
-    return false;
   }
 
   /** A server that has no other leader to forward to treats the request as a direct one. */

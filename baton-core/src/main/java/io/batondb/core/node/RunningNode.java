@@ -55,6 +55,7 @@ import io.batondb.protocol.cluster.ServerInfo;
 import io.batondb.protocol.cluster.SuspensionStatus;
 import io.batondb.protocol.message.AdminRequest;
 import io.batondb.protocol.message.LeaderUpdate;
+import io.batondb.protocol.message.LeaseRequest;
 import io.batondb.protocol.message.PartitionRequest;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -295,10 +296,18 @@ final class RunningNode {
 
       case PeerMessage.ClockRequest _ ->
           responder.respond(new PeerMessage.ClockResponse(context.clock().createStamp()));
+      case LeaseRequest _ -> responder.respond(describeLease());
       case AdminRequest adminRequest -> adminService.handleRequest(adminRequest, responder);
       default ->
           throw BatonException.invalid("%s is not a request", request.getClass().getSimpleName());
     }
+  }
+
+  /** Lets a gateway evaluate {@link ShardContext#isAuthoritative} for this server. */
+  private LeaseRequest.Response describeLease() {
+    return new LeaseRequest.Response(
+        getLeaseRemainingNanos(),
+        context.metadata().getRoles().getFirstIntactEpoch(context.getCluster()));
   }
 
   /** {@code connected} says whether the queried server has a connection to this one. */

@@ -153,6 +153,15 @@ public record RoleRecord(
     return lossEpochs.isEmpty() ? retiredLossEpoch : lossEpochs.get(lossEpochs.size() - 1);
   }
 
+  /**
+   * Returns the epoch from which no known failover or loss affects the writes of {@code cluster}.
+   */
+  public long getFirstIntactEpoch(String cluster) {
+    return Math.max(
+        getLastLossEpoch(),
+        abandonment != null && abandonment.cluster().equals(cluster) ? abandonment.epoch() + 1 : 0);
+  }
+
   /** Returns the epoch of the loss report of {@link #abandonment}, or null if there is none yet. */
   public @Nullable Long findAbandonmentReportEpoch() {
     return abandonment != null && lossEpochs.contains(abandonment.epoch() + 1)

@@ -12,5 +12,12 @@ public enum Lane {
   /** Raft messages inside one cluster. */
   RAFT,
   /** Stream records between the clusters. Compressed. */
-  STREAM
+  STREAM,
+  /** Like {@link #CLIENT}, to the server's gateway instead of its replicas. */
+  GATEWAY;
+
+  /** Returns whether the side that dials is a client, with a client's limits and permissions. */
+  public boolean isClient() {
+    return this == CLIENT || this == GATEWAY;
+  }
 }

@@ -42,7 +42,7 @@ final class ClientFormats {
   private ClientFormats() {}
 
   static MessageCodec.Builder addFormats(MessageCodec.Builder builder) {
-    return builder
+    return GatewayFormats.addFormats(builder)
         .addBinary(2, Failure.class, ControlFormats::writeFailure, ControlFormats::readFailure)
         .addBinary(3, Ping.class, (ping, buffer) -> {}, buffer -> new Ping())
         .addBinary(

@@ -2,6 +2,7 @@ package io.batondb.verification.simulation;
 
 import io.batondb.core.common.CursorSettings;
 import io.batondb.core.common.LeaseGrant;
+import io.batondb.producer.PathChoice;
 import io.batondb.protocol.cluster.FailoverPolicy;
 import io.batondb.protocol.cluster.RoleChange;
 import io.batondb.protocol.runtime.Lane;
@@ -73,11 +74,19 @@ public final class RandomScenario {
     return runSeed(seed, List.of());
   }
 
-  /** Runs {@code seed} with {@code accidents} among its faults. */
+  /**
+   * Runs {@code seed} with {@code accidents} among its faults. The clients of odd seeds use
+   * gateways.
+   */
   public static Result runSeed(long seed, List<Fault> accidents) {
+    return runSeed(seed, accidents, seed % 2 == 0 ? PathChoice.DIRECT : PathChoice.GATEWAYS);
+  }
+
+  /** Runs {@code seed} with clients that take the path of {@code pathChoice}. */
+  public static Result runSeed(long seed, List<Fault> accidents, PathChoice pathChoice) {
     var events = new EventQueue(seed);
     try {
-      return runPhases(events, seed, accidents);
+      return runPhases(events, seed, accidents, pathChoice);
     } catch (AssertionError | RuntimeException e) {
       events.logEvent("failed");
       throw new AssertionError(
@@ -85,7 +94,8 @@ public final class RandomScenario {
     }
   }
 
-  private static Result runPhases(EventQueue events, long seed, List<Fault> accidents) {
+  private static Result runPhases(
+      EventQueue events, long seed, List<Fault> accidents, PathChoice pathChoice) {
     DeploymentSettings settings = DeploymentSettings.drawSettings(events);
     boolean churn = seed >= FIRST_CHURN_SEED;
     var simulation =
@@ -98,6 +108,7 @@ public final class RandomScenario {
           .addChurn(Deployment.EAST, events.drawDuration(300, 20_000))
           .start(Duration.ofMillis(12));
     }
+    simulation.getWorkloads().setPathChoice(pathChoice);
     TimeCheck.install(simulation.getDeployment());
     LoadWorkload loader =
         simulation

@@ -10,6 +10,7 @@ import io.batondb.verification.history.Write;
 import io.batondb.verification.simulation.check.AcknowledgementCheck;
 import io.batondb.verification.simulation.check.CommittedRows;
 import io.batondb.verification.simulation.check.Convergence;
+import io.batondb.verification.simulation.check.GatewayCheck;
 import io.batondb.verification.simulation.check.IntactDiskCheck;
 import io.batondb.verification.simulation.check.LossCheck;
 import io.batondb.verification.simulation.check.LossStatusCheck;
@@ -103,6 +104,7 @@ public final class Simulation {
     PromotionCheck.install(pair);
     AcknowledgementCheck.install(pair, deployment.getNetwork());
     AcknowledgementCheck.install(thirdCluster, deployment.getNetwork());
+    GatewayCheck.install(pair, deployment.getNetwork());
     VoteCheck.install(pair, deployment.getNetwork());
     VoteCheck.install(thirdCluster, deployment.getNetwork());
     pairRows = new CommittedRows(pair, history);
@@ -113,10 +115,11 @@ public final class Simulation {
     streamCheck = new StreamCheck(deployment.getNetwork());
     overreportedLosses = new OverreportedLosses(pair, deployment.getNetwork(), pairRows);
     if (Boolean.getBoolean("batondb.simulation.trace")) {
-      deployment
-          .getNetwork()
-          .addObserver((source, destination, message) ->
-              events.logEvent(source + " -> " + destination + " " + message));
+      Network.Observer tracer =
+          (source, destination, message) ->
+              events.logEvent(source + " -> " + destination + " " + message);
+      deployment.getNetwork().addObserver(tracer);
+      deployment.getNetwork().addGatewayObserver(tracer);
     }
 
     beforeStart.accept(deployment);

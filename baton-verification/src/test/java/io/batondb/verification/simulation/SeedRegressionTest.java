@@ -4,6 +4,7 @@ import static io.batondb.verification.simulation.cluster.Deployment.EAST;
 import static io.batondb.verification.simulation.cluster.Deployment.WEST;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.batondb.producer.PathChoice;
 import io.batondb.protocol.cluster.RoleChange;
 import io.batondb.protocol.runtime.Scheduler;
 import io.batondb.verification.simulation.Scenario.SeededTest;
@@ -31,7 +32,8 @@ class SeedRegressionTest {
         1033154, 1049119, 1052673, 1065918, 5049012, 7023210, 4001016
       })
   void formerlyFailingSeedPasses(long seed) {
-    assertThat(RandomScenario.runSeed(seed).acknowledgedCount()).isPositive();
+    assertThat(RandomScenario.runSeed(seed, List.of(), PathChoice.DIRECT).acknowledgedCount())
+        .isPositive();
   }
 
   @SeededTest

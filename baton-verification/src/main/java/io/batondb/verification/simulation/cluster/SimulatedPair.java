@@ -7,6 +7,7 @@ import io.batondb.core.control.topology.ServerChanges;
 import io.batondb.core.message.PartitionRecovery;
 import io.batondb.core.message.Recoveries;
 import io.batondb.core.partition.log.AppliedLog;
+import io.batondb.producer.PathChoice;
 import io.batondb.producer.Router;
 import io.batondb.protocol.Json;
 import io.batondb.protocol.Receipt;
@@ -414,6 +415,14 @@ public final class SimulatedPair {
    */
   public Router startRouter(SimulatedProcess process, @Nullable String pinnedCluster) {
     var router = new Router(getSeeds(), pinnedCluster, process, process);
+    router.start();
+    return router;
+  }
+
+  /** Returns a started router of an application's client on {@code process}. */
+  public Router startClientRouter(SimulatedProcess process, PathChoice pathChoice) {
+    var router = new Router(getSeeds(), process, process);
+    router.setPathChoice(pathChoice);
     router.start();
     return router;
   }

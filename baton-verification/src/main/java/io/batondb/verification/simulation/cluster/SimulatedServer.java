@@ -3,6 +3,8 @@ package io.batondb.verification.simulation.cluster;
 import io.batondb.core.common.NodeSettings;
 import io.batondb.core.control.port.Disk;
 import io.batondb.core.message.DiskObservation;
+import io.batondb.core.node.Gateway;
+import io.batondb.core.node.GatewaySettings;
 import io.batondb.core.node.Node;
 import io.batondb.core.node.NodeEnvironment;
 import io.batondb.core.partition.log.AppliedLog;
@@ -28,9 +30,16 @@ import org.jspecify.annotations.Nullable;
 public final class SimulatedServer {
   private static final Duration RESTART_DELAY = Duration.ofSeconds(1);
 
+  private static final GatewaySettings UNPACED_GATEWAY = GatewaySettings.forHeap(1 << 30);
+
+  /** The few requests of a simulation exceed these budgets. */
+  private static final GatewaySettings PACED_GATEWAY =
+      new GatewaySettings(UNPACED_GATEWAY.capacityBytes(), 10, 10);
+
   private record Incarnation(
       SimulatedProcess process,
       Node node,
+      Gateway gateway,
       SimulatedLogStore logStore,
       SimulatedRowStore rowStore,
       SimulatedCodecPool codecPool) {}
@@ -102,7 +111,12 @@ public final class SimulatedServer {
                 createDiskPort(process),
                 codecPool,
                 () -> 0));
-    incarnation = new Incarnation(process, node, logStore, rowStore, codecPool);
+    var gateway =
+        new Gateway(
+            info.name(), info.id() % 2 == 0 ? PACED_GATEWAY : UNPACED_GATEWAY, process, process);
+    node.addViewListener(view -> process.execute(() -> gateway.setServerView(view)));
+    process.listenAsGateway(gateway);
+    incarnation = new Incarnation(process, node, gateway, logStore, rowStore, codecPool);
     process.setExitHandler(exception -> handleExit(process, exception));
     process.listen(node);
     process.execute(node::start);
@@ -152,8 +166,10 @@ public final class SimulatedServer {
     if (stopping != null) {
       stopping
           .process()
-          .execute(() ->
-              stopping.node().stopGracefully(() -> stopping.process().execute(this::exitCleanly)));
+          .execute(() -> {
+            stopping.gateway().announceStop();
+            stopping.node().stopGracefully(() -> stopping.process().execute(this::exitCleanly));
+          });
     }
   }
 

@@ -59,7 +59,10 @@ final class Targets {
     Group group = drawGroup(deployment);
     Group other = drawGroup(deployment);
     Predicate<Machine> members = group.members();
-    Lane lane = deployment.getEvents().drawElement(List.of(Lane.values()));
+    Lane lane =
+        deployment
+            .getEvents()
+            .drawElement(List.of(Lane.CLIENT, Lane.CONTROL, Lane.RAFT, Lane.STREAM));
     return deployment
         .getEvents()
         .drawElement(

@@ -50,6 +50,7 @@ public final class Network {
   private final List<BiPredicate<Machine, Message>> messageFilters = new ArrayList<>();
   private final List<Runnable> stalledDeliveries = new ArrayList<>();
   private final List<Observer> observers = new ArrayList<>();
+  private final List<Observer> gatewayObservers = new ArrayList<>();
   private final ByteBuf encodingBuffer = Unpooled.buffer();
   private final CRC32C checksum = new CRC32C();
   private long resetCount;
@@ -96,8 +97,14 @@ public final class Network {
     return () -> redirections.remove(address);
   }
 
+  /** Adds an observer of every lane but GATEWAY, on which a server speaks for another. */
   public void addObserver(Observer observer) {
     observers.add(observer);
+  }
+
+  /** Adds an observer of the messages between clients and gateways. */
+  public void addGatewayObserver(Observer observer) {
+    gatewayObservers.add(observer);
   }
 
   /**
@@ -236,8 +243,9 @@ public final class Network {
     stalledDeliveries.clear();
   }
 
-  byte[] encodeMessage(Machine source, Machine destination, Message message) {
-    observers.forEach(observer -> observer.onSend(source, destination, message));
+  byte[] encodeMessage(Machine source, Machine destination, Lane lane, Message message) {
+    (lane == Lane.GATEWAY ? gatewayObservers : observers)
+        .forEach(observer -> observer.onSend(source, destination, message));
     codec.encode(message, encodingBuffer.clear());
     byte[] data = ByteBufUtil.getBytes(encodingBuffer);
     checksum.reset();

@@ -25,8 +25,10 @@ public interface PathFilter {
     return between(group, group.negate());
   }
 
+  /** CLIENT also selects GATEWAY. */
   default PathFilter restrictToLane(Lane selectedLane) {
     return (source, destination, lane) ->
-        lane == selectedLane && matches(source, destination, lane);
+        (lane == selectedLane || (selectedLane == Lane.CLIENT && lane.isClient()))
+            && matches(source, destination, lane);
   }
 }

@@ -93,7 +93,7 @@ public final class SimulatedConnection implements Connection {
     if (closed || network.isDropped(peer.machine, message)) {
       return;
     }
-    sendFrame(FrameType.DATA, network.encodeMessage(machine, peer.machine, message));
+    sendFrame(FrameType.DATA, network.encodeMessage(machine, peer.machine, lane, message));
     if (queuedBytes > MAX_QUEUED_BYTES) {
       reset();
     }
@@ -113,7 +113,7 @@ public final class SimulatedConnection implements Connection {
 
   /** Stands in for keepalives and for the parts of a large message, which are not simulated. */
   private boolean isReceivingBytes() {
-    return (lane != Lane.CLIENT || !frames.isEmpty() || !peer.frames.isEmpty())
+    return (!lane.isClient() || !frames.isEmpty() || !peer.frames.isEmpty())
         && peer.owner != null
         && (!peer.owner.process().isPaused()
             || peer.owner.process().getResumeCount() != seenResumeCount)
@@ -248,7 +248,7 @@ public final class SimulatedConnection implements Connection {
 
   private void accept() {
     SimulatedProcess process = machine.findProcess();
-    ConnectionListener acceptor = process == null ? null : process.findAcceptor();
+    ConnectionListener acceptor = process == null ? null : process.findAcceptor(lane);
     if (process == null || acceptor == null) {
       close();
     } else {

@@ -35,6 +35,7 @@ public final class SimulatedProcess implements Scheduler, Transport {
   private final Queue<Runnable> readyTasks = new ArrayDeque<>();
   private final Set<SimulatedConnection> connections = new LinkedHashSet<>();
   private @Nullable ConnectionListener acceptor;
+  private @Nullable ConnectionListener gatewayAcceptor;
   private Predicate<RuntimeException> exitHandler = _ -> false;
   private boolean alive = true;
   private boolean iterationScheduled;
@@ -187,8 +188,13 @@ public final class SimulatedProcess implements Scheduler, Transport {
     acceptor = listener;
   }
 
-  @Nullable ConnectionListener findAcceptor() {
-    return acceptor;
+  /** Accepts the connections of the lane GATEWAY. */
+  public void listenAsGateway(ConnectionListener listener) {
+    gatewayAcceptor = listener;
+  }
+
+  @Nullable ConnectionListener findAcceptor(Lane lane) {
+    return lane == Lane.GATEWAY ? gatewayAcceptor : acceptor;
   }
 
   @Override

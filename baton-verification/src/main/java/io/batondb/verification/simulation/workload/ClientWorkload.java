@@ -4,6 +4,7 @@ import io.batondb.client.ClientCore;
 import io.batondb.client.Futures;
 import io.batondb.client.KeyRange;
 import io.batondb.client.ReadOptions;
+import io.batondb.producer.PathChoice;
 import io.batondb.protocol.BatonException;
 import io.batondb.protocol.ErrorCode;
 import io.batondb.verification.history.Write;
@@ -29,9 +30,13 @@ public final class ClientWorkload extends Workload {
    * the pair.
    */
   public ClientWorkload(
-      WorkloadContext context, Machine machine, WritePath path, Duration timeout) {
+      WorkloadContext context,
+      Machine machine,
+      WritePath path,
+      PathChoice pathChoice,
+      Duration timeout) {
     super(context, machine);
-    client = new ClientCore(context.target().startRouter(getProcess(), null), timeout);
+    client = new ClientCore(context.target().startClientRouter(getProcess(), pathChoice), timeout);
     writer = context.history().createWriter(machine.getName(), path);
   }
 

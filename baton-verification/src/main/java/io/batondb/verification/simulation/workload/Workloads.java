@@ -1,5 +1,6 @@
 package io.batondb.verification.simulation.workload;
 
+import io.batondb.producer.PathChoice;
 import io.batondb.verification.history.WritePath;
 import io.batondb.verification.simulation.cluster.Deployment;
 import io.batondb.verification.simulation.runtime.EventQueue;
@@ -16,12 +17,19 @@ public final class Workloads {
   private final WorkloadContext pairContext;
   private final WorkloadContext thirdContext;
   private final List<Workload> workloads = new ArrayList<>();
+  private PathChoice pathChoice =
+      PathChoice.valueOf(System.getProperty("batondb.simulation.pathChoice", "BY_CLUSTER_SIZE"));
 
   public Workloads(
       Deployment deployment, WorkloadContext pairContext, WorkloadContext thirdContext) {
     this.deployment = deployment;
     this.pairContext = pairContext;
     this.thirdContext = thirdContext;
+  }
+
+  /** Sets the path of the clients that are added later. */
+  public void setPathChoice(PathChoice choice) {
+    pathChoice = choice;
   }
 
   public List<Workload> getAll() {
@@ -31,7 +39,11 @@ public final class Workloads {
   public ClientWorkload addClient(String site, Duration timeout) {
     return addWorkload(
         new ClientWorkload(
-            pairContext, deployment.addClientMachine("client", site), WritePath.CLIENT, timeout));
+            pairContext,
+            deployment.addClientMachine("client", site),
+            WritePath.CLIENT,
+            pathChoice,
+            timeout));
   }
 
   /** Adds a client of the third cluster, whose writes reach the pair through the inbound link. */
@@ -41,6 +53,7 @@ public final class Workloads {
             thirdContext,
             deployment.addClientMachine("inbound", Deployment.THIRD),
             WritePath.INBOUND,
+            pathChoice,
             timeout));
   }
 

@@ -1,0 +1,280 @@
+package io.batondb.producer;
+
+import io.batondb.protocol.cluster.PairView;
+import io.batondb.protocol.cluster.Role;
+import io.batondb.protocol.cluster.RoleRecord;
+import io.batondb.protocol.runtime.Scheduler;
+import io.batondb.protocol.runtime.Transport;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A client's connections to gateways, and the choice of the one that gets its requests.
+ *
+ * <p>The client leaves a gateway at once if another is healthier, or if another answers a probe
+ * while the gateway's own is overdue. When all are equally slow, it therefore stays. Every other
+ * move follows a random delay. See journal/gateways.md.
+ */
+final class GatewayTable {
+  private static final Duration PROBE_INTERVAL = Duration.ofMillis(20);
+  private static final long MIN_PROBE_TIMEOUT_NANOS = Duration.ofMillis(20).toNanos();
+  private static final long MAX_PROBE_TIMEOUT_NANOS = Duration.ofSeconds(20).toNanos();
+
+  /** The probe timeout halves after this time without a move, plus four times itself. */
+  private static final long PROBE_TIMEOUT_DECAY_NANOS = Duration.ofSeconds(2).toNanos();
+
+  private static final long MAX_MOVE_DELAY_NANOS = Duration.ofSeconds(4).toNanos();
+
+  /** During this time, each connection that opens may replace the first choice at once. */
+  private static final long START_NANOS = Duration.ofSeconds(1).toNanos();
+
+  /** The Standby's gateways are used if they are nearer by this factor, and by this time. */
+  private static final int NEAR_FACTOR = 4;
+
+  private static final long NEAR_MARGIN_NANOS = Duration.ofMillis(5).toNanos();
+
+  /** From best to worst. */
+  private enum Health {
+    HEALTHY,
+    UNAVAILABLE,
+    /** Its cluster is Offline, so it may have missed a failover. */
+    OFFLINE,
+    SILENT,
+    DISCONNECTED
+  }
+
+  private final Scheduler scheduler;
+  private final Transport transport;
+  private final ServerConnection.Host host;
+  private final Map<String, ClusterGateways> clusters = new TreeMap<>();
+  private final long startEndNanos;
+  private RoleRecord roles;
+
+  private @Nullable GatewayLink current;
+  private long moveCount;
+  private long moveDueNanos = Router.NO_DEADLINE;
+  private long probeTimeoutNanos = MIN_PROBE_TIMEOUT_NANOS;
+  private long probeTimeoutChangeNanos;
+  private boolean probeScheduled;
+
+  GatewayTable(
+      RoleRecord roles, Scheduler scheduler, Transport transport, ServerConnection.Host host) {
+    this.roles = roles;
+    this.scheduler = scheduler;
+    this.transport = transport;
+    this.host = host;
+    startEndNanos = scheduler.getNanoTime() + START_NANOS;
+  }
+
+  List<ServerConnection> getConnections() {
+    return streamLinks().map(link -> link.connection).toList();
+  }
+
+  /** Returns whether every connection has failed. */
+  boolean isDown() {
+    return streamLinks().allMatch(GatewayLink::isDown);
+  }
+
+  private Stream<GatewayLink> streamLinks() {
+    return clusters.values().stream().flatMap(cluster -> cluster.getLinks().stream());
+  }
+
+  void applyTopology(PairView view) {
+    for (String name : view.topology().placement().keySet()) {
+      clusters
+          .computeIfAbsent(name, key -> new ClusterGateways(scheduler, transport, host))
+          .setServers(view.topology().getServers(name));
+    }
+  }
+
+  /** Must follow every change of the roles or of a connection's state. */
+  void updateSelection(RoleRecord nextRoles) {
+
+    roles = nextRoles;
+    boolean starting = scheduler.getNanoTime() < startEndNanos;
+    if (current != null && getHealth(current) == Health.HEALTHY && !starting) {
+      return;
+    }
+    GatewayLink best = findBestLink();
+    if (best == null
+        || current == null
+        || starting
+        || getHealth(best).compareTo(getHealth(current)) < 0) {
+      moveTo(best);
+    }
+  }
+
+  private void moveTo(@Nullable GatewayLink next) {
+    GatewayLink previous = current;
+    if (Objects.equals(previous, next)) {
+      return;
+    }
+    current = next;
+    moveCount++;
+    moveDueNanos = Router.NO_DEADLINE;
+    if (previous != null) {
+      previous.connection.setDeferRoles(true);
+    }
+    if (next != null) {
+      next.connection.setDeferRoles(false);
+    }
+  }
+
+  private ClusterGateways getCluster(GatewayLink link) {
+    return Objects.requireNonNull(clusters.get(link.server.cluster()));
+  }
+
+  private Health getHealth(GatewayLink link) {
+    if (!link.connection.isEstablished()) {
+      return Health.DISCONNECTED;
+    }
+    if (!link.connection.isResponsive() || link.connection.isBypassed()) {
+      return Health.SILENT;
+    }
+    if (roles.getRole(link.server.cluster()) == Role.OFFLINE) {
+      return Health.OFFLINE;
+    }
+    return link.isAvailable() ? Health.HEALTHY : Health.UNAVAILABLE;
+  }
+
+  private @Nullable GatewayLink findBestLink() {
+    return streamRankedLinks().findFirst().orElse(null);
+  }
+
+  /** Returns the established links, the best first. */
+  private Stream<GatewayLink> streamRankedLinks() {
+    String preferredCluster = selectCluster();
+    return streamLinks()
+        .filter(link -> link.connection.isEstablished())
+        .sorted(
+            Comparator.comparing(this::getHealth)
+                .thenComparing(link -> !link.server.cluster().equals(preferredCluster))
+                .thenComparing(link -> getCluster(link).hasPenalty(link.server))
+                .thenComparingLong(link -> link.rank));
+  }
+
+  /**
+   * A client beside a cluster keeps its gateway through a switchover. Any other follows the Active.
+   */
+  private String selectCluster() {
+    String owner = roles.getOwner();
+    String peer = roles.getPeer(owner);
+    ClusterGateways ownerGateways = clusters.get(owner);
+    ClusterGateways peerGateways = peer == null ? null : clusters.get(peer);
+    if (peer == null || ownerGateways == null || peerGateways == null) {
+      return owner;
+    }
+    long ownerNanos = ownerGateways.getMinLatencyNanos();
+    return peerGateways.getMinLatencyNanos()
+            < Math.min(ownerNanos / NEAR_FACTOR, ownerNanos - NEAR_MARGIN_NANOS)
+        ? peer
+        : owner;
+  }
+
+  /** Must be called every {@link ServerConnection#TICK_INTERVAL}. */
+  void maintainLinks() {
+    clusters.values().forEach(cluster -> cluster.maintainLinks(current));
+    long nowNanos = scheduler.getNanoTime();
+    if (nowNanos - probeTimeoutChangeNanos > PROBE_TIMEOUT_DECAY_NANOS + 4 * probeTimeoutNanos) {
+      setProbeTimeout(probeTimeoutNanos / 2);
+    }
+    GatewayLink best = findBestLink();
+    if (best == null || best.equals(current)) {
+      moveDueNanos = Router.NO_DEADLINE;
+    } else if (moveDueNanos == Router.NO_DEADLINE) {
+      moveDueNanos = nowNanos + scheduler.getRandom().nextLong(MAX_MOVE_DELAY_NANOS);
+    } else if (nowNanos >= moveDueNanos && !best.isProbing()) {
+      // An idle connection may have died unnoticed.
+      best.sendProbe(() -> {
+        if (best.equals(findBestLink())) {
+          moveTo(best);
+          host.onStateChange();
+        }
+      });
+    }
+  }
+
+  private void setProbeTimeout(long nanos) {
+    probeTimeoutNanos = Math.max(MIN_PROBE_TIMEOUT_NANOS, Math.min(MAX_PROBE_TIMEOUT_NANOS, nanos));
+    probeTimeoutChangeNanos = scheduler.getNanoTime();
+  }
+
+  /** Must follow each request. Probes run while any is unanswered, and a fast one causes none. */
+  void startProbes() {
+    if (!probeScheduled) {
+      probeScheduled = true;
+      scheduler.schedule(PROBE_INTERVAL, this::probeGateway);
+    }
+  }
+
+  private void probeGateway() {
+    probeScheduled = false;
+    GatewayLink link = current;
+    if (link == null || !link.connection.isEstablished() || !link.hasUnansweredRequest()) {
+      return;
+    }
+    startProbes();
+    if (!link.isProbing()) {
+      link.sendProbe(() -> {});
+    } else if (isOverdue(link)) {
+      streamRankedLinks()
+          .filter(other -> !other.isProbing() && getHealth(other).compareTo(getHealth(link)) <= 0)
+          .findFirst()
+          .ifPresent(other -> other.sendProbe(() -> leaveIfOverdue(link, other)));
+    }
+  }
+
+  private boolean isOverdue(GatewayLink link) {
+    return link.getProbeDelayNanos() > probeTimeoutNanos;
+  }
+
+  private void leaveIfOverdue(GatewayLink link, GatewayLink next) {
+    if (link.equals(current) && isOverdue(link)) {
+      // The probe may only be queued behind the client's own requests, which would follow each
+      // move.
+      setProbeTimeout(2 * probeTimeoutNanos);
+      getCluster(link).recordSlowness(link.server);
+      moveTo(next);
+      // The client does not return before the gateway has answered.
+      link.connection.bypassIfSilentSince(link.connection.getMessageCount());
+      host.onStateChange();
+    }
+  }
+
+  /**
+   * Returns the route through a gateway, or null if none is connected.
+   *
+   * @param avoided connections to use only if no other one would do
+   */
+  @Nullable Route findRoute(Destination destination, Collection<ServerConnection> avoided) {
+    String readCluster = null;
+    if (destination instanceof Destination.Replica replica) {
+      readCluster = replica.cluster();
+    } else if (!destination.equals(Destination.OWNER_LEADER)
+        && !destination.equals(Destination.ANY_SERVER)) {
+      throw new IllegalArgumentException(
+          "a gateway does not forward to destination=" + destination);
+    }
+    GatewayLink link = current;
+    if (link != null
+        && avoided.contains(link.connection)
+        && !destination.equals(Destination.OWNER_LEADER)) {
+      link =
+          streamRankedLinks()
+              .filter(
+                  other -> !avoided.contains(other.connection) && other.connection.isResponsive())
+              .findFirst()
+              .orElse(link);
+    }
+    return link == null
+        ? null
+        : Route.throughGateway(link.connection, roles, moveCount, readCluster);
+  }
+}

@@ -1,0 +1,59 @@
+package io.batondb.producer;
+
+import io.batondb.protocol.Message;
+import io.batondb.protocol.runtime.Connection;
+import io.batondb.protocol.runtime.ConnectionListener;
+import io.batondb.protocol.runtime.Lane;
+import io.batondb.protocol.runtime.Scheduler;
+import io.batondb.protocol.runtime.Transport;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Dials connections whose flushes one {@link FlushPacer} limits. */
+public record PacedTransport(Transport transport, Scheduler scheduler, FlushPacer pacer)
+    implements Transport {
+  @Override
+  public Connection connect(String address, Lane lane, ConnectionListener listener) {
+    var adapter = new ListenerAdapter(listener);
+    return adapter.setSource(
+        new PacedConnection(
+            transport.connect(address, lane, adapter), scheduler, pacer::getIntervalNanos) {
+          @Override
+          public void send(Message message) {
+            pacer.countRequest(this);
+            super.send(message);
+          }
+        });
+  }
+
+  @Override
+  public Set<String> getGrants() {
+    return transport.getGrants();
+  }
+
+  /** Names the wrapper of a connection as the source of that connection's events. */
+  static final class ListenerAdapter implements ConnectionListener {
+    private final ConnectionListener listener;
+    private @Nullable Connection source;
+
+    ListenerAdapter(ConnectionListener listener) {
+      this.listener = listener;
+    }
+
+    <T extends Connection> T setSource(T wrapper) {
+      source = wrapper;
+      return wrapper;
+    }
+
+    @Override
+    public void onMessage(Connection connection, Message message) {
+      listener.onMessage(Objects.requireNonNull(source), message);
+    }
+
+    @Override
+    public void onClose(Connection connection) {
+      listener.onClose(Objects.requireNonNull(source));
+    }
+  }
+}

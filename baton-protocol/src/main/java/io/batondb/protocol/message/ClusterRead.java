@@ -1,0 +1,4 @@
+package io.batondb.protocol.message;
+
+/** Asks a gateway to send the stale {@code read} to a replica in {@code cluster}. */
+public record ClusterRead(String cluster, ReadRequest read) implements DataRequest {}

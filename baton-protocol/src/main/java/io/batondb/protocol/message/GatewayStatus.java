@@ -1,0 +1,12 @@
+package io.batondb.protocol.message;
+
+import io.batondb.protocol.Message;
+
+/**
+ * A gateway sends this before it answers a {@link Subscribe}, and again when it changes.
+ *
+ * @param flushIntervalMicros the client should flush the connection at most once in this time
+ * @param available false if the server is stopping, or reaches no majority of the Active's servers.
+ *     The gateway still serves requests, but the client should use another one.
+ */
+public record GatewayStatus(int flushIntervalMicros, boolean available) implements Message {}
