@@ -404,6 +404,9 @@ public final class ReadPath {
     String stopReason = findStopReason.get();
     if (log.isMerging()) {
       read.responder().fail(createReplacedException());
+    } else if (!raft.isLeader() || !log.hasAppliedCurrentTerm()) {
+      // The ReadIndex is still valid, but only the leader knows whether the stream is stopped.
+      read.responder().failNotLeader(log.getPartition(), raft.getLeaderId());
     } else if (stopReason != null) {
       read.responder().fail(ErrorCode.UNAVAILABLE, stopReason);
     } else if (owned && !role.fence() && context.isAuthoritative(role.epoch())) {
