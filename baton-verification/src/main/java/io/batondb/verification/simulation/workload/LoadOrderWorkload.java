@@ -1,5 +1,6 @@
 package io.batondb.verification.simulation.workload;
 
+import io.batondb.verification.simulation.runtime.Machine;
 import io.batondb.producer.Destination;
 import io.batondb.producer.load.ChunkGapException;
 import io.batondb.producer.loss.MarkedRow;
@@ -170,7 +171,9 @@ public final class LoadOrderWorkload implements SideWorkload {
     var load = new Load(stepCount);
     long offsetMicros =
         events.drawChance(0.5) ? events.getRandom().nextLong(MAX_CLOCK_OFFSET_MICROS) : 0;
-    maxVersion = Math.max(maxVersion + 1, client.getTimeMicros() + offsetMicros);
+    // A version that is minutes ahead of an unconfirmed time waits for as long as that lasts.
+    long timeMicros = Math.min(client.getTimeMicros(), Machine.getTrueMicros(events) + MAX_CLOCK_OFFSET_MICROS);
+    maxVersion = Math.max(maxVersion + 1, timeMicros + offsetMicros);
     return client.openLoad(load.getId(), maxVersion).thenAccept(_ -> loads.add(load));
   }
 
