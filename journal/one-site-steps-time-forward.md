@@ -15,8 +15,14 @@ time.
 **A drift** is a series of small steps, and still moved the time while the other site was down. The time now moves forward only up to the
 role store's then. A first attempt held the time instead. With a slow monotonic clock, it then fell behind the role store, and jumped to the site.
 
-**Still open:** A site that drifts moves the time, unless the role store contradicts it. So does a step of up to 5 s
-that no witness contradicts. To the servers, these runs equal those in which the monotonic clock is slow or the machines were suspended,
-where the time must follow.
+**One rule in the end.** Both fixes took the role store for a second witness, but its clock is that of its leader, which may be in the drifting site. With it, a site
+still dragged the time, even while the other site was up and right. A confirmed time now moves forward only as far as both sites have, and otherwise runs on the
+monotonic clock. That replaces both special cases. The first attempt at holding failed because it kept the rule that follows an uncontradicted step.
 
-**Tests:** `ClockScenarioTest#smallForwardStep*` and `#siteThatDriftsAheadOfTheRoleStore*`. `#siteThatDriftsWithTheRoleStore*` is expected to fail.
+**Its cost:** While the sites disagree or one is down, a slow monotonic clock or a suspension of up to 5 s leaves the time behind, which delays expiry. On Linux, NTP slews
+both clocks alike, so only steps are missed. In the simulator, whose monotonic clocks are off by 2.4%, the error reaches 1.4 s per minute.
+
+**What no rule can see:** For the same reason, a site whose NTP source slews it moves its monotonic clocks too. Without the other site, its servers then have no clock that
+disagrees. `CLOCK_MONOTONIC_RAW` would be one, but it drifts by seconds per day, and was not tried.
+
+**Tests:** `ClockScenarioTest#smallForwardStep*`, `#siteThatDriftsAheadOfTheRoleStore*`, `#siteThatDriftsWithTheRoleStore*` and `#smallStepsOfOneSite*`.

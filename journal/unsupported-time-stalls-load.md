@@ -1,4 +1,4 @@
-# A time that no clock supported lasted, and stalled a load (open)
+# A time that no clock supported lasted, and stalled a load
 
 **Found by:** the simulator, in seed 5005122 with all accidents, on commit 2e9c362f.
 
@@ -20,10 +20,13 @@ unconfirmed, so nothing is reclaimed, but a time that is ahead hides rows that h
 a site that was 60 minutes behind replaced the time that the streams had set, and stalled a load. Replacing only forward would mend that case, but by the same
 steps one fast site could then hide rows. A stall is the lesser harm.
 
-**Test:** `ClockStartScenarioTest.timeOfACorrectedRoleStoreIsReplaced*`, expected to fail.
+**Fix:** An unconfirmed time that is behind both sites and the role store advances to the earliest of the three. It never moves back, and no site can move it without
+the other. A cold start with the same witnesses would take at least that time, so the rule adds no risk. Seed 6104759 of commit 39e52b9 had shown the stall again.
+
+**Test:** `ClockStartScenarioTest.timeOfACorrectedRoleStoreIsReplaced*`.
 
 **Wrong guess:** Four recent changes of loads were suspected. The loader behaved correctly.
 
-**Open:** The first choice is unchanged, so one slow role store clock still sets the time back until the sites
+**Open:** The first choice is unchanged, so one slow role store clock still sets the time back until it is corrected or the sites
 agree (`ClockStartScenarioTest.serverWithoutReplicasDoesNotSpread*`, expected to fail). The later witness is no better choice, because
 a time that is ahead expires rows. Heartbeats would have to carry the stream time, which was not tried.

@@ -20,7 +20,6 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -103,10 +102,9 @@ final class ClockScenarioTest extends ClockFixture {
     assertThat(haveTime(getServers(EAST), Duration.ZERO)).isTrue();
   }
 
-  @Test
-  @ExpectedFailure("the agreed time is the true time")
-  void siteThatDriftsWithTheRoleStoreWhileTheOtherIsDownDoesNotDragTheTime() {
-    startWithRows(1);
+  @SeededTest
+  void siteThatDriftsWithTheRoleStoreWhileTheOtherIsDownDoesNotDragTheTime(long seed) {
+    startWithRows(seed);
     getServers(WEST).forEach(SimulatedServer::kill);
     getServers(EAST).forEach(server -> server.getMachine().addClockError(Duration.ZERO, 0.1));
     simulation.getPair().getRoleStore().getMachine().addClockError(Duration.ZERO, 0.1);
@@ -116,6 +114,32 @@ final class ClockScenarioTest extends ClockFixture {
     assertThat(haveTime(getServers(EAST), Duration.ZERO))
         .as("the agreed time is the true time")
         .isTrue();
+  }
+
+  @SeededTest
+  void siteThatDriftsWithTheRoleStoreAheadOfTheOtherDoesNotDragTheTime(long seed) {
+    startWithRows(seed);
+    getServers(EAST).forEach(server -> server.getMachine().addClockError(Duration.ZERO, 0.1));
+    simulation.getPair().getRoleStore().getMachine().addClockError(Duration.ZERO, 0.1);
+
+    simulation.runFor(Duration.ofMinutes(1));
+
+    assertThat(haveTime(simulation.getPair().getServers(), Duration.ZERO)).isTrue();
+    assertThat(listSubjects(Problem.Kind.SITE_CLOCK_OFFSET)).contains(EAST);
+  }
+
+  @SeededTest
+  void smallStepsOfOneSiteAndTheRoleStoreDoNotAddUpWhileTheOtherIsDown(long seed) {
+    startWithRows(seed);
+    getServers(WEST).forEach(SimulatedServer::kill);
+
+    for (int count = 0; count < 5; count++) {
+      stepClocks(getServers(EAST), Duration.ofSeconds(4));
+      stepRoleStoreClock(Duration.ofSeconds(4));
+      simulation.runFor(Duration.ofSeconds(6));
+    }
+
+    assertThat(haveTime(getServers(EAST), Duration.ZERO)).isTrue();
   }
 
   @SeededTest

@@ -98,7 +98,6 @@ final class ClockStartScenarioTest extends ClockFixture {
   }
 
   @SeededTest
-  @ExpectedFailure("the load was complete")
   void timeOfACorrectedRoleStoreIsReplacedWhileTheSitesDisagree(long seed) {
     startWithSpareServers(seed);
     LoadWorkload loader = simulation.getWorkloads().addLoader(EAST);

@@ -77,12 +77,53 @@ final class TimeRules {
       return moveTo(base, localSite, localQuality);
     }
     if (base != null) {
-      ClockReading site = findNearSite(base, evidence);
-      return site == null || isForwardStepDisputed(base, site, evidence)
-          ? base
-          : base.follow(limitForwardDrift(base, site, evidence), base.quality());
+      return followOneSite(raiseToEarliestWitness(base, evidence), evidence);
     }
     return evidence.complete() ? choosePlausibleTime(evidence, lastStreamOffsetMicros) : null;
+  }
+
+  /** Returns {@code base} with a correction, while the sites do not agree. */
+  private static TimeEstimate followOneSite(TimeEstimate base, ClockEvidence evidence) {
+    ClockReading site = findNearSite(base, evidence);
+    if (site == null) {
+      return base;
+    }
+    TimeEstimate next = base.follow(site, base.quality());
+    if (base.quality() != TimeQuality.CONFIRMED
+        || next.getOffsetMicros() <= base.getOffsetMicros()) {
+      return next;
+    }
+    // A time that is ahead expires rows, and a drift is a series of small steps. The role store's
+    // clock may be that of either site, so it is a second witness only if there is no other.
+    return advanceToEarliest(
+        base,
+        evidence.localSite(),
+        evidence.hasRemoteSite() ? evidence.remoteSite() : evidence.roleStore());
+  }
+
+  /**
+   * An unconfirmed time may come from one slow clock, and then stalls loads and links. It advances
+   * as far as both sites and the role store allow, which is the least that a cold start would take.
+   */
+  private static TimeEstimate raiseToEarliestWitness(TimeEstimate base, ClockEvidence evidence) {
+    return base.quality() == TimeQuality.CONFIRMED
+        ? base
+        : advanceToEarliest(
+            base, evidence.localSite(), evidence.remoteSite(), evidence.roleStore());
+  }
+
+  /** Returns {@code base}, unless all {@code witnesses} are present and ahead of it. */
+  private static TimeEstimate advanceToEarliest(
+      TimeEstimate base, @Nullable ClockReading... witnesses) {
+    long offsetMicros = base.getOffsetMicros();
+    long minOffsetMicros =
+        Stream.of(witnesses)
+            .mapToLong(
+                witness -> witness == null ? offsetMicros : witness.clampOffset(offsetMicros))
+            .min()
+            .orElseThrow();
+    return TimeEstimate.create(
+        Math.max(offsetMicros, minOffsetMicros), base.quality(), base.acceptanceCount());
   }
 
   private static TimeEstimate moveTo(
@@ -136,39 +177,6 @@ final class TimeRules {
     return base.quality() == TimeQuality.CONFIRMED
         && !isCorrection(base, target)
         && (!evidence.roleStoreProbed() || isCorrection(base, evidence.roleStore()));
-  }
-
-  /**
-   * A time that is ahead expires rows, so any witness of a confirmed time holds it against one
-   * site.
-   */
-  private static boolean isForwardStepDisputed(
-      TimeEstimate base, ClockReading site, ClockEvidence evidence) {
-    long offsetMicros = base.getOffsetMicros();
-    return base.quality() == TimeQuality.CONFIRMED
-        && site.clampOffset(offsetMicros) - offsetMicros > TOLERANCE_MICROS
-        && (!evidence.roleStoreProbed()
-            || listPresent(evidence.localSite(), evidence.remoteSite(), evidence.roleStore())
-                .stream()
-                .anyMatch(witness -> witness.isNear(offsetMicros, TOLERANCE_MICROS)));
-  }
-
-  /**
-   * Returns the reading to follow in place of {@code site}. A drift is a series of steps within the
-   * tolerance, so without the other site, a confirmed time moves forward only up to the role store.
-   */
-  private static ClockReading limitForwardDrift(
-      TimeEstimate base, ClockReading site, ClockEvidence evidence) {
-    ClockReading roleStore = evidence.roleStore();
-    if (base.quality() != TimeQuality.CONFIRMED
-        || evidence.remoteSite() != null
-        || roleStore == null
-        || !isCorrection(base, roleStore)
-        || site.isNear(roleStore, TOLERANCE_MICROS)
-        || site.offsetMicros() <= Math.max(base.getOffsetMicros(), roleStore.offsetMicros())) {
-      return site;
-    }
-    return roleStore.offsetMicros() > base.getOffsetMicros() ? roleStore : base.reading();
   }
 
   private static boolean isCorrection(TimeEstimate base, @Nullable ClockReading source) {

@@ -1,6 +1,5 @@
 package io.batondb.verification.simulation.workload;
 
-import io.batondb.verification.simulation.runtime.Machine;
 import io.batondb.producer.Destination;
 import io.batondb.producer.load.ChunkGapException;
 import io.batondb.producer.loss.MarkedRow;
@@ -11,6 +10,7 @@ import io.batondb.verification.simulation.cluster.SideWorkload;
 import io.batondb.verification.simulation.cluster.SimulatedPair;
 import io.batondb.verification.simulation.cluster.SimulatedServer;
 import io.batondb.verification.simulation.runtime.EventQueue;
+import io.batondb.verification.simulation.runtime.Machine;
 import io.batondb.verification.simulation.storage.StoredRow;
 import io.batondb.verification.simulation.workload.SideTableClient.Mutation;
 import java.util.ArrayList;
@@ -172,7 +172,8 @@ public final class LoadOrderWorkload implements SideWorkload {
     long offsetMicros =
         events.drawChance(0.5) ? events.getRandom().nextLong(MAX_CLOCK_OFFSET_MICROS) : 0;
     // A version that is minutes ahead of an unconfirmed time waits for as long as that lasts.
-    long timeMicros = Math.min(client.getTimeMicros(), Machine.getTrueMicros(events) + MAX_CLOCK_OFFSET_MICROS);
+    long timeMicros =
+        Math.min(client.getTimeMicros(), Machine.getTrueMicros(events) + MAX_CLOCK_OFFSET_MICROS);
     maxVersion = Math.max(maxVersion + 1, timeMicros + offsetMicros);
     return client.openLoad(load.getId(), maxVersion).thenAccept(_ -> loads.add(load));
   }
